@@ -1,0 +1,1 @@
+//! Datasets, ground truth, load generation and history checking.

@@ -1,0 +1,1 @@
+//! Namespace head, commit protocol, manifest, jobs and garbage collection.

@@ -1,0 +1,1 @@
+//! Run format, graph build, layout and search steps, without I/O.

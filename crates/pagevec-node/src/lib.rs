@@ -1,0 +1,1 @@
+//! Query coordinator, segment owner, committer, indexer, membership and RPC.

@@ -1,0 +1,1 @@
+//! Object store client, request scheduler and page cache.

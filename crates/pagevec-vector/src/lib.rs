@@ -1,0 +1,1 @@
+//! Distance kernels, quantized codes and k-means.

@@ -1,0 +1,1 @@
+//! Nearest-neighbor search service whose index lives in object storage.
