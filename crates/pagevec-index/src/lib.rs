@@ -1,1 +1,3 @@
 //! Run format, graph build, layout and search steps, without I/O.
+
+pub mod build;
