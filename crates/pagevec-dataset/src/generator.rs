@@ -1,0 +1,349 @@
+//! Unit vectors that are about as hard to index as 768-dimension text embeddings.
+//!
+//! A row is the normalized sum of 41 weighted rows of a random table with a decaying spectrum:
+//!
+//! - 24 terms for 6 paths of 4 Zipf-distributed edges in hashed concept trees;
+//! - 12 terms for 6 directions per domain and 6 per topic, with continuous coefficients;
+//! - 5 terms for the domain (10), the topic (16 per domain), the global mean, the document and noise.
+//!
+//! 45% of the rows belong to a shared Zipf-distributed document. The document fixes the topic, and
+//! supplies each path and each coefficient with probability 0.72. A row depends only on the options
+//! and its index, so any machine can generate any range. `docs/benchmarks.md` has the calibration.
+
+use std::f64::consts::PI;
+use std::ops::Range;
+
+use faer::linalg::matmul::matmul;
+use faer::{Accum, Mat, Par};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+const TABLE_DIMENSION: usize = 768;
+const TABLE_ROW_COUNT: usize = 65536;
+const TABLE_CHUNK_ROW_COUNT: usize = 512;
+const TERM_COUNT: usize = 41;
+const DOMAIN_COUNT: u64 = 10;
+const TOPICS_PER_DOMAIN: u64 = 16;
+const FIRST_QUERY_INDEX: u64 = 1 << 62;
+const DUPLICATE_SOURCE_COUNT: u32 = 1000;
+
+/// The topic that no row has before [`GeneratorOptions::late_topic_first_row`]. Other topics are lower.
+pub const LATE_TOPIC: u16 = (DOMAIN_COUNT * TOPICS_PER_DOMAIN) as u16;
+
+/// Parameters of a generated dataset. The defaults give the calibrated distribution.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct GeneratorOptions {
+    /// Datasets with different seeds are unrelated.
+    pub seed: u64,
+    /// 1 to 768. A lower dimension keeps the leading coordinates.
+    pub dimension: usize,
+    /// Fraction of rows that are exact copies of a Zipf-distributed row among the first 1,000.
+    pub duplicate_fraction: f64,
+    /// If set, the domain frequencies rotate gradually by one domain per this many rows.
+    pub drift_row_count: Option<u64>,
+    /// If set, [`LATE_TOPIC`] appears from this row index on.
+    pub late_topic_first_row: Option<u64>,
+    /// Fraction of the rows from `late_topic_first_row` on that have [`LATE_TOPIC`].
+    pub late_topic_fraction: f64,
+}
+
+impl Default for GeneratorOptions {
+    fn default() -> Self {
+        Self {
+            seed: 0,
+            dimension: TABLE_DIMENSION,
+            duplicate_fraction: 0.0,
+            drift_row_count: None,
+            late_topic_first_row: None,
+            late_topic_fraction: 0.2,
+        }
+    }
+}
+
+/// Generates rows and held-out queries. Construction takes about one CPU-second and 50 MB.
+pub struct Generator {
+    options: GeneratorOptions,
+    root_key: u64,
+    table: Vec<i8>,
+}
+
+/// The discrete choices that determine one vector.
+struct Identity {
+    row_key: u64,
+    document_key: u64,
+    domain_index: u64,
+    subtopic_index: u64,
+}
+
+impl Identity {
+    fn topic(&self) -> u16 {
+        (self.domain_index * TOPICS_PER_DOMAIN + self.subtopic_index) as u16
+    }
+}
+
+impl Generator {
+    /// Creates a generator of 768-dimension rows with the calibrated distribution.
+    pub fn new(seed: u64) -> Self {
+        Self::with_options(GeneratorOptions { seed, ..GeneratorOptions::default() })
+    }
+
+    /// Creates a generator.
+    ///
+    /// # Panics
+    /// If `options.dimension` is not in 1..=768.
+    pub fn with_options(options: GeneratorOptions) -> Self {
+        let dimension = options.dimension;
+        assert!((1..=TABLE_DIMENSION).contains(&dimension), "dimension {dimension} is not in 1..=768");
+        let root_key = hash_counter(options.seed, 0);
+        Self { table: build_table(root_key, dimension), root_key, options }
+    }
+
+    /// Number of coordinates per vector.
+    pub fn dimension(&self) -> usize {
+        self.options.dimension
+    }
+
+    /// Returns the rows in `indices`, row-major. Uses the ambient rayon pool.
+    pub fn generate_rows(&self, indices: Range<u64>) -> Vec<f32> {
+        self.generate_range(indices, |index| self.draw_row_identity(index))
+    }
+
+    /// Returns the held-out queries in `indices`, row-major, distributed like row 0.
+    pub fn generate_queries(&self, indices: Range<u64>) -> Vec<f32> {
+        self.generate_range(indices, |index| self.draw_query_identity(index, 0))
+    }
+
+    /// Returns one row.
+    pub fn generate_row(&self, index: u64) -> Vec<f32> {
+        self.generate_vector(&self.draw_row_identity(index))
+    }
+
+    /// Returns one held-out query with the topic distribution of row `row_index`.
+    pub fn generate_query(&self, index: u64, row_index: u64) -> Vec<f32> {
+        self.generate_vector(&self.draw_query_identity(index, row_index))
+    }
+
+    /// Returns the topic of a row without generating its vector.
+    pub fn get_row_topic(&self, index: u64) -> u16 {
+        self.draw_row_identity(index).topic()
+    }
+
+    /// Returns the topic of `generate_query(index, row_index)` without generating its vector.
+    pub fn get_query_topic(&self, index: u64, row_index: u64) -> u16 {
+        self.draw_query_identity(index, row_index).topic()
+    }
+
+    fn generate_range(&self, indices: Range<u64>, draw: impl Fn(u64) -> Identity + Sync) -> Vec<f32> {
+        let mut vectors = vec![0.0; indices.end.saturating_sub(indices.start) as usize * self.dimension()];
+        vectors.par_chunks_mut(self.dimension()).enumerate().with_min_len(64).for_each(|(offset, vector)| {
+            self.sum_terms(&draw(indices.start + offset as u64), vector);
+        });
+        vectors
+    }
+
+    fn generate_vector(&self, identity: &Identity) -> Vec<f32> {
+        let mut vector = vec![0.0; self.dimension()];
+        self.sum_terms(identity, &mut vector);
+        vector
+    }
+
+    fn draw_row_identity(&self, index: u64) -> Identity {
+        let key = hash_counter(hash_counter(self.root_key, 7), index);
+        let is_duplicate = index >= u64::from(DUPLICATE_SOURCE_COUNT)
+            && draw_uniform(key, 0) < self.options.duplicate_fraction;
+        let index = if is_duplicate { draw_zipf(key, 1, 1, DUPLICATE_SOURCE_COUNT + 1) } else { index };
+        self.draw_identity(index, index)
+    }
+
+    fn draw_query_identity(&self, index: u64, row_index: u64) -> Identity {
+        self.draw_identity(FIRST_QUERY_INDEX + index, row_index)
+    }
+
+    /// `row_index` selects the topic distribution, which depends on the drift and the late topic.
+    fn draw_identity(&self, index: u64, row_index: u64) -> Identity {
+        let row_key = hash_counter(hash_counter(self.root_key, 3), index);
+        let document_key = if draw_uniform(row_key, 1) < 0.45 {
+            hash_counter(hash_counter(self.root_key, 4), draw_zipf(row_key, 0, 128, 65536))
+        } else {
+            hash_counter(row_key, 2)
+        };
+        if self.options.late_topic_first_row.is_some_and(|first_row| row_index >= first_row)
+            && draw_uniform(row_key, 200) < self.options.late_topic_fraction
+        {
+            let document_key = hash_counter(document_key, 200);
+            return Identity { row_key, document_key, domain_index: DOMAIN_COUNT, subtopic_index: 0 };
+        }
+        let rotation = self.options.drift_row_count.map_or(0, |drift_row_count| {
+            (row_index as f64 / drift_row_count.max(1) as f64 + draw_uniform(document_key, 201)) as u64
+        });
+        let domain_index = (draw_zipf(document_key, 0, 4, 14) + rotation) % DOMAIN_COUNT;
+        Identity { row_key, document_key, domain_index, subtopic_index: draw_zipf(document_key, 1, 2, 18) }
+    }
+
+    /// Returns the (table key, weight) terms of a vector.
+    fn draw_terms(&self, identity: &Identity) -> Vec<(u64, f64)> {
+        let (root, row, document) = (self.root_key, identity.row_key, identity.document_key);
+        let domain = hash_counter(hash_counter(root, 5), identity.domain_index);
+        let topic = hash_counter(domain, identity.subtopic_index + 1000);
+        let choose_source = |counter| if draw_uniform(row, counter) < 0.72 { document } else { row };
+        let mut terms = Vec::with_capacity(TERM_COUNT);
+        for path_index in 0..6 {
+            let path = hash_counter(choose_source(10 + path_index), 20 + path_index);
+            let tree = match draw_uniform(path, 0) {
+                scope if scope < 0.58 && path_index > 0 => root,
+                scope if scope < 0.72 => domain,
+                _ => topic,
+            };
+            let mut node = hash_counter(tree, 6);
+            let mut weight = 0.8f64.powi(path_index as i32) * (0.8 * draw_jitter(path, 1)).exp();
+            for depth in 0..4 {
+                node = hash_counter(node, draw_zipf(path, 2 + depth, 1, if depth == 0 { 16 } else { 5 }));
+                terms.push((node, weight * (1.0 + 0.4 * draw_jitter(row, 30 + 4 * path_index + depth))));
+                weight *= 0.7;
+            }
+        }
+        let norm = terms.iter().map(|(_, weight)| weight * weight).sum::<f64>().sqrt();
+        terms.iter_mut().for_each(|(_, weight)| *weight /= norm);
+        for direction in 0..12 {
+            let source = choose_source(60 + direction);
+            let coefficient =
+                draw_uniform(source, 80 + direction) + draw_uniform(source, 100 + direction) - 1.0;
+            let (owner, scale) = if direction < 6 { (domain, 0.5) } else { (topic, 0.7) };
+            terms.push((hash_counter(owner, 10 + direction), scale * coefficient));
+        }
+        terms.push((domain, 0.43 * (1.0 + 0.7 * draw_jitter(row, 3))));
+        terms.push((topic, 0.26 * (1.0 + 0.7 * draw_jitter(row, 4))));
+        terms.extend([(root, 0.35), (document, 0.2), (row, 0.05)]);
+        terms
+    }
+
+    /// Adds the terms to `vector`, which must be zero, and normalizes it. The order of operations is
+    /// fixed, so every instruction set gives the same bits.
+    fn sum_terms(&self, identity: &Identity, vector: &mut [f32]) {
+        let terms = self.draw_terms(identity);
+        pulp::Arch::new().dispatch(
+            #[inline(always)]
+            || {
+                for &(key, weight) in &terms {
+                    let table_row =
+                        &self.table[key as usize % TABLE_ROW_COUNT * vector.len()..][..vector.len()];
+                    for (sum, &value) in vector.iter_mut().zip(table_row) {
+                        *sum += weight as f32 * f32::from(value);
+                    }
+                }
+                let norm = vector.iter().map(|&value| f64::from(value).powi(2)).sum::<f64>().sqrt() as f32;
+                vector.iter_mut().for_each(|value| *value /= norm);
+            },
+        );
+    }
+}
+
+/// Returns the first SplitMix64 output from state `key + counter`.
+fn hash_counter(key: u64, counter: u64) -> u64 {
+    let mut state = key.wrapping_add(counter).wrapping_add(0x9E37_79B9_7F4A_7C15);
+    state = (state ^ (state >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
+    state = (state ^ (state >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);
+    state ^ (state >> 31)
+}
+
+/// Uniform in [0, 1).
+fn draw_uniform(key: u64, counter: u64) -> f64 {
+    (hash_counter(key, counter) >> 40) as f64 / f64::from(1 << 24)
+}
+
+/// Uniform in [-1, 1).
+fn draw_jitter(key: u64, counter: u64) -> f64 {
+    2.0 * draw_uniform(key, counter) - 1.0
+}
+
+/// A rank in `0..high - low`, with probability about proportional to `1 / (low + rank)`.
+fn draw_zipf(key: u64, counter: u64, low: u32, high: u32) -> u64 {
+    let (low, high) = (f64::from(low), f64::from(high));
+    ((low * (high / low).powf(draw_uniform(key, counter))).floor() - low) as u64
+}
+
+/// Multiplies random signs by a permuted DCT-IV basis with a decaying spectrum. All sums are
+/// integers below 2^24, so the f32 product is exact in any order.
+fn build_table(root_key: u64, dimension: usize) -> Vec<i8> {
+    let mut permutation: Vec<u64> = (0..TABLE_DIMENSION as u64).collect();
+    permutation.sort_by_key(|&index| hash_counter(hash_counter(root_key, 1), index));
+    let basis = Mat::<f32>::from_fn(dimension, TABLE_DIMENSION, |coordinate, frequency| {
+        let frequency = frequency as f64;
+        let variance = (frequency + 8.0).powf(-0.475) * ((-(frequency / 330.0).powi(2)).exp() + 0.04);
+        let angle =
+            PI / TABLE_DIMENSION as f64 * ((frequency + 0.5) * (permutation[coordinate] as f64 + 0.5));
+        (1900.0 * variance.sqrt() * angle.cos()).round_ties_even() as f32
+    });
+    let sign_key = hash_counter(root_key, 2);
+    let mut table = vec![0; TABLE_ROW_COUNT * dimension];
+    table.par_chunks_mut(TABLE_CHUNK_ROW_COUNT * dimension).enumerate().for_each(|(chunk_index, chunk)| {
+        let signs = Mat::<f32>::from_fn(TABLE_DIMENSION, TABLE_CHUNK_ROW_COUNT, |frequency, row| {
+            let bit_index = (chunk_index * TABLE_CHUNK_ROW_COUNT + row) * TABLE_DIMENSION + frequency;
+            2.0 * ((hash_counter(sign_key, bit_index as u64 / 64) >> (bit_index % 64)) & 1) as f32 - 1.0
+        });
+        let mut sums = Mat::<f32>::zeros(dimension, TABLE_CHUNK_ROW_COUNT);
+        matmul(&mut sums, Accum::Replace, &basis, &signs, 1.0, Par::Seq);
+        for (row, values) in chunk.chunks_mut(dimension).enumerate() {
+            for (value, &sum) in values.iter_mut().zip(sums.col_as_slice(row)) {
+                *value = ((sum as i32 + 128) >> 8).clamp(-127, 127) as i8;
+            }
+        }
+    });
+    table
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_generator(options: GeneratorOptions) -> Generator {
+        Generator::with_options(GeneratorOptions { dimension: 16, ..options })
+    }
+
+    #[test]
+    fn matches_the_reference_vectors() {
+        let generator = Generator::new(0);
+        let cases = [
+            (generator.generate_row(0), [-0.024540, 0.014638, -0.003428]),
+            (generator.generate_rows(999_998..1_000_000).split_off(768), [-0.007328, -0.001823, 0.027762]),
+            (generator.generate_queries(7..8), [-0.001797, -0.044259, 0.007017]),
+        ];
+        for (vector, expected) in cases {
+            for (value, expected) in vector.iter().zip(expected) {
+                assert!((value - expected).abs() < 1e-6, "{value} differs from {expected}");
+            }
+        }
+        assert_eq!(generator.get_row_topic(0), 0);
+    }
+
+    #[test]
+    fn duplicates_are_exact_copies() {
+        let generator = create_generator(GeneratorOptions { duplicate_fraction: 0.5, ..Default::default() });
+        let source = generator.generate_row(0);
+        let copy_count =
+            generator.generate_rows(1000..21_000).chunks(16).filter(|row| *row == source).count();
+        assert!((800..1200).contains(&copy_count), "copy_count is {copy_count}");
+    }
+
+    #[test]
+    fn drift_changes_the_most_frequent_domain() {
+        let generator =
+            create_generator(GeneratorOptions { drift_row_count: Some(100_000), ..Default::default() });
+        let find_most_frequent_domain = |first_row: u64| {
+            let domains: Vec<u16> =
+                (first_row..first_row + 5000).map(|row| generator.get_row_topic(row) / 16).collect();
+            (0..10).max_by_key(|&domain| domains.iter().filter(|&&other| other == domain).count())
+        };
+        assert_eq!(find_most_frequent_domain(0), Some(0));
+        assert_eq!(find_most_frequent_domain(300_000), Some(3));
+    }
+
+    #[test]
+    fn late_topic_starts_at_its_first_row() {
+        let generator =
+            create_generator(GeneratorOptions { late_topic_first_row: Some(5000), ..Default::default() });
+        assert!((0..5000).all(|row| generator.get_row_topic(row) < LATE_TOPIC));
+        assert!((5000..5100).any(|row| generator.get_row_topic(row) == LATE_TOPIC));
+        assert!((0..100).any(|query| generator.get_query_topic(query, 5000) == LATE_TOPIC));
+    }
+}

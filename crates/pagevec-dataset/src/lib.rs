@@ -1,0 +1,21 @@
+//! Generated embeddings, `.npy` files and exact search for tests and benchmarks.
+//!
+//! This crate shares no code with the index, so that its results are an independent reference.
+//!
+//! ```
+//! use pagevec_dataset::{ExactSearch, Generator, Metric};
+//!
+//! let generator = Generator::new(0);
+//! let rows = generator.generate_rows(0..1000);
+//! let queries = generator.generate_queries(0..5);
+//! let search = ExactSearch::new(&queries, generator.dimension(), Metric::Cosine, 10);
+//! search.add_rows(0, &rows);
+//! assert_eq!(search.into_neighbors()[4].len(), 10);
+//! ```
+
+mod exact;
+mod generator;
+pub mod npy;
+
+pub use exact::{ExactSearch, Metric, Neighbor, compute_recall};
+pub use generator::{Generator, GeneratorOptions, LATE_TOPIC};
