@@ -1,1 +1,27 @@
 //! Object store client, request scheduler and page cache.
+//!
+//! [`Store`] is a node's only path to the bucket. It owns deadlines, retries, hedging, rate limits and
+//! concurrency limits, and starts no background task. [`Environment`] supplies the wall clock, randomness
+//! and compute threads, so that a simulation can replace them.
+
+mod backend;
+mod config;
+mod corruption;
+mod envelope;
+mod environment;
+mod error;
+mod page_cache;
+mod range_cache;
+mod scheduler;
+mod self_test;
+mod store;
+
+pub use backend::{ObjectEntry, ObjectVersion};
+pub use config::{Credentials, StoreConfig};
+pub use corruption::retry_on_corruption;
+pub use envelope::{seal, unseal};
+pub use environment::Environment;
+pub use error::StoreError;
+pub use page_cache::{PageCache, PageCacheUsage, Reservation, Retention};
+pub use scheduler::Priority;
+pub use store::{Store, SwapOutcome};

@@ -1,0 +1,33 @@
+//! Errors, grouped by what the caller should do next.
+
+/// A failed store operation. Transient causes have already been retried, except in [`crate::Store::swap`].
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// The object does not exist. A reader should restart on the current version.
+    #[error("object {key} does not exist")]
+    NotFound { key: String },
+    /// The store's rate limit is exhausted. The caller should back off.
+    #[error("the object store is throttling requests: {message}")]
+    Throttled { message: String },
+    /// The store failed or timed out. A write may still take effect later.
+    #[error("the object store is unavailable: {message}")]
+    Unavailable { message: String },
+    /// The bytes failed validation. Another read may succeed.
+    #[error("object {key} is corrupt: {message}")]
+    Corrupt { key: String, message: String },
+    /// The settings, the permissions, the key or the store itself are unsuitable. A retry cannot succeed.
+    #[error("invalid object store configuration: {message}")]
+    Configuration { message: String },
+}
+
+impl StoreError {
+    /// Returns true for [`StoreError::Corrupt`].
+    pub fn is_corrupt(&self) -> bool {
+        matches!(self, Self::Corrupt { .. })
+    }
+
+    /// Returns true if the same request may succeed after a delay.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Throttled { .. } | Self::Unavailable { .. })
+    }
+}

@@ -1,0 +1,264 @@
+//! A memory-bounded cache of decoded index pages.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::hash::Hash;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+
+type AnyValue = Arc<dyn Any + Send + Sync>;
+/// The page or the error of a finished load.
+type LoadResult = Option<AnyValue>;
+
+/// The eviction class of a page. Lower classes are evicted first, and never displace higher ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Retention {
+    /// Loaded for a request, or no longer owned.
+    Transient,
+    /// A further replica that this node owns.
+    Secondary,
+    /// The first replica, which this node owns.
+    Primary,
+}
+
+/// The memory that a [`PageCache`] accounts for.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct PageCacheUsage {
+    /// The limit on `page_bytes + reserved_bytes`. Only reservations can exceed it.
+    pub capacity_bytes: u64,
+    /// The size of all cached pages.
+    pub page_bytes: u64,
+    /// The size of the cached pages, indexed by `Retention as usize`.
+    pub bytes_by_retention: [u64; 3],
+    /// The size of all live [`Reservation`]s.
+    pub reserved_bytes: u64,
+    /// The number of cached pages.
+    pub page_count: usize,
+}
+
+/// Holds values of any type by key. A key must always be used with the same value type. Clones share the pages.
+#[derive(Clone)]
+pub struct PageCache<K>(Arc<Mutex<State<K>>>);
+
+struct State<K> {
+    pages: FxHashMap<K, Page>,
+    /// The keys of `pages`, next victim first.
+    eviction_order: BTreeMap<Rank, K>,
+    loads: FxHashMap<K, Load>,
+    access_count: u64,
+    usage: PageCacheUsage,
+}
+
+/// The retention, and the value of `access_count` at the last access.
+type Rank = (Retention, u64);
+
+struct Page {
+    value: AnyValue,
+    byte_count: u64,
+    rank: Rank,
+}
+
+struct Load {
+    result: watch::Receiver<LoadResult>,
+    retention: Retention,
+}
+
+impl<K: Clone + Eq + Hash + Send + 'static> PageCache<K> {
+    /// Creates an empty cache.
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            pages: FxHashMap::default(),
+            eviction_order: BTreeMap::new(),
+            loads: FxHashMap::default(),
+            access_count: 0,
+            usage: PageCacheUsage { capacity_bytes, ..PageCacheUsage::default() },
+        })))
+    }
+
+    /// Returns the cached page and marks it as recently used.
+    pub fn get<T: Any + Send + Sync>(&self, key: &K) -> Option<Arc<T>> {
+        self.0.lock().touch_page(key, Retention::Transient).map(downcast_page)
+    }
+
+    /// Returns true if the page is cached, without marking it as used.
+    pub fn contains(&self, key: &K) -> bool {
+        self.0.lock().pages.contains_key(key)
+    }
+
+    /// Returns the cached page, or awaits `loader`, which yields the page and its size in bytes.
+    ///
+    /// Concurrent callers share one load and its result. If the loading caller is dropped, another one continues
+    /// with its own `loader`. The page's retention is raised to at least `retention`. Room for `estimated_bytes`
+    /// is freed before the load. A page that does not fit beside higher classes is returned but not cached.
+    pub async fn get_or_load<T, E>(
+        &self,
+        key: K,
+        retention: Retention,
+        estimated_bytes: u64,
+        loader: impl Future<Output = Result<(T, u64), E>>,
+    ) -> Result<Arc<T>, E>
+    where
+        T: Any + Send + Sync,
+        E: Any + Clone + Send + Sync,
+    {
+        let sender = loop {
+            let mut receiver = {
+                let mut state = self.0.lock();
+                if let Some(value) = state.touch_page(&key, retention) {
+                    return Ok(downcast_page(value));
+                }
+                let Some(load) = state.loads.get_mut(&key) else {
+                    let (sender, result) = watch::channel(None);
+                    state.loads.insert(key.clone(), Load { result, retention });
+                    state.make_room(estimated_bytes, retention);
+                    break sender;
+                };
+                load.retention = load.retention.max(retention);
+                load.result.clone()
+            };
+            let result = receiver.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
+            match result.map(Arc::downcast::<T>) {
+                Some(Ok(page)) => return Ok(page),
+                Some(Err(ref other)) if let Some(error) = other.downcast_ref::<E>() => {
+                    return Err(error.clone());
+                }
+                _ => {}
+            }
+        };
+        let registration = LoadRegistration { state: &self.0, key: &key };
+        metrics::counter!("pagevec_page_cache_loads_total").increment(1);
+        let result = loader.await.map(|(page, byte_count)| {
+            let page = Arc::new(page);
+            let mut state = self.0.lock();
+            let retention = state.loads[&key].retention;
+            state.insert_page(key.clone(), page.clone(), byte_count, retention);
+            page
+        });
+        drop(registration);
+        sender.send_replace(Some(match &result {
+            Ok(page) => page.clone(),
+            Err(error) => Arc::new(error.clone()),
+        }));
+        result
+    }
+
+    /// Raises or lowers the retention of a cached or loading page. Returns true if the page is cached.
+    pub fn set_retention(&self, key: &K, retention: Retention) -> bool {
+        let mut state = self.0.lock();
+        if let Some(load) = state.loads.get_mut(key) {
+            load.retention = retention;
+        }
+        state.update_rank(key, |(_, last_access)| (retention, last_access)).is_some()
+    }
+
+    /// Removes a cached page. Existing references to it stay valid.
+    pub fn remove(&self, key: &K) {
+        // The page is freed after the lock is released.
+        let _page = self.0.lock().remove_page(key);
+    }
+
+    /// Removes every cached page for which `should_keep` returns false. It must not use the cache.
+    pub fn retain(&self, mut should_keep: impl FnMut(&K) -> bool) {
+        let keys: Vec<K> =
+            self.0.lock().eviction_order.values().filter(|key| !should_keep(key)).cloned().collect();
+        keys.iter().for_each(|key| self.remove(key));
+    }
+
+    /// Counts `byte_count` of memory held elsewhere against the capacity, evicting pages of any class.
+    pub fn reserve(&self, byte_count: u64) -> Reservation {
+        let mut state = self.0.lock();
+        state.usage.reserved_bytes += byte_count;
+        state.make_room(0, Retention::Primary);
+        let cache = self.0.clone();
+        Reservation(Some(Box::new(move || cache.lock().usage.reserved_bytes -= byte_count)))
+    }
+
+    /// Returns the current memory accounting.
+    pub fn usage(&self) -> PageCacheUsage {
+        let state = self.0.lock();
+        PageCacheUsage { page_count: state.pages.len(), ..state.usage }
+    }
+}
+
+fn downcast_page<T: Any + Send + Sync>(value: AnyValue) -> Arc<T> {
+    value.downcast().expect("a page cache key is used with one value type")
+}
+
+impl<K: Clone + Eq + Hash> State<K> {
+    fn touch_page(&mut self, key: &K, min_retention: Retention) -> Option<AnyValue> {
+        self.access_count += 1;
+        let access_count = self.access_count;
+        self.update_rank(key, |(retention, _)| (retention.max(min_retention), access_count)).cloned()
+    }
+
+    fn update_rank(&mut self, key: &K, update: impl FnOnce(Rank) -> Rank) -> Option<&AnyValue> {
+        let page = self.pages.get_mut(key)?;
+        let key = self.eviction_order.remove(&page.rank)?;
+        self.usage.bytes_by_retention[page.rank.0 as usize] -= page.byte_count;
+        page.rank = update(page.rank);
+        self.usage.bytes_by_retention[page.rank.0 as usize] += page.byte_count;
+        self.eviction_order.insert(page.rank, key);
+        Some(&page.value)
+    }
+
+    fn insert_page(&mut self, key: K, value: AnyValue, byte_count: u64, retention: Retention) {
+        if self.make_room(byte_count, retention) {
+            self.access_count += 1;
+            let rank = (retention, self.access_count);
+            self.usage.page_bytes += byte_count;
+            self.usage.bytes_by_retention[retention as usize] += byte_count;
+            self.eviction_order.insert(rank, key.clone());
+            self.pages.insert(key, Page { value, byte_count, rank });
+        }
+    }
+
+    fn remove_page(&mut self, key: &K) -> Option<Page> {
+        let page = self.pages.remove(key)?;
+        self.eviction_order.remove(&page.rank);
+        self.usage.page_bytes -= page.byte_count;
+        self.usage.bytes_by_retention[page.rank.0 as usize] -= page.byte_count;
+        Some(page)
+    }
+
+    /// Evicts pages of at most `retention` until `byte_count` fits. If it cannot fit, evicts nothing.
+    fn make_room(&mut self, byte_count: u64, retention: Retention) -> bool {
+        let available_bytes = self.usage.capacity_bytes.saturating_sub(self.usage.reserved_bytes);
+        let protected_bytes: u64 = self.usage.bytes_by_retention[retention as usize + 1..].iter().sum();
+        if protected_bytes + byte_count > available_bytes {
+            return false;
+        }
+        while self.usage.page_bytes + byte_count > available_bytes
+            && let Some(key) = self.eviction_order.values().next().cloned()
+        {
+            self.remove_page(&key);
+            metrics::counter!("pagevec_page_cache_evictions_total").increment(1);
+        }
+        true
+    }
+}
+
+/// Unregisters a load when it finishes or is cancelled.
+struct LoadRegistration<'a, K: Eq + Hash> {
+    state: &'a Mutex<State<K>>,
+    key: &'a K,
+}
+
+impl<K: Eq + Hash> Drop for LoadRegistration<'_, K> {
+    fn drop(&mut self) {
+        self.state.lock().loads.remove(self.key);
+    }
+}
+
+/// Returns its bytes to the [`PageCache`] when dropped. A cached page must not contain one.
+pub struct Reservation(Option<Box<dyn FnOnce() + Send + Sync>>);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if let Some(release) = self.0.take() {
+            release();
+        }
+    }
+}

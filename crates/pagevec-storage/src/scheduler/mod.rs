@@ -1,0 +1,258 @@
+//! Decides when each store request is sent, repeated, hedged or abandoned.
+//!
+//! `journal/store-scheduler.md` has the measurements behind the constants.
+
+mod admission;
+mod budget;
+mod latency;
+mod rate_limit;
+mod request;
+mod telemetry;
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+
+use self::admission::Admission;
+use self::budget::Budget;
+use self::latency::LatencyTracker;
+use self::rate_limit::RateLimits;
+pub use self::request::Priority;
+pub(crate) use self::request::{Operation, Request};
+use self::telemetry::Telemetry;
+use crate::{Environment, StoreError};
+
+const MAX_ATTEMPT_COUNT: u32 = 10;
+const INITIAL_BACKOFF: Duration = Duration::from_millis(5);
+const MAX_BACKOFF: Duration = Duration::from_secs(1);
+/// A read round is refused if a prefix's queue is longer than this.
+const MAX_ADMITTED_QUEUE_DELAY: Duration = Duration::from_millis(400);
+
+pub(crate) struct Scheduler {
+    environment: Environment,
+    /// In-flight bytes by priority, so that bulk traffic cannot occupy the capacity of queries.
+    in_flight_bytes: [Semaphore; 4],
+    state: Mutex<State>,
+    telemetry: Telemetry,
+}
+
+struct State {
+    rate_limits: RateLimits,
+    admission: Admission,
+    read_latency: LatencyTracker,
+    write_latency: LatencyTracker,
+    retry_budget: Budget,
+    hedge_budget: Budget,
+}
+
+impl State {
+    fn select_latency_tracker(&mut self, request: &Request) -> &mut LatencyTracker {
+        if request.operation.is_write() { &mut self.write_latency } else { &mut self.read_latency }
+    }
+}
+
+impl Scheduler {
+    pub fn new(environment: Environment) -> Self {
+        let state = State {
+            rate_limits: RateLimits::default(),
+            admission: Admission::new(),
+            read_latency: LatencyTracker::new(),
+            write_latency: LatencyTracker::new(),
+            retry_budget: Budget::new(0.5, 100.0),
+            hedge_budget: Budget::new(0.1, 20.0),
+        };
+        Self {
+            environment,
+            in_flight_bytes: Priority::ALL
+                .map(|priority| Semaphore::new(priority.max_in_flight_bytes() as usize)),
+            state: Mutex::new(state),
+            telemetry: Telemetry::new(),
+        }
+    }
+
+    /// Runs `attempt` until it succeeds, fails permanently, or exhausts the deadline or the retry budget.
+    pub async fn execute<T, F>(&self, request: Request<'_>, attempt: impl Fn() -> F) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        let start = Instant::now();
+        let result = self.run_attempts(&request, start + request.compute_timeout(), attempt).await;
+        self.telemetry.record_operation(&request, start.elapsed());
+        result
+    }
+
+    async fn run_attempts<T, F>(
+        &self,
+        request: &Request<'_>,
+        deadline: Instant,
+        attempt: impl Fn() -> F,
+    ) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        let semaphore = &self.in_flight_bytes[request.priority as usize];
+        let Ok(_permit) = timeout_at(deadline, semaphore.acquire_many(request.compute_charge())).await else {
+            return Err(StoreError::Throttled { message: format!("{request} found no free connection") });
+        };
+        let mut attempt_count = 0;
+        loop {
+            self.wait_for_rate_limit(request, deadline).await?;
+            attempt_count += 1;
+            let error = match self.send_hedged(request, &attempt).await {
+                Err(error) if error.is_transient() && request.operation != Operation::Swap => error,
+                result => return result,
+            };
+            let backoff = INITIAL_BACKOFF.saturating_mul(1 << (attempt_count - 1)).min(MAX_BACKOFF);
+            let retry_time = Instant::now() + self.environment.add_jitter(backoff);
+            if attempt_count == MAX_ATTEMPT_COUNT
+                || retry_time >= deadline
+                || !self.try_start_retry(request, &error)
+            {
+                return Err(error);
+            }
+            sleep_until(retry_time).await;
+        }
+    }
+
+    fn try_start_retry(&self, request: &Request, error: &StoreError) -> bool {
+        // The rate limit already bounds the retries of throttled requests.
+        let is_allowed =
+            matches!(error, StoreError::Throttled { .. }) || self.state.lock().retry_budget.try_spend();
+        if is_allowed {
+            tracing::debug!(%request, %error, "retrying");
+            self.telemetry.retries.increment(1);
+        }
+        is_allowed
+    }
+
+    async fn wait_for_rate_limit(&self, request: &Request<'_>, deadline: Instant) -> Result<(), StoreError> {
+        let deferral_end = Instant::now() + request.priority.max_deferral();
+        loop {
+            let now = Instant::now();
+            let (delay, is_deferred) = {
+                let rate_limits = &mut self.state.lock().rate_limits;
+                let limit = rate_limits.get_or_insert(request, now);
+                let delay = match request.priority {
+                    Priority::Head => Duration::ZERO,
+                    _ => limit.get_queue_delay(now),
+                };
+                if !delay.is_zero() && now + delay >= deadline {
+                    return Err(StoreError::Throttled { message: format!("{request} would wait {delay:?}") });
+                }
+                let is_deferred = !delay.is_zero() && now < deferral_end;
+                if !is_deferred {
+                    limit.reserve_slot(now);
+                }
+                (delay, is_deferred)
+            };
+            if !delay.is_zero() {
+                sleep(delay).await;
+            }
+            if !is_deferred {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sends one attempt, and a second if the first is slower than usual. The first definite result wins.
+    async fn send_hedged<T, F>(
+        &self,
+        request: &Request<'_>,
+        attempt: &impl Fn() -> F,
+    ) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
+        let mut first = pin!(self.send_once(request, attempt()));
+        if !request.is_hedged() {
+            return first.await;
+        }
+        let start = Instant::now();
+        let hedge_delay =
+            self.state.lock().select_latency_tracker(request).get_hedge_delay(request.byte_count);
+        let result = match timeout(hedge_delay, &mut first).await {
+            Ok(result) => result,
+            Err(_) if !self.try_start_hedge(request) => first.await,
+            Err(_) => match select(first, Box::pin(self.send_once(request, attempt()))).await {
+                Either::Left((Err(error), second)) if error.is_transient() => second.await,
+                Either::Right((Err(error), first)) if error.is_transient() => first.await,
+                Either::Left((result, _)) | Either::Right((result, _)) => result,
+            },
+        };
+        if result.is_ok() {
+            self.state
+                .lock()
+                .select_latency_tracker(request)
+                .record_latency(start.elapsed(), request.byte_count);
+        }
+        result
+    }
+
+    fn try_start_hedge(&self, request: &Request) -> bool {
+        let mut state = self.state.lock();
+        let is_allowed = !state.rate_limits.get_or_insert(request, Instant::now()).is_active()
+            && state.hedge_budget.try_spend();
+        self.telemetry.hedges.increment(is_allowed.into());
+        is_allowed
+    }
+
+    async fn send_once<T>(
+        &self,
+        request: &Request<'_>,
+        attempt: impl Future<Output = Result<T, StoreError>>,
+    ) -> Result<T, StoreError> {
+        self.telemetry.record_attempt(request);
+        let attempt_timeout = request.compute_attempt_timeout();
+        let result = timeout(attempt_timeout, attempt).await.unwrap_or_else(|_| {
+            Err(StoreError::Unavailable { message: format!("{request} timed out after {attempt_timeout:?}") })
+        });
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        match &result {
+            Err(StoreError::Throttled { .. }) => {
+                state.rate_limits.get_or_insert(request, now).record_response(now, true);
+                state.hedge_budget.try_spend();
+                self.telemetry.throttled_attempts.increment(1);
+            }
+            Err(StoreError::Unavailable { .. }) => {
+                state.admission.record_failure(now);
+                self.telemetry.failed_attempts.increment(1);
+            }
+            _ => {
+                state.rate_limits.get_or_insert(request, now).record_response(now, false);
+                state.admission.record_success();
+                state.retry_budget.record_success();
+                state.hedge_budget.record_success();
+            }
+        }
+        result
+    }
+
+    pub fn check_admission(&self) -> Result<(), StoreError> {
+        let result =
+            self.state.lock().admission.check_query(Instant::now(), || self.environment.random_fraction());
+        self.telemetry.refused_queries.increment(result.is_err().into());
+        result
+    }
+
+    pub fn check_read_admission(&self, keys: impl IntoIterator<Item: AsRef<str>>) -> Result<(), StoreError> {
+        let now = Instant::now();
+        let mut state = self.state.lock();
+        for key in keys {
+            let key = key.as_ref();
+            let request =
+                Request { operation: Operation::Get, key, byte_count: 0, priority: Priority::Query };
+            let delay = state.rate_limits.get_or_insert(&request, now).get_queue_delay(now);
+            if delay > MAX_ADMITTED_QUEUE_DELAY {
+                state.admission.record_refusal();
+                self.telemetry.refused_queries.increment(1);
+                return Err(StoreError::Throttled { message: format!("{request} would wait {delay:?}") });
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,124 @@
+//! The description of a request, and the limits that follow from it.
+
+use std::time::Duration;
+
+/// Each request counts as at least this many in-flight bytes, which bounds the number of connections.
+const MIN_CHARGE_BYTES: u64 = 128 << 10;
+/// Timeouts grow with the length of the transfer at this rate.
+const MIN_BYTES_PER_SECOND: f64 = 2e6;
+/// A longer transfer is not hedged, because its duration depends on bandwidth that the hedge would share.
+const MAX_HEDGED_BYTES: u64 = 4 << 20;
+
+/// The urgency of a request. It selects the deadline, the concurrency limit and the order under throttling.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Priority {
+    /// Commits, head reads and heartbeats. They are hedged, and never wait for a rate limit.
+    Head,
+    /// Reads that a client waits for. They are hedged.
+    Query,
+    /// Loads of index pages ahead of their use.
+    Warming,
+    /// Index builds, imports, exports and garbage collection.
+    Background,
+}
+
+impl Priority {
+    pub(super) const ALL: [Self; 4] = [Self::Head, Self::Query, Self::Warming, Self::Background];
+
+    pub(super) fn as_str(self) -> &'static str {
+        ["head", "query", "warming", "background"][self as usize]
+    }
+
+    pub(super) fn max_in_flight_bytes(self) -> u32 {
+        match self {
+            Self::Head | Self::Warming => 128 << 20,
+            Self::Query | Self::Background => 256 << 20,
+        }
+    }
+
+    /// How long a request yields to others on a throttled prefix before it joins their queue.
+    pub(super) fn max_deferral(self) -> Duration {
+        match self {
+            Self::Head | Self::Query => Duration::ZERO,
+            Self::Warming => Duration::from_secs(2),
+            Self::Background => Duration::from_secs(5),
+        }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Operation {
+    Get,
+    List,
+    Put,
+    /// A conditional PUT. It is never repeated, because a second attempt could conflict with the first.
+    Swap,
+    Delete,
+}
+
+impl Operation {
+    pub(super) const ALL: [Self; 5] = [Self::Get, Self::List, Self::Put, Self::Swap, Self::Delete];
+
+    pub(super) fn as_str(self) -> &'static str {
+        ["get", "list", "put", "swap", "delete"][self as usize]
+    }
+
+    pub(super) fn is_write(self) -> bool {
+        !matches!(self, Self::Get | Self::List)
+    }
+}
+
+pub(crate) struct Request<'a> {
+    pub operation: Operation,
+    pub key: &'a str,
+    /// The length of the body, or 0 if it is unknown.
+    pub byte_count: u64,
+    pub priority: Priority,
+}
+
+impl Request<'_> {
+    /// Returns the directory of the key, which is the unit of rate limiting.
+    pub(super) fn get_prefix(&self) -> &str {
+        self.key.rsplit_once('/').map_or("", |(directory, _)| directory)
+    }
+
+    pub(super) fn is_hedged(&self) -> bool {
+        matches!(self.operation, Operation::Get | Operation::Put)
+            && self.priority <= Priority::Query
+            && self.byte_count <= MAX_HEDGED_BYTES
+    }
+
+    /// Returns the number of in-flight bytes that the request holds.
+    pub(super) fn compute_charge(&self) -> u32 {
+        self.byte_count.clamp(MIN_CHARGE_BYTES, self.priority.max_in_flight_bytes().into()) as u32
+    }
+
+    /// Returns the time after which no further attempt starts.
+    pub(super) fn compute_timeout(&self) -> Duration {
+        let base_seconds = match self.priority {
+            Priority::Head => 6,
+            Priority::Query => 3,
+            Priority::Warming | Priority::Background => 60,
+        };
+        Duration::from_secs(base_seconds) + 2 * self.compute_transfer_time()
+    }
+
+    pub(super) fn compute_attempt_timeout(&self) -> Duration {
+        let base_seconds = match self.priority {
+            Priority::Head | Priority::Query if self.operation.is_write() => 4,
+            Priority::Head | Priority::Query => 2,
+            Priority::Warming | Priority::Background => 15,
+        };
+        Duration::from_secs(base_seconds) + self.compute_transfer_time()
+    }
+
+    fn compute_transfer_time(&self) -> Duration {
+        Duration::from_secs_f64(self.byte_count as f64 / MIN_BYTES_PER_SECOND)
+    }
+}
+
+impl std::fmt::Display for Request<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{} of {}", self.operation.as_str(), self.key)
+    }
+}

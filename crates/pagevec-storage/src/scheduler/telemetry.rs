@@ -1,0 +1,58 @@
+//! Metric handles, resolved once. Install the metrics recorder before creating a [`crate::Store`].
+
+use std::time::Duration;
+
+use metrics::{Counter, Histogram, counter, histogram};
+
+use super::{Operation, Priority, Request};
+
+pub(super) struct Telemetry {
+    /// Indexed by operation, then by priority.
+    attempts: [[AttemptCounters; 4]; 5],
+    /// Indexed by operation. Includes queueing and retries.
+    durations: [Histogram; 5],
+    pub retries: Counter,
+    pub hedges: Counter,
+    pub throttled_attempts: Counter,
+    pub failed_attempts: Counter,
+    pub refused_queries: Counter,
+}
+
+struct AttemptCounters {
+    requests: Counter,
+    bytes: Counter,
+}
+
+impl Telemetry {
+    pub fn new() -> Self {
+        let create_counters = |operation: Operation, priority: Priority| {
+            let labels = [("operation", operation.as_str()), ("priority", priority.as_str())];
+            AttemptCounters {
+                requests: counter!("pagevec_store_requests_total", &labels),
+                bytes: counter!("pagevec_store_requested_bytes_total", &labels),
+            }
+        };
+        Self {
+            attempts: Operation::ALL
+                .map(|operation| Priority::ALL.map(|priority| create_counters(operation, priority))),
+            durations: Operation::ALL.map(
+                |operation| histogram!("pagevec_store_duration_seconds", "operation" => operation.as_str()),
+            ),
+            retries: counter!("pagevec_store_retries_total"),
+            hedges: counter!("pagevec_store_hedges_total"),
+            throttled_attempts: counter!("pagevec_store_throttled_requests_total"),
+            failed_attempts: counter!("pagevec_store_failed_requests_total"),
+            refused_queries: counter!("pagevec_store_refused_queries_total"),
+        }
+    }
+
+    pub fn record_attempt(&self, request: &Request) {
+        let counters = &self.attempts[request.operation as usize][request.priority as usize];
+        counters.requests.increment(1);
+        counters.bytes.increment(request.byte_count);
+    }
+
+    pub fn record_operation(&self, request: &Request, duration: Duration) {
+        self.durations[request.operation as usize].record(duration);
+    }
+}

@@ -1,0 +1,193 @@
+//! The store client that all other crates use.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStore;
+use object_store::client::ReqwestConnector;
+
+use crate::backend::Backend;
+use crate::range_cache::{RangeCache, RangeRequest};
+use crate::scheduler::{Operation, Request, Scheduler};
+use crate::{Environment, ObjectEntry, ObjectVersion, Priority, StoreConfig, StoreError};
+
+/// Longer ranges are read in parallel chunks, because one connection carries only about 90 MB/s.
+const RANGE_CHUNK_BYTES: u64 = 8 << 20;
+const PARALLEL_CHUNK_COUNT: usize = 8;
+/// The number of keys in one S3 listing page and in one S3 bulk delete.
+const KEYS_PER_REQUEST: usize = 1000;
+
+/// The result of a conditional write.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum SwapOutcome {
+    /// The object now has the new content and this version.
+    Applied(ObjectVersion),
+    /// The object did not have the expected version. This attempt wrote nothing, and never will.
+    Conflict,
+    /// The write may have been applied, or may be applied at any later time while the version still matches.
+    Unknown(StoreError),
+}
+
+/// A bucket prefix behind a request scheduler. Clones share the scheduler. Keys are relative to the prefix.
+#[derive(Clone)]
+pub struct Store(Arc<StoreState>);
+
+struct StoreState {
+    backend: Backend,
+    scheduler: Scheduler,
+    range_cache: RangeCache,
+    environment: Environment,
+}
+
+impl Store {
+    /// Opens the store of `config`, and refuses it unless [`Store::verify_conditional_writes`] passes.
+    pub async fn connect(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
+        let (client, prefix) = config.build_client(ReqwestConnector::default())?;
+        let store = Self::from_backend(Backend { client, prefix }, config.block_cache_bytes, environment);
+        store.verify_conditional_writes().await?;
+        Ok(store)
+    }
+
+    /// Wraps an in-process `client`. It can report throttling as a `Generic` error around a [`StoreError`].
+    pub fn new(client: Arc<dyn ObjectStore>, environment: Environment) -> Self {
+        Self::with_block_cache(client, 0, environment)
+    }
+
+    /// Like [`Store::new`], with the cache of [`StoreConfig::block_cache_bytes`].
+    pub fn with_block_cache(
+        client: Arc<dyn ObjectStore>,
+        capacity_bytes: u64,
+        environment: Environment,
+    ) -> Self {
+        Self::from_backend(Backend { client, prefix: String::new() }, capacity_bytes, environment)
+    }
+
+    pub(crate) fn from_backend(backend: Backend, block_cache_bytes: u64, environment: Environment) -> Self {
+        let scheduler = Scheduler::new(environment.clone());
+        let range_cache = RangeCache::new(block_cache_bytes);
+        Self(Arc::new(StoreState { backend, scheduler, range_cache, environment }))
+    }
+
+    /// Returns the environment that the store was created with.
+    pub fn environment(&self) -> &Environment {
+        &self.0.environment
+    }
+
+    /// Reads exactly `range` of an immutable object. A range that ends beyond the object is an error.
+    pub async fn get_range(
+        &self,
+        key: &str,
+        range: Range<u64>,
+        priority: Priority,
+    ) -> Result<Bytes, StoreError> {
+        if range.is_empty() {
+            return Ok(Bytes::new());
+        }
+        let request = RangeRequest { key: key.into(), range, priority };
+        self.0.range_cache.get_or_read(request, |request| self.clone().read_chunks(request)).await
+    }
+
+    async fn read_chunks(
+        self,
+        RangeRequest { key, range, priority }: RangeRequest,
+    ) -> Result<Bytes, StoreError> {
+        let StoreState { backend, scheduler, .. } = &*self.0;
+        let key = &*key;
+        let read_chunk = |start: u64| {
+            let chunk = start..range.end.min(start.saturating_add(RANGE_CHUNK_BYTES));
+            let request = Request { operation: Operation::Get, key, byte_count: chunk.end - start, priority };
+            scheduler.execute(request, move || backend.get_range(key, chunk.clone()))
+        };
+        let length = range.end - range.start;
+        if length <= RANGE_CHUNK_BYTES {
+            return read_chunk(range.start).await;
+        }
+        let starts = futures::stream::iter(range.clone().step_by(RANGE_CHUNK_BYTES as usize));
+        let mut chunks = starts.map(read_chunk).buffered(PARALLEL_CHUNK_COUNT);
+        let mut output = BytesMut::with_capacity(length as usize);
+        while let Some(chunk) = chunks.try_next().await? {
+            output.extend_from_slice(&chunk);
+        }
+        Ok(output.freeze())
+    }
+
+    /// Reads a whole small object, or returns `None` if it does not exist. The read starts after this call.
+    pub async fn get(
+        &self,
+        key: &str,
+        priority: Priority,
+    ) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
+        let request = Request { operation: Operation::Get, key, byte_count: 0, priority };
+        self.0.scheduler.execute(request, || self.0.backend.get(key)).await
+    }
+
+    /// Writes an object unconditionally. A retried or hedged attempt can be applied after this call returns.
+    pub async fn put(&self, key: &str, bytes: Bytes, priority: Priority) -> Result<(), StoreError> {
+        let request = Request { operation: Operation::Put, key, byte_count: bytes.len() as u64, priority };
+        self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await
+    }
+
+    /// Sends one conditional write. `expected` of `None` requires that the object does not exist.
+    pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ObjectVersion>) -> SwapOutcome {
+        let byte_count = bytes.len() as u64;
+        let request = Request { operation: Operation::Swap, key, byte_count, priority: Priority::Head };
+        match self.0.scheduler.execute(request, || self.0.backend.swap(key, bytes.clone(), expected)).await {
+            Ok(Some(version)) => SwapOutcome::Applied(version),
+            Ok(None) => SwapOutcome::Conflict,
+            Err(error) => SwapOutcome::Unknown(error),
+        }
+    }
+
+    /// Lists the objects at any depth under `directory` whose keys exceed `start_after`, in key order.
+    /// A listing is not a snapshot.
+    pub async fn list(
+        &self,
+        directory: &str,
+        start_after: Option<&str>,
+        limit: Option<usize>,
+        priority: Priority,
+    ) -> Result<Vec<ObjectEntry>, StoreError> {
+        let limit = limit.unwrap_or(usize::MAX);
+        let mut entries: Vec<ObjectEntry> = Vec::new();
+        while entries.len() < limit {
+            let page_size = KEYS_PER_REQUEST.min(limit - entries.len());
+            let cursor = entries.last().map(|entry| entry.key.as_str()).or(start_after);
+            let request = Request { operation: Operation::List, key: directory, byte_count: 0, priority };
+            let page = self
+                .0
+                .scheduler
+                .execute(request, || self.0.backend.list(directory, cursor, page_size))
+                .await?;
+            let is_last_page = page.len() < page_size;
+            entries.extend(page);
+            if is_last_page {
+                break;
+            }
+        }
+        Ok(entries)
+    }
+
+    /// Deletes `keys` in bulk requests. A missing object is not an error.
+    pub async fn delete(&self, keys: Vec<String>) -> Result<(), StoreError> {
+        for batch in keys.chunks(KEYS_PER_REQUEST) {
+            let priority = Priority::Background;
+            let request = Request { operation: Operation::Delete, key: &batch[0], byte_count: 0, priority };
+            self.0.scheduler.execute(request, || self.0.backend.delete(batch)).await?;
+        }
+        Ok(())
+    }
+
+    /// Call once per query, before any work. Refuses it during an outage, or if
+    /// [`Store::check_read_admission`] has recently refused most queries.
+    pub fn check_admission(&self) -> Result<(), StoreError> {
+        self.0.scheduler.check_admission()
+    }
+
+    /// Call immediately before a query's first read round. Refuses the whole round if any of `keys` has a
+    /// throttled prefix with a full queue, so that no read is spent on a query that cannot finish.
+    pub fn check_read_admission(&self, keys: impl IntoIterator<Item: AsRef<str>>) -> Result<(), StoreError> {
+        self.0.scheduler.check_read_admission(keys)
+    }
+}
