@@ -1,10 +1,22 @@
 //! Builds the layout of a run: scan blocks, the proximity graph and the storage order.
 
 mod adjacency;
+mod blocks;
+mod frame;
+mod graph;
+mod hierarchy;
+mod neighbors;
+mod partition;
+mod splitter;
+mod storage;
 
 pub use adjacency::Adjacency;
 use pagevec_vector::Metric;
 use serde::{Deserialize, Serialize};
+pub use splitter::Splitter;
+
+use self::adjacency::list_indexes;
+use self::frame::{Frame, Vectors};
 
 /// Upper bound on the number of records of one row, the primary record included.
 pub const MAX_RECORDS_PER_ROW: usize = 16;
@@ -18,7 +30,7 @@ pub struct LayoutOptions {
     pub group_row_count: usize,
     /// Target number of rows in a scan block.
     pub block_row_count: usize,
-    /// Maximum number of edges of a row.
+    /// Most edges of a row. Reachability repair may append two more.
     pub degree: usize,
     /// Upper bound on the mean number of additional records per row.
     pub copy_count: usize,
@@ -58,20 +70,44 @@ pub struct Layout {
     pub record_block_offsets: Vec<u32>,
 }
 
-/// Builds the layout of the row-major `vectors`.
-pub fn build_layout(vectors: &[f32], dimension: usize, _metric: Metric, options: &LayoutOptions) -> Layout {
-    let row_count = vectors.len() / dimension;
-    let cut = |count: usize, step: usize| -> Vec<u32> {
-        (0..count).step_by(step.max(1)).chain([count]).map(|offset| offset as u32).collect()
-    };
-    let block_offsets = cut(row_count, options.block_row_count);
-    let group_offsets = cut(block_offsets.len() - 1, options.group_row_count / options.block_row_count);
-    let segment_offsets = cut(group_offsets.len() - 1, options.segment_row_count / options.group_row_count);
-    let order: Vec<u32> = (0..row_count as u32).collect();
-    let mut edges = Adjacency::default();
-    order.iter().for_each(|position| edges.push(&[(position + 1) % row_count as u32]));
-    let (records, record_block_offsets) = (order.clone(), block_offsets.clone());
-    Layout { order, block_offsets, group_offsets, segment_offsets, edges, records, record_block_offsets }
+/// Builds the layout of the row-major `vectors`, which must be finite and hold at least one row.
+///
+/// Runs on the current rayon pool. The result does not depend on the thread count or the instruction set.
+pub fn build_layout(vectors: &[f32], dimension: usize, metric: Metric, options: &LayoutOptions) -> Layout {
+    let vectors = Vectors { values: vectors, dimension, metric };
+    lap("");
+    let frame = Frame::fit(vectors, &list_indexes(vectors.row_count()));
+    let (blocks, centroids) = blocks::build_blocks(vectors, &frame, options);
+    lap("blocks");
+    let block_sizes: Vec<u32> = blocks.iter().map(|rows| rows.len() as u32).collect();
+    let hierarchy = hierarchy::build_hierarchy(&centroids, &block_sizes, options);
+    drop(centroids);
+
+    // From here on, rows are named by their positions.
+    let mut ordered_blocks = Adjacency::default();
+    hierarchy.block_order.iter().for_each(|&block| ordered_blocks.push(blocks.get(block)));
+    let mut blocks = ordered_blocks;
+    let order = blocks.values().to_vec();
+    blocks.values_mut().iter_mut().zip(0..).for_each(|(row, position)| *row = position);
+    lap("hierarchy");
+    let matrix = frame.quantize_rows(vectors, &order);
+    lap("quantize");
+    let neighbors = neighbors::find_neighbors(&matrix, &blocks);
+    lap("neighbors");
+    let edges = graph::build_graph(&matrix, &neighbors, options.degree);
+    drop(matrix);
+    lap("repair");
+    let (record_block_offsets, records) = storage::build_storage_blocks(&neighbors, &blocks, options).into_parts();
+    lap("storage");
+    Layout {
+        order,
+        block_offsets: blocks.into_parts().0,
+        group_offsets: hierarchy.group_offsets,
+        segment_offsets: hierarchy.segment_offsets,
+        edges,
+        records,
+        record_block_offsets,
+    }
 }
 
 /// Returns an upper bound on the peak memory of a build per row, the `f32` input included.
@@ -79,26 +115,22 @@ pub fn estimate_build_bytes_per_row(dimension: usize) -> usize {
     5 * dimension + 1_024
 }
 
-/// Assigns vectors to spatially coherent children of about equal size.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Splitter {
-    dimension: usize,
-    child_count: usize,
+//TUNE
+macro_rules! t {
+    ($n:literal, $d:expr) => {{
+        static V: std::sync::LazyLock<f32> =
+            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
+        *V
+    }};
 }
-
-impl Splitter {
-    /// Trains a splitter with `child_count` children on the row-major `sample`.
-    pub fn train(_sample: &[f32], dimension: usize, _metric: Metric, child_count: usize, _seed: u64) -> Self {
-        Self { dimension, child_count }
-    }
-
-    /// Returns the number of children.
-    pub fn child_count(&self) -> usize {
-        self.child_count
-    }
-
-    /// Returns the child of each of the row-major `vectors`.
-    pub fn assign(&self, vectors: &[f32]) -> Vec<u32> {
-        (0..vectors.len() / self.dimension).map(|row| (row % self.child_count) as u32).collect()
-    }
+pub(crate) use t;
+fn lap(name: &str) {
+    static L: std::sync::Mutex<f64> = std::sync::Mutex::new(0.0);
+    if t!("LAP", 0.0) == 0.0 { return; }
+    let s = std::fs::read_to_string("/proc/self/stat").unwrap();
+    let f: Vec<&str> = s.split(' ').collect();
+    let c = (f[13].parse::<f64>().unwrap() + f[14].parse::<f64>().unwrap()) / 100.0;
+    let mut l = L.lock().unwrap();
+    if !name.is_empty() { eprint!("{name}={:.2} ", c - *l); }
+    *l = c;
 }

@@ -1,0 +1,84 @@
+//! Maps input vectors to the centered, well-scaled 8-bit rows that the build computes with.
+
+use pagevec_vector::{Cpu, Metric, QuantizedMatrix, normalize_vector};
+use serde::{Deserialize, Serialize};
+
+/// Rows that a frame is fitted to.
+const SAMPLE_ROW_COUNT: usize = 31;
+/// Bound on a mapped value. It keeps sums of 4,096 squares finite, whatever the outliers.
+const MAX_MAGNITUDE: f32 = 1e15;
+
+/// Borrowed row-major vectors.
+#[derive(Clone, Copy, Debug)]
+pub struct Vectors<'a> {
+    pub values: &'a [f32],
+    pub dimension: usize,
+    pub metric: Metric,
+}
+
+impl Vectors<'_> {
+    pub fn row_count(&self) -> usize {
+        self.values.len() / self.dimension
+    }
+
+    /// Copies `row` to `output`, normalized under the cosine metric.
+    fn load_row(&self, row: u32, output: &mut [f32]) {
+        output.copy_from_slice(&self.values[row as usize * self.dimension..][..self.dimension]);
+        if self.metric == Metric::Cosine {
+            normalize_vector(output);
+        }
+    }
+}
+
+/// A translation and a uniform scaling, which preserve the order of Euclidean distances.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Frame {
+    center: Vec<f32>,
+    gain: f32,
+}
+
+impl Frame {
+    /// Fits a frame to the non-empty `rows`. Medians keep outliers from taking the resolution of other rows.
+    pub fn fit(vectors: Vectors, rows: &[u32]) -> Self {
+        let (dimension, sample_count) = (vectors.dimension, rows.len().min(SAMPLE_ROW_COUNT));
+        let mut sample = vec![0.0; sample_count * dimension];
+        for (index, output) in sample.chunks_mut(dimension).enumerate() {
+            vectors.load_row(rows[index * rows.len() / sample_count], output);
+        }
+        let mut values = Vec::with_capacity(sample_count);
+        let center: Vec<f32> = (0..dimension)
+            .map(|axis| find_median(sample[axis..].iter().step_by(dimension).copied(), &mut values).unwrap_or(0.0))
+            .collect();
+        let magnitudes = sample.chunks(dimension).map(|row| {
+            row.iter().zip(&center).map(|(value, center)| (value - center).abs()).fold(0.0, f32::max)
+        });
+        let magnitude = find_median(magnitudes.filter(|magnitude| magnitude.is_normal()), &mut values);
+        Self { center, gain: magnitude.map_or(1.0, f32::recip) }
+    }
+
+    pub fn dimension(&self) -> usize {
+        self.center.len()
+    }
+
+    /// Maps and quantizes `rows`, in that order.
+    pub fn quantize_rows(&self, vectors: Vectors, rows: &[u32]) -> QuantizedMatrix {
+        QuantizedMatrix::from_fn(rows.len(), vectors.dimension, |index, output| {
+            vectors.load_row(rows[index], output);
+            Cpu::detect().vectorize(
+                #[inline(always)]
+                || {
+                    for (value, center) in output.iter_mut().zip(&self.center) {
+                        *value = ((*value - center) * self.gain).clamp(-MAX_MAGNITUDE, MAX_MAGNITUDE);
+                    }
+                },
+            );
+        })
+    }
+}
+
+fn find_median(values: impl Iterator<Item = f32>, buffer: &mut Vec<f32>) -> Option<f32> {
+    buffer.clear();
+    buffer.extend(values);
+    let middle = buffer.len().checked_sub(1)? / 2;
+    Some(*buffer.select_nth_unstable_by(middle, f32::total_cmp).1)
+}
