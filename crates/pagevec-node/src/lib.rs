@@ -1,1 +1,4 @@
 //! Query coordinator, segment owner, committer, indexer, membership and RPC.
+
+pub mod cluster;
+pub mod error;

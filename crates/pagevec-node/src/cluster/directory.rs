@@ -1,0 +1,140 @@
+//! The local view of the membership, merged from heartbeat listings and direct announcements.
+//!
+//! No clock is read. A node expires when its heartbeat object is unchanged in several successive
+//! listings, and listings count only while the store works. So clock skew, a local pause and a store
+//! outage expire nobody.
+
+use std::collections::BTreeMap;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use pagevec_storage::{ObjectEntry, ObjectVersion};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::member::{Member, MemberState, NodeId};
+
+pub const HEARTBEAT_DIRECTORY: &str = "nodes";
+const FORMAT_VERSION: u8 = 1;
+/// The number of successive listings without a new heartbeat after which a node expires.
+pub const EXPIRY_LISTING_COUNT: u32 = 4;
+
+/// The key holds the whole record, with a format version and a checksum, so that one LIST describes
+/// every node.
+pub fn format_heartbeat_key(member: &Member) -> String {
+    let record = postcard::to_allocvec(&(FORMAT_VERSION, member)).expect("a member is serializable");
+    let checksum = xxh3_64(&record) as u32;
+    format!("{HEARTBEAT_DIRECTORY}/{checksum:08x}.{}", BASE64_URL_SAFE_NO_PAD.encode(record))
+}
+
+fn parse_heartbeat_key(key: &str) -> Option<Member> {
+    let record = BASE64_URL_SAFE_NO_PAD.decode(key.rsplit_once('.')?.1).ok()?;
+    let (_, member): (u8, Member) = postcard::from_bytes(&record).ok()?;
+    (format_heartbeat_key(&member) == key).then_some(member)
+}
+
+struct Entry {
+    member: Member,
+    /// The node's objects in the last listing. There are two while it changes state.
+    heartbeats: Vec<(String, ObjectVersion)>,
+    unchanged_listing_count: u32,
+    /// Whether its address has refused a connection since its last sign of life.
+    is_stopped: bool,
+}
+
+impl Entry {
+    fn record_sign_of_life(&mut self) {
+        (self.unchanged_listing_count, self.is_stopped) = (0, false);
+    }
+
+    fn is_expired(&self) -> bool {
+        self.unchanged_listing_count >= EXPIRY_LISTING_COUNT
+    }
+}
+
+pub struct Directory {
+    pub local: Member,
+    peers: BTreeMap<NodeId, Entry>,
+}
+
+impl Directory {
+    pub fn new(local: Member) -> Self {
+        Self { local, peers: BTreeMap::new() }
+    }
+
+    /// Records what a live peer has said about itself.
+    pub fn record_announcement(&mut self, member: Member) {
+        if member.id != self.local.id {
+            self.merge_record(member).record_sign_of_life();
+        }
+    }
+
+    /// Removes a peer from the view until it shows a sign of life.
+    pub fn mark_stopped(&mut self, id: NodeId) {
+        self.peers.entry(id).and_modify(|entry| entry.is_stopped = true);
+    }
+
+    /// Records a listing of the heartbeats. It advances expiry only if `is_periodic`.
+    pub fn record_listing(&mut self, objects: Vec<ObjectEntry>, is_periodic: bool) {
+        let mut listed = FxHashMap::<NodeId, Vec<_>>::default();
+        for object in objects {
+            if let Some(member) = parse_heartbeat_key(&object.key).filter(|member| member.id != self.local.id)
+            {
+                listed.entry(member.id).or_default().push((object.key, object.version));
+                self.merge_record(member);
+            }
+        }
+        self.peers.retain(|id, entry| {
+            let heartbeats = listed.remove(id).unwrap_or_default();
+            if heartbeats.iter().any(|heartbeat| !entry.heartbeats.contains(heartbeat)) {
+                entry.record_sign_of_life();
+            } else if is_periodic {
+                entry.unchanged_listing_count += 1;
+            }
+            entry.heartbeats = heartbeats;
+            !(entry.is_expired() && entry.heartbeats.is_empty())
+        });
+    }
+
+    fn merge_record(&mut self, member: Member) -> &mut Entry {
+        let state = member.state;
+        let new_entry =
+            Entry { member, heartbeats: Vec::new(), unchanged_listing_count: 0, is_stopped: false };
+        let entry = self.peers.entry(new_entry.member.id).or_insert(new_entry);
+        entry.member.state = entry.member.state.max(state);
+        entry
+    }
+
+    /// The live nodes in slot order. Of several processes in one slot, only the newest counts.
+    pub fn list_members(&self) -> Vec<Member> {
+        let mut newest_by_slot = BTreeMap::<u64, &Member>::new();
+        let live_entries = self.peers.values().filter(|entry| !entry.is_stopped && !entry.is_expired());
+        for member in live_entries.map(|entry| &entry.member) {
+            let newest = newest_by_slot.entry(member.slot).or_insert(member);
+            if member.generation >= newest.generation {
+                *newest = member;
+            }
+        }
+        newest_by_slot.insert(self.local.slot, &self.local);
+        newest_by_slot.into_values().filter(|member| member.state != MemberState::Left).cloned().collect()
+    }
+
+    /// The generation that makes the local node replace every known process in its slot.
+    pub fn compute_next_generation(&self) -> u64 {
+        let predecessors = self.peers.values().filter(|entry| entry.member.slot == self.local.slot);
+        predecessors.map(|entry| entry.member.generation + 1).max().unwrap_or(0)
+    }
+
+    /// The heartbeat objects that the local node should delete: those of its predecessors, and, on one
+    /// node of the cluster, those of expired nodes. A node that was only paused writes its object again.
+    pub fn list_stale_keys(&self) -> Vec<String> {
+        let local = &self.local;
+        let is_cleaner = self.list_members().first().is_some_and(|member| member.id == local.id);
+        let is_predecessor =
+            |member: &Member| member.slot == local.slot && member.generation < local.generation;
+        (self.peers.values())
+            .filter(|entry| is_predecessor(&entry.member) || (is_cleaner && entry.is_expired()))
+            .flat_map(|entry| entry.heartbeats.iter().map(|(key, _)| key.clone()))
+            .collect()
+    }
+}

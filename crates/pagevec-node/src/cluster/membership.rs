@@ -1,0 +1,158 @@
+//! Joining, leaving and heartbeats.
+//!
+//! The bucket is the source of the membership: each node makes one PUT and one LIST per interval,
+//! whatever the size of the cluster. Changes of state are also announced directly, so that they take
+//! effect at once. Membership only steers requests; no safety property depends on it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use pagevec_storage::{Priority, seal};
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+
+use super::directory::{Directory, HEARTBEAT_DIRECTORY, format_heartbeat_key};
+use super::{Cluster, Member, MemberState, Rpc};
+use crate::error::Error;
+
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+const BROADCAST_CONCURRENCY: usize = 64;
+
+/// Tells a peer the sender's record. The reply is the peer's record.
+#[derive(Clone, Serialize, Deserialize)]
+struct Announce(Member);
+
+impl Rpc for Announce {
+    const METHOD: &'static str = "cluster.announce";
+    type Reply = Member;
+}
+
+/// What the local node has stored under [`HEARTBEAT_DIRECTORY`].
+#[derive(Default)]
+pub struct HeartbeatWriter {
+    /// Every key that a PUT was sent to and that is not known to be deleted.
+    keys: Vec<String>,
+    /// Makes each body unique, because an ETag may be a hash of the body.
+    sequence_number: u64,
+}
+
+impl Cluster {
+    /// Makes the node a member, in the state [`MemberState::Joining`].
+    pub async fn join(self: &Arc<Self>) -> Result<(), Error> {
+        let cluster = self.clone();
+        self.register(move |Announce(member)| {
+            cluster.update_directory(|directory| directory.record_announcement(member));
+            std::future::ready(Ok(cluster.local()))
+        });
+        // Each node writes before it lists, so of two nodes that start together at least one sees the
+        // other and announces itself.
+        self.write_heartbeat().await?;
+        self.list_heartbeats(false).await?;
+        self.announce().await;
+        self.spawn(self.clone().send_heartbeats());
+        Ok(())
+    }
+
+    /// Advances the state of the local node, and tells the peers and the bucket.
+    pub async fn set_state(self: &Arc<Self>, state: MemberState) {
+        self.update_directory(|directory| directory.local.state = directory.local.state.max(state));
+        if let ((), Err(error)) = tokio::join!(biased; self.announce(), self.write_heartbeat()) {
+            tracing::warn!(%error, ?state, "cannot store the new state of this node");
+        }
+    }
+
+    /// Removes the node from the membership. It still answers calls until [`Self::stop`].
+    pub async fn leave(self: &Arc<Self>) {
+        self.set_state(MemberState::Left).await;
+    }
+
+    /// Calls each of `members`, and returns the replies of those that answered.
+    pub async fn broadcast<R: Rpc + Clone + Sync>(
+        self: &Arc<Self>,
+        members: Vec<Member>,
+        request: R,
+        timeout: Duration,
+    ) -> Vec<R::Reply> {
+        let request = &request;
+        futures::stream::iter(members)
+            .map(|member| async move { self.call(&member, request.clone(), timeout).await })
+            .buffer_unordered(BROADCAST_CONCURRENCY)
+            .filter_map(|result| std::future::ready(result.ok()))
+            .collect()
+            .await
+    }
+
+    async fn announce(self: &Arc<Self>) {
+        let peers = self.members().iter().filter(|member| !self.is_local(member)).cloned().collect();
+        let replies = self.broadcast(peers, Announce(self.local()), ANNOUNCEMENT_TIMEOUT).await;
+        self.update_directory(|directory| {
+            replies.into_iter().for_each(|member| directory.record_announcement(member));
+        });
+    }
+
+    async fn send_heartbeats(self: Arc<Self>) {
+        loop {
+            // Jitter spreads the requests of nodes that started together.
+            sleep(self.heartbeat_interval.mul_f64(0.9 + 0.2 * self.environment.random_fraction())).await;
+            if let Err(error) = self.run_heartbeat_round().await {
+                tracing::warn!(%error, "heartbeat failed; the membership is kept as it is");
+            }
+        }
+    }
+
+    /// A failed write ends the round, because the peers' writes may be failing too.
+    async fn run_heartbeat_round(&self) -> Result<(), Error> {
+        self.write_heartbeat().await?;
+        self.list_heartbeats(true).await?;
+        self.peers.write().retain(|_, peer| peer.is_in_use() || Arc::strong_count(peer) > 1);
+        let stale_keys = self.directory.lock().list_stale_keys();
+        self.delete_keys(stale_keys).await
+    }
+
+    /// Stores the current record of the local node, and deletes its earlier records.
+    async fn write_heartbeat(&self) -> Result<(), Error> {
+        let mut writer = self.heartbeat_writer.lock().await;
+        let local = self.local();
+        let key = format_heartbeat_key(&local);
+        if local.state != MemberState::Left {
+            if !writer.keys.contains(&key) {
+                writer.keys.push(key.clone());
+            }
+            writer.sequence_number += 1;
+            self.store.put(&key, seal(&key, &writer.sequence_number), Priority::Head).await?;
+        }
+        self.delete_keys(writer.keys.iter().filter(|&other| *other != key).cloned().collect()).await?;
+        writer.keys.retain(|other| *other == key);
+        Ok(())
+    }
+
+    pub(super) async fn list_heartbeats(&self, is_periodic: bool) -> Result<(), Error> {
+        let objects = self.store.list(HEARTBEAT_DIRECTORY, None, None, Priority::Head).await?;
+        self.update_directory(|directory| directory.record_listing(objects, is_periodic));
+        Ok(())
+    }
+
+    async fn delete_keys(&self, keys: Vec<String>) -> Result<(), Error> {
+        if !keys.is_empty() {
+            self.store.delete(keys).await?;
+        }
+        Ok(())
+    }
+
+    /// Applies `update`, and notifies the watchers if the members have changed.
+    pub(super) fn update_directory(&self, update: impl FnOnce(&mut Directory)) {
+        let mut directory = self.directory.lock();
+        update(&mut directory);
+        let members = directory.list_members();
+        self.members.send_if_modified(|current| {
+            let has_changed = **current != members;
+            if has_changed {
+                tracing::debug!(member_count = members.len(), "membership changed");
+                metrics::gauge!("pagevec_cluster_members").set(members.len() as f64);
+                *current = Arc::new(members);
+            }
+            has_changed
+        });
+    }
+}

@@ -1,0 +1,231 @@
+//! Membership, failure detection and calls between nodes.
+
+mod directory;
+mod frames;
+mod handshake;
+mod member;
+mod membership;
+mod memory_network;
+mod peer;
+mod rpc;
+mod server;
+#[cfg(test)]
+mod tests;
+mod transport;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use pagevec_storage::{Environment, Store};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
+
+use self::directory::Directory;
+use self::handshake::Authenticator;
+pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_score};
+use self::membership::HeartbeatWriter;
+pub use self::memory_network::MemoryNetwork;
+pub use self::peer::Health;
+use self::peer::Peer;
+use self::rpc::HandlerTable;
+pub use self::rpc::Rpc;
+pub use self::transport::{Stream, StreamReader, StreamWriter, TcpTransport, Transport};
+use crate::error::{Error, ErrorCode};
+
+/// How the local node presents itself to the cluster.
+#[derive(Clone, Debug)]
+pub struct ClusterConfig {
+    pub role: Role,
+    /// The memory budget that placement may fill.
+    pub memory_bytes: u64,
+    /// Unique on its host. A node that restarts with the same value replaces its predecessor.
+    pub http_address: String,
+    /// The time between two heartbeats. A silent node expires after about four intervals.
+    pub heartbeat_interval: Duration,
+}
+
+impl ClusterConfig {
+    pub fn new(role: Role, memory_bytes: u64, http_address: String) -> Self {
+        Self { role, memory_bytes, http_address, heartbeat_interval: Duration::from_secs(5) }
+    }
+}
+
+/// The local node's connection to the cluster.
+///
+/// The life cycle is [`start`](Self::start), [`register`](Self::register), [`join`](Self::join),
+/// [`leave`](Self::leave), [`stop`](Self::stop). Skipping `leave` looks like a crash to the peers.
+pub struct Cluster {
+    local_id: NodeId,
+    heartbeat_interval: Duration,
+    store: Store,
+    environment: Environment,
+    transport: Arc<dyn Transport>,
+    authenticator: Authenticator,
+    handlers: HandlerTable,
+    directory: Mutex<Directory>,
+    members: watch::Sender<Arc<Vec<Member>>>,
+    heartbeat_writer: tokio::sync::Mutex<HeartbeatWriter>,
+    peers: RwLock<FxHashMap<NodeId, Arc<Peer>>>,
+    stopped: CancellationToken,
+}
+
+impl Cluster {
+    /// Reads the cluster secret and the membership, and accepts connections. Other nodes do not learn
+    /// of this one until it joins.
+    pub async fn start(
+        config: ClusterConfig,
+        store: Store,
+        environment: Environment,
+        transport: Arc<dyn Transport>,
+    ) -> Result<Arc<Self>, Error> {
+        let rpc_address = transport.get_address();
+        let local = Member {
+            id: NodeId(environment.random_u64()),
+            role: config.role,
+            state: MemberState::Joining,
+            memory_bytes: config.memory_bytes,
+            slot: Member::compute_slot(&rpc_address, &config.http_address),
+            generation: 0,
+            rpc_address: rpc_address.into(),
+            http_address: config.http_address.into(),
+        };
+        let cluster = Arc::new(Self {
+            local_id: local.id,
+            heartbeat_interval: config.heartbeat_interval,
+            authenticator: Authenticator::load(&store, local.id, environment.clone()).await?,
+            store,
+            environment,
+            transport,
+            handlers: HandlerTable::default(),
+            directory: Mutex::new(Directory::new(local)),
+            members: watch::Sender::default(),
+            heartbeat_writer: tokio::sync::Mutex::default(),
+            peers: RwLock::default(),
+            stopped: CancellationToken::new(),
+        });
+        cluster.list_heartbeats(false).await?;
+        cluster
+            .update_directory(|directory| directory.local.generation = directory.compute_next_generation());
+        cluster.spawn(server::accept_connections(cluster.clone()));
+        Ok(cluster)
+    }
+
+    /// Closes all connections, ends the tasks of [`Self::spawn`] and drops the handlers.
+    pub fn stop(&self) {
+        self.stopped.cancel();
+        self.handlers.clear();
+    }
+
+    /// Runs `task` in the background until it ends or the node stops.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let stopped = self.stopped.clone();
+        tokio::spawn(async move {
+            tokio::select! {
+                biased;
+                () = stopped.cancelled() => {}
+                () = task => {}
+            }
+        });
+    }
+
+    /// Sets the handler of one call. Its future is dropped if the caller gives up or disconnects, so
+    /// work that must finish belongs in a task of its own.
+    pub fn register<R, F>(&self, handler: impl Fn(R) -> F + Send + Sync + 'static)
+    where
+        R: Rpc,
+        F: Future<Output = Result<R::Reply, Error>> + Send + 'static,
+    {
+        self.handlers
+            .insert::<R>(Arc::new(move |request| handler(request).boxed()), self.environment.clone());
+    }
+
+    /// Calls `member`, which may be the local node. The request is sent at most once.
+    ///
+    /// Fails with [`ErrorCode::NodeUnreachable`] when `timeout` passes or, earlier, when the peer is
+    /// suspected. The handler may have run in both cases.
+    pub async fn call<R: Rpc>(
+        self: &Arc<Self>,
+        member: &Member,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Reply, Error> {
+        let exchange = async {
+            if self.is_local(member) {
+                return self.handlers.handle_local(request).await;
+            }
+            let payload = rpc::encode_request(request, &self.environment).await?;
+            let reply = self.get_peer(member).call(self, payload, timeout).await?;
+            rpc::decode_reply::<R>(reply, &self.environment).await
+        };
+        tokio::time::timeout(timeout, exchange).await.unwrap_or_else(|_| {
+            let (method, address) = (R::METHOD, &member.http_address);
+            let message = format!("the node {address} did not answer {method} within {timeout:?}");
+            Err(Error::new(ErrorCode::NodeUnreachable, message))
+        })
+    }
+
+    fn get_peer(&self, member: &Member) -> Arc<Peer> {
+        if let Some(peer) = self.peers.read().get(&member.id) {
+            return peer.clone();
+        }
+        self.peers.write().entry(member.id).or_insert_with(|| Arc::new(Peer::new(member.clone()))).clone()
+    }
+
+    /// The current record of the local node.
+    pub fn local(&self) -> Member {
+        self.directory.lock().local.clone()
+    }
+
+    pub fn is_local(&self, member: &Member) -> bool {
+        member.id == self.local_id
+    }
+
+    /// The live nodes, the local one and suspected ones included, in the same order on every node.
+    pub fn members(&self) -> Arc<Vec<Member>> {
+        self.members.borrow().clone()
+    }
+
+    /// Observes the changes of [`Self::members`].
+    pub fn watch_members(&self) -> watch::Receiver<Arc<Vec<Member>>> {
+        self.members.subscribe()
+    }
+
+    pub fn get_health(&self, member: &Member) -> Health {
+        self.peers.read().get(&member.id).map_or(Health::Responsive, |peer| peer.get_health())
+    }
+
+    /// The members that do the work of `role`, in rendezvous order for `key`. Members that are joining
+    /// or leaving follow the active ones, and suspected members come last.
+    pub fn rank(&self, key: &str, role: Role) -> Vec<Member> {
+        let key_hash = xxh3_64(key.as_bytes());
+        let mut members: Vec<_> =
+            self.members().iter().filter(|member| member.role.includes(role)).cloned().collect();
+        members.sort_by_cached_key(|member| self.compute_rank_key(member, key_hash));
+        members
+    }
+
+    /// The first member of [`Self::rank`], cheap enough to compute for every query.
+    pub fn elect(&self, key: &str, role: Role) -> Option<Member> {
+        let key_hash = xxh3_64(key.as_bytes());
+        let members = self.members();
+        let mut best = None;
+        for member in members.iter().filter(|member| member.role.includes(role)) {
+            // The health is looked up only for a member that could win.
+            let lower_bound = (false, false, compute_rendezvous_score(member.slot, key_hash));
+            if best.is_none_or(|(best_key, _)| lower_bound < best_key) {
+                let rank_key = self.compute_rank_key(member, key_hash);
+                best = best.filter(|(best_key, _)| *best_key <= rank_key).or(Some((rank_key, member)));
+            }
+        }
+        best.map(|(_, member)| member.clone())
+    }
+
+    fn compute_rank_key(&self, member: &Member, key_hash: u64) -> (bool, bool, u32) {
+        let is_suspected = self.get_health(member) == Health::Suspected;
+        (is_suspected, member.state != MemberState::Active, compute_rendezvous_score(member.slot, key_hash))
+    }
+}

@@ -1,0 +1,108 @@
+//! The accepting side of connections: runs one task per request.
+
+use std::io;
+use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+
+use super::Cluster;
+use super::frames::{Message, MessageKind, MessageReceiver, MessageSender};
+use super::peer::IDLE_TIMEOUT;
+use super::rpc::encode_error;
+use super::transport::Stream;
+use crate::error::{Error, ErrorCode};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// The pause after a failed accept, which usually means that no file descriptor is free.
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MAX_CALLS_PER_CONNECTION: usize = 16_384;
+
+pub async fn accept_connections(cluster: Arc<Cluster>) {
+    loop {
+        match cluster.transport.accept().await {
+            Ok(stream) => {
+                let connection = serve_connection(cluster.clone(), stream);
+                cluster.spawn(connection.map(|error| tracing::debug!(%error, "incoming connection ended")));
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+struct Connection {
+    sender: MessageSender,
+    running_calls: Mutex<FxHashMap<u64, AbortHandle>>,
+}
+
+/// Returns the reason why the connection ended.
+async fn serve_connection(cluster: Arc<Cluster>, mut stream: Stream) -> io::Error {
+    let handshake = timeout(HANDSHAKE_TIMEOUT, cluster.authenticator.respond(&mut stream)).await;
+    if let Err(error) = handshake.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+        return error;
+    }
+    let connection = scopeguard::guard(Arc::new(Connection::default()), |connection| {
+        let running_calls = std::mem::take(&mut *connection.running_calls.lock());
+        running_calls.values().for_each(AbortHandle::abort);
+    });
+    tokio::select! {
+        biased;
+        error = connection.sender.run(stream.writer) => error,
+        error = receive_requests(&cluster, &connection, MessageReceiver::new(stream.reader)) => error,
+    }
+}
+
+async fn receive_requests(
+    cluster: &Arc<Cluster>,
+    connection: &Arc<Connection>,
+    mut receiver: MessageReceiver,
+) -> io::Error {
+    loop {
+        // A live caller sends pings or closes an idle connection, so a longer silence means that its
+        // machine is gone.
+        let message = match timeout(3 * IDLE_TIMEOUT, receiver.receive_frame()).await {
+            Ok(Ok(Some(message))) => message,
+            Ok(Ok(None)) => continue,
+            Ok(Err(error)) => return error,
+            Err(elapsed) => return elapsed.into(),
+        };
+        match message.kind {
+            MessageKind::Request => start_call(cluster, connection, message),
+            MessageKind::Cancel => {
+                let task = connection.running_calls.lock().remove(&message.call_id);
+                task.inspect(|task| task.abort());
+            }
+            MessageKind::Ping => connection.sender.send(Message { kind: MessageKind::Pong, ..message }),
+            kind => return io::Error::other(format!("a caller sent a {kind:?} message")),
+        }
+    }
+}
+
+fn start_call(cluster: &Arc<Cluster>, connection: &Arc<Connection>, request: Message) {
+    let call_id = request.call_id;
+    // The lock is held until the task is recorded, so the task cannot remove its entry earlier.
+    let mut running_calls = connection.running_calls.lock();
+    if running_calls.len() >= MAX_CALLS_PER_CONNECTION {
+        let message = format!("{MAX_CALLS_PER_CONNECTION} calls from this node are already running");
+        let payload = encode_error(Error::new(ErrorCode::Overloaded, message));
+        return connection.sender.send(Message { kind: MessageKind::Reply, call_id, payload });
+    }
+    let (cluster, connection) = (cluster.clone(), connection.clone());
+    let task = tokio::spawn(async move {
+        let reply = AssertUnwindSafe(cluster.handlers.handle_remote(request.payload)).catch_unwind().await;
+        let payload =
+            reply.unwrap_or_else(|_| encode_error(Error::new(ErrorCode::Internal, "the handler panicked")));
+        connection.sender.send(Message { kind: MessageKind::Reply, call_id, payload });
+        connection.running_calls.lock().remove(&call_id);
+    });
+    running_calls.insert(call_id, task.abort_handle());
+}

@@ -1,0 +1,240 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytes::Bytes;
+use object_store::memory::InMemory;
+use pagevec_storage::Priority;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+const TIMEOUT: Duration = Duration::from_secs(10);
+/// Longer than the expiry of a silent node and the removal of its heartbeat.
+const EXPIRY_DELAY: Duration = Duration::from_secs(45);
+
+#[derive(Serialize, Deserialize)]
+struct Echo {
+    payload: Bytes,
+    delay: Duration,
+}
+
+impl Rpc for Echo {
+    const METHOD: &'static str = "test.echo";
+    type Reply = Bytes;
+}
+
+fn create_echo(delay: Duration) -> Echo {
+    Echo { payload: Bytes::from_static(b"payload"), delay }
+}
+
+struct Fixture {
+    network: Arc<MemoryNetwork>,
+    store: Store,
+    running_handler_count: Arc<AtomicUsize>,
+}
+
+impl Fixture {
+    fn new() -> Self {
+        let store = Store::new(Arc::new(InMemory::new()), Environment::simulated(1));
+        let network = MemoryNetwork::new(Duration::from_millis(1));
+        Self { network, store, running_handler_count: Arc::default() }
+    }
+
+    async fn start_node_with(
+        &self,
+        name: &str,
+        store: &Store,
+        transport: Arc<dyn Transport>,
+    ) -> Arc<Cluster> {
+        let config = ClusterConfig::new(Role::All, 1 << 30, format!("{name}:80"));
+        let cluster =
+            Cluster::start(config, store.clone(), store.environment().clone(), transport).await.unwrap();
+        let running_handler_count = self.running_handler_count.clone();
+        cluster.register(move |request: Echo| {
+            running_handler_count.fetch_add(1, Ordering::Relaxed);
+            let guard = scopeguard::guard(running_handler_count.clone(), |count| {
+                count.fetch_sub(1, Ordering::Relaxed);
+            });
+            async move {
+                let _guard = guard;
+                sleep(request.delay).await;
+                Ok(request.payload)
+            }
+        });
+        cluster.join().await.unwrap();
+        cluster.set_state(MemberState::Active).await;
+        cluster
+    }
+
+    async fn start_node(&self, name: &str) -> Arc<Cluster> {
+        self.start_node_with(name, &self.store, self.network.bind(&format!("{name}:1"))).await
+    }
+
+    async fn start_nodes(&self, count: usize) -> Vec<Arc<Cluster>> {
+        let names: Vec<_> = (0..count).map(|index| format!("node{index}")).collect();
+        futures::future::join_all(names.iter().map(|name| self.start_node(name))).await
+    }
+
+    async fn count_heartbeats(&self) -> usize {
+        self.store.list("nodes", None, None, Priority::Head).await.unwrap().len()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_together_agree_and_then_stay_silent() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(20).await;
+    for node in &nodes {
+        assert_eq!(node.members().len(), 20);
+        assert_eq!(node.members(), nodes[0].members());
+        assert_eq!(node.elect("key", Role::Query).as_ref(), nodes[0].rank("key", Role::Query).first());
+    }
+    sleep(Duration::from_secs(1)).await;
+    let delivered_bytes = fixture.network.get_delivered_bytes();
+    sleep(Duration::from_secs(600)).await;
+    assert_eq!(fixture.network.get_delivered_bytes(), delivered_bytes);
+    assert_eq!(fixture.count_heartbeats().await, 20);
+    // The idle connections have been closed, which must not count as a failure.
+    nodes[0].call(&nodes[1].local(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leave_takes_effect_at_once() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(3).await;
+    nodes[2].leave().await;
+    assert_eq!(nodes[0].members().len(), 2);
+    assert_eq!(fixture.count_heartbeats().await, 2);
+    sleep(EXPIRY_DELAY).await;
+    assert_eq!(nodes[0].members().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_silent_node_expires_and_its_heartbeat_is_deleted() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(3).await;
+    fixture.network.isolate("node2:1");
+    nodes[2].stop();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(nodes[0].members().len(), 3);
+    sleep(EXPIRY_DELAY).await;
+    assert_eq!(nodes[0].members().len(), 2);
+    assert_eq!(fixture.count_heartbeats().await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_connection_removes_the_node_at_once() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(2).await;
+    fixture.network.unbind("node1:1");
+    nodes[1].stop();
+    let error = nodes[0].call(&nodes[1].local(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::NodeUnreachable);
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(nodes[0].members().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_node_replaces_its_predecessor() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(2).await;
+    fixture.network.isolate("node1:1");
+    nodes[1].stop();
+    let successor = fixture.start_node_with("node1", &fixture.store, fixture.network.bind("node1:2")).await;
+    assert_eq!(successor.local().slot, nodes[1].local().slot);
+    assert_eq!(nodes[0].members().len(), 2);
+    assert!(nodes[0].members().contains(&successor.local()));
+    sleep(Duration::from_secs(6)).await;
+    assert_eq!(fixture.count_heartbeats().await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_one_way_partition_fails_calls_early_and_a_probe_recovers() {
+    for (source, destination) in [("node0:1", "node1:1"), ("node1:1", "node0:1")] {
+        let fixture = Fixture::new();
+        let nodes = fixture.start_nodes(2).await;
+        let peer = nodes[1].local();
+        fixture.network.block_link(source, destination);
+        let start = Instant::now();
+        let error = nodes[0].call(&peer, create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::NodeUnreachable);
+        assert!(start.elapsed() < Duration::from_secs(1), "{:?}", start.elapsed());
+        for key in ["a", "b", "c", "d"] {
+            assert_eq!(nodes[0].elect(key, Role::Query), Some(nodes[0].local()));
+        }
+        sleep(EXPIRY_DELAY).await;
+        assert_eq!(nodes[0].get_health(&peer), Health::Suspected);
+        fixture.network.heal();
+        sleep(Duration::from_secs(2)).await;
+        nodes[0].call(&peer, create_echo(Duration::ZERO), TIMEOUT).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_call_survives_a_short_partition() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(2).await;
+    let peer = nodes[1].local();
+    let call = nodes[0].call(&peer, create_echo(Duration::from_secs(300)), Duration::from_secs(600));
+    let partition = async {
+        sleep(Duration::from_secs(100)).await;
+        assert_eq!(nodes[0].get_health(&peer), Health::Responsive);
+        fixture.network.isolate("node1:1");
+        sleep(Duration::from_secs(3)).await;
+        assert_eq!(nodes[0].get_health(&peer), Health::Suspected);
+        fixture.network.heal();
+    };
+    tokio::join!(call, partition).0.unwrap();
+    assert_eq!(nodes[0].get_health(&peer), Health::Responsive);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timeout_cancels_the_remote_handler() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(2).await;
+    let error = nodes[0].call(&nodes[1].local(), create_echo(10 * TIMEOUT), TIMEOUT).await.unwrap_err();
+    assert!(error.message.contains("did not answer test.echo within 10s"), "{error}");
+    assert_eq!(fixture.running_handler_count.load(Ordering::Relaxed), 1);
+    sleep(Duration::from_millis(10)).await;
+    assert_eq!(fixture.running_handler_count.load(Ordering::Relaxed), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_of_another_bucket_is_rejected() {
+    let fixture = Fixture::new();
+    let node = fixture.start_node("node").await;
+    let other_store = Store::new(Arc::new(InMemory::new()), Environment::simulated(2));
+    let stranger = fixture.start_node_with("other", &other_store, fixture.network.bind("other:1")).await;
+    let error = stranger.call(&node.local(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
+    assert!(error.message.contains("does not know cluster/secret"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_caller_with_a_wrong_proof_is_disconnected() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+    let fixture = Fixture::new();
+    let _node = fixture.start_node("node").await;
+    let mut stream = fixture.network.bind("other:1").connect("node:1").await.unwrap();
+    let ping_frame = [0, 0, 0, 0, 3, 1, 0, 0, 0, 0, 0, 0, 0, 0];
+    stream.writer.write_all(&[&b"pagevec\x01"[..], &[0; 64], &ping_frame].concat()).await.unwrap();
+    let received_bytes = stream.reader.read_to_end(&mut Vec::new()).await.unwrap();
+    assert_eq!(received_bytes, 8 + 32 + 32, "only the node id, its nonce and its proof");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn tcp_carries_small_and_large_messages_concurrently() {
+    let fixture = Fixture::new();
+    let mut nodes = Vec::new();
+    for name in ["first", "second"] {
+        let transport = TcpTransport::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap();
+        nodes.push(fixture.start_node_with(name, &fixture.store, Arc::new(transport)).await);
+    }
+    let (caller, peer) = (&nodes[0], &nodes[1].local());
+    let calls = (0..200_usize).map(|index| async move {
+        let payload = Bytes::from(vec![index as u8; if index % 100 == 0 { 8 << 20 } else { index * 500 }]);
+        let request = Echo { payload: payload.clone(), delay: Duration::ZERO };
+        assert_eq!(caller.call(peer, request, 100 * TIMEOUT).await.unwrap(), payload);
+    });
+    futures::future::join_all(calls).await;
+}

@@ -1,0 +1,68 @@
+//! The error type of every node operation, shaped by what the caller should do next.
+
+use pagevec_storage::StoreError;
+use serde::{Deserialize, Serialize};
+
+/// The result of a node operation.
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// A failure with a stable code and a message that names the cause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    /// What the caller should do next.
+    pub code: ErrorCode,
+    /// The cause, with its parameters and values.
+    pub message: String,
+}
+
+/// The stable error codes. After any code but `OutcomeUnknown`, a write has taken no effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ErrorCode {
+    /// The request is wrong and must be changed.
+    InvalidInput,
+    /// The namespace does not exist.
+    NamespaceNotFound,
+    /// The import or export does not exist, was cancelled or has expired.
+    JobNotFound,
+    /// The node has no capacity for the request now. Retry later.
+    Overloaded,
+    /// The unindexed log is full. Retry later.
+    WriteBacklog,
+    /// The store limits the request rate. Retry later.
+    StoreThrottled,
+    /// The store failed or did not answer in time. Retry later.
+    StoreUnavailable,
+    /// Another node failed or did not answer in time. Retry.
+    NodeUnreachable,
+    /// The request did not finish within its deadline. Retry.
+    DeadlineExceeded,
+    /// An object of the version being read has been collected. Retry.
+    VersionRetired,
+    /// The write may or may not take effect. Repeating it can undo a later write to the same id.
+    OutcomeUnknown,
+    /// Stored bytes failed verification on every attempt.
+    CorruptData,
+    /// A defect in pagevec.
+    Internal,
+}
+
+impl Error {
+    /// Creates an error.
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        let code = match error {
+            StoreError::NotFound { .. } => ErrorCode::VersionRetired,
+            StoreError::Throttled { .. } => ErrorCode::StoreThrottled,
+            StoreError::Unavailable { .. } | StoreError::Configuration { .. } => ErrorCode::StoreUnavailable,
+            StoreError::Corrupt { .. } => ErrorCode::CorruptData,
+        };
+        Self::new(code, error.to_string())
+    }
+}
