@@ -1,13 +1,20 @@
 //! Distance kernels, quantized codes and k-means.
 
+mod codes;
 mod cpu;
 mod distance;
 mod kmeans;
 mod matrix;
+mod pod_vec;
 mod quantize;
 
+pub use codes::{
+    BlockCodes, CellDistance, CellSummary, CentroidTable, Estimate, MAX_DIMENSION, QuantizedQuery, Rotation,
+    ScanLimit, Scanner, TILE_ROW_COUNT, convert_to_squared_distance, get_rotated_dimension, prefetch,
+};
 pub use cpu::{Cpu, InstructionSet};
 pub use distance::{ExactScorer, Metric, compute_dot_product, compute_squared_distance, normalize_vector};
 pub use kmeans::{ClusterAssigner, KMeans, KMeansOptions};
 pub use matrix::{Neighbor, PackedMatrix, QuantizedMatrix, find_nearest_rows, list_indexes_within_limits};
+pub use pod_vec::PodVec;
 pub use quantize::quantize_vector;

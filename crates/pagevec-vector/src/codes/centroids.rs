@@ -1,0 +1,214 @@
+//! Centroids of sets of rows, at 4 bits per dimension.
+
+use std::ops::Range;
+
+use bytemuck::{Pod, Zeroable};
+use serde::{Deserialize, Serialize};
+
+use super::kernels::{compute_nibble_dot, prefetch};
+use super::query::{QuantizedQuery, round_to_integer};
+use super::rotation::DIMENSION_ALIGNMENT;
+use crate::{Cpu, PodVec, compute_dot_product, compute_squared_distance};
+
+/// The code that stands for zero.
+const ZERO_CODE: f32 = 7.5;
+
+/// The centroid, spread and size of a set of rotated rows.
+#[derive(Clone, Debug, PartialEq)]
+pub struct CellSummary {
+    /// The mean of the rows.
+    pub centroid: Vec<f32>,
+    /// The mean squared distance of the rows from `centroid`.
+    pub squared_radius: f32,
+    /// The number of rows.
+    pub row_count: u32,
+}
+
+impl CellSummary {
+    /// Summarizes the row-major `rows`, of which there is at least one.
+    pub fn from_rows(rows: &[f32], dimension: usize) -> Self {
+        Self::combine(rows.chunks_exact(dimension).map(|row| (row, 0.0, 1)), dimension)
+    }
+
+    /// Summarizes the union of `cells`, of which there is at least one.
+    pub fn from_cells(cells: &[CellSummary]) -> Self {
+        let parts = cells.iter().map(|cell| (cell.centroid.as_slice(), cell.squared_radius, cell.row_count));
+        Self::combine(parts, cells[0].centroid.len())
+    }
+
+    fn combine<'a>(parts: impl Iterator<Item = (&'a [f32], f32, u32)> + Clone, dimension: usize) -> Self {
+        let row_count: u32 = parts.clone().map(|(_, _, count)| count).sum();
+        let get_share = |count: u32| count as f32 / row_count as f32;
+        let mut centroid = vec![0.0; dimension];
+        for (part, _, count) in parts.clone() {
+            let share = get_share(count);
+            centroid.iter_mut().zip(part).for_each(|(sum, value)| *sum += share * value);
+        }
+        let squared_radius = parts
+            .map(|(part, radius, count)| {
+                get_share(count) * (radius + compute_squared_distance(part, &centroid))
+            })
+            .sum();
+        Self { centroid, squared_radius, row_count }
+    }
+
+    /// Moves the origin to `origin`. An empty `origin` stands for zero.
+    pub fn subtract_origin(&mut self, origin: &[f32]) {
+        self.centroid.iter_mut().zip(origin).for_each(|(value, origin)| *value -= origin);
+    }
+}
+
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+struct CentroidHeader {
+    scale: f32,
+    /// The squared norm of the decoded centroid.
+    squared_norm: f32,
+    /// The squared distance between the decoded and the true centroid.
+    squared_error: f32,
+    squared_radius: f32,
+    row_count: u32,
+}
+
+/// How a set of rows lies relative to a query.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct CellDistance {
+    /// An unbiased estimate of the squared distance from the query to the true centroid.
+    pub squared_distance: f32,
+    /// The standard error of `squared_distance`.
+    pub error: f32,
+    /// The mean squared distance of the rows from their centroid.
+    pub squared_radius: f32,
+    /// The number of rows.
+    pub row_count: u32,
+}
+
+/// Quantized [`CellSummary`] values. Byte `j` of each 64 holds dimensions `j` and `j + 64` of each 128.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CentroidTable {
+    headers: PodVec<CentroidHeader>,
+    codes: PodVec<u8>,
+}
+
+impl CentroidTable {
+    /// Quantizes `cells`.
+    pub fn new<'a>(cells: impl IntoIterator<Item = &'a CellSummary>) -> Self {
+        let mut table = Self::default();
+        for cell in cells {
+            table.push(cell);
+        }
+        table
+    }
+
+    /// Appends `cell` and returns its decoded centroid.
+    pub fn push(&mut self, cell: &CellSummary) -> Vec<f32> {
+        let centroid = cell.centroid.as_slice();
+        // No coordinate is clipped: that would leave a heavy-tailed error in every residual of the block.
+        let scale = centroid.iter().fold(0.0, |maximum: f32, value| maximum.max(value.abs())) / 8.0;
+        let inverse_scale = 1.0 / scale.max(f32::MIN_POSITIVE);
+        let quantize = |value: f32| round_to_integer(value * inverse_scale + ZERO_CODE).clamp(0, 15) as u8;
+        for chunk in centroid.as_chunks::<DIMENSION_ALIGNMENT>().0 {
+            self.codes
+                .extend((0..64).map(|index| quantize(chunk[index]) | (quantize(chunk[index + 64]) << 4)));
+        }
+        let decoded: Vec<f32> =
+            centroid.iter().map(|&value| (f32::from(quantize(value)) - ZERO_CODE) * scale).collect();
+        self.headers.push(CentroidHeader {
+            scale,
+            squared_norm: compute_dot_product(&decoded, &decoded),
+            squared_error: compute_squared_distance(&decoded, centroid),
+            squared_radius: cell.squared_radius,
+            row_count: cell.row_count,
+        });
+        decoded
+    }
+
+    /// Returns the number of centroids.
+    pub fn len(&self) -> usize {
+        self.headers.len()
+    }
+
+    /// Returns whether the table has no centroid.
+    pub fn is_empty(&self) -> bool {
+        self.headers.is_empty()
+    }
+
+    /// Returns whether the table is well formed for rotated vectors of `dimension`.
+    pub fn is_valid(&self, dimension: usize) -> bool {
+        self.codes.len() == self.len() * dimension / 2
+    }
+
+    /// Returns the heap bytes in use.
+    pub fn memory_bytes(&self) -> usize {
+        self.headers.memory_bytes() + self.codes.memory_bytes()
+    }
+
+    /// Calls `visit` with the index and the distance from `query` of each cell in `indexes`.
+    #[inline]
+    pub fn measure_cells(
+        &self,
+        query: &QuantizedQuery,
+        indexes: Range<usize>,
+        mut visit: impl FnMut(usize, CellDistance),
+    ) {
+        const PREFETCH_DISTANCE: usize = 6;
+        let dimension = query.values.len();
+        let error_scale = 4.0 / dimension as f32;
+        let squared_query_error = query.step * query.step * (dimension as f32 / 12.0);
+        prefetch(&self.headers[indexes.clone()]);
+        for index in indexes.clone().take(PREFETCH_DISTANCE) {
+            prefetch(self.get_codes(index, dimension));
+        }
+        for index in indexes.clone() {
+            if index + PREFETCH_DISTANCE < indexes.end {
+                prefetch(self.get_codes(index + PREFETCH_DISTANCE, dimension));
+            }
+            let header = &self.headers[index];
+            let decoded_distance = self.compute_decoded_distance(query, index);
+            // Variances are relative to `magnitude`, because fourth powers of a norm can overflow.
+            let magnitude = (decoded_distance + header.squared_norm).max(f32::MIN_POSITIVE);
+            let variance = header.squared_error * (decoded_distance / magnitude)
+                + squared_query_error * (header.squared_norm / magnitude);
+            let cell = CellDistance {
+                squared_distance: (decoded_distance - header.squared_error).max(0.0),
+                error: (error_scale * variance).sqrt() * magnitude.sqrt(),
+                squared_radius: header.squared_radius,
+                row_count: header.row_count,
+            };
+            visit(index, cell);
+        }
+    }
+
+    /// Returns the squared distance from `query` to the decoded centroid `index`.
+    #[inline]
+    pub(super) fn compute_decoded_distance(&self, query: &QuantizedQuery, index: usize) -> f32 {
+        let header = &self.headers[index];
+        let sum = compute_nibble_dot(query.cpu, self.get_codes(index, query.values.len()), &query.values);
+        let dot = (sum as f32 - ZERO_CODE * query.value_sum as f32) * header.scale * query.step;
+        (query.squared_norm + header.squared_norm - 2.0 * dot).max(0.0)
+    }
+
+    /// Subtracts the decoded centroid `index` from `vector`.
+    pub(super) fn subtract_centroid(&self, index: usize, vector: &mut [f32]) {
+        let scale = self.headers[index].scale;
+        let (code_chunks, _) = self.get_codes(index, vector.len()).as_chunks::<64>();
+        Cpu::detect().vectorize(
+            #[inline(always)]
+            || {
+                for (chunk, codes) in
+                    vector.as_chunks_mut::<DIMENSION_ALIGNMENT>().0.iter_mut().zip(code_chunks)
+                {
+                    for (index, code) in codes.iter().enumerate() {
+                        chunk[index] -= (f32::from(code & 15) - ZERO_CODE) * scale;
+                        chunk[index + 64] -= (f32::from(code >> 4) - ZERO_CODE) * scale;
+                    }
+                }
+            },
+        );
+    }
+
+    #[inline]
+    pub(super) fn get_codes(&self, index: usize, dimension: usize) -> &[u8] {
+        &self.codes[index * dimension / 2..][..dimension / 2]
+    }
+}

@@ -1,0 +1,102 @@
+//! AVX2 versions of the kernels.
+
+use std::arch::x86_64::*;
+
+use bytemuck::cast;
+
+use super::{TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, prefetch};
+
+/// The number of words whose table entries fit in a 16-bit sum.
+const WORDS_PER_SUM: usize = 64;
+
+/// A byte shuffle has one table per 128 bits, so 32 rows are first transposed to one register per byte column.
+///
+/// # Safety
+///
+/// `tile.words` must hold `tables.len()` words per row, and the padding.
+#[target_feature(enable = "avx2")]
+pub unsafe fn sum_table_entries(
+    tile: Tile,
+    tables: &[[u8; TABLE_BYTES_PER_WORD]],
+    next: &[u32],
+    sums: &mut [i32; TILE_ROW_COUNT],
+) {
+    let nibble_mask = _mm256_set1_epi8(15);
+    let pass_count = tile.row_count.div_ceil(32);
+    let step_count = (pass_count * tables.len()).max(1);
+    let mut next_chunks = next.chunks(next.len().div_ceil(step_count).next_multiple_of(16).max(16));
+    sums.fill(0);
+    for (pass, sums) in sums.as_chunks_mut::<32>().0.iter_mut().enumerate().take(pass_count) {
+        for (chunk_index, tables) in tables.chunks(WORDS_PER_SUM).enumerate() {
+            // `pairs` sums whole 16-bit lanes, so the even rows are what remains after removing the odd ones.
+            let (mut pairs, mut odd) = (_mm256_setzero_si256(), _mm256_setzero_si256());
+            for (word_index, table) in tables.iter().enumerate() {
+                prefetch(next_chunks.next().unwrap_or_default());
+                let offset = (chunk_index * WORDS_PER_SUM + word_index) * tile.row_count + 32 * pass;
+                // SAFETY: the caller guarantees that the words and their padding cover the load.
+                let words =
+                    unsafe { tile.words.as_ptr().add(offset).cast::<[__m256i; 4]>().read_unaligned() };
+                let table: [__m128i; 8] = cast(*table);
+                for (column, bytes) in transpose_bytes(words).into_iter().enumerate() {
+                    let low = _mm256_and_si256(bytes, nibble_mask);
+                    let high = _mm256_and_si256(_mm256_srli_epi16::<4>(bytes), nibble_mask);
+                    let entries = _mm256_add_epi8(
+                        _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(table[column]), low),
+                        _mm256_shuffle_epi8(_mm256_broadcastsi128_si256(table[column + 4]), high),
+                    );
+                    pairs = _mm256_add_epi16(pairs, entries);
+                    odd = _mm256_add_epi16(odd, _mm256_srli_epi16::<8>(entries));
+                }
+            }
+            let totals: [[u16; 16]; 2] = cast([_mm256_sub_epi16(pairs, _mm256_slli_epi16::<8>(odd)), odd]);
+            for (row, sum) in sums.iter_mut().enumerate() {
+                let byte_index = row / 4 % 2 * 16 + row / 8 * 4 + row % 4;
+                *sum += i32::from(totals[byte_index % 2][byte_index / 2]);
+            }
+        }
+    }
+}
+
+/// Returns byte 0, 1, 2 and 3 of 32 words. Each half holds the words of that half of the four inputs.
+#[target_feature(enable = "avx2")]
+fn transpose_bytes([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
+    let order: __m256i = cast([[0u8, 4, 8, 12, 1, 5, 9, 13, 2, 6, 10, 14, 3, 7, 11, 15]; 2]);
+    let (a, b) = (_mm256_shuffle_epi8(a, order), _mm256_shuffle_epi8(b, order));
+    let (c, d) = (_mm256_shuffle_epi8(c, order), _mm256_shuffle_epi8(d, order));
+    let (first_low, first_high) = (_mm256_unpacklo_epi32(a, b), _mm256_unpackhi_epi32(a, b));
+    let (second_low, second_high) = (_mm256_unpacklo_epi32(c, d), _mm256_unpackhi_epi32(c, d));
+    [
+        _mm256_unpacklo_epi64(first_low, second_low),
+        _mm256_unpackhi_epi64(first_low, second_low),
+        _mm256_unpacklo_epi64(first_high, second_high),
+        _mm256_unpackhi_epi64(first_high, second_high),
+    ]
+}
+
+#[target_feature(enable = "avx2")]
+pub fn compute_nibble_dot(codes: &[[u8; 64]], values: &[[i8; 128]]) -> i32 {
+    let nibble_mask = _mm256_set1_epi8(15);
+    let mut total = _mm256_setzero_si256();
+    for (&codes, &values) in codes.iter().zip(values) {
+        let (codes, values): ([__m256i; 2], [__m256i; 4]) = (cast(codes), cast(values));
+        let mut products = _mm256_setzero_si256();
+        for (half, codes) in codes.into_iter().enumerate() {
+            let high_codes = _mm256_and_si256(_mm256_srli_epi16::<4>(codes), nibble_mask);
+            let low = _mm256_maddubs_epi16(_mm256_and_si256(codes, nibble_mask), values[half]);
+            let high = _mm256_maddubs_epi16(high_codes, values[half + 2]);
+            products = _mm256_add_epi16(products, _mm256_add_epi16(low, high));
+        }
+        total = _mm256_add_epi32(total, _mm256_madd_epi16(products, _mm256_set1_epi16(1)));
+    }
+    cast::<__m256i, [i32; 8]>(total).iter().sum()
+}
+
+#[target_feature(enable = "avx2")]
+pub fn select_at_most(values: &[f32; TILE_ROW_COUNT], limit: f32) -> u64 {
+    let mut mask = 0;
+    for (index, &values) in values.as_chunks::<8>().0.iter().enumerate() {
+        let selected = _mm256_cmp_ps::<_CMP_NGT_UQ>(cast(values), _mm256_set1_ps(limit));
+        mask |= (_mm256_movemask_ps(selected) as u64) << (8 * index);
+    }
+    mask
+}

@@ -1,0 +1,85 @@
+//! AVX-512 versions of the kernels.
+
+use std::arch::x86_64::*;
+
+use bytemuck::cast;
+
+use super::{TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, prefetch};
+
+/// # Safety
+///
+/// `tile.words` must hold `tables.len()` words per row, and the padding.
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi,avx512vnni")]
+pub unsafe fn sum_table_entries(
+    tile: Tile,
+    tables: &[[u8; TABLE_BYTES_PER_WORD]],
+    next: &[u32],
+    sums: &mut [i32; TILE_ROW_COUNT],
+) {
+    // SAFETY: the vectors cover at most 15 words more than the rows, which the padding allows.
+    unsafe {
+        match tile.row_count.div_ceil(16) {
+            0 | 1 => sum_vectors::<1>(tile, tables, next, sums),
+            2 => sum_vectors::<2>(tile, tables, next, sums),
+            3 => sum_vectors::<3>(tile, tables, next, sums),
+            _ => sum_vectors::<4>(tile, tables, next, sums),
+        }
+    }
+}
+
+/// Each 32-bit lane belongs to one row. A byte permutation looks up all four of its low or high nibbles
+/// at once, since the byte's index in the lane selects one of four tables in a 64-byte register.
+#[target_feature(enable = "avx512f,avx512bw,avx512vbmi,avx512vnni")]
+unsafe fn sum_vectors<const VECTOR_COUNT: usize>(
+    tile: Tile,
+    tables: &[[u8; TABLE_BYTES_PER_WORD]],
+    next: &[u32],
+    sums: &mut [i32; TILE_ROW_COUNT],
+) {
+    const AND_THEN_OR: i32 = 0xEA;
+    let (nibble_mask, table_offsets) = (_mm512_set1_epi8(15), _mm512_set1_epi32(0x3020_1000));
+    let mut totals = [_mm512_setzero_si512(); VECTOR_COUNT];
+    let mut next_chunks = next.chunks(next.len().div_ceil(tables.len()).next_multiple_of(16).max(16));
+    for (word_index, table) in tables.iter().enumerate() {
+        prefetch(next_chunks.next().unwrap_or_default());
+        let [low_table, high_table]: [__m512i; 2] = cast(*table);
+        for (vector_index, total) in totals.iter_mut().enumerate() {
+            let offset = word_index * tile.row_count + 16 * vector_index;
+            // SAFETY: the caller guarantees that the words and their padding cover the load.
+            let words = unsafe { _mm512_loadu_si512(tile.words.as_ptr().add(offset).cast()) };
+            let low = _mm512_ternarylogic_epi32::<AND_THEN_OR>(words, nibble_mask, table_offsets);
+            let high = _mm512_srli_epi32::<4>(words);
+            let high = _mm512_ternarylogic_epi32::<AND_THEN_OR>(high, nibble_mask, table_offsets);
+            let entries = _mm512_add_epi8(
+                _mm512_permutexvar_epi8(low, low_table),
+                _mm512_permutexvar_epi8(high, high_table),
+            );
+            *total = _mm512_dpbusd_epi32(*total, entries, _mm512_set1_epi8(1));
+        }
+    }
+    for (sums, total) in sums.as_chunks_mut::<16>().0.iter_mut().zip(totals) {
+        *sums = cast(total);
+    }
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
+pub fn compute_nibble_dot(codes: &[[u8; 64]], values: &[[i8; 128]]) -> i32 {
+    let nibble_mask = _mm512_set1_epi8(15);
+    let (mut low_total, mut high_total) = (_mm512_setzero_si512(), _mm512_setzero_si512());
+    for (&codes, &values) in codes.iter().zip(values) {
+        let (codes, [low_values, high_values]): (__m512i, [__m512i; 2]) = (cast(codes), cast(values));
+        let high_codes = _mm512_and_si512(_mm512_srli_epi32::<4>(codes), nibble_mask);
+        low_total = _mm512_dpbusd_epi32(low_total, _mm512_and_si512(codes, nibble_mask), low_values);
+        high_total = _mm512_dpbusd_epi32(high_total, high_codes, high_values);
+    }
+    _mm512_reduce_add_epi32(_mm512_add_epi32(low_total, high_total))
+}
+
+#[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
+pub fn sum_selected_values(words: &[[u32; 2]], values: &[[i8; 64]]) -> i32 {
+    let mut total = _mm512_setzero_si512();
+    for (&words, &values) in words.iter().zip(values) {
+        total = _mm512_dpbusd_epi32(total, _mm512_maskz_set1_epi8(cast(words), 1), cast(values));
+    }
+    _mm512_reduce_add_epi32(total)
+}
