@@ -133,7 +133,8 @@ impl Adjacency {
             offsets[key + 1] = offsets[key] + std::mem::replace(cursor.get_mut(), offsets[key]);
         }
         let values = create_counters(offsets[key_count] as usize);
-        pairs.for_each(|(key, value)| values[advance(&cursors[key as usize])].store(value, Ordering::Relaxed));
+        pairs
+            .for_each(|(key, value)| values[advance(&cursors[key as usize])].store(value, Ordering::Relaxed));
         let min_task_length = MIN_TASK_VALUE_COUNT * key_count / (values.len() + 1);
         let mut groups = Self { offsets, values: values.into_iter().map(AtomicU32::into_inner).collect() };
         // The order of arrival depends on the threads.
@@ -144,7 +145,9 @@ impl Adjacency {
 
     /// Returns, for each value in `0..value_count`, the indexes of the lists that contain it.
     pub(super) fn invert(&self, value_count: usize) -> Self {
-        Self::group_pairs(value_count, self.len(), |index| self.get(index).iter().map(move |&value| (value, index)))
+        Self::group_pairs(value_count, self.len(), |index| {
+            self.get(index).iter().map(move |&value| (value, index))
+        })
     }
 }
 

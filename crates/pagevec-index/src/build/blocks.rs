@@ -3,13 +3,17 @@
 use pagevec_vector::{PackedMatrix, QuantizedMatrix, find_nearest_rows};
 use rayon::prelude::*;
 
+use super::LayoutOptions;
 use super::adjacency::{Adjacency, list_indexes};
 use super::frame::{Frame, Vectors};
 use super::partition::Partitioner;
-use super::{LayoutOptions, t};
 
 /// Blocks whose nearest blocks are found by one matrix product.
 const TASK_BLOCK_COUNT: usize = 64;
+/// Lloyd passes over all blocks.
+const PASS_COUNT: usize = 4;
+/// Nearest blocks that the rows of a block may move to in one pass.
+const NEIGHBORHOOD_BLOCK_COUNT: usize = 256;
 
 /// Returns the input rows of each scan block, and the row-major block centroids in `frame`.
 pub fn build_blocks(vectors: Vectors, frame: &Frame, options: &LayoutOptions) -> (Adjacency, Vec<f32>) {
@@ -17,13 +21,12 @@ pub fn build_blocks(vectors: Vectors, frame: &Frame, options: &LayoutOptions) ->
         vectors,
         weights: None,
         target_weight: options.block_row_count,
-        max_weight: (options.block_row_count as f32 * t!("BMAX", 2.0)) as usize,
+        max_weight: 2 * options.block_row_count,
         max_load: None,
-        iteration_count: t!("KIT", 4.0) as usize,
+        iteration_count: 4,
         seed: options.seed,
     };
     let mut blocks = partitioner.partition_rows(&list_indexes(vectors.row_count()));
-    super::lap("partition");
     if blocks.len() == 1 {
         return (blocks, vec![0.0; vectors.dimension]);
     }
@@ -32,16 +35,17 @@ pub fn build_blocks(vectors: Vectors, frame: &Frame, options: &LayoutOptions) ->
     let matrix = frame.quantize_rows(vectors, &input_rows);
     let mut matrix_rows = vec![0; input_rows.len()];
     input_rows.iter().zip(0..).for_each(|(&input_row, row)| matrix_rows[input_row as usize] = row);
-    super::lap("quantize");
-    for _ in 0..t!("PASS", 4.0) as usize {
+    for _ in 0..PASS_COUNT {
         blocks.values_mut().iter_mut().for_each(|row| *row = matrix_rows[*row as usize]);
-        let labels = reassign_rows(&matrix, &blocks, (options.block_row_count as f32 * t!("BMIN", 0.35)) as usize);
+        let labels = reassign_rows(&matrix, &blocks, options.block_row_count / 3);
         let members = blocks.values();
         let reassigned = Adjacency::group_pairs(blocks.len(), members.len(), |index| {
             [(labels[index as usize], input_rows[members[index as usize] as usize])]
         });
         let parts = (0..blocks.len() as u32).into_par_iter().with_min_len(16);
-        blocks = Adjacency::concatenate(parts.map(|block| partitioner.partition_rows(reassigned.get(block))).collect());
+        blocks = Adjacency::concatenate(
+            parts.map(|block| partitioner.partition_rows(reassigned.get(block))).collect(),
+        );
     }
     let mut centroids = vec![0.0; blocks.len() * vectors.dimension];
     centroids.par_chunks_mut(vectors.dimension).enumerate().with_min_len(16).for_each(|(block, centroid)| {
@@ -76,7 +80,8 @@ pub fn map_block_neighborhoods(
         let nearest = find_nearest_rows(&PackedMatrix::new(centroids, blocks), centroids, &targets, count);
         let neighborhoods = blocks.par_iter().zip(nearest.par_chunks(count)).with_min_len(4);
         let outputs = neighborhoods.map(|(&block, nearest)| {
-            let neighborhood: Vec<u32> = nearest.iter().map(|target| targets[target.index() as usize]).collect();
+            let neighborhood: Vec<u32> =
+                nearest.iter().map(|target| targets[target.index() as usize]).collect();
             process_block(block, &neighborhood)
         });
         outputs.collect::<Vec<_>>()
@@ -92,13 +97,17 @@ fn reassign_rows(matrix: &QuantizedMatrix, blocks: &Adjacency, min_row_count: us
     if targets.is_empty() {
         targets = list_indexes(blocks.len());
     }
-    map_block_neighborhoods(&centroids, &targets, t!("RM", 256.0) as usize, |block, neighborhood| {
+    map_block_neighborhoods(&centroids, &targets, NEIGHBORHOOD_BLOCK_COUNT, |block, neighborhood| {
         let rows = blocks.get(block);
         let nearest = find_nearest_rows(&PackedMatrix::new(matrix, rows), &centroids, neighborhood, 1);
         let labels = rows.iter().zip(nearest).map(|(&row, nearest)| {
             // The hierarchy quantizes each node in its own frame, so it resolves what this matrix cannot.
             let is_unresolved = nearest.distance() <= 64.0 * matrix.estimate_squared_error(row);
-            if is_unresolved && rows.len() >= min_row_count { block } else { neighborhood[nearest.index() as usize] }
+            if is_unresolved && rows.len() >= min_row_count {
+                block
+            } else {
+                neighborhood[nearest.index() as usize]
+            }
         });
         labels.collect()
     })

@@ -47,7 +47,9 @@ impl Frame {
         }
         let mut values = Vec::with_capacity(sample_count);
         let center: Vec<f32> = (0..dimension)
-            .map(|axis| find_median(sample[axis..].iter().step_by(dimension).copied(), &mut values).unwrap_or(0.0))
+            .map(|axis| {
+                find_median(sample[axis..].iter().step_by(dimension).copied(), &mut values).unwrap_or(0.0)
+            })
             .collect();
         let magnitudes = sample.chunks(dimension).map(|row| {
             row.iter().zip(&center).map(|(value, center)| (value - center).abs()).fold(0.0, f32::max)

@@ -7,12 +7,13 @@ use rayon::prelude::*;
 
 use super::adjacency::Adjacency;
 use super::neighbors::NeighborGraph;
-use super::t;
 
 /// Rows that pruning compares with each other, the pruned row included. Two SIMD panels.
 const CANDIDATE_COUNT: usize = 32;
 /// Candidates that are taken from distant positions instead of the neighbor list.
 const FAR_CANDIDATE_COUNT: usize = 4;
+/// A candidate is dropped if its squared distance to a selected one is smaller by this factor.
+const ALPHA: f32 = 1.2;
 /// Rows per task.
 const TASK_ROW_COUNT: usize = 512;
 
@@ -25,30 +26,31 @@ pub fn build_graph(matrix: &QuantizedMatrix, neighbors: &NeighborGraph, degree: 
         list_candidates(neighbors, row, candidates);
         prune_candidates(matrix, candidates, forward_degree, edges);
     });
-    super::lap("prune");
     let sources = Adjacency::group_pairs(row_count, row_count, |row| {
         forward.get(row).iter().map(move |edge: &Neighbor| (edge.index(), row))
     });
-    let edges = Adjacency::from_fn(row_count, TASK_ROW_COUNT, <(Vec<_>, Vec<_>)>::default, |scratch, row, edges| {
-        let (reverse, merged) = scratch;
-        reverse.clear();
-        for &source in sources.get(row) {
-            let source_edges = forward.get(source);
-            if !forward.get(row).iter().any(|edge| edge.index() == source)
-                && let Some(rank) = source_edges.iter().position(|edge| edge.index() == row)
-            {
-                reverse.push((rank, Neighbor::new(source_edges[rank].distance(), source)));
+    let edges =
+        Adjacency::from_fn(row_count, TASK_ROW_COUNT, <(Vec<_>, Vec<_>)>::default, |scratch, row, edges| {
+            let (reverse, merged) = scratch;
+            reverse.clear();
+            for &source in sources.get(row) {
+                let source_edges = forward.get(source);
+                if !forward.get(row).iter().any(|edge| edge.index() == source)
+                    && let Some(rank) = source_edges.iter().position(|edge| edge.index() == row)
+                {
+                    reverse.push((rank, Neighbor::new(source_edges[rank].distance(), source)));
+                }
             }
-        }
-        // Rank goes before distance, so that an outlier gets an edge from its own nearest neighbor.
-        reverse.sort_unstable();
-        merged.clear();
-        merged.extend(forward.get(row).iter().copied().chain(reverse.iter().map(|&(_, edge)| edge)).take(degree));
-        merged.sort_unstable();
-        edges.extend(merged.iter().map(|edge: &Neighbor| edge.index()));
-    });
+            // Rank goes before distance, so that an outlier gets an edge from its own nearest neighbor.
+            reverse.sort_unstable();
+            merged.clear();
+            merged.extend(
+                forward.get(row).iter().copied().chain(reverse.iter().map(|&(_, edge)| edge)).take(degree),
+            );
+            merged.sort_unstable();
+            edges.extend(merged.iter().map(|edge: &Neighbor| edge.index()));
+        });
     drop((forward, sources));
-    super::lap("reverse");
     repair_reachability(&edges)
 }
 
@@ -81,10 +83,9 @@ fn prune_candidates(matrix: &QuantizedMatrix, candidates: &[u32], degree: usize,
     edges.sort_unstable();
     // The distance from each candidate to the nearest selected one.
     let mut occlusions = [f32::INFINITY; CANDIDATE_COUNT];
-    let alpha = t!("ALPHA", 1.2);
     edges.retain_mut(|edge| {
         let index = edge.index() as usize;
-        let is_selected = alpha * occlusions[index] > edge.distance();
+        let is_selected = ALPHA * occlusions[index] > edge.distance();
         if is_selected {
             occlusions = std::array::from_fn(|other| occlusions[other].min(distances[index][other]));
             *edge = Neighbor::new(edge.distance(), candidates[index]);
@@ -105,13 +106,18 @@ fn repair_reachability(edges: &Adjacency) -> Adjacency {
             has_earlier_source[target as usize].store(true, Ordering::Relaxed);
         }
     });
-    Adjacency::from_fn(edges.len(), 8 * TASK_ROW_COUNT, || (), |(), row, list| {
-        list.extend_from_slice(edges.get(row));
-        if row > 0 && list.iter().all(|&target| target > row) {
-            list.push(row - 1);
-        }
-        if has_earlier_source.get(row as usize + 1).is_some_and(|flag| !flag.load(Ordering::Relaxed)) {
-            list.push(row + 1);
-        }
-    })
+    Adjacency::from_fn(
+        edges.len(),
+        8 * TASK_ROW_COUNT,
+        || (),
+        |(), row, list| {
+            list.extend_from_slice(edges.get(row));
+            if row > 0 && list.iter().all(|&target| target > row) {
+                list.push(row - 1);
+            }
+            if has_earlier_source.get(row as usize + 1).is_some_and(|flag| !flag.load(Ordering::Relaxed)) {
+                list.push(row + 1);
+            }
+        },
+    )
 }

@@ -75,10 +75,8 @@ pub struct Layout {
 /// Runs on the current rayon pool. The result does not depend on the thread count or the instruction set.
 pub fn build_layout(vectors: &[f32], dimension: usize, metric: Metric, options: &LayoutOptions) -> Layout {
     let vectors = Vectors { values: vectors, dimension, metric };
-    lap("");
     let frame = Frame::fit(vectors, &list_indexes(vectors.row_count()));
     let (blocks, centroids) = blocks::build_blocks(vectors, &frame, options);
-    lap("blocks");
     let block_sizes: Vec<u32> = blocks.iter().map(|rows| rows.len() as u32).collect();
     let hierarchy = hierarchy::build_hierarchy(&centroids, &block_sizes, options);
     drop(centroids);
@@ -89,16 +87,12 @@ pub fn build_layout(vectors: &[f32], dimension: usize, metric: Metric, options: 
     let mut blocks = ordered_blocks;
     let order = blocks.values().to_vec();
     blocks.values_mut().iter_mut().zip(0..).for_each(|(row, position)| *row = position);
-    lap("hierarchy");
     let matrix = frame.quantize_rows(vectors, &order);
-    lap("quantize");
     let neighbors = neighbors::find_neighbors(&matrix, &blocks);
-    lap("neighbors");
     let edges = graph::build_graph(&matrix, &neighbors, options.degree);
     drop(matrix);
-    lap("repair");
-    let (record_block_offsets, records) = storage::build_storage_blocks(&neighbors, &blocks, options).into_parts();
-    lap("storage");
+    let (record_block_offsets, records) =
+        storage::build_storage_blocks(&neighbors, &blocks, options).into_parts();
     Layout {
         order,
         block_offsets: blocks.into_parts().0,
@@ -115,22 +109,5 @@ pub fn estimate_build_bytes_per_row(dimension: usize) -> usize {
     5 * dimension + 1_024
 }
 
-//TUNE
-macro_rules! t {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<f32> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
-        *V
-    }};
-}
-pub(crate) use t;
-fn lap(name: &str) {
-    static L: std::sync::Mutex<f64> = std::sync::Mutex::new(0.0);
-    if t!("LAP", 0.0) == 0.0 { return; }
-    let s = std::fs::read_to_string("/proc/self/stat").unwrap();
-    let f: Vec<&str> = s.split(' ').collect();
-    let c = (f[13].parse::<f64>().unwrap() + f[14].parse::<f64>().unwrap()) / 100.0;
-    let mut l = L.lock().unwrap();
-    if !name.is_empty() { eprint!("{name}={:.2} ", c - *l); }
-    *l = c;
-}
+#[cfg(test)]
+mod tests;

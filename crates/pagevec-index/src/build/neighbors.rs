@@ -3,12 +3,22 @@
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use pagevec_vector::{Neighbor, PackedMatrix, QuantizedMatrix, find_nearest_rows, list_indexes_within_limits};
+use pagevec_vector::{
+    Neighbor, PackedMatrix, QuantizedMatrix, find_nearest_rows, list_indexes_within_limits,
+};
 use rayon::prelude::*;
 
 use super::adjacency::{Adjacency, list_indexes};
 use super::blocks::{compute_centroids, map_block_neighborhoods};
-use super::t;
+
+/// Entries in the list of a row, the row itself included.
+const LIST_LENGTH: usize = 32;
+/// Other blocks that each row is compared with.
+const PROBE_COUNT: usize = 32;
+/// Probes that are processed before the others.
+const NEAR_PROBE_COUNT: usize = 4;
+/// Nearest blocks of a block, among which its rows choose their probes.
+const NEIGHBORHOOD_BLOCK_COUNT: usize = 1_024;
 
 /// The nearest rows of every row.
 pub struct NeighborGraph {
@@ -25,7 +35,11 @@ impl NeighborGraph {
     #[inline]
     pub fn get(&self, row: u32) -> &[u32] {
         let list = &self.lists[row as usize * self.list_length..][..self.list_length];
-        if list[list.len() - 1] == u32::MAX { &list[..list.partition_point(|&row| row != u32::MAX)] } else { list }
+        if list[list.len() - 1] == u32::MAX {
+            &list[..list.partition_point(|&row| row != u32::MAX)]
+        } else {
+            list
+        }
     }
 }
 
@@ -34,9 +48,8 @@ impl NeighborGraph {
 /// Each row probes its nearest blocks. The distances to their rows update the lists at both ends.
 pub fn find_neighbors(matrix: &QuantizedMatrix, blocks: &Adjacency) -> NeighborGraph {
     let row_count = matrix.row_count();
-    let list_length = (t!("K", 32.0) as usize).min(row_count);
+    let list_length = LIST_LENGTH.min(row_count);
     let probing_rows = list_probing_rows(matrix, blocks);
-    super::lap("probes");
     let mut entries = vec![Neighbor::NONE; row_count * list_length];
     let lists = NeighborLists {
         lists: entries.chunks_mut(list_length).map(Mutex::new).collect(),
@@ -64,15 +77,21 @@ fn list_probing_rows(matrix: &QuantizedMatrix, blocks: &Adjacency) -> Vec<Adjace
     if blocks.len() == 1 {
         return Vec::new();
     }
-    let probe_count = (t!("P", 32.0) as usize).min(blocks.len() - 1);
+    let probe_count = PROBE_COUNT.min(blocks.len() - 1);
     let centroids = compute_centroids(matrix, blocks);
     let targets = list_indexes(blocks.len());
-    let probes = map_block_neighborhoods(&centroids, &targets, t!("PM", 1024.0) as usize, |block, neighborhood| {
-        let others: Vec<u32> = neighborhood.iter().copied().filter(|&other| other != block).collect();
-        let nearest = find_nearest_rows(&PackedMatrix::new(matrix, blocks.get(block)), &centroids, &others, probe_count);
-        nearest.iter().map(|nearest| others[nearest.index() as usize]).collect()
-    });
-    let near_count = probe_count.min(t!("PN", 4.0) as usize);
+    let probes =
+        map_block_neighborhoods(&centroids, &targets, NEIGHBORHOOD_BLOCK_COUNT, |block, neighborhood| {
+            let others: Vec<u32> = neighborhood.iter().copied().filter(|&other| other != block).collect();
+            let nearest = find_nearest_rows(
+                &PackedMatrix::new(matrix, blocks.get(block)),
+                &centroids,
+                &others,
+                probe_count,
+            );
+            nearest.iter().map(|nearest| others[nearest.index() as usize]).collect()
+        });
+    let near_count = probe_count.min(NEAR_PROBE_COUNT);
     let phases = [0..near_count, near_count..probe_count].into_iter().filter(|ranks| !ranks.is_empty());
     let group_rows = |ranks: std::ops::Range<usize>| {
         Adjacency::group_pairs(blocks.len(), matrix.row_count(), |row| {

@@ -54,7 +54,8 @@ impl Partitioner<'_> {
         let mut children = vec![Vec::new(); child_count + 1];
         labels.iter().zip(rows).for_each(|(&label, &row)| children[label as usize].push(row));
         let min_task_length = if rows.len() < 1_024 { usize::MAX } else { 1 };
-        let parts = children.into_par_iter().with_min_len(min_task_length).map(|rows| self.partition_rows(&rows));
+        let parts =
+            children.into_par_iter().with_min_len(min_task_length).map(|rows| self.partition_rows(&rows));
         Adjacency::concatenate(parts.collect())
     }
 
@@ -75,7 +76,8 @@ impl Partitioner<'_> {
         if rows.len() <= sample_count || self.max_load.is_some() {
             return train(rows).1;
         }
-        let indexes = rand::seq::index::sample(&mut Xoshiro256PlusPlus::seed_from_u64(seed), rows.len(), sample_count);
+        let indexes =
+            rand::seq::index::sample(&mut Xoshiro256PlusPlus::seed_from_u64(seed), rows.len(), sample_count);
         let sample: Vec<u32> = indexes.iter().map(|index| rows[index]).collect();
         train(&sample).0.assign_rows(self.vectors, rows)
     }

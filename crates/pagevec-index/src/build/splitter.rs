@@ -28,7 +28,8 @@ impl Splitter {
     pub fn train(sample: &[f32], dimension: usize, metric: Metric, child_count: usize, seed: u64) -> Self {
         let vectors = Vectors { values: sample, dimension, metric };
         let rows = list_indexes(vectors.row_count());
-        let options = KMeansOptions { cluster_count: child_count, iteration_count: 20, max_load: Some(1.05), seed };
+        let options =
+            KMeansOptions { cluster_count: child_count, iteration_count: 20, max_load: Some(1.05), seed };
         Self::train_on_rows(vectors, &rows, &vec![1; rows.len()], &options).0
     }
 
@@ -70,9 +71,11 @@ impl Splitter {
     pub(super) fn assign_rows(&self, vectors: Vectors, rows: &[u32]) -> Vec<u32> {
         let assigner = self.model.prepare(vectors.dimension);
         let mut labels = vec![0; rows.len()];
-        labels.par_chunks_mut(TASK_ROW_COUNT).zip(rows.par_chunks(TASK_ROW_COUNT)).for_each(|(labels, rows)| {
-            labels.copy_from_slice(&assigner.assign(&self.frame.quantize_rows(vectors, rows)));
-        });
+        labels.par_chunks_mut(TASK_ROW_COUNT).zip(rows.par_chunks(TASK_ROW_COUNT)).for_each(
+            |(labels, rows)| {
+                labels.copy_from_slice(&assigner.assign(&self.frame.quantize_rows(vectors, rows)));
+            },
+        );
         self.replace_clusters_with_children(&mut labels);
         labels
     }
