@@ -1,1 +1,32 @@
-//! S3-compatible test store with latency, rate limits and fault injection.
+//! An S3-compatible object store for tests, with latency, per-prefix rate limits and fault injection.
+//!
+//! It does not check signatures and knows nothing about vectors. `docs/test-store.md` is the manual.
+//!
+//! ```
+//! use pagevec_store::{StoreOptions, TestStore};
+//!
+//! let store = TestStore::start(StoreOptions::default())?;
+//! store.configure(|settings| settings.error_rate = 0.1);
+//! assert!(store.endpoint().starts_with("http://127.0.0.1:"));
+//! # anyhow::Ok(())
+//! ```
+
+mod admin;
+mod body;
+mod disk;
+mod error;
+mod limits;
+mod listing;
+mod options;
+mod partitions;
+mod s3;
+mod server;
+mod service;
+mod settings;
+mod shards;
+mod stats;
+
+pub use options::{ShardOptions, StoreOptions};
+pub use server::{TestStore, run};
+pub use settings::{Outage, Profile, Settings};
+pub use stats::{Counters, Stats};

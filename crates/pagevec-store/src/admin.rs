@@ -1,0 +1,132 @@
+//! The JSON endpoints: `/_admin/` for users, and `/_shard/`, which acts on one shard, for other shards.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use futures::future::join_all;
+use hyper::Method;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+use crate::body::{Request, Response, create_json_response, read_json};
+use crate::error::{ErrorCode, Result};
+use crate::listing::{Listing, ListingQuery};
+use crate::partitions::{DemandReport, PartitionPlan};
+use crate::service::Service;
+use crate::{Settings, Stats, s3};
+
+/// An operation on one shard, local or remote.
+pub(crate) trait ShardCall: Serialize + for<'a> Deserialize<'a> {
+    const PATH: &str;
+    type Reply: Serialize + for<'a> Deserialize<'a>;
+
+    async fn execute(self, service: &Arc<Service>) -> Result<Self::Reply>;
+
+    async fn send(self, service: &Arc<Service>, shard_index: usize) -> Result<Self::Reply> {
+        if service.shards.is_local(shard_index) {
+            self.execute(service).await
+        } else {
+            service.shards.call_shard(shard_index, Self::PATH, &self).await
+        }
+    }
+
+    /// Returns the replies in shard order.
+    async fn broadcast(self, service: &Arc<Service>) -> Vec<Result<Self::Reply>>
+    where
+        Self: Clone,
+    {
+        join_all((0..service.shards.shard_count()).map(|index| self.clone().send(service, index))).await
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct GetStats;
+
+impl ShardCall for GetStats {
+    const PATH: &str = "/_shard/stats";
+    type Reply = Stats;
+
+    async fn execute(self, service: &Arc<Service>) -> Result<Stats> {
+        Ok(service.get_stats())
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct PatchSettings(Map<String, Value>);
+
+impl PatchSettings {
+    fn apply(&self, settings: &Settings) -> Result<Settings> {
+        settings.apply_patch(&self.0).map_err(|error| ErrorCode::InvalidArgument.with_message(error))
+    }
+}
+
+impl ShardCall for PatchSettings {
+    const PATH: &str = "/_shard/config";
+    type Reply = Settings;
+
+    async fn execute(self, service: &Arc<Service>) -> Result<Settings> {
+        service.update_settings(|settings| {
+            *settings = self.apply(settings)?;
+            Ok(settings.clone())
+        })
+    }
+}
+
+impl ShardCall for ListingQuery {
+    const PATH: &str = "/_shard/list";
+    type Reply = Listing;
+
+    async fn execute(self, service: &Arc<Service>) -> Result<Listing> {
+        Ok(service.disk.list_objects(&self))
+    }
+}
+
+impl ShardCall for DemandReport {
+    const PATH: &str = "/_shard/demand";
+    type Reply = PartitionPlan;
+
+    async fn execute(self, service: &Arc<Service>) -> Result<PartitionPlan> {
+        let settings = service.get_settings();
+        Ok(service.partitioner.lock().accept_report(self, &settings, Instant::now()))
+    }
+}
+
+/// Serves a path that starts with `/_`, which no bucket name does.
+pub(crate) async fn handle_request(service: &Arc<Service>, mut request: Request) -> Result<Response> {
+    match (request.method(), request.uri().path()) {
+        (&Method::GET, "/_admin/stats") => create_json_response(&collect_stats(service).await),
+        (&Method::GET, "/_admin/config") => {
+            let shard_index = service.shards.local_index().unwrap_or(0);
+            create_json_response(&PatchSettings::default().send(service, shard_index).await?)
+        }
+        (&Method::POST, "/_admin/config") => {
+            let patch: PatchSettings = read_json(request.body_mut()).await?;
+            patch.apply(&service.get_settings())?;
+            let replies = patch.broadcast(service).await.into_iter().collect::<Result<Vec<_>>>()?;
+            create_json_response(&replies[0])
+        }
+        (&Method::POST, GetStats::PATH) => serve_call::<GetStats>(service, request).await,
+        (&Method::POST, PatchSettings::PATH) => serve_call::<PatchSettings>(service, request).await,
+        (&Method::POST, ListingQuery::PATH) => serve_call::<ListingQuery>(service, request).await,
+        (&Method::POST, DemandReport::PATH) => serve_call::<DemandReport>(service, request).await,
+        (&Method::POST, s3::DeleteKeys::PATH) => serve_call::<s3::DeleteKeys>(service, request).await,
+        (method, path) => {
+            Err(ErrorCode::InvalidArgument.with_message(format!("no route for {method} {path}")))
+        }
+    }
+}
+
+async fn serve_call<C: ShardCall>(service: &Arc<Service>, mut request: Request) -> Result<Response> {
+    create_json_response(&read_json::<C>(request.body_mut()).await?.execute(service).await?)
+}
+
+async fn collect_stats(service: &Arc<Service>) -> Stats {
+    let mut stats = Stats::default();
+    for (shard_index, reply) in GetStats.broadcast(service).await.into_iter().enumerate() {
+        match reply {
+            Ok(reply) => reply.prefixes.iter().for_each(|(prefix, counters)| stats.add(prefix, counters)),
+            Err(_) => stats.unreachable_shards.push(service.shards.get_address(shard_index).to_owned()),
+        }
+    }
+    stats
+}

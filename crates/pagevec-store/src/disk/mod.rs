@@ -1,0 +1,244 @@
+//! Durable objects: one file per object version, and an in-memory index that is rebuilt at startup.
+//!
+//! A write goes to `staging/`, is synced, and is renamed to `objects/<sequence>`. The index shows a change
+//! only after `objects/` has been synced, so no reader observes a state that power loss can revert. If a
+//! crash leaves two files for one key, the higher sequence wins.
+
+mod key_locks;
+mod object_file;
+mod reader;
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use anyhow::Context;
+use parking_lot::RwLock;
+use tempfile::TempDir;
+
+use self::key_locks::KeyLocks;
+pub(crate) use self::object_file::{Metadata, StagedObject, StagingFile};
+pub(crate) use self::reader::{CHUNK_BYTES, read_chunk};
+use crate::error::{ErrorCode, Result, S3Error};
+use crate::listing::{Listing, ListingQuery};
+
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+const OPEN_ATTEMPT_COUNT: usize = 10_000;
+
+/// The precondition of a write.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Condition {
+    None,
+    Absent,
+    /// The value of an `If-Match` header.
+    Match(String),
+}
+
+struct StoredObject {
+    sequence: u64,
+    metadata: Arc<Metadata>,
+}
+
+pub(crate) struct Disk {
+    objects_directory: PathBuf,
+    staging_directory: PathBuf,
+    /// Holds the lock that excludes other processes.
+    objects_handle: File,
+    index: RwLock<BTreeMap<String, StoredObject>>,
+    key_locks: KeyLocks,
+    next_sequence: AtomicU64,
+    /// If set, the data is removed on drop and is never synced.
+    temporary_directory: Option<TempDir>,
+}
+
+impl Disk {
+    /// Opens `data_directory`, or a new temporary directory if it is `None`.
+    pub(crate) fn open(data_directory: Option<&Path>) -> anyhow::Result<Self> {
+        let (root, temporary_directory) = match data_directory {
+            Some(path) => (std::path::absolute(path)?, None),
+            None => {
+                let directory = TempDir::with_prefix("pagevec-store-")?;
+                (directory.path().to_owned(), Some(directory))
+            }
+        };
+        let objects_directory = root.join("objects");
+        let staging_directory = root.join("staging");
+        let existing_ancestor = objects_directory.ancestors().position(Path::exists).unwrap_or(0);
+        fs::create_dir_all(&objects_directory)
+            .with_context(|| format!("cannot create {}", root.display()))?;
+        let objects_handle = File::open(&objects_directory)?;
+        objects_handle.try_lock().with_context(|| format!("another store is using {}", root.display()))?;
+        if staging_directory.exists() {
+            fs::remove_dir_all(&staging_directory)?;
+        }
+        fs::create_dir(&staging_directory)?;
+        let disk = Self {
+            objects_directory,
+            staging_directory,
+            objects_handle,
+            index: RwLock::default(),
+            key_locks: KeyLocks::default(),
+            next_sequence: AtomicU64::new(0),
+            temporary_directory,
+        };
+        disk.load_index()?;
+        // Makes new directories durable, and any rename that a killed process left unsynced.
+        for directory in disk.objects_directory.ancestors().take(existing_ancestor + 1) {
+            disk.sync_file(&File::open(directory)?)?;
+        }
+        Ok(disk)
+    }
+
+    fn load_index(&self) -> anyhow::Result<()> {
+        let mut sequences = Vec::new();
+        for entry in fs::read_dir(&self.objects_directory)? {
+            let entry = entry?;
+            let sequence = entry.file_name().to_str().and_then(|name| name.parse::<u64>().ok());
+            sequences.push(sequence.with_context(|| format!("unexpected file {}", entry.path().display()))?);
+        }
+        sequences.sort_unstable();
+        for sequence in sequences {
+            let path = self.get_path(sequence);
+            let metadata =
+                Metadata::read(&path).with_context(|| format!("cannot load {}", path.display()))?;
+            self.replace_object(sequence, metadata)?;
+            self.next_sequence.store(sequence + 1, Ordering::Relaxed);
+        }
+        Ok(())
+    }
+
+    fn get_path(&self, sequence: u64) -> PathBuf {
+        self.objects_directory.join(sequence.to_string())
+    }
+
+    fn sync_file(&self, file: &File) -> io::Result<()> {
+        if self.temporary_directory.is_some() { Ok(()) } else { file.sync_all() }
+    }
+
+    fn get_object(&self, key: &str) -> Option<(u64, Arc<Metadata>)> {
+        self.index.read().get(key).map(|object| (object.sequence, object.metadata.clone()))
+    }
+
+    fn replace_object(&self, sequence: u64, metadata: Metadata) -> io::Result<()> {
+        let key = metadata.key.clone();
+        let previous =
+            self.index.write().insert(key, StoredObject { sequence, metadata: Arc::new(metadata) });
+        previous.map_or(Ok(()), |previous| fs::remove_file(self.get_path(previous.sequence)))
+    }
+
+    pub(crate) fn create_staging_file(&self) -> io::Result<StagingFile> {
+        StagingFile::create(&self.staging_directory)
+    }
+
+    /// Completes `file` as the content of `key` and syncs it. Blocks.
+    pub(crate) fn stage_object(&self, file: StagingFile, key: String) -> io::Result<StagedObject> {
+        let staged = file.append_metadata(key)?;
+        self.sync_file(staged.file.as_file())?;
+        Ok(staged)
+    }
+
+    /// Checks `condition` and publishes `staged`, atomically and durably. Blocks.
+    pub(crate) fn commit_object(&self, staged: StagedObject, condition: &Condition) -> Result<()> {
+        let StagedObject { file, metadata } = staged;
+        let keys = [metadata.key.clone()];
+        let key = &keys[0];
+        let _guard = self.key_locks.lock_keys(&keys);
+        match (condition, self.get_object(key)) {
+            (Condition::Absent, Some(_)) => {
+                return Err(ErrorCode::PreconditionFailed.with_message(format!("key {key} already exists")));
+            }
+            (Condition::Match(_), None) => return Err(S3Error::no_such_key(key)),
+            (Condition::Match(etags), Some((_, current))) => current.check_if_match(etags)?,
+            (Condition::None, _) | (Condition::Absent, None) => {}
+        }
+        let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
+        file.persist(self.get_path(sequence)).map_err(io::Error::from)?;
+        let sync_result = self.sync_file(&self.objects_handle);
+        // Even after a failed sync the file would be loaded at the next startup, so the index must have it.
+        self.replace_object(sequence, metadata)?;
+        Ok(sync_result?)
+    }
+
+    /// Durably deletes those of `keys` that exist. Blocks.
+    pub(crate) fn delete_objects(&self, keys: &[String]) -> io::Result<()> {
+        let _guard = self.key_locks.lock_keys(keys);
+        for (sequence, _) in keys.iter().filter_map(|key| self.get_object(key)) {
+            match fs::remove_file(self.get_path(sequence)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        self.sync_file(&self.objects_handle)?;
+        let mut index = self.index.write();
+        for key in keys {
+            index.remove(key);
+        }
+        Ok(())
+    }
+
+    /// Opens the current version of `key`. The file stays readable after an overwrite or a delete.
+    pub(crate) async fn open_object(&self, key: &str) -> Result<(File, Arc<Metadata>)> {
+        for _ in 0..OPEN_ATTEMPT_COUNT {
+            let (sequence, metadata) = self.get_object(key).ok_or_else(|| S3Error::no_such_key(key))?;
+            match File::open(self.get_path(sequence)) {
+                // An overwrite has just finished, or a delete is waiting for its sync.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                    tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
+                }
+                result => return Ok((result?, metadata)),
+            }
+        }
+        Err(ErrorCode::InternalError.with_message(format!("the file of key {key} is missing")))
+    }
+
+    pub(crate) fn list_objects(&self, query: &ListingQuery) -> Listing {
+        query.scan_index(&self.index.read(), |object| Metadata::clone(&object.metadata))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn put_object(disk: &Disk, key: &str, content: &[u8]) {
+        let mut file = disk.create_staging_file().unwrap();
+        file.append(content).unwrap();
+        disk.commit_object(disk.stage_object(file, key.to_owned()).unwrap(), &Condition::None).unwrap();
+    }
+
+    #[test]
+    fn startup_discards_a_superseded_file_and_staging_files() {
+        let directory = TempDir::new().unwrap();
+        let disk = Disk::open(Some(directory.path())).unwrap();
+        put_object(&disk, "key", b"old");
+        let (old_path, old_bytes) = (disk.get_path(0), fs::read(disk.get_path(0)).unwrap());
+        put_object(&disk, "key", b"newer");
+        // The state after a crash between the rename and the unlink, with another upload in progress.
+        fs::write(&old_path, old_bytes).unwrap();
+        fs::write(disk.staging_directory.join("partial"), b"par").unwrap();
+        drop(disk);
+
+        let disk = Disk::open(Some(directory.path())).unwrap();
+        assert_eq!(disk.get_object("key").unwrap().1.size, 5);
+        assert!(!old_path.exists());
+        assert_eq!(fs::read_dir(&disk.staging_directory).unwrap().count(), 0);
+    }
+
+    #[test]
+    fn startup_names_a_truncated_file() {
+        let directory = TempDir::new().unwrap();
+        let disk = Disk::open(Some(directory.path())).unwrap();
+        put_object(&disk, "key", b"content");
+        let (path, bytes) = (disk.get_path(0), fs::read(disk.get_path(0)).unwrap());
+        drop(disk);
+        for length in 0..bytes.len() {
+            fs::write(&path, &bytes[..length]).unwrap();
+            let error = Disk::open(Some(directory.path())).err().unwrap();
+            assert!(error.to_string().contains(path.to_str().unwrap()), "{error}");
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! The bucket-wide view of demand, and the splitting of overloaded partitions.
+//!
+//! Every shard reports its request rates to the first shard and receives a [`PartitionPlan`] back. A single
+//! process reports to itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use crate::settings::{Access, Settings};
+
+/// The time between the reports of one shard.
+pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// After this time without a report, a shard's share of the limits is released.
+const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+
+/// Offered requests per second, indexed by [`Access`].
+pub(crate) type Rates = [f64; 2];
+/// Rates by prefix or by partition.
+pub(crate) type Demand = BTreeMap<String, Rates>;
+
+pub(crate) fn add_demand(demand: &mut Demand, name: &str, rates: Rates) {
+    match demand.get_mut(name) {
+        Some(total) => *total = std::array::from_fn(|index| total[index] + rates[index]),
+        None => drop(demand.insert(name.to_owned(), rates)),
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct DemandReport {
+    pub shard_index: usize,
+    pub prefix_demand: Demand,
+}
+
+/// The first prefix of every partition except the first.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SplitPoints(BTreeSet<String>);
+
+impl SplitPoints {
+    /// Returns the name of the partition whose limit `prefix` counts against.
+    pub(crate) fn find_partition<'a>(&'a self, settings: &Settings, prefix: &'a str) -> &'a str {
+        if settings.split_interval_ms.is_none() {
+            return prefix;
+        }
+        self.0
+            .range::<str, _>((Bound::Unbounded, Bound::Included(prefix)))
+            .next_back()
+            .map_or("", |start| start)
+    }
+
+    fn sum_by_partition(&self, settings: &Settings, prefix_demand: &Demand) -> Demand {
+        let mut partition_demand = Demand::new();
+        for (prefix, rates) in prefix_demand {
+            add_demand(&mut partition_demand, self.find_partition(settings, prefix), *rates);
+        }
+        partition_demand
+    }
+}
+
+/// What one shard needs to compute its share of each partition's limit.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct PartitionPlan {
+    pub split_points: SplitPoints,
+    /// By partition, on the reporting shard.
+    pub local_demand: Demand,
+    /// By partition, on all shards.
+    pub total_demand: Demand,
+}
+
+#[derive(Default)]
+pub(crate) struct Partitioner {
+    reports: BTreeMap<usize, (Instant, Demand)>,
+    split_points: SplitPoints,
+    overloaded_since: BTreeMap<String, Instant>,
+}
+
+impl Partitioner {
+    pub(crate) fn accept_report(
+        &mut self,
+        report: DemandReport,
+        settings: &Settings,
+        now: Instant,
+    ) -> PartitionPlan {
+        self.reports.retain(|_, (time, _)| now.duration_since(*time) < REPORT_LIFETIME);
+        self.reports.insert(report.shard_index, (now, report.prefix_demand.clone()));
+        let mut prefix_demand = Demand::new();
+        for (prefix, rates) in self.reports.values().flat_map(|(_, demand)| demand) {
+            add_demand(&mut prefix_demand, prefix, *rates);
+        }
+        if let Some(interval_ms) = settings.split_interval_ms {
+            self.split_partitions(settings, &prefix_demand, Duration::from_millis(interval_ms), now);
+        }
+        PartitionPlan {
+            split_points: self.split_points.clone(),
+            local_demand: self.split_points.sum_by_partition(settings, &report.prefix_demand),
+            total_demand: self.split_points.sum_by_partition(settings, &prefix_demand),
+        }
+    }
+
+    /// Splits each partition that has been overloaded for `interval` at the median of its demand.
+    fn split_partitions(
+        &mut self,
+        settings: &Settings,
+        prefix_demand: &Demand,
+        interval: Duration,
+        now: Instant,
+    ) {
+        let previous_overloads = std::mem::take(&mut self.overloaded_since);
+        for (partition, rates) in self.split_points.sum_by_partition(settings, prefix_demand) {
+            let is_overloaded = |access: &Access| {
+                settings.get_limit(*access).is_some_and(|limit| rates[*access as usize] > limit)
+            };
+            let Some(access) = Access::ALL.into_iter().find(is_overloaded) else { continue };
+            let since = previous_overloads.get(&partition).copied().unwrap_or(now);
+            if now.duration_since(since) < interval {
+                self.overloaded_since.insert(partition, since);
+                continue;
+            }
+            let mut excess_on_right = rates[access as usize];
+            let split_point = prefix_demand
+                .iter()
+                .filter(|(prefix, _)| self.split_points.find_partition(settings, prefix) == partition)
+                .map(|(prefix, prefix_rates)| {
+                    let imbalance = excess_on_right.abs();
+                    excess_on_right -= 2.0 * prefix_rates[access as usize];
+                    (prefix, imbalance)
+                })
+                .skip(1)
+                .min_by(|left, right| left.1.total_cmp(&right.1));
+            if let Some((prefix, _)) = split_point {
+                self.split_points.0.insert(prefix.clone());
+            }
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! GetObject and HeadObject.
+
+use std::fs::File;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use hyper::header::{self, HeaderName};
+use hyper::{Method, StatusCode};
+use tokio::time::Instant;
+
+use super::{Exchange, wait_until};
+use crate::Profile;
+use crate::body::{Body, Response};
+use crate::disk::{CHUNK_BYTES, read_chunk};
+use crate::error::{ErrorCode, Result};
+use crate::settings::Access;
+
+impl Exchange<'_> {
+    pub(super) async fn get_object(&mut self) -> Result<Response> {
+        self.admit_request(Access::Read).await?;
+        let (file, metadata) = self.service.disk.open_object(&self.key).await?;
+        let modified_time =
+            SystemTime::UNIX_EPOCH + Duration::from_secs(metadata.modified_unix_ms as u64 / 1_000);
+        let is_modified_since =
+            |name: HeaderName| Some(modified_time > httpdate::parse_http_date(self.get_header(name)?).ok()?);
+        if let Some(etags) = self.get_header(header::IF_MATCH) {
+            metadata.check_if_match(etags)?;
+        } else if is_modified_since(header::IF_UNMODIFIED_SINCE) == Some(true) {
+            return Err(ErrorCode::PreconditionFailed.with_message("modified after If-Unmodified-Since"));
+        }
+        let mut response = hyper::Response::builder()
+            .header(header::ETAG, &metadata.etag)
+            .header(header::LAST_MODIFIED, httpdate::fmt_http_date(modified_time));
+        let is_unchanged = match self.get_header(header::IF_NONE_MATCH) {
+            Some(etags) => metadata.matches_etags(etags),
+            None => is_modified_since(header::IF_MODIFIED_SINCE) == Some(false),
+        };
+        if is_unchanged {
+            return Ok(response.status(StatusCode::NOT_MODIFIED).body(Body::default())?);
+        }
+
+        let mut range = 0..metadata.size;
+        if let Some(requested) =
+            self.get_header(header::RANGE).and_then(|text| parse_range(text, metadata.size))
+        {
+            if requested.is_empty() {
+                let message =
+                    format!("the range starts at {}, the size is {}", requested.start, metadata.size);
+                return Err(ErrorCode::InvalidRange.with_message(message));
+            }
+            range = requested;
+            let content_range = format!("bytes {}-{}/{}", range.start, range.end - 1, metadata.size);
+            response =
+                response.status(StatusCode::PARTIAL_CONTENT).header(header::CONTENT_RANGE, content_range);
+        }
+        let length = range.end - range.start;
+        response = response.header(header::CONTENT_LENGTH, length);
+        if self.request.method() == Method::HEAD || length == 0 {
+            return Ok(response.body(Body::default())?);
+        }
+
+        self.service.record_event(&self.key, |counters| counters.read_bytes += length);
+        let draw_offset = |rate| self.inject_fault(rate).then(|| rand::random_range(range.clone()));
+        let transfer = Transfer {
+            file: Arc::new(file),
+            cut_offset: draw_offset(self.settings.cut_body_rate),
+            corrupt_offset: draw_offset(self.settings.corrupt_rate),
+            remaining: range,
+            profile: self.settings.profile,
+            send_time: self.response_time,
+        };
+        // The headers wait for the first chunk, so that a small response is one timer and one write.
+        self.response_time += self.settings.profile.compute_transfer_time(length.min(CHUNK_BYTES as u64));
+        let frames = futures::stream::try_unfold(transfer, Transfer::produce_frame);
+        Ok(response.body(StreamBody::new(frames).boxed_unsync())?)
+    }
+}
+
+/// A response body that is paced at the profile's transfer rate.
+struct Transfer {
+    file: Arc<File>,
+    remaining: Range<u64>,
+    profile: Profile,
+    /// When the bytes before `remaining` were due.
+    send_time: Instant,
+    cut_offset: Option<u64>,
+    corrupt_offset: Option<u64>,
+}
+
+impl Transfer {
+    async fn produce_frame(mut self) -> io::Result<Option<(Frame<Bytes>, Self)>> {
+        let start = self.remaining.start;
+        if self.cut_offset == Some(start) {
+            // hyper discards buffered output on a body error; yielding lets it flush the earlier bytes.
+            tokio::task::yield_now().await;
+            return Err(io::Error::other("injected by cut_body_rate"));
+        }
+        if self.remaining.is_empty() {
+            return Ok(None);
+        }
+        let end = self.cut_offset.unwrap_or(self.remaining.end).min(start + CHUNK_BYTES as u64);
+        self.remaining.start = end;
+        self.send_time += self.profile.compute_transfer_time(end - start);
+        wait_until(self.send_time).await;
+        let mut chunk = read_chunk(&self.file, start, (end - start) as usize).await?;
+        if let Some(offset) = self.corrupt_offset.filter(|offset| (start..end).contains(offset)) {
+            chunk.as_mut()[(offset - start) as usize] ^= 1 << rand::random_range(0..8);
+        }
+        Ok(Some((Frame::data(Bytes::from_owner(chunk)), self)))
+    }
+}
+
+/// Resolves a `Range` header against `size`. An empty result is unsatisfiable. `None` means a malformed
+/// header or several ranges, for which S3 returns the whole object.
+fn parse_range(text: &str, size: u64) -> Option<Range<u64>> {
+    match text.strip_prefix("bytes=")?.split_once('-')? {
+        ("", suffix_length) => Some(size.saturating_sub(suffix_length.parse().ok()?)..size),
+        (first, "") => Some(first.parse().ok()?..size),
+        (first, last) => {
+            let (first, last): (u64, u64) = (first.parse().ok()?, last.parse().ok()?);
+            (first <= last).then(|| first..last.saturating_add(1).min(size))
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! ListObjectsV2.
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use chrono::{DateTime, SecondsFormat};
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+
+use super::Exchange;
+use crate::admin::ShardCall;
+use crate::body::{Response, create_xml_response};
+use crate::error::{ErrorCode, Result};
+use crate::listing::{Listing, ListingQuery};
+use crate::settings::Access;
+
+const MAX_PAGE_SIZE: usize = 1_000;
+
+#[derive(Default, Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct ListBucketResult {
+    name: String,
+    prefix: String,
+    key_count: usize,
+    max_keys: usize,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    encoding_type: Option<&'static str>,
+    is_truncated: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next_continuation_token: Option<String>,
+    contents: Vec<Contents>,
+    common_prefixes: Vec<CommonPrefix>,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct Contents {
+    key: String,
+    last_modified: String,
+    e_tag: String,
+    size: u64,
+}
+
+#[derive(Serialize)]
+#[serde(rename_all = "PascalCase")]
+struct CommonPrefix {
+    prefix: String,
+}
+
+impl Exchange<'_> {
+    pub(super) async fn list_objects(&mut self) -> Result<Response> {
+        let query = self.parse_listing_query()?;
+        let service = self.service;
+        service.admit_request(&self.settings, &query.prefix, Access::Read).await?;
+        service.record_event(&query.prefix, |counters| counters.list_count += 1);
+
+        // One extra entry shows whether the page is the last.
+        let extended_query = ListingQuery { limit: query.limit + 1, ..query.clone() };
+        let mut listing = Listing::new();
+        if service.shards.find_colocated_prefix(&query.prefix).is_some() {
+            listing = extended_query.execute(service).await?;
+        } else {
+            for reply in extended_query.broadcast(service).await {
+                listing.extend(reply?);
+            }
+        }
+
+        let encoding_type = (self.get_parameter("encoding-type") == "url").then_some("url");
+        let encode_name = |name: &str| match encoding_type {
+            Some(_) => utf8_percent_encode(name, NON_ALPHANUMERIC).to_string(),
+            None => name.to_owned(),
+        };
+        let is_truncated = query.limit > 0 && listing.len() > query.limit;
+        let last_name = is_truncated.then(|| listing.keys().nth(query.limit - 1)).flatten();
+        let mut document = ListBucketResult {
+            name: service.bucket.clone(),
+            prefix: encode_name(&query.prefix),
+            key_count: listing.len().min(query.limit),
+            max_keys: query.limit,
+            encoding_type,
+            is_truncated,
+            next_continuation_token: last_name.map(|name| BASE64_URL_SAFE_NO_PAD.encode(name)),
+            ..ListBucketResult::default()
+        };
+        for (name, object) in listing.into_iter().take(query.limit) {
+            let Some(object) = object else {
+                document.common_prefixes.push(CommonPrefix { prefix: encode_name(&name) });
+                continue;
+            };
+            let modified_time = DateTime::from_timestamp_millis(object.modified_unix_ms).unwrap_or_default();
+            document.contents.push(Contents {
+                key: encode_name(&name),
+                last_modified: modified_time.to_rfc3339_opts(SecondsFormat::Millis, true),
+                e_tag: object.etag,
+                size: object.size,
+            });
+        }
+        create_xml_response(&document)
+    }
+
+    fn parse_listing_query(&self) -> Result<ListingQuery> {
+        let create_error = |name: &str| {
+            ErrorCode::InvalidArgument.with_message(format!("invalid {name}: {}", self.get_parameter(name)))
+        };
+        let limit = match self.get_parameter("max-keys") {
+            "" => MAX_PAGE_SIZE,
+            text => text.parse::<usize>().map_err(|_| create_error("max-keys"))?.min(MAX_PAGE_SIZE),
+        };
+        let start_after = match self.get_parameter("continuation-token") {
+            "" => self.get_parameter("start-after").to_owned(),
+            token => {
+                let decoded = BASE64_URL_SAFE_NO_PAD.decode(token).ok();
+                let name = decoded.and_then(|bytes| String::from_utf8(bytes).ok());
+                name.ok_or_else(|| create_error("continuation-token"))?
+            }
+        };
+        let prefix = self.get_parameter("prefix").to_owned();
+        Ok(ListingQuery { prefix, delimiter: self.get_parameter("delimiter").to_owned(), start_after, limit })
+    }
+}

@@ -1,0 +1,138 @@
+//! The S3 API: routing, and the simulated latency that every operation shares.
+
+mod delete;
+mod get;
+mod list;
+mod multipart;
+mod put;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use hyper::Method;
+use hyper::header::AsHeaderName;
+use percent_encoding::percent_decode_str;
+use tokio::time::Instant;
+
+pub(crate) use self::delete::DeleteKeys;
+pub(crate) use self::multipart::MultipartUploads;
+use crate::Settings;
+use crate::body::{Request, Response, drain_body};
+use crate::error::{ErrorCode, Result};
+use crate::service::Service;
+use crate::settings::Access;
+
+const MAX_KEY_BYTES: usize = 1_024;
+
+/// One S3 request in progress.
+struct Exchange<'a> {
+    service: &'a Arc<Service>,
+    /// The settings when the request arrived.
+    settings: Arc<Settings>,
+    request: Request,
+    /// Empty for an operation on the bucket.
+    key: String,
+    parameters: BTreeMap<String, String>,
+    arrival_time: Instant,
+    /// The response is held until then. Disk time counts toward the delay instead of adding to it.
+    response_time: Instant,
+}
+
+pub(crate) async fn handle_request(service: &Arc<Service>, request: Request) -> Result<Response> {
+    let path = percent_decode_str(request.uri().path()).decode_utf8().map_err(|error| {
+        ErrorCode::InvalidArgument.with_message(format!("the path is not UTF-8: {error}"))
+    })?;
+    let path = path.strip_prefix('/').unwrap_or(&path);
+    let (bucket, key) = path.split_once('/').unwrap_or((path, ""));
+    let (bucket, key) = (bucket.to_owned(), key.to_owned());
+    let query = request.uri().query().unwrap_or_default();
+    let mut parameters: BTreeMap<_, _> = form_urlencoded::parse(query.as_bytes()).into_owned().collect();
+    // Presigned URLs and the AWS SDKs add parameters that do not select an operation.
+    parameters.retain(|name, _| !name.starts_with(['x', 'X']));
+
+    let shards = &service.shards;
+    let listing_prefix = parameters.get("prefix").filter(|_| key.is_empty());
+    let owner = shards.find_owner(listing_prefix.unwrap_or(&key));
+    if !shards.is_local(owner) {
+        // object_store does not follow a redirect of a PUT, because it cannot replay the body.
+        let is_object_read = !key.is_empty() && matches!(*request.method(), Method::GET | Method::HEAD);
+        return if is_object_read && !shards.proxies_reads() {
+            shards.redirect_request(owner, &request)
+        } else {
+            shards.proxy_request(owner, request).await
+        };
+    }
+
+    let settings = service.get_settings();
+    let arrival_time = Instant::now();
+    let response_time = arrival_time + settings.profile.draw_latency();
+    let mut exchange = Exchange { service, settings, request, key, parameters, arrival_time, response_time };
+    let result = exchange.execute(&bucket).await;
+    if result.is_err() {
+        drain_body(exchange.request.body_mut()).await;
+    }
+    wait_until(exchange.response_time).await;
+    result
+}
+
+/// Unlike `sleep_until`, does not wait for the next timer tick if `time` has passed.
+async fn wait_until(time: Instant) {
+    if time > Instant::now() {
+        tokio::time::sleep_until(time).await;
+    }
+}
+
+impl Exchange<'_> {
+    async fn execute(&mut self, bucket: &str) -> Result<Response> {
+        if bucket != self.service.bucket {
+            let message =
+                format!("bucket {bucket:?} does not exist; the bucket is {:?}", self.service.bucket);
+            return Err(ErrorCode::NoSuchBucket.with_message(message));
+        }
+        if self.key.len() > MAX_KEY_BYTES {
+            let message = format!("the key has {} bytes, the limit is {MAX_KEY_BYTES}", self.key.len());
+            return Err(ErrorCode::InvalidArgument.with_message(message));
+        }
+        let is_bucket = self.key.is_empty();
+        let parameter_names: Vec<&str> = self.parameters.keys().map(String::as_str).collect();
+        match (self.request.method(), is_bucket, parameter_names.as_slice()) {
+            (&Method::GET | &Method::HEAD, false, []) => self.get_object().await,
+            (&Method::PUT, false, []) => self.put_object().await,
+            (&Method::DELETE, false, []) => self.delete_object().await,
+            (&Method::POST, false, ["uploads"]) => self.create_upload().await,
+            (&Method::PUT, false, ["partNumber", "uploadId"]) => self.upload_part().await,
+            (&Method::POST, false, ["uploadId"]) => self.complete_upload().await,
+            (&Method::DELETE, false, ["uploadId"]) => self.abort_upload().await,
+            (&Method::GET, true, _) if self.get_parameter("list-type") == "2" => self.list_objects().await,
+            (&Method::POST, true, ["delete"]) => self.delete_objects().await,
+            // HeadBucket, and CreateBucket of the existing bucket.
+            (&Method::HEAD | &Method::PUT, true, []) => Ok(Response::default()),
+            (method, ..) => {
+                let message = format!("{method} {} is not supported", self.request.uri());
+                Err(ErrorCode::NotImplemented.with_message(message))
+            }
+        }
+    }
+
+    async fn admit_request(&mut self, access: Access) -> Result<()> {
+        self.service.admit_request(&self.settings, &self.key, access).await
+    }
+
+    fn inject_fault(&self, rate: f64) -> bool {
+        self.service.inject_fault(&self.settings, rate, &self.key)
+    }
+
+    /// Returns the empty string for an absent parameter.
+    fn get_parameter(&self, name: &str) -> &str {
+        self.parameters.get(name).map_or("", |value| value)
+    }
+
+    fn get_header(&self, name: impl AsHeaderName) -> Option<&str> {
+        self.request.headers().get(name).map(|value| value.to_str().unwrap_or_default())
+    }
+
+    /// The midpoint of the delay, at which a write takes effect. Reads take effect on arrival.
+    fn compute_effect_time(&self) -> Instant {
+        self.arrival_time + (self.response_time - self.arrival_time) / 2
+    }
+}

@@ -1,0 +1,113 @@
+//! PutObject, and the receive and commit steps that multipart uploads share with it.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::BodyExt;
+use hyper::body::Body as _;
+use hyper::header;
+use tokio::task::spawn_blocking;
+
+use super::{Exchange, wait_until};
+use crate::body::{Body, Response};
+use crate::disk::{Condition, StagingFile};
+use crate::error::{ErrorCode, Result};
+use crate::settings::Access;
+
+/// Received bytes per hand-off to the blocking pool; also the memory bound of one upload.
+const WRITE_BATCH_BYTES: usize = 1 << 20;
+
+impl Exchange<'_> {
+    pub(super) async fn put_object(&mut self) -> Result<Response> {
+        self.admit_request(Access::Write).await?;
+        let condition = self.parse_condition()?;
+        let file = self.receive_body().await?;
+        let etag = self.commit_file(file, condition).await?;
+        Ok(hyper::Response::builder().header(header::ETAG, etag).body(Body::default())?)
+    }
+
+    pub(super) fn parse_condition(&self) -> Result<Condition> {
+        match (self.get_header(header::IF_MATCH), self.get_header(header::IF_NONE_MATCH)) {
+            (None, None) => Ok(Condition::None),
+            (None, Some("*")) => Ok(Condition::Absent),
+            (Some(etags), None) => Ok(Condition::Match(etags.to_owned())),
+            _ => Err(ErrorCode::NotImplemented.with_message("a write accepts If-Match or If-None-Match: *")),
+        }
+    }
+
+    /// Streams the request body to a staging file and adds its transfer time to the delay.
+    pub(super) async fn receive_body(&mut self) -> Result<StagingFile> {
+        if self.get_header("x-amz-copy-source").is_some() {
+            return Err(ErrorCode::NotImplemented.with_message("x-amz-copy-source is not supported"));
+        }
+        if self.get_header("x-amz-content-sha256").is_some_and(|value| value.starts_with("STREAMING-")) {
+            return Err(ErrorCode::NotImplemented.with_message("aws-chunked encoding is not supported"));
+        }
+        let mut file = None;
+        let file = loop {
+            let (batch, is_last) = self.receive_batch().await?;
+            let service = self.service.clone();
+            let extended_file = spawn_blocking(move || {
+                let mut file = file.map_or_else(|| service.disk.create_staging_file(), Ok)?;
+                batch.iter().try_for_each(|bytes| file.append(bytes))?;
+                io::Result::Ok(file)
+            })
+            .await??;
+            if is_last {
+                break extended_file;
+            }
+            file = Some(extended_file);
+        };
+        self.service.record_event(&self.key, |counters| counters.write_bytes += file.size());
+        let transfer_time = self.settings.profile.compute_transfer_time(file.size());
+        self.response_time += transfer_time;
+        Ok(file)
+    }
+
+    /// Returns the next frames of the body, and whether it has ended.
+    async fn receive_batch(&mut self) -> Result<(Vec<Bytes>, bool)> {
+        let body = self.request.body_mut();
+        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+        while batch_bytes < WRITE_BATCH_BYTES {
+            let Some(frame) = body.frame().await else { return Ok((batch, true)) };
+            if let Ok(bytes) =
+                frame.map_err(|error| ErrorCode::IncompleteBody.with_message(error))?.into_data()
+            {
+                batch_bytes += bytes.len();
+                batch.push(bytes);
+            }
+        }
+        Ok((batch, body.is_end_stream()))
+    }
+
+    /// Publishes `file` under the request's key, subject to the write faults, and returns its ETag.
+    pub(super) async fn commit_file(&mut self, file: StagingFile, condition: Condition) -> Result<String> {
+        if condition != Condition::None && self.inject_fault(self.settings.conflict_rate) {
+            return Err(ErrorCode::ConditionalRequestConflict.with_message("injected by conflict_rate"));
+        }
+        let is_late = self.inject_fault(self.settings.late_put_rate);
+        let effect_time = if is_late {
+            self.response_time + Duration::from_millis(self.settings.late_put_delay_ms)
+        } else {
+            self.compute_effect_time()
+        };
+        let etag = file.compute_etag();
+        let (service, key) = (self.service.clone(), self.key.clone());
+        // A separate task: as on S3, a fully received write takes effect even if the client disconnects.
+        let commit = tokio::spawn(async move {
+            let staging_service = service.clone();
+            let staged = spawn_blocking(move || staging_service.disk.stage_object(file, key)).await??;
+            wait_until(effect_time).await;
+            spawn_blocking(move || service.disk.commit_object(staged, &condition)).await?
+        });
+        if is_late {
+            return Err(ErrorCode::InternalError.with_message("injected by late_put_rate"));
+        }
+        commit.await??;
+        if self.inject_fault(self.settings.applied_error_rate) {
+            return Err(ErrorCode::InternalError.with_message("injected by applied_error_rate"));
+        }
+        Ok(etag)
+    }
+}

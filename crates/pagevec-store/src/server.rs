@@ -1,0 +1,158 @@
+//! The listener, the runtime and their lifetime.
+
+use std::convert::Infallible;
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::Context;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::oneshot;
+
+use crate::body::{Request, Response, create_xml_response};
+use crate::service::Service;
+use crate::{Settings, Stats, StoreOptions, admin, s3};
+
+const MAX_DEFAULT_THREAD_COUNT: usize = 8;
+/// Clients open thousands of connections at once; the kernel caps this at `somaxconn`.
+const LISTEN_BACKLOG: i32 = 65_535;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A running store with its own threads. Dropping it closes every connection and releases the directory.
+pub struct TestStore {
+    address: SocketAddr,
+    service: Arc<Service>,
+    /// Dropping the sender stops the thread.
+    runtime_thread: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
+}
+
+impl TestStore {
+    /// Binds `options.listen`, loads the data directory and starts serving.
+    pub fn start(options: StoreOptions) -> anyhow::Result<Self> {
+        let listener = std::net::TcpListener::bind(options.listen)
+            .with_context(|| format!("cannot listen on {}", options.listen))?;
+        Self::start_with_listener(listener, options)
+    }
+
+    /// Serves on `listener` instead of `options.listen`, so that shard addresses can be known beforehand.
+    pub fn start_with_listener(
+        listener: std::net::TcpListener,
+        options: StoreOptions,
+    ) -> anyhow::Result<Self> {
+        // Each connection and each read in progress holds a descriptor. A refusal leaves the old limit.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        rustix::net::listen(&listener, LISTEN_BACKLOG)?;
+        listener.set_nonblocking(true)?;
+        let address = listener.local_addr()?;
+
+        let cpu_count = std::thread::available_parallelism()?.get();
+        let thread_count =
+            options.thread_count.map_or(cpu_count.min(MAX_DEFAULT_THREAD_COUNT), NonZeroUsize::get);
+        let service = Arc::new(Service::open(options)?);
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(thread_count)
+            .thread_name("pagevec-store")
+            .enable_all()
+            .build()?;
+        let listener = {
+            let _context = runtime.enter();
+            TcpListener::from_std(listener)?
+        };
+        runtime.spawn(accept_connections(listener, service.clone()));
+        runtime.spawn(service.clone().exchange_demand());
+
+        // A runtime cannot be dropped inside another runtime, so a plain thread owns it.
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let thread = std::thread::spawn(move || drop(runtime.block_on(stop_receiver)));
+        Ok(Self { address, service, runtime_thread: Some((stop_sender, thread)) })
+    }
+
+    /// The bound address.
+    pub fn address(&self) -> SocketAddr {
+        self.address
+    }
+
+    /// The URL to give to an S3 client, such as `http://127.0.0.1:9000`.
+    pub fn endpoint(&self) -> String {
+        format!("http://{}", self.address)
+    }
+
+    /// Changes the settings of this process. `POST /_admin/config` changes those of all shards.
+    pub fn configure(&self, update: impl FnOnce(&mut Settings)) {
+        self.service.update_settings(update);
+    }
+
+    /// Returns the counters of this process. `GET /_admin/stats` sums those of all shards.
+    pub fn get_stats(&self) -> Stats {
+        self.service.get_stats()
+    }
+}
+
+impl Drop for TestStore {
+    fn drop(&mut self) {
+        if let Some((stop_sender, thread)) = self.runtime_thread.take() {
+            drop(stop_sender);
+            let _ = thread.join();
+        }
+    }
+}
+
+/// Starts a store, prints `listening on ADDRESS` to stdout, and serves until SIGINT or SIGTERM.
+pub fn run(options: StoreOptions) -> anyhow::Result<()> {
+    let store = TestStore::start(options)?;
+    // A separate thread permits calls from within a runtime.
+    let wait_for_signal = || {
+        tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+            let (mut interrupt, mut terminate) =
+                (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+            println!("listening on {}", store.address());
+            tokio::select! {
+                _ = interrupt.recv() => Ok(()),
+                _ = terminate.recv() => Ok(()),
+            }
+        })
+    };
+    std::thread::scope(|scope| scope.spawn(wait_for_signal).join())
+        .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
+    loop {
+        let stream = match listener.accept().await {
+            Ok((stream, _)) => stream,
+            Err(error) => {
+                eprintln!("accept failed: {error}");
+                tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                continue;
+            }
+        };
+        let service = service.clone();
+        tokio::spawn(async move {
+            let _ = stream.set_nodelay(true);
+            let handler = service_fn(|request| handle_request(&service, request));
+            // A connection error means that the client left or that a fault cut the body.
+            let _ = http1::Builder::new().serve_connection(TokioIo::new(stream), handler).await;
+        });
+    }
+}
+
+async fn handle_request(service: &Arc<Service>, request: Request) -> Result<Response, Infallible> {
+    let result = if request.uri().path().starts_with("/_") {
+        admin::handle_request(service, request).await
+    } else {
+        s3::handle_request(service, request).await
+    };
+    Ok(result.unwrap_or_else(|error| {
+        let mut response = create_xml_response(&error).unwrap_or_default();
+        *response.status_mut() = error.code.get_status();
+        response
+    }))
+}

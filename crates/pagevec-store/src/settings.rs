@@ -1,0 +1,158 @@
+//! Settings that can change at run time: the latency profile, rate limits and faults.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+
+const LATENCY: Range<Duration> = Duration::from_millis(20)..Duration::from_millis(80);
+const TAIL_LATENCY: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(1_000);
+const TAIL_PROBABILITY: f64 = 0.01;
+const TRANSFER_BYTES_PER_SECOND: f64 = 90e6;
+const PREFIX_READ_LIMIT: u32 = 5_500;
+const PREFIX_WRITE_LIMIT: u32 = 3_500;
+
+/// The latency distribution and the default rate limits.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Profile {
+    /// 20 to 80 ms per request plus transfer at 90 MB/s; 5,500 reads/s and 3,500 writes/s per prefix
+    Brief,
+    /// As `brief`, and 1% of requests take a further 200 to 1,000 ms
+    Tail,
+    /// No delay and no limit
+    Instant,
+}
+
+impl Profile {
+    /// Draws the latency of one request, excluding transfer time.
+    pub(crate) fn draw_latency(self) -> Duration {
+        match self {
+            Self::Instant => Duration::ZERO,
+            Self::Tail if rand::random_bool(TAIL_PROBABILITY) => {
+                rand::random_range(LATENCY) + rand::random_range(TAIL_LATENCY)
+            }
+            Self::Brief | Self::Tail => rand::random_range(LATENCY),
+        }
+    }
+
+    pub(crate) fn compute_transfer_time(self, byte_count: u64) -> Duration {
+        match self {
+            Self::Instant => Duration::ZERO,
+            Self::Brief | Self::Tail => {
+                Duration::from_secs_f64(byte_count as f64 / TRANSFER_BYTES_PER_SECOND)
+            }
+        }
+    }
+}
+
+/// What S3 requests receive during an outage. `/_admin` keeps working.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outage {
+    /// No outage.
+    Off,
+    /// 503 ServiceUnavailable.
+    Error,
+    /// No response until the outage ends; then 503 ServiceUnavailable.
+    Hang,
+}
+
+/// The rate limit that a request counts against.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Access {
+    Read,
+    Write,
+}
+
+impl Access {
+    /// In discriminant order, which indexes per-access arrays.
+    pub(crate) const ALL: [Self; 2] = [Self::Read, Self::Write];
+}
+
+/// The document behind `/_admin/config`. Each `*_rate` is a probability per request.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    /// Latency and default limits.
+    pub profile: Profile,
+    /// Reads per second and prefix. `None` selects the profile's limit.
+    pub prefix_read_limit: Option<u32>,
+    /// Writes and deletes per second and prefix. `None` selects the profile's limit.
+    pub prefix_write_limit: Option<u32>,
+    /// If set, all prefixes start in one partition with one limit, and a partition splits in two after
+    /// it has been overloaded for this long.
+    pub split_interval_ms: Option<u64>,
+    /// Any request gets 500 and has no effect.
+    pub error_rate: f64,
+    /// A PUT or multipart completion takes effect and gets 500.
+    pub applied_error_rate: f64,
+    /// A PUT or multipart completion gets 500 and takes effect later, if its condition holds then.
+    pub late_put_rate: f64,
+    /// The time between that 500 and the effect.
+    pub late_put_delay_ms: u64,
+    /// A conditional write gets 409 and has no effect.
+    pub conflict_rate: f64,
+    /// The connection closes within the body of an object GET.
+    pub cut_body_rate: f64,
+    /// One bit in the body of an object GET is inverted. The stored object is unchanged.
+    pub corrupt_rate: f64,
+    /// Every request fails or hangs.
+    pub outage: Outage,
+    /// Faults apply only to keys, and listing prefixes, that contain this string.
+    pub fault_key_substring: String,
+}
+
+impl Settings {
+    /// Returns the settings of `profile` with every fault disabled.
+    pub fn new(profile: Profile) -> Self {
+        Self {
+            profile,
+            prefix_read_limit: None,
+            prefix_write_limit: None,
+            split_interval_ms: None,
+            error_rate: 0.0,
+            applied_error_rate: 0.0,
+            late_put_rate: 0.0,
+            late_put_delay_ms: 1_000,
+            conflict_rate: 0.0,
+            cut_body_rate: 0.0,
+            corrupt_rate: 0.0,
+            outage: Outage::Off,
+            fault_key_substring: String::new(),
+        }
+    }
+
+    /// Returns these settings with the fields in `patch` replaced.
+    pub(crate) fn apply_patch(&self, patch: &Map<String, Value>) -> anyhow::Result<Self> {
+        let mut document = serde_json::to_value(self)?;
+        for (name, value) in patch {
+            let is_probability = value.as_f64().is_some_and(|rate| (0.0..=1.0).contains(&rate));
+            anyhow::ensure!(
+                !name.ends_with("_rate") || is_probability,
+                "{name} must be in 0..=1, got {value}"
+            );
+            document[name] = value.clone();
+        }
+        Ok(serde_json::from_value(document)?)
+    }
+
+    /// Returns the requests per second that one partition allows, or `None` if unlimited.
+    pub(crate) fn get_limit(&self, access: Access) -> Option<f64> {
+        let (configured_limit, profile_limit) = match access {
+            Access::Read => (self.prefix_read_limit, PREFIX_READ_LIMIT),
+            Access::Write => (self.prefix_write_limit, PREFIX_WRITE_LIMIT),
+        };
+        configured_limit.or((self.profile != Profile::Instant).then_some(profile_limit)).map(f64::from)
+    }
+
+    pub(crate) fn get_outage(&self, key: &str) -> Outage {
+        if key.contains(&self.fault_key_substring) { self.outage } else { Outage::Off }
+    }
+
+    /// Returns true with probability `rate` if faults apply to `key`.
+    pub(crate) fn draw_fault(&self, rate: f64, key: &str) -> bool {
+        rate > 0.0 && key.contains(&self.fault_key_substring) && rand::random::<f64>() < rate
+    }
+}

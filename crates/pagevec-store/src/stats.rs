@@ -1,0 +1,66 @@
+//! Cumulative request counters.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// Request counters since the process started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    /// GET, HEAD and LIST requests that were not throttled.
+    pub read_count: u64,
+    /// Bytes in the ranges that object GETs requested.
+    pub read_bytes: u64,
+    /// The LIST requests within `read_count`.
+    pub list_count: u64,
+    /// PUT and multipart requests and deleted keys that were not throttled.
+    pub write_count: u64,
+    /// Object bytes received.
+    pub write_bytes: u64,
+    /// Requests that got 503 SlowDown.
+    pub throttled_count: u64,
+    /// Injected faults.
+    pub fault_count: u64,
+}
+
+impl Counters {
+    fn add(&mut self, other: &Self) {
+        self.read_count += other.read_count;
+        self.read_bytes += other.read_bytes;
+        self.list_count += other.list_count;
+        self.write_count += other.write_count;
+        self.write_bytes += other.write_bytes;
+        self.throttled_count += other.throttled_count;
+        self.fault_count += other.fault_count;
+    }
+}
+
+/// The document behind `/_admin/stats`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Stats {
+    /// The sum over all prefixes.
+    #[serde(flatten)]
+    pub total: Counters,
+    /// Counters by the key's directory, including its trailing slash.
+    pub prefixes: BTreeMap<String, Counters>,
+    /// Shards that did not respond; their counters are missing.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreachable_shards: Vec<String>,
+}
+
+impl Stats {
+    /// Adds `counters` to the total and to the prefix of `key`.
+    pub(crate) fn add(&mut self, key: &str, counters: &Counters) {
+        self.total.add(counters);
+        let prefix = get_prefix(key);
+        match self.prefixes.get_mut(prefix) {
+            Some(existing) => existing.add(counters),
+            None => drop(self.prefixes.insert(prefix.to_owned(), *counters)),
+        }
+    }
+}
+
+/// Returns `key` up to and including its last slash.
+pub(crate) fn get_prefix(key: &str) -> &str {
+    &key[..key.rfind('/').map_or(0, |index| index + 1)]
+}

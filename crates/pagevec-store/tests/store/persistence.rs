@@ -1,0 +1,48 @@
+//! The binary and its data directory.
+
+use std::process::Stdio;
+
+use object_store::UpdateVersion;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
+
+use crate::*;
+
+async fn spawn_store(data_directory: &std::path::Path) -> (Child, AmazonS3) {
+    let mut child = Command::new(env!("CARGO_BIN_EXE_pagevec-store"))
+        .args(["--listen", "127.0.0.1:0", "--profile", "instant", "--data-dir"])
+        .arg(data_directory)
+        .stdout(Stdio::piped())
+        .kill_on_drop(true)
+        .spawn()
+        .unwrap();
+    let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    (child, create_client(&format!("http://{}", line.strip_prefix("listening on ").unwrap())))
+}
+
+#[tokio::test]
+async fn acknowledged_changes_survive_sigkill() {
+    let directory = tempfile::tempdir().unwrap();
+    let data_directory = directory.path().join("new/data");
+    let (mut child, client) = spawn_store(&data_directory).await;
+    put_keys(&client, &["deleted", "kept", "overwritten"]).await;
+    client.delete(&"deleted".into()).await.unwrap();
+    let mut result = put_object(&client, "overwritten", "0", PutMode::Overwrite).await.unwrap();
+    for restart_count in 1..=2 {
+        child.kill().await.unwrap();
+        let client;
+        (child, client) = spawn_store(&data_directory).await;
+        assert_eq!(list_keys(&client, "").await.unwrap(), ["kept", "overwritten"]);
+        assert_eq!(get_object(&client, "kept").await.unwrap(), "kept");
+        let mode = PutMode::Update(UpdateVersion::from(result));
+        result = put_object(&client, "overwritten", restart_count.to_string(), mode).await.unwrap();
+    }
+}
+
+#[test]
+fn data_directory_admits_one_store() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = StoreOptions { data_directory: Some(directory.path().into()), ..StoreOptions::default() };
+    let _store = TestStore::start(options.clone()).unwrap();
+    assert!(TestStore::start(options).err().unwrap().to_string().contains("another store is using"));
+}

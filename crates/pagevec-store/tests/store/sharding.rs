@@ -1,0 +1,78 @@
+//! One bucket on several stores.
+
+use std::net::TcpListener;
+
+use pagevec_store::ShardOptions;
+use serde_json::json;
+
+use crate::*;
+
+const SHARD_COUNT: usize = 3;
+
+/// Returns the shards, then a gateway.
+fn start_shards(proxy_reads: bool) -> Vec<TestStore> {
+    let listeners: Vec<_> = (0..=SHARD_COUNT).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    let addresses =
+        listeners.iter().map(|listener| listener.local_addr().unwrap().to_string().parse().unwrap());
+    let shards: Vec<_> = addresses.take(SHARD_COUNT).collect();
+    let start_shard = |(index, listener)| {
+        let sharding = ShardOptions {
+            shards: shards.clone(),
+            shard_index: (index < SHARD_COUNT).then_some(index),
+            colocated_substrings: vec!["nodes/".into()],
+            proxy_reads,
+        };
+        TestStore::start_with_listener(listener, StoreOptions { sharding, ..StoreOptions::default() })
+            .unwrap()
+    };
+    listeners.into_iter().enumerate().map(start_shard).collect()
+}
+
+fn generate_keys(directory: &str) -> Vec<String> {
+    (0..30).map(|index| format!("{directory}/{index:02}")).collect()
+}
+
+#[tokio::test]
+async fn shards_and_gateways_behave_as_one_bucket() {
+    for (entry_index, proxy_reads) in [(1, false), (SHARD_COUNT, false), (SHARD_COUNT, true)] {
+        let stores = start_shards(proxy_reads);
+        let client = create_client(&stores[entry_index].endpoint());
+        api::check_reads(&client).await;
+        api::check_conditional_writes(&client).await;
+        api::check_listing(&client).await;
+        api::check_deletes(&client).await;
+        api::check_multipart(&client).await;
+    }
+}
+
+#[tokio::test]
+async fn admin_requests_cover_all_shards() {
+    let stores = start_shards(false);
+    let gateway = &stores[SHARD_COUNT];
+    let client = create_client(&gateway.endpoint());
+    let keys = generate_keys("data");
+    put_keys(&client, &keys).await;
+    assert!(stores[..SHARD_COUNT].iter().all(|shard| shard.get_stats().total.write_count > 0));
+    assert!(post_config(gateway, json!({"prefix_read_limit": 0})).await.status().is_success());
+    for key in &keys {
+        assert_error_contains(get_object(&client, key).await, "SlowDown");
+    }
+    for store in &stores {
+        let counters = fetch_stats(store).await.prefixes["data/"];
+        assert_eq!((counters.write_count, counters.throttled_count), (30, 30));
+    }
+}
+
+#[tokio::test]
+async fn lost_shard_fails_listings_except_colocated_ones() {
+    let mut stores = start_shards(false);
+    let gateway = stores.pop().unwrap();
+    let client = create_client(&gateway.endpoint());
+    put_keys(&client, &generate_keys("cluster/nodes")).await;
+    let empty_index = stores.iter().position(|shard| shard.get_stats().total.write_count == 0).unwrap();
+    let lost_address = stores.remove(empty_index).address().to_string();
+
+    assert_eq!(list_keys(&client, "cluster/nodes").await.unwrap(), generate_keys("cluster/nodes"));
+    assert_error_contains(list_keys(&client, "cluster").await, &lost_address);
+    assert_eq!(fetch_stats(&gateway).await.unreachable_shards, [lost_address]);
+}
