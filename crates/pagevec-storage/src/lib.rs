@@ -10,6 +10,8 @@ mod corruption;
 mod envelope;
 mod environment;
 mod error;
+#[cfg(test)]
+mod http_tests;
 mod page_cache;
 mod range_cache;
 mod scheduler;

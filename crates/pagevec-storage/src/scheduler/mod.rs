@@ -8,6 +8,8 @@ mod latency;
 mod rate_limit;
 mod request;
 mod telemetry;
+#[cfg(test)]
+mod tests;
 
 use std::pin::pin;
 use std::time::Duration;
@@ -30,7 +32,7 @@ const MAX_ATTEMPT_COUNT: u32 = 10;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 /// A read round is refused if a prefix's queue is longer than this.
-const MAX_ADMITTED_QUEUE_DELAY: Duration = Duration::from_millis(400);
+const MAX_ADMITTED_QUEUE_DELAY: Duration = Duration::from_millis(200);
 
 pub(crate) struct Scheduler {
     environment: Environment,

@@ -15,8 +15,9 @@ use super::Request;
 const MIN_WINDOW: Duration = Duration::from_millis(200);
 const MAX_WINDOW: Duration = Duration::from_secs(1);
 const WINDOW_RESPONSE_COUNT: u32 = 30;
-/// A smaller share of throttled responses is treated as sporadic errors.
-const MIN_THROTTLED_FRACTION: f64 = 0.05;
+/// A window is throttled if its throttled responses exceed both of these. Fewer are sporadic errors.
+const SPORADIC_FRACTION: f64 = 0.05;
+const SPORADIC_COUNT: f64 = 3.0;
 /// The limit after a throttled window, relative to the accepted rate.
 const PROBE_FACTOR: f64 = 1.1;
 /// The growth of the limit after a window without throttling.
@@ -106,7 +107,9 @@ impl RateLimit {
         if elapsed < if response_count < WINDOW_RESPONSE_COUNT { MAX_WINDOW } else { MIN_WINDOW } {
             return;
         }
-        if f64::from(window.throttled_count) > (MIN_THROTTLED_FRACTION * f64::from(response_count)).max(1.0) {
+        if f64::from(window.throttled_count)
+            > (SPORADIC_FRACTION * f64::from(response_count)).max(SPORADIC_COUNT)
+        {
             let accepted_rate = f64::from(window.accepted_count) / elapsed.as_secs_f64();
             self.pacing = Some(Pacing {
                 requests_per_second: (accepted_rate * PROBE_FACTOR).max(MIN_REQUESTS_PER_SECOND),

@@ -1,0 +1,172 @@
+//! The S3 client over a connector that records requests and opens no socket.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use object_store::ClientOptions;
+use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use parking_lot::Mutex;
+
+use crate::backend::Backend;
+use crate::{
+    Credentials, Environment, Priority, Store, StoreConfig, StoreError, SwapOutcome, retry_on_corruption,
+};
+
+const ENDPOINT: &str = "http://127.0.0.1:9";
+
+#[derive(Debug, Default)]
+struct Recording {
+    status: u16,
+    body: &'static str,
+    requests: Vec<HttpRequest>,
+    client_count: usize,
+}
+
+#[derive(Debug, Clone, Default)]
+struct RecordingConnector(Arc<Mutex<Recording>>);
+
+impl RecordingConnector {
+    fn set_response(&self, status: u16, body: &'static str) {
+        let mut recording = self.0.lock();
+        (recording.status, recording.body) = (status, body);
+    }
+
+    fn take_request_count(&self) -> usize {
+        std::mem::take(&mut self.0.lock().requests).len()
+    }
+}
+
+impl HttpConnector for RecordingConnector {
+    fn connect(&self, _options: &ClientOptions) -> object_store::Result<HttpClient> {
+        self.0.lock().client_count += 1;
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for RecordingConnector {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        self.0.lock().requests.push(request);
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+        let Recording { status, body, .. } = *self.0.lock();
+        let response = http::Response::builder()
+            .status(status)
+            .header("etag", "\"1\"")
+            .header("content-length", body.len())
+            .header("content-range", "bytes 0-3/4");
+        Ok(response.body(Bytes::from(body).into()).unwrap())
+    }
+}
+
+fn create_config(url: &str) -> StoreConfig {
+    StoreConfig::new(url, Some(ENDPOINT.to_owned()), Credentials::from_keys("test-id", "test-secret"))
+}
+
+fn open_store(status: u16, body: &'static str, block_cache_bytes: u64) -> (Store, RecordingConnector) {
+    let connector = RecordingConnector::default();
+    connector.set_response(status, body);
+    let (client, prefix) = create_config("s3://bucket/a/b/").build_client(connector.clone()).unwrap();
+    (Store::from_backend(Backend { client, prefix }, block_cache_bytes, Environment::simulated(1)), connector)
+}
+
+#[tokio::test(start_paused = true)]
+async fn static_credentials_contact_only_the_endpoint() {
+    let (store, connector) = open_store(200, "", 0);
+    store.put("c/d", Bytes::new(), Priority::Head).await.unwrap();
+    let recording = connector.0.lock();
+    // Every credential provider that sends requests creates a second client.
+    assert_eq!((recording.client_count, recording.requests.len()), (1, 1));
+    assert_eq!(recording.requests[0].uri().to_string(), format!("{ENDPOINT}/bucket/a/b/c/d"));
+    assert!(
+        recording.requests[0].headers()["authorization"].to_str().unwrap().contains("Credential=test-id/")
+    );
+}
+
+#[test]
+fn invalid_settings_are_refused_before_a_client_exists() {
+    let valid = create_config("s3://bucket");
+    let cases = [
+        (StoreConfig { credentials: Credentials::from_keys("", ""), ..valid.clone() }, "is empty"),
+        (
+            StoreConfig { endpoint: Some("127.0.0.1:9".to_owned()), ..valid.clone() },
+            "must start with http://",
+        ),
+        (create_config("bucket/prefix"), "expected s3://BUCKET/PREFIX"),
+        (create_config("s3:///prefix"), "bucket name"),
+        (create_config("s3://bucket/../other"), "illegal"),
+        (create_config("ftp://bucket"), "the scheme is ftp"),
+        (create_config("gs://bucket"), "requires ambient credentials"),
+    ];
+    for (config, expected) in cases {
+        let connector = RecordingConnector::default();
+        let message = config.build_client(connector.clone()).unwrap_err().to_string();
+        assert!(message.contains(expected), "{message}");
+        assert_eq!(connector.0.lock().client_count, 0);
+    }
+    assert!(!format!("{valid:?}").contains("test-secret"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn swap_is_sent_once_and_only_412_is_a_conflict() {
+    for status in [409, 412, 500, 503] {
+        let (store, connector) = open_store(status, "", 0);
+        let outcome = store.swap("head", Bytes::new(), None).await;
+        assert_eq!(outcome == SwapOutcome::Conflict, status == 412, "{outcome:?}");
+        assert_eq!(matches!(outcome, SwapOutcome::Unknown(_)), status != 412);
+        assert_eq!(connector.take_request_count(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_transient_statuses_are_retried() {
+    for (status, expected) in [
+        (403, "Configuration"),
+        (404, "NotFound"),
+        (416, "Corrupt"),
+        (500, "Unavailable"),
+        (503, "Throttled"),
+    ] {
+        let (store, connector) = open_store(status, "", 0);
+        let error = store.get_range("part", 0..4, Priority::Background).await.unwrap_err();
+        assert!(format!("{error:?}").starts_with(expected), "{error:?}");
+        assert_eq!(connector.take_request_count(), if status < 500 { 1 } else { 10 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn store_that_ignores_conditions_is_refused() {
+    let error = open_store(200, "", 0).0.verify_conditional_writes().await.unwrap_err();
+    assert!(error.to_string().contains("lacks atomic conditional writes: 4 of 4"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_concurrent_identical_range_reads_are_merged() {
+    let (store, connector) = open_store(206, "good", 0);
+    let read = |key| store.get_range(key, 0..4, Priority::Query);
+    let cancelled = tokio::time::timeout(std::time::Duration::from_millis(1), read("a"));
+    let (cancelled, second, _) = tokio::join!(biased; cancelled, read("a"), read("b"));
+    assert!(cancelled.is_err() && second.unwrap() == "good");
+    assert_eq!(connector.take_request_count(), 2);
+    read("a").await.unwrap();
+    assert_eq!(connector.take_request_count(), 1);
+    let _ = tokio::join!(store.get("head", Priority::Head), store.get("head", Priority::Head));
+    assert_eq!(connector.take_request_count(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn corrupt_bytes_do_not_stay_in_the_block_cache() {
+    let (store, connector) = open_store(206, "flip", 1 << 20);
+    let read_and_decode = || async {
+        let bytes = store.get_range("part", 0..4, Priority::Query).await?;
+        (bytes == "good")
+            .then_some(())
+            .ok_or(StoreError::Corrupt { key: "part".into(), message: "checksum".into() })
+    };
+    assert!(retry_on_corruption(StoreError::is_corrupt, read_and_decode).await.is_err());
+    assert_eq!(connector.take_request_count(), 4);
+    connector.set_response(206, "good");
+    for expected_request_count in [1, 0] {
+        retry_on_corruption(StoreError::is_corrupt, read_and_decode).await.unwrap();
+        assert_eq!(connector.take_request_count(), expected_request_count);
+    }
+}

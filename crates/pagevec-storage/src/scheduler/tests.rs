@@ -1,0 +1,248 @@
+//! Fleets of schedulers against a model of the store, in virtual time. `--nocapture` prints the figures.
+
+use std::sync::Arc;
+
+use futures::future::{join_all, try_join_all};
+
+use super::*;
+
+const PREFIX_COUNT: usize = 32;
+const READS_PER_QUERY: usize = 4;
+
+#[derive(Default)]
+struct Model {
+    /// The share of requests that take a further 200 to 1,000 ms.
+    tail_fraction: f64,
+    /// Requests per second and prefix, with a burst of 0.1 s.
+    prefix_limit: Option<f64>,
+    /// The share of requests that fail, and their error.
+    failure: Option<(f64, StoreError)>,
+    next_slots: [Option<Instant>; PREFIX_COUNT],
+    request_count: usize,
+    served_count: usize,
+}
+
+struct Fleet {
+    environment: Environment,
+    nodes: Vec<Scheduler>,
+    model: Mutex<Model>,
+}
+
+#[derive(Debug)]
+struct Report {
+    success_rate: f64,
+    refused_fraction: f64,
+    failed_fraction: f64,
+    p99_ms: u128,
+    /// Relative to the reads of the offered queries.
+    request_ratio: f64,
+    /// Relative to the reads of the successful queries.
+    served_ratio: f64,
+}
+
+enum QueryResult {
+    Succeeded(Duration),
+    Refused,
+    Failed,
+}
+
+fn create_unavailable_error() -> StoreError {
+    StoreError::Unavailable { message: "500".to_owned() }
+}
+
+fn create_throttled_error() -> StoreError {
+    StoreError::Throttled { message: "503".to_owned() }
+}
+
+impl Fleet {
+    fn new(node_count: usize, model: Model) -> Arc<Self> {
+        let environment = Environment::simulated(1);
+        let nodes = (0..node_count).map(|_| Scheduler::new(environment.clone())).collect();
+        Arc::new(Self { environment, nodes, model: Mutex::new(model) })
+    }
+
+    fn draw_index(&self, count: usize) -> usize {
+        self.environment.random_u64() as usize % count
+    }
+
+    fn decide_response(&self, prefix: usize) -> (Result<(), StoreError>, usize) {
+        let (mut model, now) = (self.model.lock(), Instant::now());
+        model.request_count += 1;
+        let is_slow = self.environment.random_fraction() < model.tail_fraction;
+        let latency_ms = 20 + self.draw_index(61) + if is_slow { 200 + self.draw_index(801) } else { 0 };
+        if let Some((fraction, error)) = &model.failure
+            && self.environment.random_fraction() < *fraction
+        {
+            return (Err(error.clone()), latency_ms);
+        }
+        if let Some(limit) = model.prefix_limit {
+            let slot = model.next_slots[prefix].map_or(now, |slot| slot.max(now));
+            if slot > now + Duration::from_millis(100) {
+                return (Err(create_throttled_error()), latency_ms);
+            }
+            model.next_slots[prefix] = Some(slot + Duration::from_secs_f64(1.0 / limit));
+        }
+        model.served_count += 1;
+        (Ok(()), latency_ms)
+    }
+
+    async fn read(&self, node: usize, prefix: usize, priority: Priority) -> Result<(), StoreError> {
+        let key = format!("{prefix}/part");
+        let request = Request { operation: Operation::Get, key: &key, byte_count: 4096, priority };
+        let attempt = || async {
+            let (result, latency_ms) = self.decide_response(prefix);
+            sleep(Duration::from_millis(latency_ms as u64)).await;
+            result
+        };
+        self.nodes[node].execute(request, attempt).await
+    }
+
+    async fn run_query(self: Arc<Self>, prefix_count: usize) -> QueryResult {
+        let (start, node) = (Instant::now(), self.draw_index(self.nodes.len()));
+        let prefixes = [(); READS_PER_QUERY].map(|()| self.draw_index(prefix_count));
+        let keys = prefixes.map(|prefix| format!("{prefix}/part"));
+        if self.nodes[node]
+            .check_admission()
+            .and_then(|()| self.nodes[node].check_read_admission(keys))
+            .is_err()
+        {
+            return QueryResult::Refused;
+        }
+        match try_join_all(prefixes.map(|prefix| self.read(node, prefix, Priority::Query))).await {
+            Ok(_) => QueryResult::Succeeded(start.elapsed()),
+            Err(_) => QueryResult::Failed,
+        }
+    }
+
+    /// Offers 2,000 queries per second for `seconds`, over the first `prefix_count` prefixes.
+    async fn offer_load(self: &Arc<Self>, name: &str, seconds: u32, prefix_count: usize) -> Report {
+        self.model.lock().request_count = 0;
+        self.model.lock().served_count = 0;
+        let start = Instant::now();
+        let mut queries = Vec::new();
+        for index in 0..2000 * seconds {
+            sleep_until(start + Duration::from_micros(500) * index).await;
+            queries.push(tokio::spawn(self.clone().run_query(prefix_count)));
+        }
+        let query_count = queries.len() as f64;
+        let (mut latencies, mut refused_count, mut failed_count) = (Vec::new(), 0.0, 0.0);
+        for result in join_all(queries).await {
+            match result.unwrap() {
+                QueryResult::Succeeded(latency) => latencies.push(latency.as_millis()),
+                QueryResult::Refused => refused_count += 1.0,
+                QueryResult::Failed => failed_count += 1.0,
+            }
+        }
+        latencies.sort_unstable();
+        let model = self.model.lock();
+        let report = Report {
+            success_rate: latencies.len() as f64 / start.elapsed().as_secs_f64(),
+            refused_fraction: refused_count / query_count,
+            failed_fraction: failed_count / query_count,
+            p99_ms: latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default(),
+            request_ratio: model.request_count as f64 / (query_count * READS_PER_QUERY as f64),
+            served_ratio: model.served_count as f64 / (latencies.len() * READS_PER_QUERY) as f64,
+        };
+        println!("{name}, {} nodes, {prefix_count} prefixes: {report:.4?}", self.nodes.len());
+        report
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn uniform_latency_is_not_hedged() {
+    let report = Fleet::new(10, Model::default()).offer_load("brief", 10, PREFIX_COUNT).await;
+    assert!(report.request_ratio < 1.001 && report.failed_fraction + report.refused_fraction == 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedging_removes_the_latency_tail() {
+    let fleet = Fleet::new(10, Model { tail_fraction: 0.01, ..Model::default() });
+    let report = fleet.offer_load("tail", 10, PREFIX_COUNT).await;
+    assert!(report.p99_ms < 200 && report.request_ratio < 1.02 && report.failed_fraction == 0.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn hedges_stay_within_their_budget_when_most_reads_are_slow() {
+    let fleet = Fleet::new(10, Model { tail_fraction: 0.6, ..Model::default() });
+    assert!(fleet.offer_load("slow store", 10, PREFIX_COUNT).await.request_ratio < 1.11);
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttling_at_half_the_demand_keeps_goodput_and_recovers() {
+    for (node_count, prefix_count) in [(1, 32), (10, 32), (40, 32), (10, 1), (40, 4)] {
+        let allowed_query_rate = 1000.0;
+        let prefix_limit = allowed_query_rate * READS_PER_QUERY as f64 / prefix_count as f64;
+        let fleet = Fleet::new(node_count, Model { prefix_limit: Some(prefix_limit), ..Model::default() });
+        let report = fleet.offer_load("half the demand", 30, prefix_count).await;
+        assert!(report.success_rate > 0.8 * allowed_query_rate);
+        assert!(report.served_ratio < 1.05 && report.request_ratio < 1.0);
+        fleet.model.lock().prefix_limit = None;
+        fleet.offer_load("limit lifted", 4, prefix_count).await;
+        let report = fleet.offer_load("recovered", 1, prefix_count).await;
+        assert!(report.refused_fraction == 0.0 && report.p99_ms < 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sporadic_errors_are_invisible_to_queries() {
+    for (fraction, error) in [(0.1, create_unavailable_error()), (0.02, create_throttled_error())] {
+        let fleet = Fleet::new(10, Model { failure: Some((fraction, error)), ..Model::default() });
+        let report = fleet.offer_load("sporadic errors", 10, PREFIX_COUNT).await;
+        assert!(report.failed_fraction + report.refused_fraction < 0.001 && report.p99_ms < 300);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn outage_causes_no_retry_storm_and_recovers() {
+    for error in [create_unavailable_error(), create_throttled_error()] {
+        let fleet = Fleet::new(10, Model { failure: Some((1.0, error)), ..Model::default() });
+        assert!(fleet.offer_load("outage", 10, PREFIX_COUNT).await.request_ratio < 1.0);
+        fleet.model.lock().failure = None;
+        fleet.offer_load("outage ended", 4, PREFIX_COUNT).await;
+        let report = fleet.offer_load("recovered", 1, PREFIX_COUNT).await;
+        assert!(report.failed_fraction + report.refused_fraction == 0.0 && report.p99_ms < 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_prefix_serves_head_first_and_background_last() {
+    let fleet = Fleet::new(1, Model { prefix_limit: Some(4000.0), ..Model::default() });
+    let measure_latency = async |priority| {
+        sleep(Duration::from_secs(3)).await;
+        let start = Instant::now();
+        fleet.read(0, 0, priority).await.unwrap();
+        start.elapsed()
+    };
+    let (_, latencies) =
+        tokio::join!(fleet.offer_load("priorities", 20, 1), join_all(Priority::ALL.map(measure_latency)));
+    assert!(latencies.is_sorted(), "{latencies:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn background_transfers_are_bounded_and_do_not_delay_queries() {
+    let fleet = Fleet::new(1, Model::default());
+    let started_count = Mutex::new(0);
+    let transfers = join_all((0..100).map(|_| {
+        let priority = Priority::Background;
+        let request = Request { operation: Operation::Put, key: "0/part", byte_count: 32 << 20, priority };
+        fleet.nodes[0].execute(request, || {
+            *started_count.lock() += 1;
+            std::future::pending::<Result<(), StoreError>>()
+        })
+    }));
+    tokio::select! {
+        biased;
+        _ = transfers => unreachable!("the transfers never finish"),
+        result = fleet.read(0, 0, Priority::Query) => result.unwrap(),
+    }
+    assert_eq!(*started_count.lock(), 8);
+}
+
+#[tokio::test(start_paused = true)]
+async fn unresponsive_store_fails_a_query_read_in_bounded_time() {
+    let (scheduler, start) = (Scheduler::new(Environment::simulated(1)), Instant::now());
+    let request =
+        Request { operation: Operation::Get, key: "0/part", byte_count: 1, priority: Priority::Query };
+    let error = scheduler.execute(request, std::future::pending::<Result<(), StoreError>>).await.unwrap_err();
+    assert!(matches!(error, StoreError::Unavailable { .. }) && start.elapsed() < Duration::from_secs(6));
+}
