@@ -1,3 +1,6 @@
 //! Run format, graph build, layout and search steps, without I/O.
 
 pub mod build;
+pub mod rows;
+
+pub use rows::*;

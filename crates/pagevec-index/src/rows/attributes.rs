@@ -1,0 +1,83 @@
+//! The attributes of one row.
+
+use serde::{Deserialize, Deserializer, Serialize};
+
+use super::Value;
+
+/// A map from attribute name to value, sorted by name. An empty one does not allocate.
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct Attributes(Vec<(String, Value)>);
+
+impl Attributes {
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn get(&self, name: &str) -> Option<&Value> {
+        self.find_index(name).ok().map(|index| &self.0[index].1)
+    }
+
+    /// Sets an attribute, replacing any previous value.
+    pub fn insert(&mut self, name: impl Into<String>, value: Value) {
+        let name = name.into();
+        match self.find_index(&name) {
+            Ok(index) => self.0[index].1 = value,
+            Err(index) => self.0.insert(index, (name, value)),
+        }
+    }
+
+    /// Keeps the attributes whose name satisfies `keep`.
+    pub fn retain(&mut self, mut keep: impl FnMut(&str) -> bool) {
+        self.0.retain(|(name, _)| keep(name));
+    }
+
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = (&str, &Value)> {
+        self.0.iter().map(|(name, value)| (name.as_str(), value))
+    }
+
+    pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (&str, &mut Value)> {
+        self.0.iter_mut().map(|(name, value)| (name.as_str(), value))
+    }
+
+    /// The size of the names and values, which limits and billing count.
+    pub fn logical_bytes(&self) -> usize {
+        self.iter().map(|(name, value)| name.len() + value.logical_bytes()).sum()
+    }
+
+    /// Estimated bytes of memory that the attributes occupy, heap included.
+    pub fn memory_bytes(&self) -> usize {
+        let element_count: usize = self.iter().map(|(_, value)| value.elements().len()).sum();
+        size_of::<Self>()
+            + self.0.capacity() * size_of::<(String, Value)>()
+            + element_count * size_of::<Value>()
+            + self.logical_bytes()
+    }
+
+    fn find_index(&self, name: &str) -> Result<usize, usize> {
+        self.0.binary_search_by(|(candidate, _)| candidate.as_str().cmp(name))
+    }
+}
+
+/// The last value of a repeated name wins.
+impl<Name: Into<String>> FromIterator<(Name, Value)> for Attributes {
+    fn from_iter<I: IntoIterator<Item = (Name, Value)>>(entries: I) -> Self {
+        let mut entries: Vec<(String, Value)> =
+            entries.into_iter().map(|(name, value)| (name.into(), value)).collect();
+        if !entries.is_sorted_by(|left, right| left.0 < right.0) {
+            entries.reverse();
+            entries.sort_by(|left, right| left.0.cmp(&right.0));
+            entries.dedup_by(|left, right| left.0 == right.0);
+        }
+        Self(entries)
+    }
+}
+
+impl<'de> Deserialize<'de> for Attributes {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(Vec::<(String, Value)>::deserialize(deserializer)?.into_iter().collect())
+    }
+}

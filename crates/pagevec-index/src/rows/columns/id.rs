@@ -1,0 +1,106 @@
+//! The ids of a segment.
+
+use std::ops::Range;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use uuid::Uuid;
+
+use super::key::KeyArray;
+use super::{Key, KeySet, collect_mask};
+use crate::rows::{IdType, RowId};
+
+/// Ids in row order. Integer ids take 4 bytes each while they span less than 2^32, UUIDs take 16, and strings
+/// take their length, plus an offset if their lengths differ.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub struct IdColumn {
+    id_type: IdType,
+    keys: KeyArray,
+    /// The indexes of the smallest and the largest id.
+    bounds: (usize, usize),
+}
+
+impl IdColumn {
+    /// Panics if the ids differ in type, which validation against a schema rules out.
+    pub fn build<'a>(ids: impl IntoIterator<Item = &'a RowId>) -> Self {
+        let mut ids = ids.into_iter().peekable();
+        let id_type = ids.peek().map_or(IdType::Integer, |id| id.id_type());
+        let keys: Vec<Key> = ids
+            .inspect(|id| assert_eq!(id.id_type(), id_type, "a column has ids of one type"))
+            .map(Key::from_id)
+            .collect();
+        let first = (0..keys.len()).min_by_key(|&index| keys[index]).unwrap_or(0);
+        let last = (0..keys.len()).max_by_key(|&index| keys[index]).unwrap_or(0);
+        Self { id_type, keys: KeyArray::new(&keys), bounds: (first, last) }
+    }
+
+    pub fn len(&self) -> usize {
+        self.keys.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    pub fn get(&self, index: usize) -> RowId {
+        match self.keys.get(index) {
+            Key::Number(id) => RowId::Integer(id),
+            Key::Bytes(bytes) => match (self.id_type, bytes.try_into()) {
+                (IdType::Uuid, Ok(bytes)) => RowId::Uuid(Uuid::from_bytes(bytes)),
+                _ => RowId::Text(String::from_utf8_lossy(bytes).into_owned()),
+            },
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.keys.memory_bytes()
+    }
+
+    /// An id in a form that sorts as ids do and needs no allocation.
+    #[inline]
+    pub(crate) fn get_key(&self, index: usize) -> Key<'_> {
+        self.keys.get(index)
+    }
+
+    /// The indexes of the smallest and the largest id of a column that is not empty.
+    pub(crate) fn get_bounds(&self) -> (usize, usize) {
+        self.bounds
+    }
+
+    /// Tests 1 to 64 rows for `low <= id <= high`.
+    pub(crate) fn match_range(&self, rows: Range<usize>, low: Key<'_>, high: Key<'_>) -> u64 {
+        match (&self.keys, low, high) {
+            (KeyArray::Numbers(numbers), Key::Number(low), Key::Number(high)) => {
+                numbers.match_range(rows, low, high)
+            }
+            (keys, ..) if low == high => collect_mask(rows.map(|index| keys.get(index) == low)),
+            (keys, ..) => collect_mask(rows.map(|index| (low..=high).contains(&keys.get(index)))),
+        }
+    }
+
+    /// Tests 1 to 64 rows for membership in `set`.
+    pub(in crate::rows) fn match_set(&self, rows: Range<usize>, set: &KeySet) -> u64 {
+        match &self.keys {
+            KeyArray::Numbers(numbers) => numbers.match_set(rows, &set.numbers),
+            keys => set.match_strings(rows.len(), |index| {
+                keys.get(rows.start + index).as_bytes().unwrap_or_default()
+            }),
+        }
+    }
+}
+
+impl Serialize for IdColumn {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        Self::serialize(self, serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for IdColumn {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let column = Self::deserialize(deserializer)?;
+        let is_valid =
+            column.keys.is_well_formed() && column.bounds.0.max(column.bounds.1) < column.len().max(1);
+        is_valid.then_some(column).ok_or_else(|| D::Error::custom("inconsistent id column"))
+    }
+}

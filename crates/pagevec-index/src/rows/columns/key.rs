@@ -1,0 +1,127 @@
+//! Order-preserving keys of ids and values, and arrays of them.
+
+use pagevec_vector::PodVec;
+use serde::{Deserialize, Serialize};
+
+use super::packed::PackedIntegers;
+use crate::rows::{RowId, Value};
+
+const SIGN_BIT: u64 = 1 << 63;
+
+/// A scalar reduced to a form that sorts as the scalar does among values of its type.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Key<'a> {
+    Number(u64),
+    Bytes(&'a [u8]),
+}
+
+impl<'a> Key<'a> {
+    pub fn from_id(id: &'a RowId) -> Self {
+        match id {
+            RowId::Integer(id) => Self::Number(*id),
+            RowId::Uuid(id) => Self::Bytes(id.as_bytes()),
+            RowId::Text(id) => Self::Bytes(id.as_bytes()),
+        }
+    }
+
+    /// Returns `None` for an array.
+    pub fn from_value(value: &'a Value) -> Option<Self> {
+        Some(match value {
+            Value::Bool(value) => Self::Number(u64::from(*value)),
+            Value::Int(value) | Value::Datetime(value) => Self::Number(value.cast_unsigned() ^ SIGN_BIT),
+            Value::Uint(value) => Self::Number(*value),
+            Value::Float(value) => {
+                // Adding zero turns -0.0 into 0.0, which compares equal to it.
+                let bits = (value + 0.0).to_bits();
+                Self::Number(if bits & SIGN_BIT == 0 { bits | SIGN_BIT } else { !bits })
+            }
+            Value::Text(value) => Self::Bytes(value.as_bytes()),
+            Value::Uuid(value) => Self::Bytes(value.as_bytes()),
+            Value::Array(_) => return None,
+        })
+    }
+
+    pub fn as_number(self) -> Option<u64> {
+        if let Self::Number(number) = self { Some(number) } else { None }
+    }
+
+    pub fn as_bytes(self) -> Option<&'a [u8]> {
+        if let Self::Bytes(bytes) = self { Some(bytes) } else { None }
+    }
+}
+
+/// An array of keys of one kind.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum KeyArray {
+    Numbers(PackedIntegers),
+    /// Byte strings of equal, nonzero length, concatenated.
+    FixedBytes {
+        width: usize,
+        bytes: PodVec<u8>,
+    },
+    /// Byte strings, concatenated, with one offset more than strings.
+    VariableBytes {
+        offsets: PackedIntegers,
+        bytes: PodVec<u8>,
+    },
+}
+
+impl KeyArray {
+    /// Panics if numbers and byte strings are mixed, which validation against a schema rules out.
+    pub fn new(keys: &[Key<'_>]) -> Self {
+        if let Some(numbers) = keys.iter().map(|key| key.as_number()).collect::<Option<Vec<_>>>() {
+            return Self::Numbers(PackedIntegers::new(&numbers));
+        }
+        let strings: Vec<&[u8]> =
+            keys.iter().map(|key| key.as_bytes().expect("a column has values of one type")).collect();
+        let (width, bytes) = (strings[0].len(), PodVec(strings.concat()));
+        if width > 0 && strings.iter().all(|string| string.len() == width) {
+            return Self::FixedBytes { width, bytes };
+        }
+        let mut offsets = vec![0];
+        for string in strings {
+            offsets.push(offsets[offsets.len() - 1] + string.len() as u64);
+        }
+        Self::VariableBytes { offsets: PackedIntegers::new(&offsets), bytes }
+    }
+
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Numbers(numbers) => numbers.len(),
+            Self::FixedBytes { width, bytes } => bytes.len() / width,
+            Self::VariableBytes { offsets, .. } => offsets.len() - 1,
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> Key<'_> {
+        match self {
+            Self::Numbers(numbers) => Key::Number(numbers.get(index)),
+            Self::FixedBytes { width, bytes } => Key::Bytes(&bytes[index * width..][..*width]),
+            Self::VariableBytes { offsets, bytes } => {
+                Key::Bytes(&bytes[offsets.get(index) as usize..offsets.get(index + 1) as usize])
+            }
+        }
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        match self {
+            Self::Numbers(numbers) => numbers.memory_bytes(),
+            Self::FixedBytes { bytes, .. } => bytes.len(),
+            Self::VariableBytes { offsets, bytes } => offsets.memory_bytes() + bytes.len(),
+        }
+    }
+
+    /// Whether `len` and `get` are safe to call on a decoded array.
+    pub fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Numbers(_) => true,
+            Self::FixedBytes { width, bytes } => bytes.len().checked_rem(*width) == Some(0),
+            Self::VariableBytes { offsets, bytes } => {
+                offsets.len().checked_sub(1).is_some_and(|last| offsets.get(last) == bytes.len() as u64)
+                    && (offsets.get_constant().is_some()
+                        || (0..offsets.len()).map(|index| offsets.get(index)).is_sorted())
+            }
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Compact in-memory columns of ids and attributes, on which filters run.
+//!
+//! Every scalar maps to a [`Key`], a number or a byte string that sorts as the value does. Columns store keys,
+//! or dictionary codes that sort as the keys do, so every condition becomes a range or set test on integers.
+//! Decoding validates a column, so that no later access can panic.
+
+mod attribute;
+mod dictionary;
+mod id;
+mod key;
+mod packed;
+mod set;
+
+pub use attribute::AttributeColumn;
+pub(super) use attribute::CodeTest;
+pub use id::IdColumn;
+pub(crate) use key::Key;
+pub(super) use set::{KeySet, NumberSet};
+
+/// A mask of the lowest `count` bits, for `count` from 1 to 64.
+pub(super) fn fill_low_bits(count: usize) -> u64 {
+    u64::MAX >> (64 - count)
+}
+
+/// Packs up to 64 booleans into a mask. Going through an array of bytes lets the producing loop vectorize.
+#[inline(always)]
+fn collect_mask(outcomes: impl Iterator<Item = bool>) -> u64 {
+    let mut bytes = [0u8; 64];
+    for (byte, outcome) in bytes.iter_mut().zip(outcomes) {
+        *byte = u8::from(outcome);
+    }
+    // The multiplication moves the low bit of each of eight bytes into the top byte.
+    let pack_bits = |bytes: &[u8; 8]| u64::from_le_bytes(*bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56;
+    bytes
+        .as_chunks()
+        .0
+        .iter()
+        .enumerate()
+        .fold(0, |mask, (index, bytes)| mask | pack_bits(bytes) << (8 * index))
+}
+
+/// The indexes of the set bits of `mask`, ascending.
+pub(crate) fn iterate_set_bits(mut mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (mask != 0).then(|| mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        index
+    })
+}

@@ -1,0 +1,146 @@
+//! Integer arrays in the narrowest machine width.
+
+use std::ops::Range;
+
+use pagevec_vector::PodVec;
+use serde::{Deserialize, Serialize};
+
+use super::set::NumberSet;
+use super::{collect_mask, fill_low_bits};
+
+/// Unsigned integers, stored as differences from their minimum in 0, 1, 2, 4 or 8 bytes each. Whole machine
+/// widths cost a little more memory than bit packing, but are compared in place by vector instructions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PackedIntegers {
+    base: u64,
+    differences: Differences,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Differences {
+    Zero { length: u32 },
+    U8(PodVec<u8>),
+    U16(PodVec<u16>),
+    U32(PodVec<u32>),
+    U64(PodVec<u64>),
+}
+
+/// Expands `$body` once per width with `$values` bound to the stored vector, and `$zero` for width zero.
+macro_rules! match_width {
+    ($packed:expr, $values:ident => $body:expr, $length:pat => $zero:expr) => {
+        match &$packed.differences {
+            Differences::Zero { length: $length } => $zero,
+            Differences::U8($values) => $body,
+            Differences::U16($values) => $body,
+            Differences::U32($values) => $body,
+            Differences::U64($values) => $body,
+        }
+    };
+}
+
+trait Width: Copy + Ord + Into<u64> + TryFrom<u64> {
+    const MAX: Self;
+    fn subtract_wrapping(self, other: Self) -> Self;
+}
+
+macro_rules! implement_width {
+    ($($integer:ty),+) => {$(
+        impl Width for $integer {
+            const MAX: Self = <$integer>::MAX;
+            fn subtract_wrapping(self, other: Self) -> Self {
+                self.wrapping_sub(other)
+            }
+        }
+    )+};
+}
+implement_width!(u8, u16, u32, u64);
+
+impl PackedIntegers {
+    pub fn new(values: &[u64]) -> Self {
+        let base = values.iter().copied().min().unwrap_or(0);
+        let differences = values.iter().map(|value| value - base);
+        let differences = match Self::choose_width_bytes(differences.clone().max().unwrap_or(0)) {
+            0 => {
+                Differences::Zero { length: values.len().try_into().expect("a column has under 2^32 values") }
+            }
+            1 => Differences::U8(differences.map(|difference| difference as u8).collect()),
+            2 => Differences::U16(differences.map(|difference| difference as u16).collect()),
+            4 => Differences::U32(differences.map(|difference| difference as u32).collect()),
+            _ => Differences::U64(differences.collect()),
+        };
+        Self { base, differences }
+    }
+
+    /// The bytes per value of an array whose largest and smallest values differ by `span`.
+    pub fn choose_width_bytes(span: u64) -> usize {
+        span.checked_ilog2().map_or(0, |high_bit| (high_bit as usize / 8 + 1).next_power_of_two())
+    }
+
+    pub fn len(&self) -> usize {
+        match_width!(self, values => values.len(), length => *length as usize)
+    }
+
+    pub fn memory_bytes(&self) -> usize {
+        match_width!(self, values => values.memory_bytes(), _ => 0)
+    }
+
+    /// The smallest value.
+    pub fn get_min(&self) -> u64 {
+        self.base
+    }
+
+    /// The common value, if all are equal.
+    pub fn get_constant(&self) -> Option<u64> {
+        matches!(self.differences, Differences::Zero { .. }).then_some(self.base)
+    }
+
+    #[inline]
+    pub fn get(&self, index: usize) -> u64 {
+        self.base.wrapping_add(match_width!(self, values => widen_value(values[index]), _ => 0))
+    }
+
+    /// The wrapping sum of the values in `range`.
+    pub fn sum_range(&self, range: Range<usize>) -> u64 {
+        let sum = self.base.wrapping_mul(range.len() as u64);
+        match_width!(self, values => values[range].iter().copied().map(widen_value).fold(sum, u64::wrapping_add), _ => sum)
+    }
+
+    /// Tests 1 to 64 values for `low <= value <= high`.
+    pub fn match_range(&self, range: Range<usize>, low: u64, high: u64) -> u64 {
+        let Some(high) = high.checked_sub(self.base) else { return 0 };
+        let low = low.saturating_sub(self.base);
+        match_width!(
+            self,
+            values => match_differences(&values[range], low, high),
+            _ => if low == 0 { fill_low_bits(range.len()) } else { 0 }
+        )
+    }
+
+    /// Tests 1 to 64 values for membership in `set`.
+    pub fn match_set(&self, range: Range<usize>, set: &NumberSet) -> u64 {
+        let base = self.base;
+        match_width!(
+            self,
+            values => {
+                let values = &values[range];
+                set.match_all(values.len(), |index| base.wrapping_add(widen_value(values[index])))
+            },
+            _ => set.match_all(range.len(), |_| base)
+        )
+    }
+}
+
+fn widen_value<T: Width>(value: T) -> u64 {
+    value.into()
+}
+
+fn match_differences<T: Width>(values: &[T], low: u64, high: u64) -> u64 {
+    let (Ok(low), high) = (T::try_from(low), T::try_from(high).unwrap_or(T::MAX)) else { return 0 };
+    let span = high.subtract_wrapping(low);
+    let is_match = |value: &T| value.subtract_wrapping(low) <= span;
+    // A constant length lets the compiler unroll the common case completely.
+    match <&[T; 64]>::try_from(values) {
+        Ok(values) => collect_mask(values.iter().map(is_match)),
+        Err(_) => collect_mask(values.iter().map(is_match)),
+    }
+}

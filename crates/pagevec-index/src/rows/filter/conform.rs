@@ -1,0 +1,157 @@
+//! Validation of a filter against a schema.
+
+use super::{Filter, Operator};
+use crate::rows::limits::{
+    MAX_FILTER_DEPTH, MAX_FILTER_ID_COUNT, MAX_FILTER_NODE_COUNT, MAX_FILTER_VALUE_COUNT,
+};
+use crate::rows::{ID_FIELD, InvalidInput, RowId, Schema, Value, abbreviate_text, ensure_input};
+
+impl Schema {
+    /// Checks the filter's size, attributes and operators, and converts its operands to the schema's types.
+    ///
+    /// An unknown attribute is an error: with a misspelled name, `Lt` and `NotEq` would match every row.
+    pub fn conform_filter(&self, filter: &mut Filter) -> Result<(), InvalidInput> {
+        let mut validator = Validator { schema: self, node_count: 0, value_count: 0, id_count: 0 };
+        validator.conform_node(filter, 1).map_err(|error| error.with_context("filter"))
+    }
+}
+
+struct Validator<'a> {
+    schema: &'a Schema,
+    node_count: usize,
+    value_count: usize,
+    id_count: usize,
+}
+
+impl Validator<'_> {
+    fn conform_node(&mut self, filter: &mut Filter, depth: usize) -> Result<(), InvalidInput> {
+        self.node_count += 1;
+        ensure_input!(depth <= MAX_FILTER_DEPTH, "nesting exceeds the depth limit of {MAX_FILTER_DEPTH}");
+        ensure_input!(
+            self.node_count <= MAX_FILTER_NODE_COUNT,
+            "more than {MAX_FILTER_NODE_COUNT} conditions"
+        );
+        match filter {
+            Filter::And(children) | Filter::Or(children) => {
+                children.iter_mut().try_for_each(|child| self.conform_node(child, depth + 1))
+            }
+            // This is the conformed form of one `NotIn` condition, so it counts as one node.
+            Filter::Not(child) if matches!(**child, Filter::IdIn(_)) => {
+                self.node_count -= 1;
+                self.conform_node(child, depth)
+            }
+            Filter::Not(child) => self.conform_node(child, depth + 1),
+            Filter::IdIn(set) => {
+                if set.ids().iter().any(|id| id.id_type() != self.schema.id_type) {
+                    *filter = Filter::id_in(self.conform_ids(set.ids().iter().cloned().map(Ok))?);
+                }
+                Ok(())
+            }
+            Filter::Compare { attribute, operator, value } => {
+                let (name, operator) = (abbreviate_text(&attribute), *operator);
+                let add_context =
+                    |error: InvalidInput| error.with_context(format_args!("{operator:?} on {name:?}"));
+                check_operand_shape(operator, value.as_ref()).map_err(add_context)?;
+                if attribute != ID_FIELD {
+                    return self
+                        .conform_attribute_condition(attribute, operator, value.as_mut())
+                        .map_err(add_context);
+                }
+                if let Some(operand) = value {
+                    *filter = self.conform_id_condition(operator, operand).map_err(add_context)?;
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn conform_attribute_condition(
+        &mut self,
+        attribute: &str,
+        operator: Operator,
+        operand: Option<&mut Value>,
+    ) -> Result<(), InvalidInput> {
+        let Some(declared) = self.schema.attributes.get(attribute) else {
+            return Err(InvalidInput::new("attribute not found in the schema"));
+        };
+        ensure_input!(declared.filterable, "attribute is declared with filterable: false");
+        let Some(operand) = operand else { return Ok(()) };
+        let attribute_type = declared.attribute_type;
+        if attribute_type.is_array {
+            ensure_input!(
+                requires_array_attribute(operator) || matches!(operator, Operator::In | Operator::NotIn),
+                "operator does not apply to type {attribute_type}; use Contains or ContainsAny"
+            );
+        } else {
+            ensure_input!(
+                !requires_array_attribute(operator),
+                "operator needs an array, got type {attribute_type}"
+            );
+        }
+        self.value_count += operand.elements().len();
+        ensure_input!(
+            self.value_count <= MAX_FILTER_VALUE_COUNT,
+            "more than {MAX_FILTER_VALUE_COUNT} values"
+        );
+        operand
+            .elements_mut()
+            .iter_mut()
+            .try_for_each(|element| element.conform_scalar(attribute_type.scalar))
+    }
+
+    /// Rewrites a list of ids as an [`IdSet`](super::IdSet), whose lookup table all segments share.
+    fn conform_id_condition(&mut self, operator: Operator, operand: &Value) -> Result<Filter, InvalidInput> {
+        ensure_input!(!requires_array_attribute(operator), "operator needs an array attribute");
+        self.id_count += operand.elements().len();
+        ensure_input!(self.id_count <= MAX_FILTER_ID_COUNT, "more than {MAX_FILTER_ID_COUNT} ids");
+        let mut ids = self.conform_ids(operand.elements().iter().cloned().map(RowId::try_from))?;
+        Ok(match operator {
+            Operator::In => Filter::id_in(ids),
+            Operator::NotIn => !Filter::id_in(ids),
+            _ => Filter::compare(ID_FIELD, operator, ids.swap_remove(0)),
+        })
+    }
+
+    fn conform_ids(
+        &self,
+        ids: impl Iterator<Item = Result<RowId, InvalidInput>>,
+    ) -> Result<Vec<RowId>, InvalidInput> {
+        ids.map(|id| {
+            let mut id = id?;
+            id.conform(self.schema.id_type)?;
+            Ok(id)
+        })
+        .collect()
+    }
+}
+
+fn requires_array_attribute(operator: Operator) -> bool {
+    matches!(
+        operator,
+        Operator::Contains | Operator::NotContains | Operator::ContainsAny | Operator::NotContainsAny
+    )
+}
+
+/// A list operator also takes a bare scalar, as a list of one.
+fn check_operand_shape(operator: Operator, operand: Option<&Value>) -> Result<(), InvalidInput> {
+    match operand {
+        None => {
+            ensure_input!(
+                matches!(operator, Operator::Eq | Operator::NotEq),
+                "only Eq and NotEq accept null"
+            );
+        }
+        Some(operand) => {
+            let accepts_list = matches!(
+                operator,
+                Operator::In | Operator::NotIn | Operator::ContainsAny | Operator::NotContainsAny
+            );
+            ensure_input!(
+                accepts_list || !operand.is_array(),
+                "expected one value, got {}",
+                abbreviate_text(operand)
+            );
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,166 @@
+//! Filters over ids and attributes.
+//!
+//! A filter is parsed, then conformed to the namespace's schema once per request, then resolved against each
+//! segment's columns, then evaluated 64 rows at a time. [`Filter::matches`] defines the semantics.
+
+mod conform;
+mod id_set;
+mod resolve;
+
+use std::cmp::Ordering;
+use std::collections::BTreeSet;
+use std::str::FromStr;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+pub use id_set::IdSet;
+pub use resolve::ResolvedFilter;
+
+use super::{Attributes, ID_FIELD, InvalidInput, RowId, Value, abbreviate_text};
+
+/// A predicate on rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Filter {
+    And(Vec<Filter>),
+    Or(Vec<Filter>),
+    Not(Box<Filter>),
+    /// A condition on an attribute or on `id`. A `value` of `None` is null: the attribute is missing.
+    Compare {
+        attribute: String,
+        operator: Operator,
+        value: Option<Value>,
+    },
+    /// Membership in a set of ids, which may be large.
+    IdIn(Arc<IdSet>),
+}
+
+/// The operator of a condition. A missing value sorts before all others, so `Lt` and `Lte` match it.
+/// Each `Not` operator is the exact complement of its counterpart and therefore matches a missing value too.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operator {
+    Eq,
+    NotEq,
+    /// The value, or any element of an array, is in a list.
+    In,
+    NotIn,
+    Lt,
+    Lte,
+    Gt,
+    Gte,
+    /// An array has the given element.
+    Contains,
+    NotContains,
+    /// An array has any element of a list.
+    ContainsAny,
+    NotContainsAny,
+}
+
+/// What an operator tests, apart from negation.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Test {
+    Member,
+    Less,
+    LessOrEqual,
+}
+
+impl Operator {
+    pub const ALL: [Self; 12] = [
+        Self::Eq,
+        Self::NotEq,
+        Self::In,
+        Self::NotIn,
+        Self::Lt,
+        Self::Lte,
+        Self::Gt,
+        Self::Gte,
+        Self::Contains,
+        Self::NotContains,
+        Self::ContainsAny,
+        Self::NotContainsAny,
+    ];
+
+    /// Returns the underlying test and whether the operator negates it.
+    fn decompose(self) -> (Test, bool) {
+        match self {
+            Self::Eq | Self::In | Self::Contains | Self::ContainsAny => (Test::Member, false),
+            Self::NotEq | Self::NotIn | Self::NotContains | Self::NotContainsAny => (Test::Member, true),
+            Self::Lt => (Test::Less, false),
+            Self::Gte => (Test::Less, true),
+            Self::Lte => (Test::LessOrEqual, false),
+            Self::Gt => (Test::LessOrEqual, true),
+        }
+    }
+}
+
+impl FromStr for Operator {
+    type Err = InvalidInput;
+
+    fn from_str(name: &str) -> Result<Self, InvalidInput> {
+        Self::ALL.into_iter().find(|operator| format!("{operator:?}") == name).ok_or_else(|| {
+            let name = abbreviate_text(name);
+            InvalidInput::new(format!("operator {name:?} is not supported, expected one of {:?}", Self::ALL))
+        })
+    }
+}
+
+impl Filter {
+    /// A condition with a non-null operand.
+    pub fn compare(attribute: impl Into<String>, operator: Operator, value: impl Into<Value>) -> Self {
+        Self::Compare { attribute: attribute.into(), operator, value: Some(value.into()) }
+    }
+
+    /// Matches the rows with the given ids. Clones share the set and its lookup table.
+    pub fn id_in(ids: Vec<RowId>) -> Self {
+        Self::IdIn(Arc::new(IdSet::new(ids)))
+    }
+
+    /// The attributes whose columns evaluation needs.
+    pub fn attribute_names(&self) -> BTreeSet<&str> {
+        match self {
+            Self::And(children) | Self::Or(children) => {
+                children.iter().flat_map(Self::attribute_names).collect()
+            }
+            Self::Not(child) => child.attribute_names(),
+            Self::Compare { attribute, .. } if attribute != ID_FIELD => BTreeSet::from([attribute.as_str()]),
+            Self::Compare { .. } | Self::IdIn(_) => BTreeSet::new(),
+        }
+    }
+
+    /// Evaluates the filter on one row. Both must conform to the same schema.
+    pub fn matches(&self, id: &RowId, attributes: &Attributes) -> bool {
+        match self {
+            Self::And(children) => children.iter().all(|child| child.matches(id, attributes)),
+            Self::Or(children) => children.iter().any(|child| child.matches(id, attributes)),
+            Self::Not(child) => !child.matches(id, attributes),
+            Self::IdIn(ids) => ids.contains(id),
+            Self::Compare { attribute, operator, value } if attribute == ID_FIELD => {
+                compare_values(Some(&id.clone().into()), *operator, value.as_ref())
+            }
+            Self::Compare { attribute, operator, value } => {
+                compare_values(attributes.get(attribute), *operator, value.as_ref())
+            }
+        }
+    }
+}
+
+fn compare_values(actual: Option<&Value>, operator: Operator, operand: Option<&Value>) -> bool {
+    let (test, is_negated) = operator.decompose();
+    let is_match = match (test, actual, operand) {
+        (Test::Member, Some(actual), Some(operand)) => {
+            actual.elements().iter().any(|element| operand.elements().contains(element))
+        }
+        (Test::Member, ..) => actual == operand,
+        (Test::Less, ..) => actual.partial_cmp(&operand) == Some(Ordering::Less),
+        (Test::LessOrEqual, ..) => actual <= operand,
+    };
+    is_match != is_negated
+}
+
+impl std::ops::Not for Filter {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        Self::Not(Box::new(self))
+    }
+}

@@ -1,0 +1,187 @@
+//! Translation of a filter into tests on one segment's columns, and their evaluation as bit masks.
+
+use std::ops::Range;
+
+use super::{Filter, IdSet, Test};
+use crate::rows::columns::{CodeTest, Key, KeySet, NumberSet, fill_low_bits};
+use crate::rows::{AttributeColumn, ID_FIELD, IdColumn, RowId, Value};
+
+/// Up to this many values, one vectorized comparison per value is faster than a table lookup per row.
+const MAX_COMPARISON_COUNT: usize = 4;
+
+/// A filter bound to the columns of one segment. Row indexes are relative to that segment.
+pub struct ResolvedFilter<'a>(Node<'a>);
+
+enum Node<'a> {
+    Constant(bool),
+    And(Vec<Node<'a>>),
+    Or(Vec<Node<'a>>),
+    Not(Box<Node<'a>>),
+    Attribute(&'a AttributeColumn, CodeTest),
+    /// Ids from the first key to the second, inclusive.
+    IdRange(&'a IdColumn, Key<'a>, Key<'a>),
+    IdSet(&'a IdColumn, &'a KeySet),
+}
+
+impl Filter {
+    /// Binds a conformed filter to a segment. `get_column` returns `None` for an attribute that no row has.
+    pub fn resolve<'a>(
+        &'a self,
+        ids: &'a IdColumn,
+        get_column: impl Fn(&str) -> Option<&'a AttributeColumn>,
+    ) -> ResolvedFilter<'a> {
+        ResolvedFilter(if ids.is_empty() {
+            Node::Constant(false)
+        } else {
+            self.resolve_node(ids, &get_column)
+        })
+    }
+
+    fn resolve_node<'a>(
+        &'a self,
+        ids: &'a IdColumn,
+        get_column: &dyn Fn(&str) -> Option<&'a AttributeColumn>,
+    ) -> Node<'a> {
+        let resolve_child = |child: &'a Self| child.resolve_node(ids, get_column);
+        match self {
+            Self::And(children) => Node::combine_all(children.iter().map(resolve_child), true),
+            Self::Or(children) => Node::combine_all(children.iter().map(resolve_child), false),
+            Self::Not(child) => resolve_child(child).negate_if(true),
+            Self::IdIn(set) => resolve_id_set(ids, set),
+            Self::Compare { attribute, operator, value } => {
+                let (test, is_negated) = operator.decompose();
+                let node = match (attribute.as_str(), value) {
+                    (ID_FIELD, None) => Node::Constant(false),
+                    (ID_FIELD, Some(operand)) => resolve_id_test(ids, test, operand),
+                    (_, operand) => match get_column(attribute) {
+                        Some(column) => resolve_attribute_test(column, test, operand.as_ref()),
+                        None => Node::Constant(test != Test::Member || operand.is_none()),
+                    },
+                };
+                node.negate_if(is_negated)
+            }
+        }
+    }
+}
+
+fn resolve_id_set<'a>(column: &'a IdColumn, set: &'a IdSet) -> Node<'a> {
+    let (first, last) = column.get_bounds();
+    let ids = set.get_ids_between(&column.get(first), &column.get(last));
+    if ids.len() > MAX_COMPARISON_COUNT || matches!(ids, [RowId::Uuid(_) | RowId::Text(_), _, ..]) {
+        return Node::IdSet(column, set.get_key_set());
+    }
+    Node::combine_all(ids.iter().map(Key::from_id).map(|key| Node::IdRange(column, key, key)), false)
+}
+
+fn resolve_id_test<'a>(column: &'a IdColumn, test: Test, operand: &'a Value) -> Node<'a> {
+    let (first, last) = column.get_bounds();
+    let (min, max) = (column.get_key(first), column.get_key(last));
+    let create_range = |low: Key<'a>, high: Key<'a>| match (low.max(min), high.min(max)) {
+        (low, high) if low > high => Node::Constant(false),
+        range if range == (min, max) => Node::Constant(true),
+        (low, high) => Node::IdRange(column, low, high),
+    };
+    let nodes = operand.elements().iter().filter_map(Key::from_value).map(|key| match test {
+        Test::Member => create_range(key, key),
+        Test::LessOrEqual => create_range(min, key),
+        Test::Less => create_range(key, max).negate_if(true),
+    });
+    Node::combine_all(nodes, false)
+}
+
+fn resolve_attribute_test<'a>(column: &'a AttributeColumn, test: Test, operand: Option<&Value>) -> Node<'a> {
+    let create_range = |low: u64, high: u64| match column.classify_code_range(low, high) {
+        Some(outcome) => Node::Constant(outcome),
+        None => Node::Attribute(column, CodeTest::Range(low, high)),
+    };
+    let Some(operand) = operand else {
+        return create_range(AttributeColumn::MISSING_CODE, AttributeColumn::MISSING_CODE);
+    };
+    let searches = operand.elements().iter().filter_map(Key::from_value).map(|key| column.search_code(key));
+    if test != Test::Member {
+        let nodes = searches.map(|search| match search {
+            Ok(code) if test == Test::LessOrEqual => create_range(AttributeColumn::MISSING_CODE, code),
+            Ok(code) | Err(code) => create_range(AttributeColumn::MISSING_CODE, code - 1),
+        });
+        return Node::combine_all(nodes, false);
+    }
+    let codes: Vec<u64> = searches.flatten().collect();
+    if codes.len() > MAX_COMPARISON_COUNT {
+        return Node::Attribute(column, CodeTest::Set(NumberSet::new(&codes)));
+    }
+    Node::combine_all(codes.into_iter().map(|code| create_range(code, code)), false)
+}
+
+impl<'a> Node<'a> {
+    /// Builds a conjunction or a disjunction and folds its constant children.
+    fn combine_all(children: impl Iterator<Item = Node<'a>>, is_conjunction: bool) -> Self {
+        let mut remaining = Vec::new();
+        for child in children {
+            match child {
+                Self::Constant(outcome) if outcome == is_conjunction => {}
+                Self::Constant(_) => return child,
+                _ => remaining.push(child),
+            }
+        }
+        match remaining.len() {
+            0 => Self::Constant(is_conjunction),
+            1 => remaining.swap_remove(0),
+            _ if is_conjunction => Self::And(remaining),
+            _ => Self::Or(remaining),
+        }
+    }
+
+    fn negate_if(self, is_negated: bool) -> Self {
+        match self {
+            _ if !is_negated => self,
+            Self::Constant(outcome) => Self::Constant(!outcome),
+            Self::Not(child) => *child,
+            _ => Self::Not(Box::new(self)),
+        }
+    }
+
+    fn evaluate_word(&self, rows: Range<usize>) -> u64 {
+        let all_rows = fill_low_bits(rows.len());
+        match self {
+            Self::Constant(true) => all_rows,
+            Self::Constant(false) => 0,
+            Self::And(children) => children.iter().fold(all_rows, |mask, child| {
+                if mask == 0 { 0 } else { mask & child.evaluate_word(rows.clone()) }
+            }),
+            Self::Or(children) => {
+                children.iter().fold(0, |mask, child| mask | child.evaluate_word(rows.clone()))
+            }
+            Self::Not(child) => all_rows & !child.evaluate_word(rows),
+            Self::Attribute(column, test) => column.match_rows(rows, test),
+            Self::IdRange(column, low, high) => column.match_range(rows, *low, *high),
+            Self::IdSet(column, set) => column.match_set(rows, set),
+        }
+    }
+}
+
+impl ResolvedFilter<'_> {
+    /// True if the dictionaries and id bounds alone prove that no row matches.
+    pub fn matches_nothing(&self) -> bool {
+        matches!(self.0, Node::Constant(false))
+    }
+
+    /// True if the dictionaries and id bounds alone prove that every row matches.
+    pub fn matches_everything(&self) -> bool {
+        matches!(self.0, Node::Constant(true))
+    }
+
+    /// Evaluates at most 64 rows. Bit `i` of the result is set if row `first_row + i` matches.
+    pub fn evaluate_word(&self, first_row: usize, row_count: usize) -> u64 {
+        assert!(row_count <= 64, "row_count {row_count} exceeds the 64 bits of a mask word");
+        if row_count == 0 { 0 } else { self.0.evaluate_word(first_row..first_row + row_count) }
+    }
+
+    /// Replaces `mask` with one word per 64 rows. Bit `i % 64` of word `i / 64` is row `rows.start + i`.
+    pub fn evaluate(&self, rows: Range<usize>, mask: &mut Vec<u64>) {
+        let end = rows.end;
+        mask.clear();
+        mask.extend(
+            rows.step_by(64).map(|first_row| self.0.evaluate_word(first_row..end.min(first_row + 64))),
+        );
+    }
+}

@@ -1,0 +1,69 @@
+//! The data model: ids, attributes, schemas and filters, with their validation and their in-memory columns.
+
+mod attributes;
+mod batch;
+mod columns;
+mod filter;
+mod id;
+mod json;
+pub mod limits;
+mod schema;
+mod value;
+mod write;
+
+pub use attributes::Attributes;
+pub use batch::RowBatch;
+pub use columns::{AttributeColumn, IdColumn};
+pub use filter::{Filter, IdSet, Operator, ResolvedFilter};
+pub use id::{IdType, RowId};
+pub use pagevec_vector::Metric;
+pub use schema::{AttributeSchema, Schema, SchemaUpdate, format_metric, parse_metric};
+pub use uuid::Uuid;
+pub use value::{AttributeType, ScalarType, Value};
+pub use write::WriteRequest;
+
+/// The name under which a row's id appears in requests and filters.
+pub const ID_FIELD: &str = "id";
+/// The name under which a row's vector appears in requests.
+pub const VECTOR_FIELD: &str = "vector";
+
+/// A request that breaks a rule of the data model. Repeating it cannot succeed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
+#[error("{message}")]
+pub struct InvalidInput {
+    pub message: String,
+    /// The index of the offending row in its batch, if one row is the cause.
+    pub row_index: Option<usize>,
+}
+
+impl InvalidInput {
+    pub fn new(message: impl Into<String>) -> Self {
+        Self { message: message.into(), row_index: None }
+    }
+
+    /// Prefixes the message with the location of the error.
+    pub fn with_context(self, context: impl std::fmt::Display) -> Self {
+        Self { message: format!("{context}: {}", self.message), ..self }
+    }
+}
+
+/// Returns an [`InvalidInput`] error with a formatted message unless the condition holds.
+macro_rules! ensure_input {
+    ($condition:expr, $($message:tt)+) => {
+        let is_valid: bool = $condition;
+        if !is_valid {
+            return Err($crate::rows::InvalidInput::new(format!($($message)+)));
+        }
+    };
+}
+use ensure_input;
+
+/// Shortens user input for an error message.
+fn abbreviate_text(text: impl ToString) -> String {
+    const MAX_CHARACTER_COUNT: usize = 80;
+    let mut text = text.to_string();
+    if let Some((offset, _)) = text.char_indices().nth(MAX_CHARACTER_COUNT) {
+        text.replace_range(offset.., "...");
+    }
+    text
+}

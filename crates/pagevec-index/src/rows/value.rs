@@ -1,0 +1,272 @@
+//! Attribute values, their types, and coercion from the loose types of JSON.
+
+use std::fmt;
+use std::ops::RangeInclusive;
+use std::str::FromStr;
+
+use chrono::{DateTime, NaiveDate, NaiveDateTime, NaiveTime, SecondsFormat};
+use serde::{Deserialize, Deserializer, Serialize};
+use uuid::Uuid;
+
+use super::{InvalidInput, abbreviate_text, ensure_input};
+
+/// Years 0000 to 9999, which ISO 8601 represents without an extension.
+const DATETIME_RANGE_MS: RangeInclusive<i64> = -62_167_219_200_000..=253_402_300_799_999;
+/// Every integer up to this magnitude is exactly representable as an `f64`.
+const MAX_EXACT_FLOAT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
+
+/// The value of one attribute of one row. There is no null: a row either has an attribute or lacks it.
+#[derive(Clone, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
+pub enum Value {
+    Bool(bool),
+    Int(i64),
+    Uint(u64),
+    Float(f64),
+    Text(String),
+    Uuid(Uuid),
+    /// Milliseconds since the Unix epoch, in UTC.
+    Datetime(i64),
+    /// Scalars of one type.
+    Array(#[serde(deserialize_with = "deserialize_elements")] Vec<Value>),
+}
+
+/// Decodes array elements without recursion, so that deeply nested input cannot overflow the stack.
+fn deserialize_elements<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Value>, D::Error> {
+    #[derive(Deserialize)]
+    #[serde(remote = "Value")]
+    enum Scalar {
+        Bool(bool),
+        Int(i64),
+        Uint(u64),
+        Float(f64),
+        Text(String),
+        Uuid(Uuid),
+        Datetime(i64),
+    }
+    #[derive(Deserialize)]
+    struct Element(#[serde(with = "Scalar")] Value);
+
+    Ok(Vec::<Element>::deserialize(deserializer)?.into_iter().map(|element| element.0).collect())
+}
+
+/// The type of a scalar value or of an array's elements.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ScalarType {
+    Bool,
+    Int,
+    Uint,
+    Float,
+    Text,
+    Uuid,
+    Datetime,
+}
+
+/// The type of an attribute, written as `int` or `[]int`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttributeType {
+    pub scalar: ScalarType,
+    pub is_array: bool,
+}
+
+impl Value {
+    /// The elements of an array, or the scalar itself as the only element.
+    pub fn elements(&self) -> &[Value] {
+        match self {
+            Self::Array(elements) => elements,
+            scalar => std::slice::from_ref(scalar),
+        }
+    }
+
+    pub(super) fn elements_mut(&mut self) -> &mut [Value] {
+        match self {
+            Self::Array(elements) => elements,
+            scalar => std::slice::from_mut(scalar),
+        }
+    }
+
+    pub fn is_array(&self) -> bool {
+        matches!(self, Self::Array(_))
+    }
+
+    /// The type of a scalar, or `None` for an array.
+    pub fn scalar_type(&self) -> Option<ScalarType> {
+        Some(match self {
+            Self::Bool(_) => ScalarType::Bool,
+            Self::Int(_) => ScalarType::Int,
+            Self::Uint(_) => ScalarType::Uint,
+            Self::Float(_) => ScalarType::Float,
+            Self::Text(_) => ScalarType::Text,
+            Self::Uuid(_) => ScalarType::Uuid,
+            Self::Datetime(_) => ScalarType::Datetime,
+            Self::Array(_) => return None,
+        })
+    }
+
+    /// The size of the value's content, which limits and billing count.
+    pub fn logical_bytes(&self) -> usize {
+        match self {
+            Self::Bool(_) => 1,
+            Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::Datetime(_) => 8,
+            Self::Uuid(_) => 16,
+            Self::Text(text) => text.len(),
+            Self::Array(elements) => elements.iter().map(|element| element.logical_bytes().max(1)).sum(),
+        }
+    }
+
+    /// Converts the value to `expected` if that loses no information.
+    pub(super) fn conform(&mut self, expected: AttributeType) -> Result<(), InvalidInput> {
+        ensure_input!(
+            self.is_array() == expected.is_array,
+            "expected {expected}, got {}",
+            abbreviate_text(&self)
+        );
+        self.elements_mut().iter_mut().try_for_each(|element| element.conform_scalar(expected.scalar))
+    }
+
+    pub(super) fn conform_scalar(&mut self, expected: ScalarType) -> Result<(), InvalidInput> {
+        if self.scalar_type() != Some(expected) {
+            *self = self.convert_scalar(expected)?;
+        }
+        match *self {
+            Self::Float(number) => {
+                ensure_input!(number.is_finite(), "expected a finite float, got {number}");
+            }
+            Self::Datetime(ms) => {
+                ensure_input!(
+                    DATETIME_RANGE_MS.contains(&ms),
+                    "datetime {ms} ms is outside the years 0 to 9999"
+                );
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn convert_scalar(&self, expected: ScalarType) -> Result<Self, InvalidInput> {
+        let converted = match (self, expected) {
+            (Self::Text(text), ScalarType::Uuid) => Some(Self::Uuid(parse_uuid(text)?)),
+            (Self::Text(text), ScalarType::Datetime) => Some(Self::Datetime(parse_datetime(text)?)),
+            _ => self.to_exact_integer().and_then(|integer| match expected {
+                ScalarType::Int => integer.try_into().ok().map(Self::Int),
+                ScalarType::Uint => integer.try_into().ok().map(Self::Uint),
+                ScalarType::Datetime => integer.try_into().ok().map(Self::Datetime),
+                ScalarType::Float => {
+                    (integer as f64 as i128 == integer).then_some(Self::Float(integer as f64))
+                }
+                _ => None,
+            }),
+        };
+        converted
+            .ok_or_else(|| InvalidInput::new(format!("expected {expected}, got {}", abbreviate_text(self))))
+    }
+
+    fn to_exact_integer(&self) -> Option<i128> {
+        match *self {
+            Self::Int(number) => Some(number.into()),
+            Self::Uint(number) => Some(number.into()),
+            Self::Float(number)
+                if number.fract() == 0.0 && number.abs() <= MAX_EXACT_FLOAT_INTEGER as f64 =>
+            {
+                Some(number as i128)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl ScalarType {
+    const NAMES: [(Self, &str); 7] = [
+        (Self::Bool, "bool"),
+        (Self::Int, "int"),
+        (Self::Uint, "uint"),
+        (Self::Float, "float"),
+        (Self::Text, "string"),
+        (Self::Uuid, "uuid"),
+        (Self::Datetime, "datetime"),
+    ];
+
+    /// The type to infer from values of types `self` and `other`: numbers widen, otherwise the first wins.
+    pub(super) fn widen_with(self, other: Self) -> Self {
+        match (self, other) {
+            (Self::Int | Self::Uint, Self::Float) | (Self::Int, Self::Uint) => other,
+            _ => self,
+        }
+    }
+}
+
+pub(super) fn parse_uuid(text: &str) -> Result<Uuid, InvalidInput> {
+    Uuid::try_parse(text)
+        .map_err(|_| InvalidInput::new(format!("expected a UUID, got {:?}", abbreviate_text(text))))
+}
+
+/// Parses an ISO 8601 date, or date and time, to Unix milliseconds. A time without an offset is in UTC.
+fn parse_datetime(text: &str) -> Result<i64, InvalidInput> {
+    let parse_naive = |format| NaiveDateTime::parse_from_str(text, format);
+    DateTime::parse_from_rfc3339(text)
+        .or_else(|_| DateTime::parse_from_str(text, "%Y-%m-%dT%H:%M:%S%.f%#z"))
+        .map(|datetime| datetime.naive_utc())
+        .or_else(|_| parse_naive("%Y-%m-%dT%H:%M:%S%.f"))
+        .or_else(|_| parse_naive("%Y-%m-%d %H:%M:%S%.f"))
+        .or_else(|_| text.parse::<NaiveDate>().map(|date| date.and_time(NaiveTime::MIN)))
+        .map(|datetime| datetime.and_utc().timestamp_millis())
+        .map_err(|_| {
+            InvalidInput::new(format!("expected an ISO 8601 datetime, got {:?}", abbreviate_text(text)))
+        })
+}
+
+pub(super) fn format_datetime(ms: i64) -> String {
+    DateTime::from_timestamp_millis(ms)
+        .map_or_else(|| ms.to_string(), |datetime| datetime.to_rfc3339_opts(SecondsFormat::Millis, true))
+}
+
+impl From<&str> for Value {
+    fn from(text: &str) -> Self {
+        Self::Text(text.to_owned())
+    }
+}
+
+impl From<i64> for Value {
+    fn from(number: i64) -> Self {
+        Self::Int(number)
+    }
+}
+
+impl From<ScalarType> for AttributeType {
+    fn from(scalar: ScalarType) -> Self {
+        Self { scalar, is_array: false }
+    }
+}
+
+impl fmt::Display for Value {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}", self.to_json())
+    }
+}
+
+impl fmt::Display for ScalarType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAMES[*self as usize].1)
+    }
+}
+
+impl fmt::Display for AttributeType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}{}", if self.is_array { "[]" } else { "" }, self.scalar)
+    }
+}
+
+impl FromStr for AttributeType {
+    type Err = InvalidInput;
+
+    fn from_str(name: &str) -> Result<Self, InvalidInput> {
+        let element_name = name.strip_prefix("[]");
+        match ScalarType::NAMES.iter().find(|entry| entry.1 == element_name.unwrap_or(name)) {
+            Some(&(scalar, _)) => Ok(Self { scalar, is_array: element_name.is_some() }),
+            None => Err(InvalidInput::new(format!(
+                "type must be one of {}, optionally prefixed with [], got {:?}",
+                ScalarType::NAMES.map(|entry| entry.1).join(", "),
+                abbreviate_text(name)
+            ))),
+        }
+    }
+}
