@@ -124,7 +124,7 @@ async fn collect_stats(service: &Arc<Service>) -> Stats {
     let mut stats = Stats::default();
     for (shard_index, reply) in GetStats.broadcast(service).await.into_iter().enumerate() {
         match reply {
-            Ok(reply) => reply.prefixes.iter().for_each(|(prefix, counters)| stats.add(prefix, counters)),
+            Ok(reply) => stats.merge(&reply),
             Err(_) => stats.unreachable_shards.push(service.shards.get_address(shard_index).to_owned()),
         }
     }

@@ -12,6 +12,7 @@
 //! ```
 
 mod admin;
+mod admission;
 mod body;
 mod disk;
 mod error;
@@ -27,6 +28,6 @@ mod shards;
 mod stats;
 
 pub use options::{ShardOptions, StoreOptions};
-pub use server::{TestStore, run};
+pub use server::{TestStore, reserve_descriptors, run};
 pub use settings::{Outage, Profile, Settings};
 pub use stats::{Counters, Stats};

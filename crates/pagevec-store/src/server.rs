@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use crate::{Settings, Stats, StoreOptions, admin, s3};
 const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 /// Clients open thousands of connections at once; the kernel caps this at `somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
+const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 65_536;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A running store with its own threads. Dropping it closes every connection and releases the directory.
@@ -46,9 +48,7 @@ impl TestStore {
         listener: std::net::TcpListener,
         options: StoreOptions,
     ) -> anyhow::Result<Self> {
-        // Each connection and each read in progress holds a descriptor. A refusal leaves the old limit.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        reserve_descriptors();
         rustix::net::listen(&listener, LISTEN_BACKLOG)?;
         listener.set_nonblocking(true)?;
         let address = listener.local_addr()?;
@@ -122,6 +122,17 @@ pub fn run(options: StoreOptions) -> anyhow::Result<()> {
     };
     std::thread::scope(|scope| scope.spawn(wait_for_signal).join())
         .unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Raises the descriptor limit and grows the descriptor table now, where the system permits it.
+///
+/// Linux doubles the table on demand, and in a process with several threads each doubling blocks `accept`
+/// and `open` for an RCU grace period, which showed as latency outliers (journal/test-store.md).
+pub fn reserve_descriptors() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let count = maximum.unwrap_or(u64::MAX).min(MAX_RESERVED_DESCRIPTOR_COUNT);
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(count)), maximum });
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as RawFd - 1);
 }
 
 async fn accept_connections(listener: TcpListener, service: Arc<Service>) {

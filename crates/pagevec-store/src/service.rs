@@ -1,4 +1,4 @@
-//! The state of one store process, and request admission.
+//! The state of one store process.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -8,14 +8,11 @@ use tokio::sync::watch;
 
 use crate::admin::ShardCall;
 use crate::disk::Disk;
-use crate::error::{ErrorCode, Result};
 use crate::limits::Limiter;
 use crate::partitions::{DemandReport, Partitioner, REPORT_INTERVAL};
 use crate::s3::MultipartUploads;
-use crate::settings::Access;
 use crate::shards::Shards;
-use crate::stats::get_prefix;
-use crate::{Counters, Outage, Settings, Stats, StoreOptions};
+use crate::{Settings, Stats, StoreOptions};
 
 pub(crate) struct Service {
     pub bucket: String,
@@ -24,9 +21,9 @@ pub(crate) struct Service {
     pub uploads: MultipartUploads,
     /// Used on the first shard only.
     pub partitioner: Mutex<Partitioner>,
-    settings: watch::Sender<Arc<Settings>>,
-    limiter: Mutex<Limiter>,
-    stats: Mutex<Stats>,
+    pub settings: watch::Sender<Arc<Settings>>,
+    pub limiter: Mutex<Limiter>,
+    pub stats: Mutex<Stats>,
 }
 
 impl Service {
@@ -64,47 +61,6 @@ impl Service {
 
     pub(crate) fn get_stats(&self) -> Stats {
         self.stats.lock().clone()
-    }
-
-    /// Adds to the counters of the prefix of `key`.
-    pub(crate) fn record_event(&self, key: &str, update: impl FnOnce(&mut Counters)) {
-        let mut counters = Counters::default();
-        update(&mut counters);
-        self.stats.lock().add(key, &counters);
-    }
-
-    /// Returns true, and counts a fault, with probability `rate` if faults apply to `key`.
-    pub(crate) fn inject_fault(&self, settings: &Settings, rate: f64, key: &str) -> bool {
-        let is_injected = settings.draw_fault(rate, key);
-        if is_injected {
-            self.record_event(key, |counters| counters.fault_count += 1);
-        }
-        is_injected
-    }
-
-    /// Counts a request and applies the outage, the rate limit and `error_rate` to it.
-    pub(crate) async fn admit_request(&self, settings: &Settings, key: &str, access: Access) -> Result<()> {
-        let outage = settings.get_outage(key);
-        if outage == Outage::Off && !self.limiter.lock().admit_request(settings, key, access, Instant::now())
-        {
-            self.record_event(key, |counters| counters.throttled_count += 1);
-            let message = format!("the request rate exceeds the limit of prefix {}", get_prefix(key));
-            return Err(ErrorCode::SlowDown.with_message(message));
-        }
-        self.record_event(key, |counters| {
-            counters.read_count += u64::from(access == Access::Read);
-            counters.write_count += u64::from(access == Access::Write);
-            counters.fault_count += u64::from(outage != Outage::Off);
-        });
-        if outage != Outage::Off {
-            let mut receiver = self.settings.subscribe();
-            let _ = receiver.wait_for(|current| current.get_outage(key) != Outage::Hang).await;
-            return Err(ErrorCode::ServiceUnavailable.with_message("injected by outage"));
-        }
-        if self.inject_fault(settings, settings.error_rate, key) {
-            return Err(ErrorCode::InternalError.with_message("injected by error_rate"));
-        }
-        Ok(())
     }
 
     /// Reports this shard's demand to the first shard forever, and applies the returned plans. While the

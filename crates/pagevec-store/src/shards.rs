@@ -85,9 +85,17 @@ impl Shards {
         ErrorCode::InternalError.with_message(format!("shard {}: {cause:#}", self.get_address(shard_index)))
     }
 
-    pub(crate) fn redirect_request(&self, shard_index: usize, request: &Request) -> Result<Response> {
+    /// Redirects `request` to a shard, with `parameter` appended to its query.
+    pub(crate) fn redirect_request(
+        &self,
+        shard_index: usize,
+        request: &Request,
+        parameter: &str,
+    ) -> Result<Response> {
+        let separator = if request.uri().query().is_some() { '&' } else { '?' };
+        let location = format!("{}{separator}{parameter}", self.rewrite_uri(shard_index, request.uri()));
         let response = hyper::Response::builder().status(StatusCode::TEMPORARY_REDIRECT);
-        Ok(response.header(LOCATION, self.rewrite_uri(shard_index, request.uri())).body(Body::default())?)
+        Ok(response.header(LOCATION, location).body(Body::default())?)
     }
 
     /// Streams `request` to a shard and its response back.

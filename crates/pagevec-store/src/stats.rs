@@ -43,20 +43,32 @@ pub struct Stats {
     pub total: Counters,
     /// Counters by the key's directory, including its trailing slash.
     pub prefixes: BTreeMap<String, Counters>,
+    /// Counters by the access key id that the request names.
+    pub clients: BTreeMap<String, Counters>,
     /// Shards that did not respond; their counters are missing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreachable_shards: Vec<String>,
 }
 
 impl Stats {
-    /// Adds `counters` to the total and to the prefix of `key`.
-    pub(crate) fn add(&mut self, key: &str, counters: &Counters) {
+    /// Adds `counters` to the total, to the prefix of `key` and to `client`.
+    pub(crate) fn add(&mut self, key: &str, client: &str, counters: &Counters) {
         self.total.add(counters);
-        let prefix = get_prefix(key);
-        match self.prefixes.get_mut(prefix) {
-            Some(existing) => existing.add(counters),
-            None => drop(self.prefixes.insert(prefix.to_owned(), *counters)),
-        }
+        add_counters(&mut self.prefixes, get_prefix(key), counters);
+        add_counters(&mut self.clients, client, counters);
+    }
+
+    pub(crate) fn merge(&mut self, other: &Self) {
+        self.total.add(&other.total);
+        other.prefixes.iter().for_each(|(name, counters)| add_counters(&mut self.prefixes, name, counters));
+        other.clients.iter().for_each(|(name, counters)| add_counters(&mut self.clients, name, counters));
+    }
+}
+
+fn add_counters(table: &mut BTreeMap<String, Counters>, name: &str, counters: &Counters) {
+    match table.get_mut(name) {
+        Some(existing) => existing.add(counters),
+        None => drop(table.insert(name.to_owned(), *counters)),
     }
 }
 

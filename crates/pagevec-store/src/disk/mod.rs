@@ -12,12 +12,12 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use anyhow::Context;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tempfile::TempDir;
 
 use self::key_locks::KeyLocks;
@@ -38,9 +38,11 @@ pub(crate) enum Condition {
     Match(String),
 }
 
-struct StoredObject {
+pub(crate) struct StoredObject {
     sequence: u64,
-    metadata: Arc<Metadata>,
+    pub metadata: Metadata,
+    /// Concurrent reads share one descriptor, which closes after the last of them.
+    file: Mutex<Weak<File>>,
 }
 
 pub(crate) struct Disk {
@@ -48,7 +50,7 @@ pub(crate) struct Disk {
     staging_directory: PathBuf,
     /// Holds the lock that excludes other processes.
     objects_handle: File,
-    index: RwLock<BTreeMap<String, StoredObject>>,
+    index: RwLock<BTreeMap<String, Arc<StoredObject>>>,
     key_locks: KeyLocks,
     next_sequence: AtomicU64,
     /// If set, the data is removed on drop and is never synced.
@@ -119,14 +121,16 @@ impl Disk {
         if self.temporary_directory.is_some() { Ok(()) } else { file.sync_all() }
     }
 
-    fn get_object(&self, key: &str) -> Option<(u64, Arc<Metadata>)> {
-        self.index.read().get(key).map(|object| (object.sequence, object.metadata.clone()))
+    fn get_object(&self, key: &str) -> Option<Arc<StoredObject>> {
+        self.index.read().get(key).cloned()
     }
 
     fn replace_object(&self, sequence: u64, metadata: Metadata) -> io::Result<()> {
         let key = metadata.key.clone();
-        let previous =
-            self.index.write().insert(key, StoredObject { sequence, metadata: Arc::new(metadata) });
+        let previous = self
+            .index
+            .write()
+            .insert(key, Arc::new(StoredObject { sequence, metadata, file: Mutex::default() }));
         previous.map_or(Ok(()), |previous| fs::remove_file(self.get_path(previous.sequence)))
     }
 
@@ -152,7 +156,7 @@ impl Disk {
                 return Err(ErrorCode::PreconditionFailed.with_message(format!("key {key} already exists")));
             }
             (Condition::Match(_), None) => return Err(S3Error::no_such_key(key)),
-            (Condition::Match(etags), Some((_, current))) => current.check_if_match(etags)?,
+            (Condition::Match(etags), Some(current)) => current.metadata.check_if_match(etags)?,
             (Condition::None, _) | (Condition::Absent, None) => {}
         }
         let sequence = self.next_sequence.fetch_add(1, Ordering::Relaxed);
@@ -166,8 +170,8 @@ impl Disk {
     /// Durably deletes those of `keys` that exist. Blocks.
     pub(crate) fn delete_objects(&self, keys: &[String]) -> io::Result<()> {
         let _guard = self.key_locks.lock_keys(keys);
-        for (sequence, _) in keys.iter().filter_map(|key| self.get_object(key)) {
-            match fs::remove_file(self.get_path(sequence)) {
+        for object in keys.iter().filter_map(|key| self.get_object(key)) {
+            match fs::remove_file(self.get_path(object.sequence)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
                 _ => {}
             }
@@ -181,22 +185,32 @@ impl Disk {
     }
 
     /// Opens the current version of `key`. The file stays readable after an overwrite or a delete.
-    pub(crate) async fn open_object(&self, key: &str) -> Result<(File, Arc<Metadata>)> {
+    pub(crate) async fn open_object(&self, key: &str) -> Result<(Arc<File>, Arc<StoredObject>)> {
         for _ in 0..OPEN_ATTEMPT_COUNT {
-            let (sequence, metadata) = self.get_object(key).ok_or_else(|| S3Error::no_such_key(key))?;
-            match File::open(self.get_path(sequence)) {
+            let object = self.get_object(key).ok_or_else(|| S3Error::no_such_key(key))?;
+            match self.open_file(&object) {
                 // An overwrite has just finished, or a delete is waiting for its sync.
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {
                     tokio::time::sleep(OPEN_RETRY_INTERVAL).await;
                 }
-                result => return Ok((result?, metadata)),
+                result => return Ok((result?, object)),
             }
         }
         Err(ErrorCode::InternalError.with_message(format!("the file of key {key} is missing")))
     }
 
+    fn open_file(&self, object: &StoredObject) -> io::Result<Arc<File>> {
+        let mut shared_file = object.file.lock();
+        if let Some(file) = shared_file.upgrade() {
+            return Ok(file);
+        }
+        let file = Arc::new(File::open(self.get_path(object.sequence))?);
+        *shared_file = Arc::downgrade(&file);
+        Ok(file)
+    }
+
     pub(crate) fn list_objects(&self, query: &ListingQuery) -> Listing {
-        query.scan_index(&self.index.read(), |object| Metadata::clone(&object.metadata))
+        query.scan_index(&self.index.read(), |object| object.metadata.clone())
     }
 }
 
@@ -223,7 +237,7 @@ mod tests {
         drop(disk);
 
         let disk = Disk::open(Some(directory.path())).unwrap();
-        assert_eq!(disk.get_object("key").unwrap().1.size, 5);
+        assert_eq!(disk.get_object("key").unwrap().metadata.size, 5);
         assert!(!old_path.exists());
         assert_eq!(fs::read_dir(&disk.staging_directory).unwrap().count(), 0);
     }

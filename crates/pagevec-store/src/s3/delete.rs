@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Exchange, wait_until};
 use crate::admin::ShardCall;
+use crate::admission::Admission;
 use crate::body::{Body, Response, create_xml_response, read_xml};
 use crate::error::{ErrorCode, Result};
 use crate::service::Service;
@@ -18,18 +19,20 @@ const MAX_BATCH_KEY_COUNT: usize = 1_000;
 
 /// Deletes keys of one shard. The reply has one result per key.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct DeleteKeys(Vec<String>);
+pub(crate) struct DeleteKeys {
+    keys: Vec<String>,
+    client: String,
+}
 
 impl ShardCall for DeleteKeys {
     const PATH: &str = "/_shard/delete";
     type Reply = Vec<Result<()>>;
 
     async fn execute(self, service: &Arc<Service>) -> Result<Self::Reply> {
-        let settings = service.get_settings();
-        let results =
-            join_all(self.0.iter().map(|key| service.admit_request(&settings, key, Access::Write))).await;
+        let admission = Admission::new(service, self.client);
+        let results = join_all(self.keys.iter().map(|key| admission.admit_request(key, Access::Write))).await;
         let admitted_keys: Vec<_> = self
-            .0
+            .keys
             .into_iter()
             .zip(&results)
             .filter_map(|(key, result)| result.is_ok().then_some(key))
@@ -70,13 +73,14 @@ struct DeleteError {
 }
 
 impl Exchange<'_> {
+    fn create_delete_call(&self, keys: Vec<String>) -> DeleteKeys {
+        DeleteKeys { keys, client: self.admission.client.clone() }
+    }
+
     pub(super) async fn delete_object(&mut self) -> Result<Response> {
         wait_until(self.compute_effect_time()).await;
-        DeleteKeys(vec![self.key.clone()])
-            .execute(self.service)
-            .await?
-            .into_iter()
-            .collect::<Result<()>>()?;
+        let call = self.create_delete_call(vec![self.key.clone()]);
+        call.execute(self.service).await?.into_iter().collect::<Result<()>>()?;
         Ok(hyper::Response::builder().status(StatusCode::NO_CONTENT).body(Body::default())?)
     }
 
@@ -93,7 +97,9 @@ impl Exchange<'_> {
             keys_by_shard.entry(service.shards.find_owner(&key)).or_default().push(key);
         }
         wait_until(self.compute_effect_time()).await;
-        let calls = keys_by_shard.iter().map(|(index, keys)| DeleteKeys(keys.clone()).send(service, *index));
+        let calls = keys_by_shard
+            .iter()
+            .map(|(index, keys)| self.create_delete_call(keys.clone()).send(service, *index));
         let replies = join_all(calls).await;
 
         let mut document = DeleteResult::default();

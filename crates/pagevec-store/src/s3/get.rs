@@ -23,7 +23,8 @@ use crate::settings::Access;
 impl Exchange<'_> {
     pub(super) async fn get_object(&mut self) -> Result<Response> {
         self.admit_request(Access::Read).await?;
-        let (file, metadata) = self.service.disk.open_object(&self.key).await?;
+        let (file, object) = self.service.disk.open_object(&self.key).await?;
+        let metadata = &object.metadata;
         let modified_time =
             SystemTime::UNIX_EPOCH + Duration::from_secs(metadata.modified_unix_ms as u64 / 1_000);
         let is_modified_since =
@@ -64,18 +65,19 @@ impl Exchange<'_> {
             return Ok(response.body(Body::default())?);
         }
 
-        self.service.record_event(&self.key, |counters| counters.read_bytes += length);
+        self.admission.record_event(&self.key, |counters| counters.read_bytes += length);
         let draw_offset = |rate| self.inject_fault(rate).then(|| rand::random_range(range.clone()));
         let transfer = Transfer {
-            file: Arc::new(file),
-            cut_offset: draw_offset(self.settings.cut_body_rate),
-            corrupt_offset: draw_offset(self.settings.corrupt_rate),
+            file,
+            cut_offset: draw_offset(self.admission.settings.cut_body_rate),
+            corrupt_offset: draw_offset(self.admission.settings.corrupt_rate),
             remaining: range,
-            profile: self.settings.profile,
+            profile: self.admission.settings.profile,
             send_time: self.response_time,
         };
         // The headers wait for the first chunk, so that a small response is one timer and one write.
-        self.response_time += self.settings.profile.compute_transfer_time(length.min(CHUNK_BYTES as u64));
+        self.response_time +=
+            self.admission.settings.profile.compute_transfer_time(length.min(CHUNK_BYTES as u64));
         let frames = futures::stream::try_unfold(transfer, Transfer::produce_frame);
         Ok(response.body(StreamBody::new(frames).boxed_unsync())?)
     }

@@ -50,8 +50,8 @@ impl Exchange<'_> {
     pub(super) async fn list_objects(&mut self) -> Result<Response> {
         let query = self.parse_listing_query()?;
         let service = self.service;
-        service.admit_request(&self.settings, &query.prefix, Access::Read).await?;
-        service.record_event(&query.prefix, |counters| counters.list_count += 1);
+        self.admission.admit_request(&query.prefix, Access::Read).await?;
+        self.admission.record_event(&query.prefix, |counters| counters.list_count += 1);
 
         // One extra entry shows whether the page is the last.
         let extended_query = ListingQuery { limit: query.limit + 1, ..query.clone() };

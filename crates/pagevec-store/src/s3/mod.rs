@@ -10,25 +10,25 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use hyper::Method;
-use hyper::header::AsHeaderName;
-use percent_encoding::percent_decode_str;
+use hyper::header::{AUTHORIZATION, AsHeaderName};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use tokio::time::Instant;
 
 pub(crate) use self::delete::DeleteKeys;
 pub(crate) use self::multipart::MultipartUploads;
-use crate::Settings;
+use crate::admission::Admission;
 use crate::body::{Request, Response, drain_body};
 use crate::error::{ErrorCode, Result};
 use crate::service::Service;
 use crate::settings::Access;
 
 const MAX_KEY_BYTES: usize = 1_024;
+const CREDENTIAL_PARAMETER: &str = "X-Amz-Credential";
 
 /// One S3 request in progress.
 struct Exchange<'a> {
     service: &'a Arc<Service>,
-    /// The settings when the request arrived.
-    settings: Arc<Settings>,
+    admission: Admission<'a>,
     request: Request,
     /// Empty for an operation on the bucket.
     key: String,
@@ -47,6 +47,7 @@ pub(crate) async fn handle_request(service: &Arc<Service>, request: Request) -> 
     let (bucket, key) = (bucket.to_owned(), key.to_owned());
     let query = request.uri().query().unwrap_or_default();
     let mut parameters: BTreeMap<_, _> = form_urlencoded::parse(query.as_bytes()).into_owned().collect();
+    let client = parse_access_key_id(&request, &parameters).to_owned();
     // Presigned URLs and the AWS SDKs add parameters that do not select an operation.
     parameters.retain(|name, _| !name.starts_with(['x', 'X']));
 
@@ -57,22 +58,33 @@ pub(crate) async fn handle_request(service: &Arc<Service>, request: Request) -> 
         // object_store does not follow a redirect of a PUT, because it cannot replay the body.
         let is_object_read = !key.is_empty() && matches!(*request.method(), Method::GET | Method::HEAD);
         return if is_object_read && !shards.proxies_reads() {
-            shards.redirect_request(owner, &request)
+            // Clients drop `Authorization` when they follow a redirect, so the URL carries the key id.
+            let parameter =
+                format!("{CREDENTIAL_PARAMETER}={}", utf8_percent_encode(&client, NON_ALPHANUMERIC));
+            shards.redirect_request(owner, &request, &parameter)
         } else {
             shards.proxy_request(owner, request).await
         };
     }
 
-    let settings = service.get_settings();
+    let admission = Admission::new(service, client);
     let arrival_time = Instant::now();
-    let response_time = arrival_time + settings.profile.draw_latency();
-    let mut exchange = Exchange { service, settings, request, key, parameters, arrival_time, response_time };
+    let response_time = arrival_time + admission.settings.profile.draw_latency();
+    let mut exchange = Exchange { service, admission, request, key, parameters, arrival_time, response_time };
     let result = exchange.execute(&bucket).await;
     if result.is_err() {
         drain_body(exchange.request.body_mut()).await;
     }
     wait_until(exchange.response_time).await;
     result
+}
+
+/// Returns the empty string for an unsigned request.
+fn parse_access_key_id<'a>(request: &'a Request, parameters: &'a BTreeMap<String, String>) -> &'a str {
+    let authorization = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    let credential = authorization.and_then(|text| Some(text.split_once("Credential=")?.1));
+    let credential = credential.or(parameters.get(CREDENTIAL_PARAMETER).map(String::as_str));
+    credential.and_then(|text| text.split('/').next()).unwrap_or_default()
 }
 
 /// Unlike `sleep_until`, does not wait for the next timer tick if `time` has passed.
@@ -115,11 +127,11 @@ impl Exchange<'_> {
     }
 
     async fn admit_request(&mut self, access: Access) -> Result<()> {
-        self.service.admit_request(&self.settings, &self.key, access).await
+        self.admission.admit_request(&self.key, access).await
     }
 
     fn inject_fault(&self, rate: f64) -> bool {
-        self.service.inject_fault(&self.settings, rate, &self.key)
+        self.admission.inject_fault(rate, &self.key)
     }
 
     /// Returns the empty string for an absent parameter.

@@ -59,8 +59,8 @@ impl Exchange<'_> {
             }
             file = Some(extended_file);
         };
-        self.service.record_event(&self.key, |counters| counters.write_bytes += file.size());
-        let transfer_time = self.settings.profile.compute_transfer_time(file.size());
+        self.admission.record_event(&self.key, |counters| counters.write_bytes += file.size());
+        let transfer_time = self.admission.settings.profile.compute_transfer_time(file.size());
         self.response_time += transfer_time;
         Ok(file)
     }
@@ -83,12 +83,12 @@ impl Exchange<'_> {
 
     /// Publishes `file` under the request's key, subject to the write faults, and returns its ETag.
     pub(super) async fn commit_file(&mut self, file: StagingFile, condition: Condition) -> Result<String> {
-        if condition != Condition::None && self.inject_fault(self.settings.conflict_rate) {
+        if condition != Condition::None && self.inject_fault(self.admission.settings.conflict_rate) {
             return Err(ErrorCode::ConditionalRequestConflict.with_message("injected by conflict_rate"));
         }
-        let is_late = self.inject_fault(self.settings.late_put_rate);
+        let is_late = self.inject_fault(self.admission.settings.late_put_rate);
         let effect_time = if is_late {
-            self.response_time + Duration::from_millis(self.settings.late_put_delay_ms)
+            self.response_time + Duration::from_millis(self.admission.settings.late_put_delay_ms)
         } else {
             self.compute_effect_time()
         };
@@ -105,7 +105,7 @@ impl Exchange<'_> {
             return Err(ErrorCode::InternalError.with_message("injected by late_put_rate"));
         }
         commit.await??;
-        if self.inject_fault(self.settings.applied_error_rate) {
+        if self.inject_fault(self.admission.settings.applied_error_rate) {
             return Err(ErrorCode::InternalError.with_message("injected by applied_error_rate"));
         }
         Ok(etag)

@@ -58,7 +58,9 @@ async fn admin_requests_cover_all_shards() {
         assert_error_contains(get_object(&client, key).await, "SlowDown");
     }
     for store in &stores {
-        let counters = fetch_stats(store).await.prefixes["data/"];
+        let stats = fetch_stats(store).await;
+        let counters = stats.prefixes["data/"];
+        assert_eq!(stats.clients["test"], counters);
         assert_eq!((counters.write_count, counters.throttled_count), (30, 30));
     }
 }
