@@ -1,0 +1,201 @@
+//! Column evaluation against row-by-row evaluation, column sizes, and decoding of damaged columns.
+
+use pagevec_index::{AttributeColumn, Attributes, Filter, IdColumn, Operator, RowId, Uuid, Value};
+use proptest::prelude::*;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+/// Attribute `k` has scalar type `k % 7` and is an array from `k = 7` on.
+const ATTRIBUTE_COUNT: usize = 14;
+
+/// Draws rows and filters from a few values or from many, so that every code width and dictionary occurs.
+struct Sampler {
+    random: StdRng,
+    id_kind: usize,
+    cardinality: u64,
+    step: u64,
+    missing_probability: f64,
+}
+
+impl Sampler {
+    fn new(seed: u64) -> Self {
+        let mut random = StdRng::seed_from_u64(seed);
+        Self {
+            id_kind: random.random_range(0..3),
+            cardinality: [1, 3, 20, 300, 70_000, 1 << 40, u64::MAX][random.random_range(0..7)],
+            step: [1, 1000, 0x9E37_79B9_7F4A_7C15, u64::MAX][random.random_range(0..4)],
+            missing_probability: [0.0, 0.2, 1.0][random.random_range(0..3)],
+            random,
+        }
+    }
+
+    fn draw_scalar(&mut self, attribute: usize) -> Value {
+        let number = self.random.random_range(0..self.cardinality).wrapping_mul(self.step);
+        let number = number.wrapping_add(u64::from(self.random.random_bool(0.001)));
+        let signed = number.cast_signed().wrapping_sub(1);
+        match attribute % 7 {
+            0 => Value::Uint(number),
+            1 => Value::Uuid(Uuid::from_u64_pair(number % 3, number)),
+            2 => Value::Text(number.to_string().replace('0', "").replace('7', "é")),
+            3 => Value::Int(signed),
+            4 => Value::Float(signed as f64 * if self.random.random() { 0.5 } else { -0.5 }),
+            5 => Value::Bool(number % 2 == 1),
+            _ => Value::Datetime(signed),
+        }
+    }
+
+    fn draw_row(&mut self) -> (RowId, Attributes) {
+        let mut attributes = Attributes::default();
+        for attribute in 0..ATTRIBUTE_COUNT {
+            if !self.random.random_bool(self.missing_probability) {
+                let length = if attribute == 7 { 2 } else { self.random.random_range(0..5) };
+                let value = match attribute {
+                    ..7 => self.draw_scalar(attribute),
+                    _ => Value::Array((0..length).map(|_| self.draw_scalar(attribute)).collect()),
+                };
+                attributes.insert(attribute.to_string(), value);
+            }
+        }
+        (self.draw_scalar(self.id_kind).try_into().unwrap(), attributes)
+    }
+
+    /// Half of the operands are values that a row has. An `attribute` of `None` is the id.
+    fn draw_operand(&mut self, attribute: Option<usize>, rows: &[(RowId, Attributes)]) -> Value {
+        let (id, attributes) = &rows[self.random.random_range(0..rows.len())];
+        let present = match attribute {
+            None => Some(id.clone().into()),
+            Some(name) => {
+                attributes.get(&name.to_string()).and_then(|value| value.elements().last().cloned())
+            }
+        };
+        let absent = self.draw_scalar(attribute.unwrap_or(self.id_kind));
+        present.filter(|_| self.random.random()).unwrap_or(absent)
+    }
+
+    fn draw_list(&mut self, attribute: Option<usize>, rows: &[(RowId, Attributes)]) -> Vec<Value> {
+        let length = [0, 1, 3, 40][self.random.random_range(0..4)];
+        (0..length).map(|_| self.draw_operand(attribute, rows)).collect()
+    }
+
+    fn draw_filter(&mut self, depth: usize, rows: &[(RowId, Attributes)]) -> Filter {
+        let child_count = self.random.random_range(0..4);
+        match self.random.random_range(if depth == 0 { 3..9 } else { 0..9 }) {
+            0 => Filter::And((0..child_count).map(|_| self.draw_filter(depth - 1, rows)).collect()),
+            1 => Filter::Or((0..child_count).map(|_| self.draw_filter(depth - 1, rows)).collect()),
+            2 => !self.draw_filter(depth - 1, rows),
+            3 => Filter::id_in(self.draw_list(None, rows).into_iter().flat_map(RowId::try_from).collect()),
+            kind => {
+                let attribute = (kind != 4).then(|| self.random.random_range(0..ATTRIBUTE_COUNT));
+                let operators = if attribute >= Some(7) { &Operator::ALL[8..] } else { &Operator::ALL[..8] };
+                let mut operator = operators[self.random.random_range(0..operators.len())];
+                let value = match operator {
+                    _ if self.random.random_bool(0.1) => {
+                        operator = Operator::ALL[child_count % 2];
+                        None
+                    }
+                    Operator::In | Operator::NotIn | Operator::ContainsAny | Operator::NotContainsAny => {
+                        Some(Value::Array(self.draw_list(attribute, rows)))
+                    }
+                    _ => Some(self.draw_operand(attribute, rows)),
+                };
+                let attribute = attribute.map_or("id".to_owned(), |name| name.to_string());
+                Filter::Compare { attribute, operator, value }
+            }
+        }
+    }
+}
+
+type Columns = (IdColumn, Vec<AttributeColumn>);
+
+fn encode_columns(rows: &[(RowId, Attributes)]) -> Vec<u8> {
+    let ids = IdColumn::build(rows.iter().map(|row| &row.0));
+    postcard::to_stdvec(&(ids, AttributeColumn::build_all(rows.iter().map(|row| &row.1)))).unwrap()
+}
+
+fn evaluate_filter(filter: &Filter, (ids, columns): &Columns, first_row: usize) -> Vec<bool> {
+    let get_column =
+        |name: &str| columns.iter().find(|column| column.name() == name && column.len() == ids.len());
+    let mut mask = Vec::new();
+    filter.resolve(ids, get_column).evaluate(first_row..ids.len(), &mut mask);
+    (0..mask.len() * 64).map(|index| mask[index / 64] >> (index % 64) & 1 == 1).collect()
+}
+
+proptest! {
+    #[test]
+    fn columns_agree_with_row_evaluation(seed: u64, row_count in 1..600usize) {
+        let mut sampler = Sampler::new(seed);
+        let rows: Vec<_> = (0..row_count).map(|_| sampler.draw_row()).collect();
+        let columns: Columns = postcard::from_bytes(&encode_columns(&rows)).unwrap();
+        prop_assert!(rows.iter().enumerate().all(|(index, row)| columns.0.get(index) == row.0));
+        for _ in 0..100 {
+            let filter = sampler.draw_filter(2, &rows);
+            let transferred = postcard::from_bytes(&postcard::to_stdvec(&filter).unwrap()).unwrap();
+            let first_row = sampler.random.random_range(0..row_count);
+            let mut expected: Vec<bool> = rows[first_row..].iter().map(|row| filter.matches(&row.0, &row.1)).collect();
+            expected.resize(expected.len().next_multiple_of(64), false);
+            prop_assert_eq!(evaluate_filter(&transferred, &columns, first_row), expected, "{:?}", filter);
+        }
+    }
+
+    #[test]
+    fn damaged_columns_fail_to_decode_or_evaluate_without_panic(seed: u64, row_count in 1..6usize) {
+        let mut sampler = Sampler::new(seed);
+        let rows: Vec<_> = (0..row_count).map(|_| sampler.draw_row()).collect();
+        for _ in 0..50 {
+            let mut bytes = encode_columns(&rows);
+            let offset = sampler.random.random_range(0..bytes.len());
+            bytes[offset] = [0, 1, 255, sampler.random.random()][sampler.random.random_range(0..4)];
+            let Ok(columns) = postcard::from_bytes::<Columns>(&bytes) else { continue };
+            (0..columns.0.len()).for_each(|index| drop(columns.0.get(index)));
+            for _ in 0..30 {
+                evaluate_filter(&sampler.draw_filter(1, &rows), &columns, 0);
+            }
+        }
+    }
+}
+
+#[test]
+fn typical_columns_take_few_bytes_per_row() {
+    const ROW_COUNT: usize = 100_000;
+    let mut random = StdRng::seed_from_u64(0);
+    let draw_name =
+        |random: &mut StdRng, count| Value::Text(format!("name-{}", random.random_range(0..count)));
+    let rows: Vec<Attributes> = (0..ROW_COUNT)
+        .map(|_| {
+            let custodians = (0..random.random_range(1..3)).map(|_| draw_name(&mut random, 5000)).collect();
+            Attributes::from_iter([
+                ("custodians", Value::Array(custodians)),
+                ("day", Value::Datetime(random.random_range(10_000..20_000) * 86_400_000)),
+                ("matter", draw_name(&mut random, 200)),
+                ("millisecond", Value::Datetime(random.random_range(0..1_700_000_000_000))),
+                ("second", Value::Datetime(random.random_range(0..1_700_000_000) * 1000)),
+            ])
+        })
+        .collect();
+    for (column, limit) in AttributeColumn::build_all(&rows).iter().zip([4.8, 2.1, 1.1, 8.1, 4.1]) {
+        let actual = column.memory_bytes() as f64 / ROW_COUNT as f64;
+        assert!(actual <= limit, "{} takes {actual} bytes per row, expected at most {limit}", column.name());
+    }
+    let ids: Vec<RowId> =
+        (0..ROW_COUNT as u64).map(|index| RowId::Integer((1 << 50) + index * 40_000)).collect();
+    assert!(IdColumn::build(&ids).memory_bytes() < ROW_COUNT * 4 + 100);
+}
+
+#[test]
+fn dictionaries_and_id_bounds_decide_whole_segments() {
+    let ids = IdColumn::build(&[RowId::Integer(20), RowId::Integer(10)]);
+    let columns =
+        AttributeColumn::build_all(&[2, 4].map(|year| Attributes::from_iter([("year", Value::Int(year))])));
+    for filter in [
+        Filter::compare("year", Operator::Eq, 3),
+        Filter::compare("year", Operator::Gt, 4),
+        Filter::compare("year", Operator::Lt, 2),
+        Filter::compare("absent", Operator::Gte, 0),
+        Filter::compare("id", Operator::Gt, Value::Uint(20)),
+        Filter::id_in((0..10).chain(21..1000).map(RowId::Integer).collect()),
+    ] {
+        let get_column = |name: &str| columns.iter().find(|column| column.name() == name);
+        assert!(filter.resolve(&ids, get_column).matches_nothing(), "{filter:?}");
+        assert!((!filter.clone()).resolve(&ids, get_column).matches_everything());
+    }
+}
