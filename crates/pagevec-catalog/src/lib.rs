@@ -1,1 +1,19 @@
-//! Namespace head, commit protocol, manifest, jobs and garbage collection.
+//! The state of a namespace in the bucket: head, log entries, manifest, jobs and garbage collection.
+//!
+//! The head is the only mutable object and changes only by compare-and-swap. Everything else is an
+//! *artifact*: a set of immutable objects that share an id. This crate does not interpret rows, so
+//! the schema, the import state and the run description are type parameters.
+
+mod garbage;
+mod head;
+mod head_store;
+mod keys;
+mod manifest;
+mod receipts;
+
+pub use garbage::{Collection, Collector, Retained, list_artifacts};
+pub use head::{Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind};
+pub use head_store::{StoredHead, list_namespace_names};
+pub use keys::{ArtifactId, format_part_key, get_epoch, get_nonce, make_artifact_id};
+pub use manifest::{Deletes, Manifest, Region, RegionPath, Run};
+pub use receipts::{Receipt, Receipts, RequestStatus};

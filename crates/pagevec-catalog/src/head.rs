@@ -1,0 +1,186 @@
+//! The head: the single object whose every replacement publishes a version of a namespace.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::ArtifactId;
+
+const HISTORY_LENGTH: usize = 64;
+
+/// One version of a namespace, with schema type `S` and import state type `I`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Head<S, I> {
+    /// Increases by one with each swap, also across deletion and re-creation. 0 means no head object.
+    pub version: u64,
+    /// `None` while the namespace does not exist.
+    pub schema: Option<S>,
+    /// Wall-clock time of the write that created the namespace.
+    pub created_at_ms: u64,
+    /// Wall-clock time of the last write or import.
+    pub updated_at_ms: u64,
+    /// The indexed rows, or `None` before the first publication.
+    pub index: Option<IndexPointer>,
+    /// Writes that `index` does not include, oldest first.
+    pub log: Vec<LogEntry>,
+    /// Long-running work whose artifacts the garbage collector must spare.
+    pub jobs: Vec<Job<I>>,
+    /// Job id and publishing version of the most recent imports, oldest first.
+    pub finished_imports: VecDeque<(u64, u64)>,
+    /// The most recent index publications, oldest first.
+    pub publications: VecDeque<Publication>,
+    /// Wall-clock time from which an indexer has work to do, or `None` if the namespace is settled.
+    pub maintenance_due_ms: Option<u64>,
+}
+
+/// Names a manifest and the search effort that the recall gate chose for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexPointer {
+    /// The manifest artifact.
+    pub manifest_id: ArtifactId,
+    /// The probe queries and their exact neighbors among the manifest's rows.
+    pub probes_id: ArtifactId,
+    /// Search effort level of queries.
+    pub effort: u8,
+    /// Number of live rows when `effort` was last calibrated.
+    pub calibrated_row_count: u64,
+}
+
+/// A committed log object. The epoch of its id is the version that committed it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEntry {
+    /// The log artifact, which has a single part.
+    pub id: ArtifactId,
+    /// Length of the leading section that query nodes keep in memory.
+    pub index_length: u64,
+    /// Length of the object.
+    pub length: u64,
+    /// Number of upserted rows.
+    pub row_count: u32,
+    /// Wall-clock time of the commit.
+    pub time_ms: u64,
+}
+
+/// A registration that protects the artifacts whose epoch is `id`. Removing it revokes the job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job<I> {
+    /// The version that registered the job.
+    pub id: u64,
+    /// Wall-clock time after which the job may be revoked.
+    pub expires_at_ms: Option<u64>,
+    /// What the job does.
+    pub kind: JobKind<I>,
+}
+
+/// The kinds of jobs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum JobKind<I> {
+    /// Indexing and compaction. At most one exists, and only it may publish.
+    Maintenance {
+        /// The node that plans and publishes.
+        leader_id: u64,
+    },
+    /// A bulk import, whose uploaded parts carry the job's epoch.
+    Import(I),
+    /// An export of the version `Job::id`. It pins every artifact of that epoch or an earlier one.
+    Export,
+}
+
+/// An index change and the recall measured for it before it was published.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Publication {
+    /// The version that published the change. The measurement covers versions until the next one.
+    pub version: u64,
+    /// Wall-clock time of the publication.
+    pub time_ms: u64,
+    /// What changed.
+    pub kind: PublicationKind,
+    /// Measured recall@10.
+    pub recall: f32,
+    /// Number of probe queries behind `recall`.
+    pub probe_count: u32,
+    /// Search effort level.
+    pub effort: u8,
+    /// Number of runs.
+    pub run_count: u32,
+    /// Number of live indexed rows.
+    pub row_count: u64,
+}
+
+/// The kinds of index changes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PublicationKind {
+    /// The log became a run.
+    Flush,
+    /// Runs were merged or divided among regions.
+    Compaction,
+    /// A bulk import became visible.
+    Import,
+}
+
+impl<S, I> Default for Head<S, I> {
+    fn default() -> Self {
+        Self {
+            version: 0,
+            schema: None,
+            created_at_ms: 0,
+            updated_at_ms: 0,
+            index: None,
+            log: Vec::new(),
+            jobs: Vec::new(),
+            finished_imports: VecDeque::new(),
+            publications: VecDeque::new(),
+            maintenance_due_ms: None,
+        }
+    }
+}
+
+impl<S, I> Head<S, I> {
+    /// Returns the live job with `job_id`.
+    pub fn find_job(&self, job_id: u64) -> Option<&Job<I>> {
+        self.jobs.iter().find(|job| job.id == job_id)
+    }
+
+    /// Returns the job id and the leader id of the maintenance job.
+    pub fn find_maintenance_job(&self) -> Option<(u64, u64)> {
+        self.jobs.iter().find_map(|job| match job.kind {
+            JobKind::Maintenance { leader_id } => Some((job.id, leader_id)),
+            _ => None,
+        })
+    }
+
+    /// Returns the id of the manifest.
+    pub fn get_manifest_id(&self) -> Option<ArtifactId> {
+        self.index.map(|index| index.manifest_id)
+    }
+
+    /// Returns the bytes of the log that each query node keeps in memory.
+    pub fn get_log_index_bytes(&self) -> u64 {
+        self.log.iter().map(|entry| entry.index_length).sum()
+    }
+
+    /// Returns whether every query has the same answer at this version and at `other`.
+    pub fn has_same_content(&self, other: &Self) -> bool
+    where
+        S: PartialEq,
+    {
+        self.index == other.index && self.log.last() == other.log.last() && self.schema == other.schema
+    }
+
+    /// Records `publication`, which completes the import `import_id` if there is one.
+    pub fn record_publication(&mut self, publication: Publication, import_id: Option<u64>) {
+        append_to_history(&mut self.publications, publication);
+        if let Some(import_id) = import_id {
+            self.jobs.retain(|job| job.id != import_id);
+            append_to_history(&mut self.finished_imports, (import_id, publication.version));
+        }
+    }
+}
+
+fn append_to_history<T>(history: &mut VecDeque<T>, entry: T) {
+    if history.len() == HISTORY_LENGTH {
+        history.pop_front();
+    }
+    history.push_back(entry);
+}

@@ -1,0 +1,81 @@
+//! Reading, swapping and listing heads.
+
+use std::sync::Arc;
+
+use pagevec_storage::{
+    ObjectVersion, Priority, Store, StoreError, SwapOutcome, retry_on_corruption, seal, unseal,
+};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::keys::{HEAD_DIRECTORY, format_head_key, parse_head_key};
+use crate::{Head, Receipts};
+
+/// The content of a head object as it was read or written, with the token for replacing it.
+#[derive(Debug)]
+pub struct StoredHead<S, I> {
+    /// The version. Queries need only this part.
+    pub head: Arc<Head<S, I>>,
+    /// The recently committed requests.
+    pub receipts: Receipts,
+    /// `None` if the object does not exist.
+    object_version: Option<ObjectVersion>,
+}
+
+impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHead<S, I> {
+    /// Reads the head with a request that starts after this call. A missing object is version 0.
+    pub async fn read(store: &Store, namespace: &str, priority: Priority) -> Result<Self, StoreError> {
+        let key = format_head_key(namespace);
+        retry_on_corruption(StoreError::is_corrupt, || async {
+            let Some((bytes, object_version)) = store.get(&key, priority).await? else {
+                return Ok(Self {
+                    head: Arc::default(),
+                    receipts: Receipts::default(),
+                    object_version: None,
+                });
+            };
+            let (head, receipts) = unseal(&key, &bytes)?;
+            Ok(Self { head, receipts, object_version: Some(object_version) })
+        })
+        .await
+    }
+
+    /// Tries once to replace this head with its successor `head`.
+    ///
+    /// `Ok(None)` means that another swap won. After an error the swap may have been applied, or may
+    /// be applied later: only the receipts of a head newer than this one tell.
+    pub async fn swap(
+        &self,
+        store: &Store,
+        namespace: &str,
+        head: Head<S, I>,
+        receipts: Receipts,
+    ) -> Result<Option<Self>, StoreError> {
+        // An ETag may be a hash of the body. The version makes every body unique, which rules out ABA.
+        assert_eq!(head.version, self.head.version + 1, "a swap must advance the version by one");
+        let key = format_head_key(namespace);
+        match store.swap(&key, seal(&key, &(&head, &receipts)), self.object_version.as_ref()).await {
+            SwapOutcome::Applied(version) => {
+                Ok(Some(Self { head: Arc::new(head), receipts, object_version: Some(version) }))
+            }
+            SwapOutcome::Conflict => Ok(None),
+            SwapOutcome::Unknown(error) => Err(error),
+        }
+    }
+}
+
+/// Lists the names that have a head, deleted namespaces included, in ascending order. The list has the
+/// names that start with `prefix` and follow `cursor`, and is complete if it is shorter than `limit`.
+pub async fn list_namespace_names(
+    store: &Store,
+    prefix: &str,
+    cursor: Option<&str>,
+    limit: Option<usize>,
+    priority: Priority,
+) -> Result<Vec<String>, StoreError> {
+    let before_prefix = (!prefix.is_empty()).then(|| format!("{HEAD_DIRECTORY}/{prefix}!"));
+    let start_after = before_prefix.max(cursor.map(format_head_key));
+    let entries = store.list(HEAD_DIRECTORY, start_after.as_deref(), limit, priority).await?;
+    let names = entries.iter().filter_map(|entry| parse_head_key(&entry.key));
+    Ok(names.take_while(|name| name.starts_with(prefix)).map(str::to_owned).collect())
+}

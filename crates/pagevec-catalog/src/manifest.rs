@@ -1,0 +1,94 @@
+//! The manifest: the runs of one index publication, their deleted rows and the region tree.
+
+use std::collections::BTreeMap;
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::ArtifactId;
+
+/// Child indexes from the root of the region tree, which is the empty path.
+pub type RegionPath = Vec<u16>;
+
+/// An immutable list of runs, each described by an `R`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Manifest<R> {
+    /// Oldest first. No id is live in two runs.
+    pub runs: Vec<Run<R>>,
+    /// The regions that have been divided. They guide compaction and never affect an answer.
+    pub regions: BTreeMap<RegionPath, Region>,
+}
+
+/// One proximity graph and the rows deleted from it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run<R> {
+    /// The run artifact.
+    pub id: ArtifactId,
+    /// What a reader needs to open the run.
+    pub info: R,
+    /// Number of rows, deleted ones included.
+    pub row_count: u32,
+    /// Size of the ids, vectors and attributes, without copies.
+    pub logical_bytes: u64,
+    /// The region whose rows the run holds.
+    pub region: RegionPath,
+    /// Rows that were deleted or overwritten after the build.
+    pub deletes: Deletes,
+}
+
+/// The deleted positions of a run: the union of `stored` and `pending`.
+///
+/// Random deletes touch every run, so rewriting one bitmap object per run would cost thousands of
+/// PUTs per flush. Positions accumulate in the manifest until they are worth an object.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Deletes {
+    /// An artifact whose part 0 is a sealed bitmap.
+    pub stored: Option<ArtifactId>,
+    /// Positions that are not in `stored`.
+    pub pending: RoaringBitmap,
+    /// Number of deleted positions.
+    pub count: u32,
+    /// Wall-clock time of the oldest delete, from which the erasure deadline runs.
+    pub oldest_ms: Option<u64>,
+}
+
+/// How a region is divided among its children.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Region {
+    /// The artifact with the children's centroids. `None` divides by id hash, for rows that are too
+    /// similar to be divided by geometry.
+    pub splitter_id: Option<ArtifactId>,
+    /// Number of children.
+    pub child_count: u16,
+}
+
+impl<R> Default for Manifest<R> {
+    fn default() -> Self {
+        Self { runs: Vec::new(), regions: BTreeMap::new() }
+    }
+}
+
+impl<R> Run<R> {
+    /// Returns the number of rows that are not deleted.
+    pub fn get_live_count(&self) -> u64 {
+        u64::from(self.row_count - self.deletes.count)
+    }
+
+    /// Returns the share of `logical_bytes` that is not deleted.
+    pub fn get_live_bytes(&self) -> u64 {
+        self.logical_bytes / u64::from(self.row_count) * self.get_live_count()
+    }
+}
+
+impl<R> Manifest<R> {
+    /// Returns the number of live rows in `region` and its descendants.
+    pub fn count_live_rows(&self, region: &[u16]) -> u64 {
+        self.runs.iter().filter(|run| run.region.starts_with(region)).map(Run::get_live_count).sum()
+    }
+
+    /// Returns every artifact that the manifest references.
+    pub fn list_artifact_ids(&self) -> impl Iterator<Item = ArtifactId> {
+        let run_ids = self.runs.iter().flat_map(|run| [Some(run.id), run.deletes.stored]);
+        run_ids.chain(self.regions.values().map(|region| region.splitter_id)).flatten()
+    }
+}

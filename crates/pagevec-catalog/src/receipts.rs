@@ -1,0 +1,75 @@
+//! The record of recently committed requests, which makes a retried request take effect once.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+/// Proof that a request was committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// The id that the requester chose at random.
+    pub request_id: u64,
+    /// The version that committed the request.
+    pub version: u64,
+    /// Number of rows that the request's delete filter matched.
+    pub matched_count: u32,
+}
+
+/// What a head proves about a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RequestStatus {
+    /// The request took effect.
+    Committed(Receipt),
+    /// The request took no effect up to and including this head.
+    Absent,
+    /// Its receipt may have been dropped. Committing it now could apply it twice.
+    Unknown,
+}
+
+/// The receipts of every request committed after version `floor`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipts {
+    floor: u64,
+    entries: VecDeque<Receipt>,
+}
+
+impl Receipts {
+    /// Looks up a request that is known not to have been committed at or before `base_version`.
+    pub fn get_status(&self, request_id: u64, base_version: u64) -> RequestStatus {
+        let mut candidates = self.entries.iter().rev().take_while(|receipt| receipt.version > base_version);
+        match candidates.find(|receipt| receipt.request_id == request_id) {
+            Some(receipt) => RequestStatus::Committed(*receipt),
+            None if base_version >= self.floor => RequestStatus::Absent,
+            None => RequestStatus::Unknown,
+        }
+    }
+
+    /// Adds `receipt` and drops the oldest ones beyond `retained_count`.
+    pub fn record(&mut self, receipt: Receipt, retained_count: usize) {
+        self.entries.push_back(receipt);
+        let excess_count = self.entries.len().saturating_sub(retained_count);
+        if let Some(dropped) = self.entries.drain(..excess_count).next_back() {
+            self.floor = dropped.version;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_receipt_makes_older_requests_unknown() {
+        let mut receipts = Receipts::default();
+        let entries = [(10, 1), (20, 2), (21, 2), (30, 3)].map(|(request_id, version)| Receipt {
+            request_id,
+            version,
+            matched_count: 0,
+        });
+        entries.iter().for_each(|receipt| receipts.record(*receipt, 2));
+        assert_eq!(receipts.get_status(20, 1), RequestStatus::Unknown);
+        assert_eq!(receipts.get_status(21, 1), RequestStatus::Committed(entries[2]));
+        assert_eq!(receipts.get_status(30, 2), RequestStatus::Committed(entries[3]));
+        assert_eq!(receipts.get_status(40, 2), RequestStatus::Absent);
+    }
+}
