@@ -1,0 +1,232 @@
+//! Recall against exact search over the rows that are live at each answer's version.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use pagevec_dataset::{ExactSearch, Neighbor, compute_recall};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Model;
+use crate::dataset::{Dataset, DatasetOptions, METRIC, QueryVector};
+use crate::history::{Answer, History, QueryClass, read_binary_file};
+
+const ROW_CHUNK_LENGTH: u64 = 1024;
+/// Answers are scored in batches of close versions, so that a batch skips the rows written after it.
+const QUERY_BATCH_LENGTH: usize = 4096;
+
+/// Selects the answers to score.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Recall")]
+pub struct RecallOptions {
+    /// Answers to score per query class; exact search takes about 10 CPU-ms per answer and million rows
+    #[arg(long, default_value_t = 3000)]
+    pub recall_queries: usize,
+    /// Further held-out answers to score per index publication
+    #[arg(long, default_value_t = 0)]
+    pub recall_queries_per_publication: usize,
+    /// Outputs of the ground-truth command that cover the initial rows. Only their queries are scored
+    #[arg(long, num_args = 1..)]
+    pub ground_truth: Vec<PathBuf>,
+}
+
+/// The exact neighbors of the first held-out queries among a range of the initial rows.
+#[derive(Serialize, Deserialize)]
+pub struct GroundTruth {
+    pub dataset: DatasetOptions,
+    pub rows: Range<u64>,
+    pub neighbors: Vec<Vec<Neighbor>>,
+}
+
+/// The recall of a set of answers.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct RecallFigures {
+    pub mean: f64,
+    pub answer_count: usize,
+}
+
+impl RecallFigures {
+    fn add(&mut self, recall: f64) {
+        self.answer_count += 1;
+        self.mean += (recall - self.mean) / self.answer_count as f64;
+    }
+}
+
+/// Recall by query class, and of held-out queries by the last publication before their version.
+#[derive(Debug, Default, Serialize)]
+pub struct RecallReport {
+    pub by_class: BTreeMap<QueryClass, RecallFigures>,
+    pub by_publication: BTreeMap<u64, RecallFigures>,
+}
+
+#[derive(Clone, Copy)]
+struct ScoredAnswer<'a> {
+    vector: QueryVector,
+    class: QueryClass,
+    version: u64,
+    publication: u64,
+    answer: &'a Answer,
+}
+
+/// Adds `source_rows` to `search`, generating or reading them in parallel chunks.
+fn search_rows(
+    dataset: &Dataset,
+    search: &ExactSearch,
+    source_rows: Range<u64>,
+    accepts: impl Fn(usize, u64) -> bool + Sync,
+) -> Result<()> {
+    let chunk_count = source_rows.end.saturating_sub(source_rows.start).div_ceil(ROW_CHUNK_LENGTH);
+    (0..chunk_count).into_par_iter().try_for_each(|chunk_index| {
+        let first_row = source_rows.start + chunk_index * ROW_CHUNK_LENGTH;
+        let vectors = dataset.read_rows(first_row..source_rows.end.min(first_row + ROW_CHUNK_LENGTH))?;
+        search.add_filtered_rows(first_row, &vectors, &accepts);
+        Ok(())
+    })
+}
+
+/// Finds the `top_k` nearest of `rows` for the first `query_count` held-out queries.
+pub fn compute_ground_truth(
+    dataset: &Dataset,
+    rows: Range<u64>,
+    query_count: u64,
+    top_k: usize,
+) -> Result<GroundTruth> {
+    let queries =
+        dataset.read_queries((0..query_count).map(|index| QueryVector::HeldOut { index, row_index: 0 }))?;
+    let search = ExactSearch::new(&queries, dataset.dimension(), METRIC, top_k);
+    search_rows(dataset, &search, rows.clone(), |_, _| true)?;
+    Ok(GroundTruth { dataset: dataset.options().clone(), rows, neighbors: search.into_neighbors() })
+}
+
+/// Reads partial results and checks that they cover every initial row once.
+fn read_ground_truth(paths: &[PathBuf], dataset: &Dataset) -> Result<Vec<GroundTruth>> {
+    let mut parts: Vec<GroundTruth> =
+        paths.iter().map(|path| read_binary_file(path)).collect::<Result<_>>()?;
+    parts.sort_by_key(|part| part.rows.start);
+    let mut next_row = 0;
+    for part in &parts {
+        ensure!(
+            part.dataset == *dataset.options(),
+            "the ground truth is for another dataset: {:?}",
+            part.dataset
+        );
+        ensure!(
+            part.rows.start == next_row,
+            "the ground truth has rows {:?} where {next_row} is next",
+            part.rows
+        );
+        next_row = part.rows.end;
+    }
+    ensure!(
+        parts.is_empty() || next_row == dataset.initial_row_count(),
+        "the ground truth ends at row {next_row}"
+    );
+    Ok(parts)
+}
+
+/// Picks evenly spaced answers from each class and each publication, in version order.
+fn select_answers<'a>(
+    histories: &'a [History],
+    options: &RecallOptions,
+    is_scorable: impl Fn(QueryVector) -> bool,
+) -> Vec<ScoredAnswer<'a>> {
+    let mut groups: BTreeMap<(QueryClass, Option<u64>), Vec<ScoredAnswer>> = BTreeMap::new();
+    for history in histories {
+        for query in history.queries.iter().filter(|query| is_scorable(query.request.vector)) {
+            let Ok((version, answer)) = &query.result else { continue };
+            let (vector, class) = (query.request.vector, query.request.class);
+            let publication = history.publications.range(..=version).next_back().copied().unwrap_or(0);
+            let scored = ScoredAnswer { vector, class, version: *version, publication, answer };
+            groups.entry((class, None)).or_default().push(scored);
+            if class == QueryClass::HeldOut {
+                groups.entry((class, Some(publication))).or_default().push(scored);
+            }
+        }
+    }
+    let mut selected = FxHashMap::default();
+    for ((_, publication), answers) in groups {
+        let limit = if publication.is_some() {
+            options.recall_queries_per_publication
+        } else {
+            options.recall_queries
+        };
+        let count = limit.min(answers.len());
+        let picks = (0..count).map(|index| answers[index * answers.len() / count]);
+        selected.extend(picks.map(|scored| ((scored.vector, scored.version), scored)));
+    }
+    let mut selected: Vec<_> = selected.into_values().collect();
+    selected.sort_by_key(|scored| scored.version);
+    selected
+}
+
+/// Scores a sample of the answers in `histories`, which must have equal query options.
+pub fn measure_recall(
+    histories: &[History],
+    dataset: &Dataset,
+    model: &Model,
+    options: &RecallOptions,
+) -> Result<RecallReport> {
+    let mut report = RecallReport::default();
+    let Some(query_options) = histories.first().map(|history| &history.query_options) else {
+        return Ok(report);
+    };
+    let filter = query_options.parse_filter()?;
+    let ground_truth = read_ground_truth(&options.ground_truth, dataset)?;
+    ensure!(ground_truth.is_empty() || filter.is_none(), "--ground-truth cannot score filtered queries");
+    let first_unsearched_row = ground_truth.last().map_or(0, |part| part.rows.end);
+    let answers = select_answers(histories, options, |vector| {
+        ground_truth.iter().all(|part| get_precomputed_neighbors(part, vector).is_some())
+    });
+    for batch in answers.chunks(QUERY_BATCH_LENGTH) {
+        let queries = dataset.read_queries(batch.iter().map(|scored| scored.vector))?;
+        let search = ExactSearch::new(&queries, dataset.dimension(), METRIC, query_options.top_k);
+        let accepts = |query_index: usize, source_row| {
+            model.get_live_id(source_row, batch[query_index].version).is_some_and(|id| {
+                filter.as_ref().is_none_or(|filter| filter.matches(id, &dataset.get_attributes(source_row)))
+            })
+        };
+        for (query_index, scored) in batch.iter().enumerate() {
+            for neighbors in
+                ground_truth.iter().filter_map(|part| get_precomputed_neighbors(part, scored.vector))
+            {
+                let live: Vec<_> =
+                    neighbors.iter().filter(|row| accepts(query_index, row.id)).copied().collect();
+                ensure!(
+                    live.len() >= query_options.top_k,
+                    "the ground truth has only {} live neighbors",
+                    live.len()
+                );
+                search.add_neighbors(query_index, live);
+            }
+        }
+        let source_row_count = model.get_totals(batch[batch.len() - 1].version).1;
+        search_rows(dataset, &search, first_unsearched_row..source_row_count, accepts)?;
+        for ((scored, query), expected) in
+            batch.iter().zip(queries.chunks(dataset.dimension())).zip(search.into_neighbors())
+        {
+            let source_rows = scored
+                .answer
+                .rows
+                .iter()
+                .filter_map(|hit| model.get_state(hit.id, scored.version).source_row);
+            let rows = dataset.read_rows(source_rows)?;
+            let distances = rows.chunks(dataset.dimension()).map(|row| METRIC.compute_distance(query, row));
+            let recall = compute_recall(&expected, distances);
+            report.by_class.entry(scored.class).or_default().add(recall);
+            if scored.class == QueryClass::HeldOut {
+                report.by_publication.entry(scored.publication).or_default().add(recall);
+            }
+        }
+    }
+    Ok(report)
+}
+
+fn get_precomputed_neighbors(part: &GroundTruth, vector: QueryVector) -> Option<&Vec<Neighbor>> {
+    match vector {
+        QueryVector::HeldOut { index, row_index: 0 } => part.neighbors.get(index as usize),
+        _ => None,
+    }
+}

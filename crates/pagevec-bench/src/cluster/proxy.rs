@@ -1,0 +1,112 @@
+//! TCP proxies that cut one node off from its peers and from the store, without privileges.
+//!
+//! As in a real partition, connections stay open and their bytes arrive after it ends. Clients still
+//! reach the node, so a stale answer would be observed.
+
+use std::io;
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result};
+use rustc_hash::FxHashSet;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+const BUFFER_BYTES: usize = 128 * 1024;
+
+/// The node that is cut off.
+#[derive(Clone, Copy, Debug)]
+pub struct Isolation {
+    pub node_index: usize,
+    pub pid: u32,
+}
+
+/// Whose traffic a proxy carries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    /// From any peer to this node.
+    ToNode(usize),
+    /// From this node to the store.
+    ToStore(usize),
+}
+
+/// A set of proxies. Dropping it closes their connections.
+#[derive(Default)]
+pub struct Network {
+    isolation: watch::Sender<Option<Isolation>>,
+    listeners: JoinSet<()>,
+}
+
+impl Network {
+    /// Forwards connections from `address` to `destination`.
+    pub async fn add_proxy(
+        &mut self,
+        route: Route,
+        address: SocketAddr,
+        destination: SocketAddr,
+    ) -> Result<()> {
+        let listener =
+            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        let isolation = self.isolation.subscribe();
+        self.listeners.spawn(async move {
+            let mut connections = JoinSet::new();
+            while let Ok((stream, _)) = listener.accept().await {
+                connections.spawn(forward_connection(stream, destination, route, isolation.clone()));
+                while connections.try_join_next().is_some() {}
+            }
+        });
+        Ok(())
+    }
+
+    /// Starts or ends a partition.
+    pub fn set_isolation(&self, isolation: Option<Isolation>) {
+        self.isolation.send_replace(isolation);
+    }
+}
+
+async fn forward_connection(
+    mut source: TcpStream,
+    destination: SocketAddr,
+    route: Route,
+    mut isolation: watch::Receiver<Option<Isolation>>,
+) -> io::Result<()> {
+    let ports = (source.peer_addr()?.port(), source.local_addr()?.port());
+    let mut destination = TcpStream::connect(destination).await?;
+    source.set_nodelay(true)?;
+    destination.set_nodelay(true)?;
+    let copy = tokio::io::copy_bidirectional_with_sizes(
+        &mut source,
+        &mut destination,
+        BUFFER_BYTES / 16,
+        BUFFER_BYTES,
+    );
+    tokio::pin!(copy);
+    loop {
+        let isolated = *isolation.borrow_and_update();
+        let is_blocked = isolated.is_some_and(|isolated| match route {
+            Route::ToStore(node_index) => node_index == isolated.node_index,
+            Route::ToNode(node_index) => {
+                node_index == isolated.node_index
+                    || tokio::task::block_in_place(|| owns_connection(isolated.pid, ports).unwrap_or(false))
+            }
+        });
+        tokio::select! {
+            result = &mut copy, if !is_blocked => return result.map(drop),
+            result = isolation.changed() => result.map_err(io::Error::other)?,
+        }
+    }
+}
+
+/// Returns whether process `pid` has the IPv4 connection with these local and remote ports.
+fn owns_connection(pid: u32, (local_port, remote_port): (u16, u16)) -> io::Result<bool> {
+    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd"))?;
+    let links: FxHashSet<_> =
+        descriptors.filter_map(|entry| std::fs::read_link(entry.ok()?.path()).ok()).collect();
+    let (local_suffix, remote_suffix) = (format!(":{local_port:04X}"), format!(":{remote_port:04X}"));
+    Ok(std::fs::read_to_string("/proc/net/tcp")?.lines().any(|line| {
+        let fields: Vec<&str> = line.split_whitespace().collect();
+        matches!(fields[..], [_, local, remote, _, _, _, _, _, _, inode, ..]
+            if local.ends_with(&local_suffix) && remote.ends_with(&remote_suffix)
+                && links.contains(std::path::Path::new(&format!("socket:[{inode}]"))))
+    }))
+}

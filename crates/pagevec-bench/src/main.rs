@@ -1,0 +1,71 @@
+//! The `pagevec-bench` command line.
+
+use anyhow::{Result, bail};
+use clap::Parser;
+use pagevec_bench::{benchmark, generate, remote, scenario};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+
+const RESERVED_DESCRIPTOR_COUNT: u64 = 32_768;
+
+/// Benchmarks and fault scenarios for pagevec
+#[derive(Parser)]
+#[command(version, args_override_self = true)]
+enum Command {
+    /// Starts a local cluster, loads a dataset and measures steady load
+    Benchmark(Box<benchmark::BenchmarkOptions>),
+    /// Runs named fault and growth scenarios on local clusters
+    Scenario(scenario::ScenarioOptions),
+    /// Writes generated rows and queries as .npy files
+    Generate(generate::GenerateOptions),
+    /// Imports a dataset into a running cluster, from one machine or many
+    LoadGenerated(remote::ImportOptions),
+    /// Computes exact neighbors among a share of the rows, for `report --ground-truth`
+    GroundTruth(remote::GroundTruthOptions),
+    /// Applies load to a running cluster and writes the history
+    Run(remote::RunOptions),
+    /// Checks histories and prints their merged figures
+    Report(remote::ReportOptions),
+}
+
+async fn run_command(command: Command) -> Result<()> {
+    match command {
+        Command::Benchmark(options) => benchmark::run_benchmark(&options).await,
+        Command::Scenario(options) => scenario::run_scenarios(&options).await,
+        Command::Generate(options) => {
+            tokio::task::spawn_blocking(move || generate::run_generate(&options)).await?
+        }
+        Command::LoadGenerated(options) => remote::run_import(&options).await,
+        Command::GroundTruth(options) => {
+            tokio::task::spawn_blocking(move || remote::run_ground_truth(&options)).await?
+        }
+        Command::Run(options) => remote::run_load(&options).await,
+        Command::Report(options) => tokio::task::spawn_blocking(move || remote::run_report(&options)).await?,
+    }
+}
+
+/// Every request in flight holds a socket, and Linux stalls `connect` whenever the descriptor table of
+/// a process with several threads grows. Failures here only cost precision, so they are ignored.
+fn reserve_descriptors() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let count = maximum.unwrap_or(u64::MAX).min(RESERVED_DESCRIPTOR_COUNT);
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32 - 1);
+}
+
+fn main() -> Result<()> {
+    let command = Command::parse();
+    reserve_descriptors();
+    let runtime = tokio::runtime::Runtime::new()?;
+    // Dropping the command's future on a signal kills its child processes.
+    let result = runtime.block_on(async {
+        let mut terminate = signal(SignalKind::terminate())?;
+        tokio::select! {
+            result = run_command(command) => result,
+            _ = tokio::signal::ctrl_c() => bail!("interrupted"),
+            _ = terminate.recv() => bail!("terminated"),
+        }
+    });
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,222 @@
+//! Commands for a cluster that is already running. Each can be spread over several machines.
+
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use serde_json::json;
+
+use crate::check::{RecallOptions, check_histories, compute_ground_truth};
+use crate::client::{Client, StoreAdmin};
+use crate::dataset::{Dataset, DatasetOptions};
+use crate::history::{History, read_binary_file, write_binary_file};
+use crate::load::{Load, LoadOptions, sleep_window};
+use crate::report::{self, RunReport, compute_figures};
+use crate::target::Target;
+use crate::testbed::NAMESPACE;
+use crate::upload::{Import, import_rows};
+
+/// Locates the cluster and the namespace.
+#[derive(Clone, Debug, clap::Args)]
+pub struct RemoteOptions {
+    /// Base URLs of the query nodes
+    #[arg(long, required = true, num_args = 1.., value_delimiter = ',')]
+    urls: Vec<String>,
+    /// The namespace
+    #[arg(long, default_value = NAMESPACE)]
+    namespace: String,
+    /// The bearer token
+    #[arg(long, env = "PAGEVEC_API_KEY", hide_env_values = true)]
+    api_key: Option<String>,
+    /// URL of pagevec-store, whose counters give the reads per query. Give it to one client only
+    #[arg(long)]
+    store_url: Option<String>,
+    #[command(flatten)]
+    dataset: DatasetOptions,
+}
+
+impl RemoteOptions {
+    fn connect(&self) -> Result<Arc<Target>> {
+        let dataset = Arc::new(Dataset::open(&self.dataset)?);
+        let client = Client::new(&self.namespace, self.api_key.as_deref())?;
+        let store = self.store_url.as_deref().map(StoreAdmin::new).transpose()?;
+        Ok(Arc::new(Target::new(dataset, client, &self.urls, store, Arc::default())))
+    }
+}
+
+/// One machine's share of some work.
+#[derive(Clone, Copy, Debug)]
+pub struct Share {
+    index: u64,
+    count: u64,
+}
+
+impl std::str::FromStr for Share {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let (index, count) = text.split_once('/').context("expected INDEX/COUNT")?;
+        let share = Self { index: index.parse()?, count: count.parse()? };
+        ensure!(share.index < share.count, "index {index} must be less than count {count}");
+        Ok(share)
+    }
+}
+
+impl Share {
+    fn select_range(self, length: u64) -> Range<u64> {
+        length * self.index / self.count..length * (self.index + 1) / self.count
+    }
+}
+
+/// The step of a distributed import.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum ImportStep {
+    /// Begin, upload and commit from this machine
+    All,
+    /// Print the id of a new import
+    Begin,
+    /// Generate and upload --share of the rows
+    Upload,
+    /// Commit, and wait until the rows are published and the nodes are warm
+    Commit,
+}
+
+/// Options of the `load-generated` command.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ImportOptions {
+    /// The step to perform. Every step needs the same dataset options
+    #[arg(long, value_enum, default_value_t = ImportStep::All)]
+    step: ImportStep,
+    /// The output of the begin step
+    #[arg(long, required_if_eq_any = [("step", "upload"), ("step", "commit")])]
+    import_id: Option<String>,
+    /// This machine's share of the upload
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    share: Share,
+    #[command(flatten)]
+    remote: RemoteOptions,
+}
+
+/// Performs one step of an import of the initial rows.
+pub async fn run_import(options: &ImportOptions) -> Result<()> {
+    let target = options.remote.connect()?;
+    let row_count = target.dataset.initial_row_count();
+    let import = Import::resume(&target, options.import_id.clone().unwrap_or_default());
+    match options.step {
+        ImportStep::All => import_rows(&target, row_count, |id| id).await?,
+        ImportStep::Commit => import.commit(row_count).await?,
+        ImportStep::Begin => {
+            println!("{}", Import::begin(&target).await?.id());
+            return Ok(());
+        }
+        ImportStep::Upload => {
+            return import
+                .upload_parts(options.share.select_range(import.count_parts(row_count)), row_count, |id| id)
+                .await;
+        }
+    }
+    target.warm_nodes().await
+}
+
+/// Options of the `ground-truth` command.
+#[derive(Clone, Debug, clap::Args)]
+pub struct GroundTruthOptions {
+    /// The file to write
+    output: PathBuf,
+    /// This machine's share of the rows
+    #[arg(long, value_name = "INDEX/COUNT", default_value = "0/1")]
+    share: Share,
+    /// Number of held-out queries
+    #[arg(long, default_value_t = 2000)]
+    query_count: u64,
+    /// Neighbors per query; those past top_k replace rows that are deleted later
+    #[arg(long, default_value_t = 40)]
+    neighbor_count: usize,
+    #[command(flatten)]
+    dataset: DatasetOptions,
+}
+
+/// Searches a share of the initial rows exactly.
+pub fn run_ground_truth(options: &GroundTruthOptions) -> Result<()> {
+    let dataset = Dataset::open(&options.dataset)?;
+    let rows = options.share.select_range(dataset.initial_row_count());
+    write_binary_file(
+        &options.output,
+        &compute_ground_truth(&dataset, rows, options.query_count, options.neighbor_count)?,
+    )
+}
+
+/// Options of the `run` command.
+#[derive(Clone, Debug, clap::Args)]
+pub struct RunOptions {
+    /// The history file to write
+    output: PathBuf,
+    /// Unix time in seconds at which the warm-up starts, so that several clients overlap
+    #[arg(long)]
+    start_time: Option<f64>,
+    /// The histories of all earlier runs that wrote to the namespace
+    #[arg(long, num_args = 1..)]
+    earlier: Vec<PathBuf>,
+    #[command(flatten)]
+    remote: RemoteOptions,
+    #[command(flatten)]
+    load: LoadOptions,
+}
+
+fn read_histories(paths: &[PathBuf]) -> Result<Vec<History>> {
+    paths.iter().map(|path| read_binary_file(path)).collect()
+}
+
+/// Applies load, writes the history and prints this client's latency.
+pub async fn run_load(options: &RunOptions) -> Result<()> {
+    let target = options.remote.connect()?;
+    let load =
+        Load::start(target.clone(), &options.load, &read_histories(&options.earlier)?, options.start_time)
+            .await?;
+    sleep_window(options.load.seconds).await;
+    let history = load.finish().await?;
+    write_binary_file(&options.output, &history)?;
+    let figures =
+        compute_figures(std::slice::from_ref(&history), &history.window, target.dataset.dimension());
+    for (name, value) in figures.list_values().into_iter().filter(|(_, value)| !value.is_nan()) {
+        println!("{name:<34} {:>11}", report::format_value(value));
+    }
+    Ok(())
+}
+
+/// Options of the `report` command.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ReportOptions {
+    /// The histories of the clients that ran at the same time
+    #[arg(required = true)]
+    histories: Vec<PathBuf>,
+    /// The histories of all earlier runs that wrote to the namespace
+    #[arg(long, num_args = 1..)]
+    earlier: Vec<PathBuf>,
+    /// Leaves the requests to these nodes (indices into --urls) out of the figures, but checks them
+    #[arg(long, value_delimiter = ',')]
+    lost_nodes: Vec<usize>,
+    /// Directory for the report and the plot
+    #[arg(long, default_value = "target/bench")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    recall: RecallOptions,
+}
+
+/// Merges, checks and scores histories. Fails if they break a promise.
+pub fn run_report(options: &ReportOptions) -> Result<()> {
+    let mut histories = read_histories(&[&options.earlier[..], &options.histories].concat())?;
+    for history in &mut histories {
+        history.outages.extend(options.lost_nodes.iter().map(|&node_index| (node_index, 0.0..f64::INFINITY)));
+    }
+    let dataset = Dataset::open(&histories[0].dataset)?;
+    let (check, model) = check_histories(&histories, &dataset)?;
+    std::fs::create_dir_all(&options.output_directory)?;
+    let measured = &histories[options.earlier.len()..];
+    let reports =
+        [RunReport::new("run", measured, &dataset, &model, &options.recall, &options.output_directory)?];
+    report::write_json_report(&options.output_directory, &json!({"check": check, "runs": reports}))?;
+    report::print_reports(&check, &reports);
+    report::require_no_violations(&check)
+}

@@ -1,0 +1,202 @@
+//! Scenarios in which nodes fail, join or restart.
+
+use anyhow::{Context, Result};
+
+use super::run::{P99_LIMIT_MS, Run};
+use crate::cluster::Role;
+use crate::history::get_time;
+use crate::load::sleep_window;
+
+/// The time that a load balancer takes to notice that a node is gone.
+const HEALTH_CHECK_SECONDS: f64 = 1.0;
+
+/// What happens to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Kill,
+    Pause,
+    CutOff,
+}
+
+async fn find_committer(run: &mut Run) -> Result<usize> {
+    let status = run.target.client.get_namespace_status(&run.target.pick_node().url).await?;
+    let address =
+        status["committer"].as_str().with_context(|| format!("the status {status} has no committer"))?;
+    let cluster = run.get_cluster()?;
+    // The host may be that of a proxy, but the port identifies the node.
+    let get_port = |address: &str| address.rsplit(':').next().map(str::to_owned);
+    let mut nodes = cluster.list_nodes(Role::Query).into_iter();
+    nodes
+        .find(|&node| get_port(&cluster.get_endpoint(node).url) == get_port(address))
+        .with_context(|| format!("unknown committer {address}"))
+}
+
+/// Takes `nodes` out for `phase_count` phases, then brings them back.
+///
+/// A paused or isolated node keeps receiving requests, whose answers are checked like all others.
+async fn inject_fault(
+    run: &mut Run,
+    fault: Fault,
+    nodes: &[usize],
+    description: &str,
+    phase_count: f64,
+) -> Result<()> {
+    let start = run.add_event(format!("{fault:?} {description}"));
+    let target = run.target.clone();
+    for &node in nodes {
+        match fault {
+            Fault::Kill => run.get_cluster()?.kill_node(node),
+            Fault::Pause => run.get_cluster()?.set_paused(node, true)?,
+            Fault::CutOff => run.get_cluster()?.set_isolated(node, true)?,
+        }
+    }
+    if fault == Fault::Kill {
+        sleep_window(HEALTH_CHECK_SECONDS).await;
+        nodes.iter().for_each(|&node| target.remove_node(node));
+    }
+    run.run_phases(phase_count).await;
+    run.add_event("restore");
+    let cluster = run.get_cluster()?;
+    for &node in nodes {
+        match fault {
+            Fault::Kill => cluster.start_node(node)?,
+            Fault::Pause => cluster.set_paused(node, false)?,
+            Fault::CutOff => cluster.set_isolated(node, false)?,
+        }
+    }
+    for &node in nodes {
+        cluster.wait_until_ready(node).await?;
+        if fault == Fault::Kill {
+            target.add_node(cluster.get_endpoint(node));
+        }
+    }
+    let end = get_time() + if fault == Fault::Kill { 0.0 } else { HEALTH_CHECK_SECONDS };
+    run.recorder.history.lock().outages.extend(nodes.iter().map(|&node| (node, start..end)));
+    Ok(())
+}
+
+/// One node suffers `fault`: first one that is not the committer, then the committer.
+pub async fn lose_one_node(run: &mut Run, fault: Fault) -> Result<()> {
+    run.run_phases(0.5).await;
+    let mut windows = Vec::new();
+    for (description, offset) in [("other node", 1), ("committer", 0)] {
+        let node = (find_committer(run).await? + offset) % usize::from(run.options.cluster.query_nodes);
+        let start = get_time();
+        inject_fault(run, fault, &[node], description, 1.0).await?;
+        windows.push((description, start..run.run_phases(0.5).await.end));
+    }
+    let whole = run.stop_load().await?;
+    for (description, window) in windows {
+        let figures = run.measure(&window);
+        run.require_at_most(&format!("p99 ms, {description}"), figures.p99_ms, P99_LIMIT_MS);
+        run.require_at_most(
+            &format!("failed queries in %, {description}"),
+            figures.failed_query_percent,
+            0.1,
+        );
+    }
+    run.add_measurement("highest p99 ms of any 10 s", run.measure_worst_p99(&whole));
+    Ok(())
+}
+
+/// A third of the query nodes is killed at once.
+pub async fn lose_third_of_nodes(run: &mut Run) -> Result<()> {
+    let baseline = run.run_phases(0.5).await;
+    let node_count = usize::from(run.options.cluster.query_nodes);
+    let committer = find_committer(run).await?;
+    let nodes: Vec<_> = (0..node_count.div_ceil(3)).map(|offset| (committer + offset) % node_count).collect();
+    let (start, phase_count) = (get_time(), 3.5);
+    inject_fault(run, Fault::Kill, &nodes, &format!("{} nodes", nodes.len()), phase_count).await?;
+    run.run_phases(0.5).await;
+    run.stop_load().await?;
+    let outage = start..start + phase_count * run.options.load.seconds;
+    run.require_at_most("seconds until normal p99", run.measure_recovery_seconds(&baseline, &outage), 60.0);
+    run.add_measurement("failed queries in %", run.measure(&outage).failed_query_percent);
+    Ok(())
+}
+
+/// Two nodes join, then every node is stopped gracefully and started again, one at a time.
+pub async fn restart_nodes_in_turn(run: &mut Run) -> Result<()> {
+    let target = run.target.clone();
+    run.run_phases(0.25).await;
+    run.add_event("2 nodes join");
+    let cluster = run.get_cluster()?;
+    for node in [cluster.add_node(Role::Query).await?, cluster.add_node(Role::Query).await?] {
+        cluster.wait_until_ready(node).await?;
+        target.add_node(cluster.get_endpoint(node));
+    }
+    run.run_phases(0.5).await;
+    run.add_event("rolling restart");
+    let cluster = run.get_cluster()?;
+    for role in [Role::Indexer, Role::Query] {
+        for node in cluster.list_nodes(role) {
+            target.remove_node(node);
+            sleep_window(HEALTH_CHECK_SECONDS).await;
+            cluster.stop_node(node).await?;
+            cluster.start_node(node)?;
+            cluster.wait_until_ready(node).await?;
+            if role == Role::Query {
+                target.add_node(cluster.get_endpoint(node));
+            }
+        }
+    }
+    run.add_event("done");
+    run.run_phases(0.25).await;
+    let whole = run.stop_load().await?;
+    run.require_at_most("failed queries", run.measure(&whole).failed_query_count, 0.0);
+    run.add_measurement("highest p99 ms of any 10 s", run.measure_worst_p99(&whole));
+    Ok(())
+}
+
+/// Every node is killed and started again. Requests keep arriving, whether or not a node is ready.
+pub async fn restart_all_nodes(run: &mut Run) -> Result<()> {
+    let baseline = run.run_phases(0.5).await;
+    let start = run.add_event("restart all");
+    let cluster = run.get_cluster()?;
+    let nodes = [cluster.list_nodes(Role::Query), cluster.list_nodes(Role::Indexer)].concat();
+    nodes.iter().for_each(|&node| cluster.kill_node(node));
+    nodes.iter().try_for_each(|&node| cluster.start_node(node))?;
+    for node in nodes {
+        cluster.wait_until_ready(node).await?;
+    }
+    run.add_event("all ready");
+    let after = start..run.run_phases(2.0).await.end;
+    run.stop_load().await?;
+    let list_request_rates = (0..(after.end - after.start) as u32).map(|second| {
+        let figures = run.measure(&(start + f64::from(second)..start + f64::from(second + 1)));
+        figures.store_reads_per_second + figures.throttled_requests_per_second
+    });
+    let ratio = list_request_rates.fold(f64::NAN, f64::max) / run.measure(&baseline).store_reads_per_second;
+    run.require_at_most("highest store request rate, relative to normal", ratio, 2.0);
+    run.require_at_most(
+        "seconds until normal p99",
+        run.measure_recovery_seconds(&baseline, &after),
+        after.end - start,
+    );
+    Ok(())
+}
+
+/// Indexers are killed and paused while they index and compact.
+pub async fn lose_indexers(run: &mut Run) -> Result<()> {
+    for fault in [Fault::Kill, Fault::Pause] {
+        for node in run.get_cluster()?.list_nodes(Role::Indexer) {
+            run.run_phases(0.5).await;
+            run.add_event(format!("{fault:?} indexer {node}"));
+            let cluster = run.get_cluster()?;
+            if fault == Fault::Kill {
+                cluster.kill_node(node);
+                cluster.start_node(node)?;
+            } else {
+                cluster.set_paused(node, true)?;
+                run.run_phases(1.0).await;
+                run.get_cluster()?.set_paused(node, false)?;
+            }
+        }
+    }
+    run.run_phases(0.5).await;
+    let whole = run.stop_load().await?;
+    run.target.wait_until_indexed().await?;
+    run.require_at_most("highest p99 ms of any 10 s", run.measure_worst_p99(&whole), P99_LIMIT_MS);
+    run.require_at_most("failed queries", run.measure(&whole).failed_query_count, 0.0);
+    Ok(())
+}
