@@ -19,8 +19,6 @@ const ROUNDING_ERROR: f32 = 4e-7;
 pub struct Estimate {
     /// The index of the row in its [`BlockCodes`].
     pub row: u32,
-    /// The index of the row's block.
-    pub block: u32,
     /// The unbiased estimate.
     pub squared_distance: f32,
     /// Its standard error; conservative for rows that are nearer than their centroid.
@@ -89,8 +87,10 @@ impl Scanner {
         &self.query
     }
 
-    /// Appends to `output` the estimates within `limit` of the rows of `blocks`, and returns the number of
-    /// codes scanned. `select_rows(first_row, row_count)` masks up to 64 rows; bit 0 is `first_row`.
+    /// Appends to `output` the best estimates of the rows of `blocks` whose first plane is within `limit`,
+    /// and returns the number of codes scanned.
+    ///
+    /// `select_rows(first_row, row_count)` masks up to 64 rows; bit 0 is `first_row`.
     pub fn scan_blocks(
         &mut self,
         codes: &BlockCodes,
@@ -123,9 +123,9 @@ impl Scanner {
             local.take_if(|(block, _)| *block != tile.block);
             let (_, scanner) = local.get_or_insert_with(|| (tile.block, self.localize(codes, tile.block)));
             scanner.scan_tile(codes, tile, next, limit, output);
-            scanner.refine_survivors(codes, limit, output);
+            scanner.refine_survivors(codes, output);
         }
-        self.refine_survivors(codes, limit, output);
+        self.refine_survivors(codes, output);
         let scanned_count = tiles.iter().map(|tile| u64::from(tile.row_count)).sum();
         self.tiles = tiles;
         scanned_count
@@ -215,12 +215,12 @@ impl Scanner {
                 self.survivors.push(Survivor { row, block, sign_dot, centroid_distance });
             } else {
                 let (squared_distance, error) = compute_estimate(scalars[index], sign_dot);
-                output.push(Estimate { row, block, squared_distance, error });
+                output.push(Estimate { row, squared_distance, error });
             }
         }
     }
 
-    fn refine_survivors(&mut self, codes: &BlockCodes, limit: ScanLimit, output: &mut Vec<Estimate>) {
+    fn refine_survivors(&mut self, codes: &BlockCodes, output: &mut Vec<Estimate>) {
         let (query, words_per_row) = (&self.query, codes.get_words_per_row());
         for survivors in self.survivors.chunk_by(|left, right| left.block == right.block) {
             let (block, centroid_distance) = (survivors[0].block, survivors[0].centroid_distance);
@@ -233,9 +233,7 @@ impl Scanner {
                 let (offset, factor) = header.scales[1].decode(words[words_per_row - 1]);
                 let squared_distance = centroid_distance + offset - factor * (dot as f32 * query.step);
                 let error = factor * error_slope + error_floor;
-                if limit.admits(squared_distance, error) {
-                    output.push(Estimate { row, block, squared_distance, error });
-                }
+                output.push(Estimate { row, squared_distance, error });
             }
         }
         self.survivors.clear();

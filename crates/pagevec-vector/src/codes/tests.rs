@@ -100,7 +100,7 @@ fn reported_errors_bound_the_true_errors() {
 fn near_duplicates_are_resolved_relative_to_their_own_spread() {
     let sample = Sample::generate(768, 0.002, 2);
     for estimate in
-        sample.scan(Cpu::detect(), NO_LIMIT, u64::MAX).iter().filter(|estimate| estimate.block == 0)
+        sample.scan(Cpu::detect(), NO_LIMIT, u64::MAX).iter().filter(|estimate| estimate.row < 150)
     {
         assert!(estimate.error < 0.03 * sample.get_distance(estimate.row), "{estimate:?}");
     }

@@ -1,0 +1,154 @@
+//! The checksummed frame around every stored page and record.
+
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The version of the stored format that this build reads and writes.
+pub const FORMAT_VERSION: u8 = 1;
+/// The frame's length as `u32` and its checksum as `u64` precede the checksummed bytes.
+const PREFIX_BYTES: usize = 12;
+/// The prefix, the format version and the kind.
+pub(super) const HEADER_BYTES: usize = PREFIX_BYTES + 2;
+
+/// A range of bytes in one part of an artifact.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub artifact_id: u128,
+    pub part: u32,
+    pub offset: u64,
+    pub length: u64,
+}
+
+impl Extent {
+    /// Returns the offset after the last byte.
+    pub fn end(&self) -> u64 {
+        self.offset.saturating_add(self.length)
+    }
+
+    /// Returns whether `other` lies within this extent.
+    pub fn contains(&self, other: &Extent) -> bool {
+        (self.artifact_id, self.part) == (other.artifact_id, other.part)
+            && self.offset <= other.offset
+            && other.end() <= self.end()
+    }
+}
+
+/// Stored bytes are corrupt, cut, misplaced or inconsistent with each other.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+#[error("invalid bytes {}..{} of part {} of artifact {:032x}: {message}", extent.offset, extent.end(), extent.part, extent.artifact_id)]
+pub struct FormatError {
+    /// The bytes that were being decoded.
+    pub extent: Extent,
+    pub message: String,
+}
+
+impl FormatError {
+    pub fn new(extent: &Extent, message: impl Into<String>) -> Self {
+        Self { extent: *extent, message: message.into() }
+    }
+
+    /// Returns an error with `message` unless `is_valid`.
+    pub(crate) fn ensure(is_valid: bool, extent: &Extent, message: &str) -> Result<(), Self> {
+        if is_valid { Ok(()) } else { Err(Self::new(extent, message)) }
+    }
+}
+
+/// What a frame holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum FrameKind {
+    PrimaryRecord = 1,
+    CopyRecord = 2,
+    Segment = 3,
+    Column = 4,
+    RunTop = 5,
+    LogIndex = 6,
+}
+
+/// Appends a header whose length and checksum [`seal_frame`] fills in later.
+pub(super) fn begin_frame(kind: FrameKind, output: &mut Vec<u8>) {
+    output.extend([0; PREFIX_BYTES]);
+    output.extend([FORMAT_VERSION, kind as u8]);
+}
+
+/// Returns an unsealed frame that holds `page`.
+pub(super) fn encode_page(kind: FrameKind, page: &impl Serialize, capacity: usize) -> Vec<u8> {
+    let mut frame = Vec::with_capacity(capacity);
+    begin_frame(kind, &mut frame);
+    append_value(page, &mut frame);
+    frame
+}
+
+/// Appends `value` in the postcard encoding.
+pub(super) fn append_value(value: &impl Serialize, output: &mut Vec<u8>) {
+    postcard::to_io(value, output).expect("stored types serialize without error");
+}
+
+/// Fills in the length and checksum of `frame`, which will be stored at `extent`.
+pub(super) fn seal_frame(extent: &Extent, frame: &mut [u8]) {
+    let length = u32::try_from(frame.len()).expect("a frame is shorter than 4 GiB");
+    let checksum = compute_checksum(extent, &frame[PREFIX_BYTES..]);
+    frame[..4].copy_from_slice(&length.to_le_bytes());
+    frame[4..PREFIX_BYTES].copy_from_slice(&checksum.to_le_bytes());
+}
+
+/// The checksum covers the location, so valid bytes from another object or offset do not pass.
+fn compute_checksum(extent: &Extent, content: &[u8]) -> u64 {
+    let id = extent.artifact_id;
+    let location = [id as u64, (id >> 64) as u64, extent.part.into(), extent.offset, extent.length];
+    crc_fast::crc64_nvme(content) ^ xxh3_64(bytemuck::cast_slice(&location))
+}
+
+/// A verified frame.
+pub(super) struct Frame<'a> {
+    pub extent: Extent,
+    pub kind: u8,
+    pub payload: &'a [u8],
+}
+
+/// Verifies the frame that starts `offset` bytes into `bytes`, which were read from `extent`.
+pub(super) fn read_frame<'a>(
+    extent: &Extent,
+    bytes: &'a [u8],
+    offset: usize,
+) -> Result<Frame<'a>, FormatError> {
+    if bytes.len() as u64 != extent.length {
+        return Err(FormatError::new(extent, format!("received {} bytes", bytes.len())));
+    }
+    let fail = |problem: String| FormatError::new(extent, format!("the frame at +{offset} {problem}"));
+    let rest = &bytes[offset..];
+    let Some(&[a, b, c, d, ref checksum @ .., version, kind]) = rest.first_chunk::<HEADER_BYTES>() else {
+        return Err(fail(format!("has only {} bytes", rest.len())));
+    };
+    let length = u32::from_le_bytes([a, b, c, d]) as usize;
+    if !(HEADER_BYTES..=rest.len()).contains(&length) {
+        return Err(fail(format!("has length {length}, with {} bytes left", rest.len())));
+    }
+    let extent =
+        Extent { offset: extent.offset.wrapping_add(offset as u64), length: length as u64, ..*extent };
+    if u64::from_le_bytes(*checksum) != compute_checksum(&extent, &rest[PREFIX_BYTES..length]) {
+        return Err(fail("fails its checksum".to_owned()));
+    }
+    if version != FORMAT_VERSION {
+        return Err(fail(format!("has format version {version}, expected {FORMAT_VERSION}")));
+    }
+    Ok(Frame { extent, kind, payload: &rest[HEADER_BYTES..length] })
+}
+
+/// Verifies and deserializes the single frame of `kind` that fills `extent`.
+pub(super) fn decode_page<T: DeserializeOwned>(
+    kind: FrameKind,
+    extent: &Extent,
+    bytes: &[u8],
+) -> Result<T, FormatError> {
+    let frame = read_frame(extent, bytes, 0)?;
+    if frame.kind != kind as u8 || frame.extent != *extent {
+        let message = format!(
+            "expected one {kind:?} frame, found kind {} of {} bytes",
+            frame.kind, frame.extent.length
+        );
+        return Err(FormatError::new(extent, message));
+    }
+    postcard::from_bytes(frame.payload)
+        .map_err(|error| FormatError::new(extent, format!("{kind:?} page: {error}")))
+}

@@ -1,0 +1,134 @@
+//! Log objects: the rows and deletes of one commit, as a flat run of one segment.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagevec_vector::Metric;
+use serde::{Deserialize, Serialize};
+
+use super::frame::{FrameKind, decode_page, encode_page, seal_frame};
+use super::locations::RecordLocations;
+use super::record::RecordContent;
+use super::segment_writer::{EncodedSegment, SegmentContent};
+use super::{Extent, FormatError, RecordSpace, Segment};
+use crate::{RowBatch, RowId};
+
+/// Log rows are not clustered, so a block only amortizes its centroid.
+const BLOCK_ROW_COUNT: usize = 256;
+/// Each log row that a query cannot rule out costs a read of its own, so its code has both planes.
+const CODE_BITS: u8 = 2;
+const UNIT_SHIFT: u8 = 2;
+
+#[derive(Serialize, Deserialize)]
+struct LogPage {
+    /// The extents of its large columns count from the end of the index section.
+    segment: Segment,
+    deletes: Vec<RowId>,
+    record_bytes: u64,
+}
+
+/// Encodes part 0 of a log object, and returns it with the length of the index section that starts it.
+///
+/// The ids of `rows` are unique and disjoint from `deletes`. Either may be empty.
+pub fn write_log(id: u128, rows: &RowBatch, deletes: &[RowId], metric: Metric) -> (Vec<u8>, u64) {
+    let placeholder = RowBatch::new(1);
+    let rows = if rows.is_empty() { &placeholder } else { rows };
+    let order: Vec<u32> = (0..rows.len() as u32).collect();
+    let get_content =
+        |position: u32| RecordContent { rows, row_index: position as usize, position, edges: &[] };
+    let (mut locations, mut addresses) = (RecordLocations::default(), vec![0u32]);
+    for &position in &order {
+        let address = addresses[position as usize];
+        let unit_count = get_content(position).measure_bytes().div_ceil(1 << UNIT_SHIFT) as u32;
+        locations.push(unit_count, &[address]);
+        addresses.push(address.checked_add(unit_count).expect("a log object is shorter than 16 GiB"));
+    }
+    let record_bytes = u64::from(addresses[rows.len()]) << UNIT_SHIFT;
+
+    let mut space = RecordSpace { artifact_id: id, unit_shift: UNIT_SHIFT, offset_bits: 32, base_offset: 0 };
+    let block_offsets: Vec<u32> =
+        order.iter().copied().step_by(BLOCK_ROW_COUNT).chain([rows.len() as u32]).collect();
+    let mut group_offsets = vec![0, block_offsets.len() as u32 - 1];
+    group_offsets.dedup();
+    let content = SegmentContent {
+        rows,
+        metric,
+        code_bits: CODE_BITS,
+        space,
+        order: &order,
+        block_offsets,
+        group_offsets,
+        locations,
+    };
+    let EncodedSegment { mut segment, large_columns, .. } = content.encode();
+    let (mut column_frames, mut body_bytes) = (Vec::new(), record_bytes);
+    for column in large_columns {
+        let frame = encode_page(FrameKind::Column, &column, column.memory_bytes());
+        let extent = Extent { artifact_id: id, part: 0, offset: body_bytes, length: frame.len() as u64 };
+        segment.large_columns.push((column.name().to_owned(), extent));
+        body_bytes = extent.end();
+        column_frames.push(frame);
+    }
+
+    let capacity = segment.memory_bytes() + body_bytes as usize;
+    let page = LogPage { segment, deletes: deletes.to_vec(), record_bytes };
+    let mut bytes = encode_page(FrameKind::LogIndex, &page, capacity);
+    space.base_offset = bytes.len() as u64;
+    let index_section = Extent { artifact_id: id, part: 0, offset: 0, length: space.base_offset };
+    seal_frame(&index_section, &mut bytes);
+    for (position, range) in (0..).zip(addresses.windows(2)) {
+        get_content(position).append(true, &space.get_extent(range[0], range[1] - range[0]), &mut bytes);
+    }
+    for mut frame in column_frames {
+        seal_frame(
+            &Extent { offset: bytes.len() as u64, length: frame.len() as u64, ..index_section },
+            &mut frame,
+        );
+        bytes.append(&mut frame);
+    }
+    (bytes, index_section.length)
+}
+
+/// The decoded index section of a log object.
+#[derive(Debug)]
+pub struct LogIndex {
+    segment: Arc<Segment>,
+    deletes: Vec<RowId>,
+    records: Extent,
+}
+
+impl LogIndex {
+    /// Verifies and decodes the index section, which `extent` covers exactly.
+    pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
+        let LogPage { mut segment, deletes, record_bytes } =
+            decode_page(FrameKind::LogIndex, extent, &bytes)?;
+        segment.finish_decoding(extent)?;
+        FormatError::ensure(segment.first_position == 0, extent, "the first position is not 0")?;
+        segment.space.base_offset = extent.end();
+        for (_, column) in &mut segment.large_columns {
+            column.offset = column.offset.saturating_add(extent.end());
+        }
+        let records = Extent { offset: extent.end(), length: record_bytes, ..*extent };
+        Ok(Self { segment: Arc::new(segment), deletes, records })
+    }
+
+    /// Returns the upserted rows. There may be none.
+    pub fn segment(&self) -> &Arc<Segment> {
+        &self.segment
+    }
+
+    /// Returns the deleted ids.
+    pub fn deletes(&self) -> &[RowId] {
+        &self.deletes
+    }
+
+    /// Returns the range of all records, one per row in the order of positions. It may be empty.
+    pub fn records(&self) -> Extent {
+        self.records
+    }
+
+    /// Returns the bytes that the decoded index section occupies.
+    pub fn memory_bytes(&self) -> usize {
+        self.segment.memory_bytes() + self.deletes.iter().map(RowId::memory_bytes).sum::<usize>()
+    }
+}

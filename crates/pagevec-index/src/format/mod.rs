@@ -1,0 +1,36 @@
+//! The stored form of runs and log objects, and their decoded form in memory. See `docs/format.md`.
+
+mod frame;
+mod locations;
+mod log;
+mod log_view;
+mod record;
+mod run_writer;
+mod segment;
+mod segment_writer;
+#[cfg(test)]
+mod tests;
+mod top;
+
+pub use frame::{Extent, FORMAT_VERSION, FormatError};
+pub(crate) use locations::{Addresses, RecordSpace};
+pub use log::{LogIndex, write_log};
+pub use log_view::{LogEntry, LogView};
+pub(crate) use record::{Record, read_records};
+pub use record::{decode_primary_rows, decode_rows};
+pub use run_writer::{RunInfo, RunOptions, write_run, write_run_with_layout};
+pub use segment::{Segment, SegmentData};
+pub use top::{RunTop, SegmentInfo};
+
+/// Returns whether `offsets` start at zero, never decrease and end at `end`.
+fn are_valid_offsets(offsets: &[u32], end: usize) -> bool {
+    offsets.first() == Some(&0)
+        && offsets.is_sorted()
+        && offsets.last().is_some_and(|&last| last as usize == end)
+}
+
+/// Returns entry `index` of a list of ranges that is stored as offsets.
+#[inline]
+pub(crate) fn get_offset_range(offsets: &[u32], index: usize) -> std::ops::Range<usize> {
+    offsets[index] as usize..offsets[index + 1] as usize
+}

@@ -1,0 +1,334 @@
+//! Writes a run: record parts first, then the segments, then the top layer.
+
+use std::ops::Range;
+
+use pagevec_vector::{CellSummary, CentroidTable, Metric, PodVec};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::frame::{FrameKind, encode_page, seal_frame};
+use super::locations::RecordLocations;
+use super::record::RecordContent;
+use super::segment::ExitBlocks;
+use super::segment_writer::{EncodedSegment, SegmentContent, choose_origin};
+use super::{Addresses, Extent, RecordSpace, RunTop, SegmentInfo, get_offset_range};
+use crate::RowBatch;
+use crate::build::{Layout, LayoutOptions, build_layout};
+
+/// A part holds up to `1 << PART_SHIFT` bytes, unless a single page or record is larger.
+const PART_SHIFT: u8 = 25;
+/// Exit blocks per row. See `journal/in-memory-walk.md`.
+const EXIT_COUNT: usize = 8;
+
+/// Parameters of [`write_run`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RunOptions {
+    /// Bits per dimension of the in-memory codes: 1 or 2.
+    pub code_bits: u8,
+    pub layout: LayoutOptions,
+}
+
+impl Default for RunOptions {
+    fn default() -> Self {
+        Self { code_bits: 2, layout: LayoutOptions::default() }
+    }
+}
+
+/// What a manifest records about a run.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunInfo {
+    pub id: u128,
+    pub row_count: u32,
+    /// The page that [`RunTop::decode`] takes. It ends the last part.
+    pub top: Extent,
+    /// The size of one decoded replica of all segments.
+    pub memory_bytes: u64,
+    /// The size of all parts.
+    pub stored_bytes: u64,
+}
+
+/// Builds a run from `rows`, of which there is at least one, on the ambient thread pool.
+///
+/// Passes each part to `emit` with its index as soon as it is encoded, in any order. `emit` may block.
+pub fn write_run(
+    id: u128,
+    rows: &RowBatch,
+    metric: Metric,
+    options: &RunOptions,
+    emit: &(dyn Fn(u32, Vec<u8>) + Sync),
+) -> RunInfo {
+    let layout = build_layout(&rows.vectors, rows.dimension, metric, &options.layout);
+    write_run_with_layout(id, rows, metric, options.code_bits, &layout, emit)
+}
+
+/// Like [`write_run`], for a `layout` that is already built.
+pub fn write_run_with_layout(
+    id: u128,
+    rows: &RowBatch,
+    metric: Metric,
+    code_bits: u8,
+    layout: &Layout,
+    emit: &(dyn Fn(u32, Vec<u8>) + Sync),
+) -> RunInfo {
+    let writer = RunWriter::new(id, rows, layout);
+    let last_part = writer.parts.len() - 1;
+    (0..last_part).into_par_iter().for_each(|part| emit(part as u32, writer.encode_record_part(part)));
+    let mut pages = PageWriter {
+        id,
+        part: last_part as u32,
+        bytes: writer.encode_record_part(last_part),
+        emit,
+        emitted_bytes: 0,
+    };
+    let record_part_lengths: PodVec<u64> = (0..=last_part).map(|part| writer.measure_part(part)).collect();
+
+    let (mut segments, mut groups) = (Vec::new(), Vec::new());
+    let segment_indexes: Vec<usize> = (0..layout.segment_offsets.len() - 1).collect();
+    for indexes in segment_indexes.chunks(rayon::current_num_threads()) {
+        let encode = |&index: &usize| writer.encode_segment(index, metric, code_bits);
+        for mut encoded in indexes.par_iter().map(encode).collect::<Vec<_>>() {
+            groups.append(&mut encoded.groups);
+            segments.push(pages.append_segment(encoded));
+        }
+    }
+
+    let mut cells = vec![CellSummary::from_cells(&groups)];
+    let get_groups = |&index: &usize| &groups[get_offset_range(&layout.segment_offsets, index)];
+    cells.extend(segment_indexes.iter().map(get_groups).map(CellSummary::from_cells));
+    let origin = choose_origin(&cells[0]);
+    cells.iter_mut().chain(&mut groups).for_each(|cell| cell.subtract_origin(&origin));
+    let top = RunTop {
+        page: Extent::default(),
+        space: writer.space,
+        dimension: rows.dimension,
+        origin: PodVec(origin),
+        cells: CentroidTable::new(&cells),
+        groups: CentroidTable::new(&groups),
+        segment_offsets: PodVec(layout.segment_offsets.clone()),
+        segments,
+        record_part_lengths,
+    };
+    let top_page = pages.append_page(FrameKind::RunTop, &top, top.memory_bytes());
+    pages.emit_part();
+    RunInfo {
+        id,
+        row_count: rows.len() as u32,
+        top: top_page,
+        memory_bytes: top.segments.iter().map(|segment| segment.memory_bytes).sum(),
+        stored_bytes: top.record_part_lengths[..last_part].iter().sum::<u64>() + pages.emitted_bytes,
+    }
+}
+
+/// Packs pages into parts, starting in the last record part so that a small run is one object.
+struct PageWriter<'a> {
+    id: u128,
+    part: u32,
+    bytes: Vec<u8>,
+    emit: &'a (dyn Fn(u32, Vec<u8>) + Sync),
+    emitted_bytes: u64,
+}
+
+impl PageWriter<'_> {
+    fn append_segment(
+        &mut self,
+        EncodedSegment { mut segment, large_columns, .. }: EncodedSegment,
+    ) -> SegmentInfo {
+        for column in large_columns {
+            let page = self.append_page(FrameKind::Column, &column, column.memory_bytes());
+            segment.large_columns.push((column.name().to_owned(), page));
+        }
+        segment.large_columns.shrink_to_fit();
+        SegmentInfo {
+            page: self.append_page(FrameKind::Segment, &segment, segment.memory_bytes()),
+            first_position: segment.first_position,
+            row_count: segment.row_count(),
+            first_block: segment.first_block,
+            memory_bytes: segment.memory_bytes() as u64,
+        }
+    }
+
+    fn append_page(&mut self, kind: FrameKind, page: &impl Serialize, capacity: usize) -> Extent {
+        let mut frame = encode_page(kind, page, capacity);
+        if !self.bytes.is_empty() && self.bytes.len() + frame.len() > 1 << PART_SHIFT {
+            self.emit_part();
+        }
+        let (offset, length) = (self.bytes.len() as u64, frame.len() as u64);
+        let extent = Extent { artifact_id: self.id, part: self.part, offset, length };
+        seal_frame(&extent, &mut frame);
+        self.bytes.extend_from_slice(&frame);
+        extent
+    }
+
+    fn emit_part(&mut self) {
+        self.emitted_bytes += self.bytes.len() as u64;
+        (self.emit)(self.part, std::mem::take(&mut self.bytes));
+        self.part += 1;
+    }
+}
+
+/// A layout with an address for each of its records.
+struct RunWriter<'a> {
+    rows: &'a RowBatch,
+    layout: &'a Layout,
+    space: RecordSpace,
+    /// The unpadded record length of each position.
+    record_bytes: Vec<u32>,
+    /// The address of each entry of `Layout::records`.
+    record_addresses: Vec<u32>,
+    /// The addresses of each position.
+    row_addresses: Vec<Addresses>,
+    /// Parts as ranges of `Layout::records`.
+    parts: Vec<Range<usize>>,
+    /// The address and unit count of each storage block, or of each piece of one that spans parts.
+    storage_blocks: Vec<[u32; 2]>,
+    /// The scan block of each position.
+    row_blocks: Vec<u32>,
+}
+
+impl<'a> RunWriter<'a> {
+    fn new(artifact_id: u128, rows: &'a RowBatch, layout: &'a Layout) -> Self {
+        let blocks = (0..).zip(layout.block_offsets.windows(2));
+        let mut writer = Self {
+            rows,
+            layout,
+            space: RecordSpace { artifact_id, unit_shift: 0, offset_bits: PART_SHIFT, base_offset: 0 },
+            record_bytes: Vec::new(),
+            record_addresses: Vec::new(),
+            row_addresses: vec![Addresses::new(); rows.len()],
+            parts: Vec::new(),
+            storage_blocks: Vec::new(),
+            row_blocks: blocks.flat_map(|(block, range)| (range[0]..range[1]).map(move |_| block)).collect(),
+        };
+        let positions = (0..rows.len() as u32).into_par_iter();
+        writer.record_bytes =
+            positions.map(|position| writer.get_content(position).measure_bytes() as u32).collect();
+        let largest_record = writer.record_bytes.iter().max().copied().unwrap_or(1);
+        let part_shift = PART_SHIFT.max(largest_record.next_power_of_two().ilog2() as u8);
+        // The smallest unit, from 4 bytes up, with which every address fits in 32 bits.
+        let unit_shift = (2..part_shift).find(|&unit_shift| writer.assign_addresses(unit_shift, part_shift));
+        assert!(
+            unit_shift.is_some(),
+            "the {} records of a run exceed its address space",
+            layout.records.len()
+        );
+        for (&position, &address) in layout.records.iter().zip(&writer.record_addresses) {
+            writer.row_addresses[position as usize].push(address);
+        }
+        writer
+    }
+
+    /// Cuts the records into parts, between storage blocks if possible. Returns whether all addresses fit.
+    fn assign_addresses(&mut self, unit_shift: u8, part_shift: u8) -> bool {
+        self.space = RecordSpace { unit_shift, offset_bits: part_shift - unit_shift, ..self.space };
+        let part_units = 1u64 << self.space.offset_bits;
+        let (mut addresses, mut part_starts, mut storage_blocks) =
+            (Vec::new(), vec![0], Vec::<[u32; 2]>::new());
+        let mut offset = 0;
+        for block in 0..self.layout.record_block_offsets.len() - 1 {
+            let positions = &self.layout.records[get_offset_range(&self.layout.record_block_offsets, block)];
+            let block_units: u64 =
+                positions.iter().map(|&position| u64::from(self.count_units(position))).sum();
+            for (index, &position) in positions.iter().enumerate() {
+                let unit_count = self.count_units(position);
+                if offset > 0
+                    && offset + if index == 0 { block_units } else { unit_count.into() } > part_units
+                {
+                    part_starts.push(addresses.len());
+                    offset = 0;
+                }
+                let Ok(address) = u32::try_from((part_starts.len() as u64 - 1) * part_units + offset) else {
+                    return false;
+                };
+                match storage_blocks.last_mut().filter(|_| index > 0 && offset > 0) {
+                    Some([_, block_unit_count]) => *block_unit_count += unit_count,
+                    None => storage_blocks.push([address, unit_count]),
+                }
+                addresses.push(address);
+                offset += u64::from(unit_count);
+            }
+        }
+        part_starts.push(addresses.len());
+        self.parts = part_starts.windows(2).map(|range| range[0]..range[1]).collect();
+        (self.record_addresses, self.storage_blocks) = (addresses, storage_blocks);
+        true
+    }
+
+    fn count_units(&self, position: u32) -> u32 {
+        self.record_bytes[position as usize].div_ceil(1 << self.space.unit_shift)
+    }
+
+    fn get_content(&self, position: u32) -> RecordContent<'a> {
+        let row_index = self.layout.order[position as usize] as usize;
+        RecordContent { rows: self.rows, row_index, position, edges: self.layout.edges.get(position) }
+    }
+
+    fn get_record_extent(&self, record: usize) -> Extent {
+        self.space.get_extent(self.record_addresses[record], self.count_units(self.layout.records[record]))
+    }
+
+    fn measure_part(&self, part: usize) -> u64 {
+        self.get_record_extent(self.parts[part].end - 1).end()
+    }
+
+    fn encode_record_part(&self, part: usize) -> Vec<u8> {
+        let mut bytes = Vec::with_capacity(self.measure_part(part) as usize);
+        for record in self.parts[part].clone() {
+            let position = self.layout.records[record];
+            let is_primary = self.row_addresses[position as usize][0] == self.record_addresses[record];
+            self.get_content(position).append(is_primary, &self.get_record_extent(record), &mut bytes);
+        }
+        bytes
+    }
+
+    fn encode_segment(&self, index: usize, metric: Metric, code_bits: u8) -> EncodedSegment {
+        let layout = self.layout;
+        let rebase = |offsets: &[u32], range: Range<usize>| -> (Range<usize>, Vec<u32>) {
+            let (start, end) = (offsets[range.start], offsets[range.end]);
+            (
+                start as usize..end as usize,
+                offsets[range.start..=range.end].iter().map(|offset| offset - start).collect(),
+            )
+        };
+        let (blocks, group_offsets) =
+            rebase(&layout.group_offsets, get_offset_range(&layout.segment_offsets, index));
+        let (positions, block_offsets) = rebase(&layout.block_offsets, blocks.clone());
+        let (mut locations, mut storage_blocks) = (RecordLocations::default(), Vec::new());
+        for position in positions.clone() {
+            let addresses = &self.row_addresses[position];
+            locations.push(self.count_units(position as u32), addresses);
+            storage_blocks.push(self.storage_blocks.partition_point(|block| block[0] <= addresses[0]) - 1);
+        }
+        storage_blocks.sort_unstable();
+        storage_blocks.dedup();
+        let (rows, space, order) = (self.rows, self.space, &layout.order[positions.clone()]);
+        let mut encoded =
+            SegmentContent { rows, metric, code_bits, space, order, block_offsets, group_offsets, locations }
+                .encode();
+        encoded.segment.first_position = positions.start as u32;
+        encoded.segment.first_block = blocks.start as u32;
+        encoded.segment.storage_blocks =
+            storage_blocks.into_iter().map(|block| self.storage_blocks[block]).collect();
+        encoded.segment.exits = self.find_exit_blocks(positions, blocks);
+        encoded
+    }
+
+    /// Entries have 16 bits, so in a run of more blocks only those around the segment can be exits.
+    fn find_exit_blocks(&self, positions: Range<usize>, blocks: Range<usize>) -> ExitBlocks {
+        let window = usize::from(ExitBlocks::NO_BLOCK);
+        let last_base = (self.layout.block_offsets.len() - 1).saturating_sub(window);
+        let base_block = blocks.start.midpoint(blocks.end).saturating_sub(window / 2).min(last_base) as u32;
+        let mut entries = vec![ExitBlocks::NO_BLOCK; positions.len() * EXIT_COUNT];
+        for (position, exits) in positions.zip(entries.as_chunks_mut::<EXIT_COUNT>().0) {
+            let mut exit_count = 0;
+            for &neighbor in self.layout.edges.get(position as u32) {
+                let block = self.row_blocks[neighbor as usize];
+                let entry = u16::try_from(block.wrapping_sub(base_block)).unwrap_or(ExitBlocks::NO_BLOCK);
+                if exit_count < EXIT_COUNT && block != self.row_blocks[position] && !exits.contains(&entry) {
+                    exits[exit_count] = entry;
+                    exit_count += 1;
+                }
+            }
+        }
+        ExitBlocks { count_per_row: EXIT_COUNT as u8, base_block, entries: PodVec(entries) }
+    }
+}

@@ -1,0 +1,193 @@
+//! The memory-resident layers of one spatial slice of a run.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagevec_vector::{BlockCodes, CentroidTable, PodVec};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::frame::{FrameKind, decode_page};
+use super::locations::RecordLocations;
+use super::{Extent, FormatError, RecordSpace, are_valid_offsets};
+use crate::{AttributeColumn, Filter, IdColumn, ResolvedFilter};
+
+/// The bottom layer's edges condensed to scan blocks: for each row, the first other blocks that they reach.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct ExitBlocks {
+    pub(super) count_per_row: u8,
+    /// The index in the run of the block that an entry of 0 stands for.
+    pub(super) base_block: u32,
+    pub(super) entries: PodVec<u16>,
+}
+
+impl ExitBlocks {
+    /// Fills the entries that a row does not use.
+    pub(super) const NO_BLOCK: u16 = u16::MAX;
+
+    #[inline]
+    pub fn get_entries(&self, row: u32) -> &[u16] {
+        let count = usize::from(self.count_per_row);
+        &self.entries[row as usize * count..][..count]
+    }
+
+    /// Returns the indexes in the run of the exit blocks of `row`, nearest first.
+    #[inline]
+    pub fn get_blocks(&self, row: u32) -> impl Iterator<Item = u32> {
+        let entries = self.get_entries(row).iter().take_while(|&&entry| entry != Self::NO_BLOCK);
+        entries.map(|&entry| self.base_block.wrapping_add(entry.into()))
+    }
+}
+
+/// Centroids, codes, ids, record locations and small attribute columns of consecutive positions of a run.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Segment {
+    /// Where the segment was read from.
+    #[serde(skip)]
+    pub(crate) page: Extent,
+    pub(crate) space: RecordSpace,
+    pub(super) first_position: u32,
+    /// The index in the run of the first block.
+    pub(crate) first_block: u32,
+    /// What was subtracted from the rotated vectors; empty for zero.
+    pub(crate) origin: PodVec<f32>,
+    pub(crate) groups: CentroidTable,
+    /// Groups as ranges of this segment's blocks.
+    pub(crate) group_offsets: PodVec<u32>,
+    pub(crate) codes: BlockCodes,
+    pub(crate) exits: ExitBlocks,
+    pub(crate) locations: RecordLocations,
+    /// The address and unit count of each storage block that holds a primary record of this segment.
+    pub(super) storage_blocks: PodVec<[u32; 2]>,
+    pub(super) ids: IdColumn,
+    pub(super) columns: Vec<AttributeColumn>,
+    /// The attributes whose columns are pages of their own.
+    pub(super) large_columns: Vec<(String, Extent)>,
+}
+
+impl Segment {
+    /// Verifies and decodes the page at [`SegmentInfo::page`](super::SegmentInfo::page).
+    pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
+        let mut segment: Self = decode_page(FrameKind::Segment, extent, &bytes)?;
+        segment.finish_decoding(extent)?;
+        Ok(segment)
+    }
+
+    /// Checks every condition that lookups rely on, and builds what is not stored.
+    pub(super) fn finish_decoding(&mut self, extent: &Extent) -> Result<(), FormatError> {
+        let ensure = |is_valid: bool, message: &str| FormatError::ensure(is_valid, extent, message);
+        self.page = *extent;
+        ensure(self.codes.is_valid(), "the codes are malformed")?;
+        let (row_count, dimension) = (self.row_count() as usize, self.codes.dimension());
+        ensure(self.space.is_valid(extent.artifact_id), "the record address space is malformed")?;
+        ensure(self.first_position.checked_add(self.row_count()).is_some(), "the positions overflow")?;
+        ensure(self.origin.is_empty() || self.origin.len() == dimension, "the origin has a wrong dimension")?;
+        let has_valid_offsets = are_valid_offsets(&self.group_offsets, self.codes.block_count());
+        let has_valid_centroids =
+            self.groups.is_valid(dimension) && self.groups.len() + 1 == self.group_offsets.len();
+        ensure(has_valid_offsets && has_valid_centroids, "the groups are malformed")?;
+        let exit_count = row_count * usize::from(self.exits.count_per_row);
+        ensure(self.exits.entries.len() == exit_count, "the exit blocks do not match the rows")?;
+        ensure(self.locations.index_rows(row_count), "the record locations do not match the rows")?;
+        let has_valid_columns = self.columns.iter().all(|column| column.len() == row_count);
+        ensure(self.ids.len() == row_count && has_valid_columns, "a column does not match the rows")
+    }
+
+    /// Returns the id of the run or log object.
+    pub fn run_id(&self) -> u128 {
+        self.space.artifact_id
+    }
+
+    /// Returns the position in the run of row 0.
+    pub fn first_position(&self) -> u32 {
+        self.first_position
+    }
+
+    /// Returns the number of rows, deleted ones included.
+    pub fn row_count(&self) -> u32 {
+        self.codes.row_count()
+    }
+
+    /// Returns the id of each row.
+    pub fn ids(&self) -> &IdColumn {
+        &self.ids
+    }
+
+    /// Returns the primary record of row `row_index` of this segment.
+    pub fn get_record(&self, row_index: usize) -> Extent {
+        let (unit_count, addresses) = self.locations.get(row_index);
+        self.space.get_extent(addresses[0], unit_count)
+    }
+
+    /// Returns the address and unit count of the storage block that holds the primary record at `address`.
+    pub(crate) fn find_storage_block(&self, address: u32) -> Option<[u32; 2]> {
+        let end = self.storage_blocks.partition_point(|block| block[0] <= address);
+        self.storage_blocks[..end].last().copied()
+    }
+
+    /// Returns the pages of the columns that `filter` needs and that are not part of the segment.
+    pub fn large_columns(&self, filter: &Filter) -> Vec<Extent> {
+        self.select_large_columns(filter).map(|(_, extent)| *extent).collect()
+    }
+
+    fn select_large_columns<'a>(&'a self, filter: &'a Filter) -> impl Iterator<Item = &'a (String, Extent)> {
+        let names = if self.large_columns.is_empty() { BTreeSet::new() } else { filter.attribute_names() };
+        self.large_columns.iter().filter(move |(name, _)| names.contains(name.as_str()))
+    }
+
+    /// Returns the bytes that the decoded segment occupies.
+    pub fn memory_bytes(&self) -> usize {
+        let group_bytes =
+            self.origin.memory_bytes() + self.groups.memory_bytes() + self.group_offsets.memory_bytes();
+        let row_bytes =
+            self.codes.memory_bytes() + self.exits.entries.memory_bytes() + self.ids.memory_bytes();
+        let location_bytes = self.locations.memory_bytes() + self.storage_blocks.memory_bytes();
+        let column_bytes: usize = self.columns.iter().map(AttributeColumn::memory_bytes).sum();
+        let directory_bytes = size_of_val(self.large_columns.as_slice());
+        size_of::<Self>() + group_bytes + row_bytes + location_bytes + column_bytes + directory_bytes
+    }
+}
+
+impl AttributeColumn {
+    /// Verifies and decodes a page that [`Segment::large_columns`] names.
+    pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
+        decode_page(FrameKind::Column, extent, &bytes)
+    }
+}
+
+/// A segment with what one request needs besides.
+#[derive(Clone, Debug)]
+pub struct SegmentData {
+    pub segment: Arc<Segment>,
+    /// Deleted positions of the run; a row is deleted if any bitmap has it.
+    pub deleted: Vec<Arc<RoaringBitmap>>,
+    /// The decoded [`Segment::large_columns`] of the request's filter.
+    pub columns: Vec<Arc<AttributeColumn>>,
+}
+
+impl SegmentData {
+    /// Returns `segment` with no deleted rows and no large columns.
+    pub fn new(segment: Arc<Segment>) -> Self {
+        Self { segment, deleted: Vec::new(), columns: Vec::new() }
+    }
+
+    /// Returns whether the row at `position` of the run is deleted.
+    #[inline]
+    pub fn is_deleted(&self, position: u32) -> bool {
+        self.deleted.iter().any(|bitmap| bitmap.contains(position))
+    }
+
+    /// Binds `filter` to the columns. Fails if a large column that it needs is absent or malformed.
+    pub fn resolve_filter<'a>(&'a self, filter: &'a Filter) -> Result<ResolvedFilter<'a>, FormatError> {
+        let segment = &self.segment;
+        let find_column = |name: &str| {
+            let mut columns = segment.columns.iter().chain(self.columns.iter().map(Arc::as_ref));
+            columns.find(|column| column.name() == name && column.len() == segment.row_count() as usize)
+        };
+        match segment.select_large_columns(filter).find(|(name, _)| find_column(name).is_none()) {
+            Some((name, extent)) => Err(FormatError::new(extent, format!("column {name:?} is not loaded"))),
+            None => Ok(filter.resolve(&segment.ids, find_column)),
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The top layer of a run, which every query node holds.
+
+use bytes::Bytes;
+use pagevec_vector::{CentroidTable, MAX_DIMENSION, PodVec, get_rotated_dimension};
+use serde::{Deserialize, Serialize};
+
+use super::frame::{FrameKind, decode_page};
+use super::{Extent, FormatError, RecordSpace, are_valid_offsets};
+
+/// What a node knows about a segment without loading it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentInfo {
+    /// The page that [`Segment::decode`](super::Segment::decode) takes.
+    pub page: Extent,
+    pub first_position: u32,
+    pub row_count: u32,
+    /// The index in the run of the segment's first scan block.
+    pub first_block: u32,
+    /// The size of the decoded segment.
+    pub memory_bytes: u64,
+}
+
+/// The centroids of a run, its segments and its groups, and the directory of its pages.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RunTop {
+    /// Where the top was read from.
+    #[serde(skip)]
+    pub(crate) page: Extent,
+    pub(crate) space: RecordSpace,
+    pub(crate) dimension: usize,
+    /// What was subtracted from the rotated centroids; empty for zero.
+    pub(crate) origin: PodVec<f32>,
+    /// The centroid of the run, followed by that of each segment.
+    pub(crate) cells: CentroidTable,
+    pub(crate) groups: CentroidTable,
+    /// Segments as ranges of groups.
+    pub(crate) segment_offsets: PodVec<u32>,
+    pub(super) segments: Vec<SegmentInfo>,
+    /// The length of the records in each of the first parts.
+    pub(super) record_part_lengths: PodVec<u64>,
+}
+
+impl RunTop {
+    /// Verifies and decodes the page at [`RunInfo::top`](super::RunInfo::top).
+    pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
+        let ensure = |is_valid: bool, message: &str| FormatError::ensure(is_valid, extent, message);
+        let top = Self { page: *extent, ..decode_page(FrameKind::RunTop, extent, &bytes)? };
+        ensure(top.space.is_valid(extent.artifact_id), "the record address space is malformed")?;
+        ensure((1..=MAX_DIMENSION).contains(&top.dimension), "the dimension is out of range")?;
+        let dimension = get_rotated_dimension(top.dimension);
+        ensure(top.origin.is_empty() || top.origin.len() == dimension, "the origin has a wrong dimension")?;
+        ensure(
+            top.cells.is_valid(dimension) && top.groups.is_valid(dimension),
+            "the centroids are malformed",
+        )?;
+        let has_valid_counts = [top.cells.len(), top.segment_offsets.len()] == [top.segments.len() + 1; 2];
+        let has_valid_offsets = are_valid_offsets(&top.segment_offsets, top.groups.len());
+        let end_position = top.segments.iter().try_fold(0u32, |position, segment| {
+            position.checked_add(segment.row_count).filter(|_| segment.first_position == position)
+        });
+        ensure(
+            has_valid_counts && has_valid_offsets && end_position.is_some(),
+            "the segments are malformed",
+        )?;
+        Ok(top)
+    }
+
+    /// Returns the id of the run.
+    pub fn run_id(&self) -> u128 {
+        self.space.artifact_id
+    }
+
+    /// Returns the number of rows, deleted ones included.
+    pub fn row_count(&self) -> u32 {
+        self.segments.last().map_or(0, |segment| segment.first_position + segment.row_count)
+    }
+
+    /// Returns the segments in the order of their positions.
+    pub fn segments(&self) -> &[SegmentInfo] {
+        &self.segments
+    }
+
+    /// Returns the index of the segment that holds `position`, if the run has that position.
+    pub fn find_segment(&self, position: u32) -> Option<usize> {
+        let index = self.segments.partition_point(|segment| segment.first_position <= position);
+        index.checked_sub(1).filter(|_| position < self.row_count())
+    }
+
+    /// Returns ranges of whole records that together hold every record of the run.
+    pub fn record_parts(&self) -> Vec<Extent> {
+        let parts = (0..).zip(self.record_part_lengths.iter());
+        parts.map(|(part, &length)| Extent { artifact_id: self.run_id(), part, offset: 0, length }).collect()
+    }
+
+    /// Returns the bytes that the decoded top occupies.
+    pub fn memory_bytes(&self) -> usize {
+        let centroid_bytes =
+            self.origin.memory_bytes() + self.cells.memory_bytes() + self.groups.memory_bytes();
+        let segment_bytes = self.segment_offsets.memory_bytes() + size_of_val(self.segments.as_slice());
+        size_of::<Self>() + centroid_bytes + segment_bytes + self.record_part_lengths.memory_bytes()
+    }
+}

@@ -1,0 +1,164 @@
+//! A namespace held entirely in memory, for tests and studies.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use pagevec_vector::Metric;
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
+
+use super::{
+    IndexView, ScanQuery, ScanReply, Search, SearchBackend, SearchOutput, SearchRequest, SegmentTask,
+    execute_scan,
+};
+use crate::{
+    AttributeColumn, Extent, FormatError, LogIndex, LogView, RowBatch, RowId, RunInfo, RunOptions, RunTop,
+    Segment, SegmentData, write_log, write_run,
+};
+
+/// What searches have asked of a [`MemoryIndex`].
+#[derive(Debug, Default)]
+pub struct MemoryTraffic {
+    /// Calls to owners: one per stage and owner with a task.
+    pub call_count: AtomicU64,
+    pub read_count: AtomicU64,
+}
+
+struct MemoryRun {
+    segments: Vec<Arc<Segment>>,
+    deleted: Arc<RoaringBitmap>,
+}
+
+/// Runs, their deletes, a log and the parts behind them. It is its own [`SearchBackend`].
+pub struct MemoryIndex {
+    view: Arc<IndexView>,
+    runs: Vec<MemoryRun>,
+    log: LogView,
+    parts: FxHashMap<(u128, u32), Bytes>,
+    artifact_count: u128,
+    /// The number of simulated owners over which each stage is split.
+    pub owner_count: u32,
+    pub traffic: MemoryTraffic,
+}
+
+impl MemoryIndex {
+    /// Creates an empty namespace.
+    pub fn new(metric: Metric, dimension: usize) -> Self {
+        Self {
+            view: Arc::new(IndexView::new(metric, dimension, Vec::new())),
+            runs: Vec::new(),
+            log: LogView::default(),
+            parts: FxHashMap::default(),
+            artifact_count: 0,
+            owner_count: 1,
+            traffic: MemoryTraffic::default(),
+        }
+    }
+
+    pub fn view(&self) -> &Arc<IndexView> {
+        &self.view
+    }
+
+    pub fn log(&self) -> &LogView {
+        &self.log
+    }
+
+    /// Builds and adds a run. Its ids must not be live in another run.
+    pub fn add_run(&mut self, rows: &RowBatch, options: &RunOptions) -> Result<RunInfo, FormatError> {
+        self.artifact_count += 1;
+        let (id, parts) = (self.artifact_count, Mutex::new(&mut self.parts));
+        let store_part = |part, bytes: Vec<u8>| {
+            _ = parts.lock().expect("no writer panics").insert((id, part), bytes.into())
+        };
+        let info = write_run(id, rows, self.view.metric(), options, &store_part);
+        let top = RunTop::decode(&info.top, self.get_bytes(&info.top)?)?;
+        let decode = |page: Extent| Ok(Arc::new(Segment::decode(&page, self.get_bytes(&page)?)?));
+        let segments = top.segments().iter().map(|segment| decode(segment.page)).collect::<Result<_, _>>()?;
+        self.runs.push(MemoryRun { segments, deleted: Arc::default() });
+        let tops = self.view.runs().iter().cloned().chain([Arc::new(top)]).collect();
+        self.view = Arc::new(IndexView::new(self.view.metric(), self.view.dimension(), tops));
+        Ok(info)
+    }
+
+    /// Appends a log object.
+    pub fn add_log(&mut self, rows: &RowBatch, deletes: &[RowId]) -> Result<(), FormatError> {
+        self.artifact_count += 1;
+        let (bytes, length) = write_log(self.artifact_count, rows, deletes, self.view.metric());
+        let extent = Extent { artifact_id: self.artifact_count, part: 0, offset: 0, length };
+        self.parts.insert((extent.artifact_id, 0), bytes.into());
+        self.log.push(Arc::new(LogIndex::decode(&extent, self.get_bytes(&extent)?)?));
+        Ok(())
+    }
+
+    /// Marks the rows of the runs whose id satisfies `is_deleted` as deleted, as a flush of the log does.
+    pub fn delete_from_runs(&mut self, is_deleted: impl Fn(&RowId) -> bool) {
+        for run in &mut self.runs {
+            for segment in &run.segments {
+                let rows =
+                    (0..segment.row_count()).filter(|&row| is_deleted(&segment.ids().get(row as usize)));
+                Arc::make_mut(&mut run.deleted).extend(rows.map(|row| segment.first_position() + row));
+            }
+        }
+    }
+
+    /// Returns the stored bytes at `extent`.
+    pub fn get_bytes(&self, extent: &Extent) -> Result<Bytes, FormatError> {
+        let part = self
+            .parts
+            .get(&(extent.artifact_id, extent.part))
+            .filter(|part| extent.end() <= part.len() as u64);
+        let part = part.ok_or_else(|| FormatError::new(extent, "no such bytes are stored"))?;
+        Ok(part.slice(extent.offset as usize..extent.end() as usize))
+    }
+
+    /// Runs a fresh search to completion.
+    pub fn search(&self, request: SearchRequest, effort: u8) -> Result<SearchOutput, FormatError> {
+        futures::executor::block_on(Search::new(self.view.clone(), request, effort).run(&self.log, self))
+    }
+
+    /// Returns what the owner of a segment passes to [`execute_scan`] for a request with `filter`.
+    pub fn load_segment(
+        &self,
+        run_index: u32,
+        segment_index: u32,
+        filter: Option<&crate::Filter>,
+    ) -> Result<SegmentData, FormatError> {
+        let run = &self.runs[run_index as usize];
+        let mut data = SegmentData::new(run.segments[segment_index as usize].clone());
+        data.deleted.push(run.deleted.clone());
+        for page in filter.map_or(Vec::new(), |filter| data.segment.large_columns(filter)) {
+            data.columns.push(Arc::new(AttributeColumn::decode(&page, self.get_bytes(&page)?)?));
+        }
+        Ok(data)
+    }
+}
+
+impl SearchBackend for MemoryIndex {
+    type Error = FormatError;
+
+    async fn scan(
+        &self,
+        query: Arc<ScanQuery>,
+        tasks: Vec<SegmentTask>,
+    ) -> Result<Vec<ScanReply>, FormatError> {
+        let mut owners = vec![Vec::new(); self.owner_count as usize];
+        for task in tasks.into_iter().rev() {
+            let data = self.load_segment(task.run_index, task.segment_index, query.filter())?;
+            owners[((task.run_index * 7 + task.segment_index) % self.owner_count) as usize]
+                .push((task, data));
+        }
+        owners.retain(|tasks| !tasks.is_empty());
+        self.traffic.call_count.fetch_add(owners.len() as u64, Ordering::Relaxed);
+        owners.iter().map(|tasks| execute_scan(&query, tasks)).collect()
+    }
+
+    async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>, FormatError> {
+        self.traffic.read_count.fetch_add(extents.len() as u64, Ordering::Relaxed);
+        extents.iter().map(|extent| self.get_bytes(extent)).collect()
+    }
+
+    fn may_have_deletes(&self, run_index: u32) -> bool {
+        !self.runs[run_index as usize].deleted.is_empty()
+    }
+}

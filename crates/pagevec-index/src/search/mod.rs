@@ -1,0 +1,30 @@
+//! Nearest-neighbor search over runs and a log. `docs/search.md` explains the steps.
+//!
+//! The answer is a pure function of the index, the log, the request and the effort. So every threshold
+//! comes from the query or from within one segment, replies are merged in a fixed order, and arithmetic
+//! uses only correctly rounded operations.
+
+mod beam;
+mod bound;
+mod driver;
+mod log_scan;
+mod math;
+mod memory;
+mod model;
+mod parameters;
+mod protocol;
+mod read_plan;
+mod request;
+mod rerank;
+mod router;
+mod segment_scan;
+mod segment_walk;
+mod walk;
+
+pub use driver::Search;
+pub use memory::{MemoryIndex, MemoryTraffic};
+pub use parameters::{DEFAULT_EFFORT, MAX_EFFORT, SearchParameters};
+pub use protocol::{ScanQuery, ScanReply, SegmentTask};
+pub use request::{Hit, SearchBackend, SearchOutput, SearchRequest, Strategy};
+pub use router::IndexView;
+pub use segment_scan::execute_scan;

@@ -1,0 +1,92 @@
+//! The thresholds of a search, and how the effort level sets them.
+
+use serde::{Deserialize, Serialize};
+
+use super::math::{compute_exponential, compute_logarithm};
+use super::{SearchRequest, Strategy};
+
+/// The effort at which search is exhaustive. Below it, one level scans about 1.25 times the level before.
+pub const MAX_EFFORT: u8 = 40;
+/// The effort that gives a recall@10 of about 0.97 on text embeddings.
+pub const DEFAULT_EFFORT: u8 = 12;
+
+/// The share of neighbors that a calibrated effort is assumed to miss.
+const CALIBRATED_MISS_SHARE: f32 = 0.03;
+/// Effort levels that divide the share of missed neighbors by `e`.
+const LEVELS_PER_LOG_MISS: f32 = 5.0;
+/// Standard errors that an exhaustive search allows on either side of an estimate.
+const EXHAUSTIVE_ERROR_MULTIPLE: f32 = 5.0;
+
+/// The thresholds of one search. [`Search::new`](super::Search::new) derives them; studies vary them.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SearchParameters {
+    /// Scans every code and reads every row that the error bounds do not rule out.
+    pub is_exhaustive: bool,
+    /// Candidates carry whole storage blocks in place of their records.
+    pub is_beam: bool,
+    /// A row is a candidate if its estimate is at most this many standard errors above the bound.
+    pub candidate_error_multiple: f32,
+    /// A block is scanned if the log-odds that one of its rows is a neighbor reach this.
+    pub min_log_odds: f32,
+    /// The weight of the graph's votes in those log-odds. At 0 the walk uses centroids alone.
+    pub vote_weight: f32,
+    /// The cost of a task on one more segment, in scanned codes.
+    pub segment_cost: f32,
+    /// A read must yield this many expected neighbors, plus one such amount per `bytes_per_read`.
+    pub read_cost: f32,
+    /// The number of bytes that cost as much as one read.
+    pub bytes_per_read: f32,
+    /// The longest range that merges records.
+    pub max_range_bytes: u32,
+    /// Reads continue, whatever they cost, until at most this share of the neighbors is expected to be unread.
+    pub max_miss_share: f32,
+    /// A further read round must promise at least this share of new neighbors.
+    pub min_hop_share: f32,
+}
+
+impl SearchParameters {
+    /// Returns the thresholds for `request` at `effort`, on runs of `row_count` rows in all.
+    pub fn new(request: &SearchRequest, effort: u8, row_count: u64) -> Self {
+        let miss_share = request.recall_target.map_or(CALIBRATED_MISS_SHARE, |target| 1.0 - target);
+        let extra_levels =
+            LEVELS_PER_LOG_MISS * compute_logarithm(CALIBRATED_MISS_SHARE / miss_share.max(1e-9));
+        let effort = effort.saturating_add(extra_levels.round() as u8);
+        let level = f32::from(effort) - f32::from(DEFAULT_EFFORT);
+        let size = compute_logarithm(row_count.max(1) as f32 / 1e6);
+        let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
+        let parameters = Self {
+            is_exhaustive: false,
+            is_beam: request.strategy == Strategy::Beam,
+            candidate_error_multiple: 2.3 + 0.05 * level.max(0.0),
+            min_log_odds: -11.5 - 0.4 * level - 0.5 * size,
+            vote_weight: 1.0,
+            segment_cost: 1_000.0,
+            read_cost: (0.08 * tolerance).min(0.2),
+            bytes_per_read: 500e3,
+            max_range_bytes: 600_000,
+            max_miss_share: (0.05 * tolerance).min(0.1),
+            min_hop_share: (0.2 * tolerance).min(0.3),
+        };
+        let is_exhaustive = effort >= MAX_EFFORT || request.strategy == Strategy::Exhaustive;
+        if is_exhaustive { parameters.make_exhaustive() } else { parameters }
+    }
+
+    pub(super) fn make_exhaustive(self) -> Self {
+        Self {
+            is_exhaustive: true,
+            is_beam: false,
+            candidate_error_multiple: EXHAUSTIVE_ERROR_MULTIPLE,
+            ..self
+        }
+    }
+
+    /// Returns the number of standard errors that a row's estimate counts with in the bound.
+    pub(super) fn get_bound_error_multiple(&self) -> f32 {
+        if self.is_exhaustive { self.candidate_error_multiple } else { 0.0 }
+    }
+
+    /// Returns the most candidates that a segment or a walk keeps for the `width` nearest rows.
+    pub(super) fn get_max_candidate_count(&self, width: usize) -> usize {
+        if self.is_exhaustive { 8 * width + 16_384 } else { 4 * width + 256 }
+    }
+}

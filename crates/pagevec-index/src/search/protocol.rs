@@ -1,0 +1,111 @@
+//! The messages between the coordinator of a search and the owners of segments.
+
+use std::sync::Arc;
+
+use pagevec_vector::{PodVec, ScanLimit};
+use serde::{Deserialize, Serialize};
+
+use super::SearchParameters;
+use super::bound::DistanceBound;
+use crate::format::Addresses;
+use crate::{Filter, RowId};
+
+/// What all tasks of one stage share.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScanQuery {
+    pub(super) rotated: Arc<PodVec<f32>>,
+    pub(super) filter: Option<Arc<Filter>>,
+    pub(super) parameters: SearchParameters,
+    /// The nearest rows of the earlier stages.
+    pub(super) bound: DistanceBound,
+}
+
+impl ScanQuery {
+    /// Returns the filter, whose large columns the segments' data must include.
+    pub fn filter(&self) -> Option<&Filter> {
+        self.filter.as_deref()
+    }
+
+    /// Returns whether tasks scan whole segments, which takes far longer than a walk.
+    pub fn is_exhaustive(&self) -> bool {
+        self.parameters.is_exhaustive
+    }
+
+    /// Returns the limit within which a row is a candidate, given a `bound` on the k-th distance.
+    pub(super) fn get_candidate_limit(&self, bound: f32) -> ScanLimit {
+        ScanLimit { squared_distance: bound, error_multiple: self.parameters.candidate_error_multiple }
+    }
+}
+
+/// The work of one stage on one segment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentTask {
+    /// The index of the run in the [`IndexView`](super::IndexView).
+    pub run_index: u32,
+    /// The index in [`RunTop::segments`](crate::RunTop::segments).
+    pub segment_index: u32,
+    pub(super) work: Work,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Work {
+    /// Walks the segment's blocks. Holds the votes for them from the segments of earlier stages.
+    Walk(Vec<Vote>),
+    /// Scans only the nearest block, where beam search starts.
+    Enter,
+    /// Estimates the distances of these positions, in ascending order.
+    Estimate(Vec<u32>),
+    /// Finds which of these positions are live and match the filter.
+    Confirm(Vec<u32>),
+}
+
+/// Evidence from the graph that a block holds a neighbor: near rows have edges into it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Vote {
+    /// The index of the block in its run.
+    pub block: u32,
+    pub weight: f32,
+}
+
+/// A live row that matches the filter and may be among the nearest.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Candidate {
+    /// The index of the run, or the number of runs plus the index of the log object. Set by the coordinator.
+    #[serde(skip)]
+    pub source: u32,
+    pub position: u32,
+    pub id: RowId,
+    /// The estimated squared distance between the rotated vectors, and its standard error.
+    pub estimate: f32,
+    pub error: f32,
+    /// A read of `unit_count` units from any of `addresses` yields the row.
+    pub unit_count: u32,
+    pub addresses: Addresses,
+}
+
+impl Candidate {
+    pub fn get_key(&self) -> RowKey {
+        (self.source, self.position)
+    }
+}
+
+/// The source and the position of a row.
+pub(super) type RowKey = (u32, u32);
+
+/// The result of one [`SegmentTask`].
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct TaskReply {
+    pub run_index: u32,
+    pub segment_index: u32,
+    pub candidates: Vec<Candidate>,
+    /// Votes for blocks of the run's other segments.
+    pub votes: Vec<Vote>,
+    pub confirmed_positions: Vec<u32>,
+    pub scanned_code_count: u64,
+}
+
+/// The results of the tasks that one owner ran.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ScanReply {
+    pub(super) tasks: Vec<TaskReply>,
+}

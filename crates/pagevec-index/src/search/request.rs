@@ -1,0 +1,112 @@
+//! What a search takes, what it needs from its host, and what it returns.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::{ScanQuery, ScanReply, SegmentTask};
+use crate::{AttributeColumn, Attributes, Extent, Filter, FormatError, RowId};
+
+/// How a search finds its candidates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Strategy {
+    /// Walks the graph in memory, then reads the likely neighbors in one round.
+    #[default]
+    LookAhead,
+    /// Block beam search, with one read round per hop. It is the baseline, and several times slower.
+    Beam,
+    /// Scans every code and reads every row that its error bound does not rule out.
+    Exhaustive,
+}
+
+/// A top-k query whose vector and filter conform to the schema.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SearchRequest {
+    pub vector: Vec<f32>,
+    pub top_k: usize,
+    pub filter: Option<Filter>,
+    pub strategy: Strategy,
+    /// Raises the effort if it is above the recall that the effort is calibrated for. At 1, search is exact.
+    pub recall_target: Option<f32>,
+    /// A row to leave out, so that a stored row can serve as a probe query.
+    pub excluded_id: Option<RowId>,
+    /// Rows farther than this are left out.
+    pub distance_limit: Option<f32>,
+    pub include_vector: bool,
+    pub include_attributes: bool,
+}
+
+impl Default for SearchRequest {
+    fn default() -> Self {
+        Self {
+            vector: Vec::new(),
+            top_k: 10,
+            filter: None,
+            strategy: Strategy::default(),
+            recall_target: None,
+            excluded_id: None,
+            distance_limit: None,
+            include_vector: false,
+            include_attributes: false,
+        }
+    }
+}
+
+/// One returned row.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hit {
+    pub id: RowId,
+    /// The exact distance, from the stored vector.
+    pub distance: f32,
+    pub vector: Option<Vec<f32>>,
+    pub attributes: Option<Attributes>,
+}
+
+/// The answer, and the work that a fresh search does for it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SearchOutput {
+    /// Ordered by distance, then by id.
+    pub hits: Vec<Hit>,
+    /// Sequential rounds of reads.
+    pub read_rounds: u32,
+    pub read_count: u32,
+    pub read_bytes: u64,
+    /// Sequential batches of segment tasks.
+    pub scan_stages: u32,
+    pub segment_task_count: u32,
+    pub scanned_code_count: u64,
+}
+
+/// The owners of the segments and the object store, as a search sees them.
+pub trait SearchBackend: Sync {
+    type Error: From<FormatError> + Send;
+
+    /// Runs [`execute_scan`](super::execute_scan) on `tasks`, split and ordered in any way.
+    fn scan(
+        &self,
+        query: Arc<ScanQuery>,
+        tasks: Vec<SegmentTask>,
+    ) -> impl Future<Output = Result<Vec<ScanReply>, Self::Error>> + Send;
+
+    /// Reads `extents` in parallel, and returns their bytes in the same order.
+    fn read(&self, extents: Vec<Extent>) -> impl Future<Output = Result<Vec<Bytes>, Self::Error>> + Send;
+
+    /// Returns the large columns of log objects at `extents`, in the same order. Override it to cache them.
+    fn load_columns(
+        &self,
+        extents: Vec<Extent>,
+    ) -> impl Future<Output = Result<Vec<Arc<AttributeColumn>>, Self::Error>> + Send {
+        async move {
+            let pages = extents.iter().zip(self.read(extents.clone()).await?);
+            pages.map(|(extent, bytes)| Ok(Arc::new(AttributeColumn::decode(extent, bytes)?))).collect()
+        }
+    }
+
+    /// Returns whether run `run_index` may have deleted positions. If it has none, a row that was read
+    /// without being a candidate needs no confirmation from its owner, which saves a stage.
+    fn may_have_deletes(&self, _run_index: u32) -> bool {
+        true
+    }
+}

@@ -1,0 +1,295 @@
+//! Reads records, scores them exactly, and keeps those that may be returned.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagevec_vector::{ExactScorer, convert_to_squared_distance};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::bound::DistanceBound;
+use super::math::get_sort_key;
+use super::protocol::{Candidate, RowKey, Work};
+use super::read_plan::ReadPlanner;
+use super::walk::{create_row_tasks, run_stage};
+use super::{Hit, IndexView, ScanQuery, SearchBackend, SearchOutput, SearchRequest, SegmentTask};
+use crate::format::{Record, RecordSpace, read_records};
+use crate::{Extent, FormatError, LogView, RowId};
+
+/// The bytes of a range of records, with the position, distance and offset in the part of each record.
+#[derive(Debug)]
+struct ScoredRange {
+    extent: Extent,
+    bytes: Bytes,
+    records: Vec<(u32, f32, u64)>,
+}
+
+/// What a search keeps between runs, so that a newer log repeats no read and no task.
+#[derive(Debug, Default)]
+pub(super) struct RerankCache {
+    /// Keyed by artifact and part.
+    ranges: FxHashMap<(u128, u32), Vec<Arc<ScoredRange>>>,
+    /// Whether a row of a run is live and matches the filter.
+    confirmations: FxHashMap<RowKey, bool>,
+}
+
+impl RerankCache {
+    fn find_range(&self, extent: &Extent) -> Option<&Arc<ScoredRange>> {
+        self.ranges
+            .get(&(extent.artifact_id, extent.part))?
+            .iter()
+            .find(|range| range.extent.contains(extent))
+    }
+}
+
+/// A row whose record was read.
+#[derive(Clone, Copy)]
+pub(super) struct ScoredRow {
+    pub key: RowKey,
+    pub distance: f32,
+    /// The index in `Reranker::ranges`, and the offset of the record in that range.
+    range: u32,
+    offset: u32,
+}
+
+/// The read rounds of one run of a search.
+pub(super) struct Reranker<'a, B> {
+    pub index: &'a IndexView,
+    log: &'a LogView,
+    pub request: &'a SearchRequest,
+    pub query: &'a ScanQuery,
+    backend: &'a B,
+    cache: &'a mut RerankCache,
+    ranges: Vec<Arc<ScoredRange>>,
+    /// Every candidate so far. They are live, match the filter and are not masked.
+    pub candidate_keys: FxHashSet<RowKey>,
+    pub read_keys: FxHashSet<RowKey>,
+    /// The nearest rows that may be returned, by distance and then by id.
+    pub nearest: Vec<(ScoredRow, RowId)>,
+    output: SearchOutput,
+}
+
+impl<'a, B: SearchBackend> Reranker<'a, B> {
+    pub fn new(
+        (index, log): (&'a IndexView, &'a LogView),
+        (request, query): (&'a SearchRequest, &'a ScanQuery),
+        backend: &'a B,
+        cache: &'a mut RerankCache,
+        output: SearchOutput,
+    ) -> Self {
+        let (ranges, candidate_keys, read_keys, nearest) = Default::default();
+        Self {
+            index,
+            log,
+            request,
+            query,
+            backend,
+            cache,
+            ranges,
+            candidate_keys,
+            read_keys,
+            nearest,
+            output,
+        }
+    }
+
+    fn is_run(&self, source: u32) -> bool {
+        (source as usize) < self.index.runs().len()
+    }
+
+    pub fn get_space(&self, source: u32) -> RecordSpace {
+        match self.index.runs().get(source as usize) {
+            Some(run) => run.space,
+            None => self.log.entries()[source as usize - self.index.runs().len()].index.segment().space,
+        }
+    }
+
+    /// Returns the squared distance of the k-th nearest row so far, or the request's limit.
+    pub fn get_exact_bound(&self) -> f32 {
+        let distance = self.nearest.get(self.request.top_k - 1).map(|(row, _)| row.distance);
+        convert_to_squared_distance(
+            self.index.metric(),
+            distance.or(self.request.distance_limit).unwrap_or(f32::INFINITY),
+        )
+    }
+
+    /// Reads all of `candidates` in one round.
+    pub async fn read_all(&mut self, candidates: &[Candidate]) -> Result<(), B::Error> {
+        let probabilities = vec![1.0; candidates.len()];
+        let planner = ReadPlanner::new(
+            candidates.iter(),
+            probabilities,
+            |source| self.get_space(source),
+            &self.query.parameters,
+        );
+        self.read_ranges(planner.cover_all(), candidates).await
+    }
+
+    /// Reads `extents`, which were planned for `candidates`, in one round and updates the nearest rows.
+    pub async fn read_ranges(
+        &mut self,
+        extents: Vec<Extent>,
+        candidates: &[Candidate],
+    ) -> Result<(), B::Error> {
+        let mut sources = FxHashMap::default();
+        for candidate in candidates {
+            self.candidate_keys.insert(candidate.get_key());
+            sources.insert(self.get_space(candidate.source).artifact_id, candidate.source);
+        }
+        self.fetch_ranges(&extents).await?;
+        self.output.read_rounds += u32::from(!extents.is_empty());
+        let (limit, mut rows) = (self.request.distance_limit.unwrap_or(f32::INFINITY), Vec::new());
+        for extent in &extents {
+            self.output.read_count += 1;
+            self.output.read_bytes += extent.length;
+            let range =
+                self.cache.find_range(extent).ok_or_else(|| FormatError::new(extent, "were not received"))?;
+            let (source, offsets) = (sources[&extent.artifact_id], extent.offset..extent.end());
+            self.read_keys.reserve(range.records.len());
+            for &(position, distance, offset) in
+                range.records.iter().filter(|record| offsets.contains(&record.2))
+            {
+                let (key, offset) = ((source, position), (offset - range.extent.offset) as u32);
+                // The log is scanned in full, so its rows that are not candidates are of no use.
+                let is_useful = self.is_run(source) || self.candidate_keys.contains(&key);
+                if is_useful && self.read_keys.insert(key) && distance <= limit {
+                    rows.push(ScoredRow { key, distance, range: self.ranges.len() as u32, offset });
+                }
+            }
+            self.ranges.push(range.clone());
+        }
+        self.admit_rows(rows).await
+    }
+
+    /// Reads, verifies and scores the `extents` that are not cached.
+    async fn fetch_ranges(&mut self, extents: &[Extent]) -> Result<(), B::Error> {
+        let missing: Vec<Extent> =
+            extents.iter().copied().filter(|extent| self.cache.find_range(extent).is_none()).collect();
+        if missing.is_empty() {
+            return Ok(());
+        }
+        let received = self.backend.read(missing.clone()).await?;
+        let scorer = ExactScorer::new(self.index.metric(), &self.request.vector);
+        for (extent, bytes) in missing.into_iter().zip(received) {
+            let mut records = Vec::new();
+            read_records(&extent, &bytes, self.index.dimension(), |record| {
+                records.push((
+                    record.position,
+                    scorer.compute_distance(record.vector_bytes),
+                    record.extent.offset,
+                ));
+                Ok(())
+            })?;
+            let range = Arc::new(ScoredRange { extent, bytes, records });
+            self.cache.ranges.entry((extent.artifact_id, extent.part)).or_default().push(range);
+        }
+        Ok(())
+    }
+
+    /// Merges into the nearest rows those of `rows` that may be returned.
+    ///
+    /// A row that was read without being a candidate may be deleted or fail the filter. Only its owner
+    /// knows, so one stage confirms all such rows that are nearer than the k-th known row.
+    async fn admit_rows(&mut self, mut rows: Vec<ScoredRow>) -> Result<(), B::Error> {
+        rows.sort_unstable_by_key(|row| get_sort_key(row.distance));
+        let mut bound = DistanceBound::new(self.request.top_k, f32::INFINITY, 0.0);
+        self.nearest.iter().for_each(|(row, _)| bound.insert(row.distance, 0.0));
+        let mut unconfirmed = Vec::new();
+        for row in rows {
+            if row.distance > bound.get() {
+                break;
+            }
+            let id = self.get_record(&row)?.decode_id()?;
+            if is_masked(self.request, self.log, self.is_run(row.key.0), &id) {
+                continue;
+            }
+            if self.candidate_keys.contains(&row.key)
+                || (self.query.filter.is_none() && !self.backend.may_have_deletes(row.key.0))
+            {
+                bound.insert(row.distance, 0.0);
+                self.nearest.push((row, id));
+            } else {
+                unconfirmed.push((row, id));
+            }
+        }
+        self.confirm_rows(unconfirmed.iter().map(|(row, _)| row.key).collect()).await?;
+        self.nearest.extend(unconfirmed.into_iter().filter(|(row, _)| self.cache.confirmations[&row.key]));
+        self.nearest.sort_by(|left, right| {
+            left.0.distance.total_cmp(&right.0.distance).then_with(|| left.1.cmp(&right.1))
+        });
+        self.nearest.truncate(self.request.top_k);
+        Ok(())
+    }
+
+    async fn confirm_rows(&mut self, mut keys: Vec<RowKey>) -> Result<(), B::Error> {
+        // The stage counts even if it is cached, so that the output equals that of a fresh search.
+        self.output.scan_stages += u32::from(!keys.is_empty());
+        keys.retain(|key| !self.cache.confirmations.contains_key(key));
+        let tasks = create_row_tasks(self.index, keys.clone(), Work::Confirm)?;
+        let replies =
+            run_stage(self.index, self.query.clone(), tasks, self.backend, &mut Default::default()).await?;
+        self.cache.confirmations.extend(keys.into_iter().map(|key| (key, false)));
+        for reply in replies {
+            let positions = reply.confirmed_positions.into_iter();
+            self.cache.confirmations.extend(positions.map(|position| ((reply.run_index, position), true)));
+        }
+        Ok(())
+    }
+
+    /// Returns the candidates within the squared distance `limit` among the rows of runs at `keys`.
+    pub async fn estimate_rows(&mut self, keys: Vec<RowKey>, limit: f32) -> Result<Vec<Candidate>, B::Error> {
+        let query = ScanQuery { bound: DistanceBound::new(keys.len(), limit, 0.0), ..self.query.clone() };
+        let tasks = create_row_tasks(self.index, keys, Work::Estimate)?;
+        self.collect_candidates(query, tasks).await
+    }
+
+    /// Runs `tasks` and returns their candidates that are not masked.
+    pub async fn collect_candidates(
+        &mut self,
+        query: ScanQuery,
+        tasks: Vec<SegmentTask>,
+    ) -> Result<Vec<Candidate>, B::Error> {
+        let replies = run_stage(self.index, query, tasks, self.backend, &mut self.output).await?;
+        let candidates = replies.into_iter().flat_map(|reply| reply.candidates);
+        Ok(candidates.filter(|row| !is_masked(self.request, self.log, true, &row.id)).collect())
+    }
+
+    fn get_record(&self, row: &ScoredRow) -> Result<Record<'_>, FormatError> {
+        let range = &self.ranges[row.range as usize];
+        Record::read(&range.extent, &range.bytes, row.offset as usize, self.index.dimension())
+    }
+
+    /// Returns the unread graph neighbors of the nearest rows whose key `is_selected`.
+    pub fn list_neighbors(
+        &self,
+        mut is_selected: impl FnMut(RowKey) -> bool,
+    ) -> Result<Vec<RowKey>, FormatError> {
+        let mut keys = Vec::new();
+        for (row, _) in self.nearest.iter().filter(|(row, _)| self.is_run(row.key.0) && is_selected(row.key))
+        {
+            keys.extend(self.get_record(row)?.get_edges().map(|position| (row.key.0, position)));
+        }
+        keys.retain(|key| !self.read_keys.contains(key));
+        Ok(keys)
+    }
+
+    /// Returns the nearest rows as the answer.
+    pub fn finish(mut self) -> Result<SearchOutput, FormatError> {
+        for (row, id) in std::mem::take(&mut self.nearest) {
+            let mut hit = Hit { id, distance: row.distance, vector: None, attributes: None };
+            if self.request.include_vector || self.request.include_attributes {
+                let record = self.get_record(&row)?;
+                hit.vector = self.request.include_vector.then(|| record.decode_vector());
+                if self.request.include_attributes {
+                    hit.attributes = Some(record.decode_id_and_attributes()?.1);
+                }
+            }
+            self.output.hits.push(hit);
+        }
+        Ok(self.output)
+    }
+}
+
+/// Returns whether the row with `id` is excluded by `request`, or is in a run and hidden by `log`.
+pub(super) fn is_masked(request: &SearchRequest, log: &LogView, is_in_run: bool, id: &RowId) -> bool {
+    request.excluded_id.as_ref() == Some(id) || (is_in_run && log.masks(id))
+}

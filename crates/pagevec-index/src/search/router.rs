@@ -1,0 +1,183 @@
+//! Chooses the segments to walk, from the top layers of the runs.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use pagevec_vector::{CentroidTable, Cpu, Metric, QuantizedQuery};
+use rustc_hash::FxHashMap;
+
+use super::math::{compute_exponential, get_sort_key, keep_smallest};
+use super::model::{CellShape, estimate_voted_neighbors};
+use super::protocol::{Vote, Work};
+use super::segment_walk::take_best;
+use super::{SearchParameters, SegmentTask};
+use crate::format::get_offset_range;
+use crate::{FormatError, RunTop};
+
+/// The router expands at least this many runs into segments, and two more per segment that it may choose.
+const MIN_EXPANDED_RUN_COUNT: usize = 64;
+/// Likewise for segments, which expand into groups.
+const MIN_EXPANDED_SEGMENT_COUNT: usize = 48;
+const EXPANDED_SEGMENTS_PER_CHOICE: usize = 4;
+
+/// The runs of one manifest.
+#[derive(Debug)]
+pub struct IndexView {
+    metric: Metric,
+    dimension: usize,
+    runs: Vec<Arc<RunTop>>,
+    row_count: u64,
+}
+
+impl IndexView {
+    /// Creates the view. A [`SegmentTask`] names a run by its index in `runs`.
+    pub fn new(metric: Metric, dimension: usize, runs: Vec<Arc<RunTop>>) -> Self {
+        let row_count = runs.iter().map(|run| u64::from(run.row_count())).sum();
+        Self { metric, dimension, runs, row_count }
+    }
+
+    pub fn metric(&self) -> Metric {
+        self.metric
+    }
+
+    pub fn dimension(&self) -> usize {
+        self.dimension
+    }
+
+    pub fn runs(&self) -> &[Arc<RunTop>] {
+        &self.runs
+    }
+
+    /// Returns the number of rows in the runs, deleted ones included.
+    pub fn row_count(&self) -> u64 {
+        self.row_count
+    }
+}
+
+/// The indexes of a run and of one of its segments.
+type SegmentKey = (u32, u32);
+
+/// Descends from runs to segments to groups, always a fixed factor ahead of the segments chosen so far.
+pub(super) struct Router<'a> {
+    index: &'a IndexView,
+    rotated: &'a [f32],
+    /// The query for runs with the zero origin.
+    shared_query: QuantizedQuery,
+    /// The runs that are not expanded.
+    runs: Vec<(u32, CellShape)>,
+    /// The segments of expanded runs that are not expanded themselves.
+    segments: Vec<(SegmentKey, CellShape)>,
+    /// The expanded segments that are not chosen, with their groups.
+    frontier: Vec<(SegmentKey, Vec<CellShape>)>,
+    votes: FxHashMap<SegmentKey, Vec<Vote>>,
+    expanded_segment_count: usize,
+    chosen_count: usize,
+}
+
+impl<'a> Router<'a> {
+    pub fn new(index: &'a IndexView, rotated: &'a [f32]) -> Result<Self, FormatError> {
+        let mut router = Self {
+            index,
+            rotated,
+            shared_query: QuantizedQuery::new(rotated, &[], Cpu::detect()),
+            runs: Vec::with_capacity(index.runs.len()),
+            segments: Vec::new(),
+            frontier: Vec::new(),
+            votes: FxHashMap::default(),
+            expanded_segment_count: 0,
+            chosen_count: 0,
+        };
+        for (run_index, run) in (0..).zip(&index.runs) {
+            FormatError::ensure(
+                run.dimension == index.dimension,
+                &run.page,
+                "the run has a wrong dimension",
+            )?;
+            let shape = router.measure_cells(run, &run.cells, 0..1)[0];
+            router.runs.push((run_index, shape));
+        }
+        Ok(router)
+    }
+
+    fn measure_cells(&self, run: &RunTop, table: &CentroidTable, cells: Range<usize>) -> Vec<CellShape> {
+        let centered =
+            (!run.origin.is_empty()).then(|| QuantizedQuery::new(self.rotated, &run.origin, Cpu::detect()));
+        let mut shapes = Vec::with_capacity(cells.len());
+        let query = centered.as_ref().unwrap_or(&self.shared_query);
+        table.measure_cells(query, cells, |_, cell| shapes.push(CellShape::new(cell)));
+        shapes
+    }
+
+    /// Records votes for blocks of run `run_index`.
+    pub fn add_votes(&mut self, run_index: u32, votes: &[Vote]) {
+        let segments = self.index.runs[run_index as usize].segments();
+        for vote in votes {
+            let end = segments.partition_point(|segment| segment.first_block <= vote.block);
+            self.votes.entry((run_index, end.saturating_sub(1) as u32)).or_default().push(*vote);
+        }
+    }
+
+    /// Returns tasks for up to `count` further segments that are worth walking, given `bound` on the k-th distance.
+    pub fn choose_segments(
+        &mut self,
+        count: usize,
+        bound: f32,
+        parameters: &SearchParameters,
+    ) -> Vec<SegmentTask> {
+        self.expand_cells(self.chosen_count + count, bound);
+        let code_value = compute_exponential(parameters.min_log_odds);
+        let mut ranks = Vec::new();
+        for (index, (key, groups)) in self.frontier.iter().enumerate() {
+            let votes = self.votes.get(key).into_iter().flatten().map(|vote| vote.weight).sum();
+            let mut gain = parameters.vote_weight * estimate_voted_neighbors(votes);
+            let mut nearest = f32::INFINITY;
+            for group in groups {
+                let log_odds = group.compute_group_log_odds(bound);
+                gain += group.row_count as f32 * (compute_exponential(log_odds) - code_value).max(0.0);
+                nearest = nearest.min(group.get_rank(bound, log_odds));
+            }
+            if bound.is_infinite() {
+                ranks.push((get_sort_key(nearest), index));
+            } else if parameters.is_exhaustive || gain >= parameters.segment_cost * code_value {
+                ranks.push((get_sort_key(-gain), index));
+            }
+        }
+        keep_smallest(&mut ranks, count, |&rank| rank);
+        ranks.sort_unstable_by_key(|&(_, index)| std::cmp::Reverse(index));
+        self.chosen_count += ranks.len();
+        let keys = ranks.into_iter().map(|(_, index)| self.frontier.swap_remove(index).0);
+        let create_task = |key: SegmentKey| {
+            let work = Work::Walk(self.votes.remove(&key).unwrap_or_default());
+            SegmentTask { run_index: key.0, segment_index: key.1, work }
+        };
+        keys.map(create_task).collect()
+    }
+
+    /// Expands the best runs and segments, enough to choose `choice_count` segments in all.
+    fn expand_cells(&mut self, choice_count: usize, bound: f32) {
+        let runs = &self.index.runs;
+        let run_count =
+            (MIN_EXPANDED_RUN_COUNT + 2 * choice_count).saturating_sub(runs.len() - self.runs.len());
+        let lowest = f32::NEG_INFINITY;
+        for run_index in
+            take_best(&mut self.runs, run_count, bound, lowest, |_, run| run.compute_group_log_odds(bound))
+        {
+            let run = &runs[run_index as usize];
+            let shapes = self.measure_cells(run, &run.cells, 1..run.cells.len());
+            self.segments.extend((0..).map(|segment_index| (run_index, segment_index)).zip(shapes));
+        }
+        let total = MIN_EXPANDED_SEGMENT_COUNT + EXPANDED_SEGMENTS_PER_CHOICE * choice_count;
+        let count = total.saturating_sub(self.expanded_segment_count);
+        let compute_log_odds = |key: SegmentKey, segment: &CellShape| match self.votes.contains_key(&key) {
+            true => f32::INFINITY,
+            false => segment.compute_group_log_odds(bound),
+        };
+        for key in take_best(&mut self.segments, count, bound, lowest, compute_log_odds) {
+            let run = &runs[key.0 as usize];
+            let groups =
+                self.measure_cells(run, &run.groups, get_offset_range(&run.segment_offsets, key.1 as usize));
+            self.frontier.push((key, groups));
+            self.expanded_segment_count += 1;
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The owner's side of a search: runs tasks on segments.
+
+use pagevec_vector::{Cpu, Estimate, ScanLimit, Scanner};
+
+use super::bound::DistanceBound;
+use super::math::{get_sort_key, keep_smallest};
+use super::protocol::{Candidate, TaskReply, Work};
+use super::segment_walk::SegmentWalk;
+use super::{ScanQuery, ScanReply, SearchParameters, SegmentTask};
+use crate::{FormatError, ResolvedFilter, Segment, SegmentData};
+
+/// The most blocks that a flat scan covers with one value of the bound.
+const MAX_BATCH_BLOCK_COUNT: usize = 64;
+
+/// Runs each task on its segment. The result of a task does not depend on the other tasks.
+pub fn execute_scan(
+    query: &ScanQuery,
+    tasks: &[(SegmentTask, SegmentData)],
+) -> Result<ScanReply, FormatError> {
+    let mut scanners = Scanners::new(&query.rotated);
+    let execute = |(task, data): &(SegmentTask, SegmentData)| {
+        let mut reply =
+            TaskReply { run_index: task.run_index, segment_index: task.segment_index, ..Default::default() };
+        let mut scan = SegmentScan::new(query, data, query.bound.clone(), &mut scanners)?;
+        match &task.work {
+            _ if scan.matches_nothing() => {}
+            Work::Walk(_) if query.is_exhaustive() => scan.scan_all_blocks(),
+            Work::Walk(votes) => reply.votes = SegmentWalk::new(&mut scan, votes).run(),
+            Work::Enter => SegmentWalk::new(&mut scan, &[]).enter(),
+            Work::Estimate(positions) => scan.scan_positions(positions)?,
+            Work::Confirm(positions) => reply.confirmed_positions = scan.confirm_positions(positions)?,
+        }
+        reply.scanned_code_count = scan.scanned_code_count;
+        reply.candidates = scan.collect_candidates();
+        Ok(reply)
+    };
+    Ok(ScanReply { tasks: tasks.iter().map(execute).collect::<Result<_, _>>()? })
+}
+
+/// Quantizes a query once for all segments with the zero origin, and anew for each other segment.
+pub(super) struct Scanners<'a> {
+    rotated: &'a [f32],
+    shared: Option<Scanner>,
+    centered: Option<Scanner>,
+}
+
+impl<'a> Scanners<'a> {
+    pub fn new(rotated: &'a [f32]) -> Self {
+        Self { rotated, shared: None, centered: None }
+    }
+
+    fn prepare_scanner(&mut self, segment: &Segment) -> Result<&mut Scanner, FormatError> {
+        let has_dimension = segment.codes.dimension() == self.rotated.len();
+        FormatError::ensure(has_dimension, &segment.page, "the segment and the query differ in dimension")?;
+        let create_scanner = || Scanner::new(self.rotated, &segment.origin, Cpu::detect());
+        Ok(match segment.origin.is_empty() {
+            true => self.shared.get_or_insert_with(create_scanner),
+            false => self.centered.insert(create_scanner()),
+        })
+    }
+}
+
+/// The rows that one task has found in one segment.
+pub(super) struct SegmentScan<'a> {
+    pub query: &'a ScanQuery,
+    pub segment: &'a Segment,
+    pub scanner: &'a mut Scanner,
+    data: &'a SegmentData,
+    filter: Option<ResolvedFilter<'a>>,
+    pub bound: DistanceBound,
+    /// Live rows that match the filter and were near the bound when they were scanned.
+    pub pool: Vec<Estimate>,
+    pub scanned_code_count: u64,
+}
+
+impl<'a> SegmentScan<'a> {
+    pub fn new(
+        query: &'a ScanQuery,
+        data: &'a SegmentData,
+        bound: DistanceBound,
+        scanners: &'a mut Scanners,
+    ) -> Result<Self, FormatError> {
+        let filter = query.filter().map(|filter| data.resolve_filter(filter)).transpose()?;
+        let filter = filter.filter(|filter| !filter.matches_everything());
+        let (segment, scanner) = (&*data.segment, scanners.prepare_scanner(&data.segment)?);
+        Ok(Self { query, segment, scanner, data, filter, bound, pool: Vec::new(), scanned_code_count: 0 })
+    }
+
+    pub fn matches_nothing(&self) -> bool {
+        self.filter.as_ref().is_some_and(ResolvedFilter::matches_nothing)
+    }
+
+    pub fn get_limit(&self) -> ScanLimit {
+        self.query.get_candidate_limit(self.bound.get())
+    }
+
+    /// Adds the near rows of `blocks` to the pool and to the bound.
+    pub fn scan_blocks(&mut self, blocks: &[u32]) {
+        self.scan_selected_rows(blocks, |_, _| u64::MAX);
+    }
+
+    fn scan_selected_rows(&mut self, blocks: &[u32], select_rows: impl Fn(u32, u32) -> u64) {
+        let (start, limit) = (self.pool.len(), self.get_limit());
+        let select_matching_rows = |first_row: u32, row_count: u32| {
+            let evaluate =
+                |filter: &ResolvedFilter| filter.evaluate_word(first_row as usize, row_count as usize);
+            select_rows(first_row, row_count) & self.filter.as_ref().map_or(u64::MAX, evaluate)
+        };
+        self.scanned_code_count += self.scanner.scan_blocks(
+            &self.segment.codes,
+            blocks,
+            limit,
+            select_matching_rows,
+            &mut self.pool,
+        );
+        let first_position = self.segment.first_position();
+        self.pool.extract_if(start.., |row| self.data.is_deleted(first_position + row.row)).for_each(drop);
+        self.pool[start..].iter().for_each(|row| self.bound.insert(row.squared_distance, row.error));
+    }
+
+    /// Scans every block, in batches that start small so that the bound tightens early.
+    pub fn scan_all_blocks(&mut self) {
+        let blocks: Vec<u32> = (0..self.segment.codes.block_count() as u32).collect();
+        let (mut remaining, mut batch_size) = (blocks.as_slice(), 1);
+        while !remaining.is_empty() {
+            let (batch, rest) = remaining.split_at(batch_size.min(remaining.len()));
+            self.scan_blocks(batch);
+            (remaining, batch_size) = (rest, MAX_BATCH_BLOCK_COUNT.min(2 * batch_size));
+        }
+    }
+
+    fn find_rows(&self, positions: &[u32]) -> Result<Vec<u32>, FormatError> {
+        let segment = self.segment;
+        let rows: Vec<u32> =
+            positions.iter().map(|position| position.wrapping_sub(segment.first_position())).collect();
+        let are_inside = rows.iter().all(|&row| row < segment.row_count());
+        FormatError::ensure(are_inside, &segment.page, "a task names a position outside of the segment")?;
+        Ok(rows)
+    }
+
+    fn scan_positions(&mut self, positions: &[u32]) -> Result<(), FormatError> {
+        let rows = self.find_rows(positions)?;
+        let mut blocks: Vec<u32> =
+            rows.iter().map(|&row| self.segment.codes.find_block(row) as u32).collect();
+        blocks.dedup();
+        self.scan_selected_rows(&blocks, |first_row, row_count| {
+            let offsets = rows[rows.partition_point(|&row| row < first_row)..]
+                .iter()
+                .map(|row| row.wrapping_sub(first_row));
+            offsets.take_while(|&offset| offset < row_count).fold(0, |mask, offset| mask | (1 << offset))
+        });
+        Ok(())
+    }
+
+    fn confirm_positions(&self, positions: &[u32]) -> Result<Vec<u32>, FormatError> {
+        let is_match =
+            |row: u32| self.filter.as_ref().is_none_or(|filter| filter.evaluate_word(row as usize, 1) != 0);
+        let rows = positions.iter().zip(self.find_rows(positions)?);
+        let confirmed = rows.filter(|&(&position, row)| is_match(row) && !self.data.is_deleted(position));
+        Ok(confirmed.map(|(&position, _)| position).collect())
+    }
+
+    /// Returns the rows of the pool that are within the limit, with their ids and locations.
+    pub fn collect_candidates(&mut self) -> Vec<Candidate> {
+        let (segment, limit, parameters) = (self.segment, self.get_limit(), &self.query.parameters);
+        self.pool.retain(|row| limit.admits(row.squared_distance, row.error));
+        let max_count = parameters.get_max_candidate_count(self.bound.width());
+        keep_smallest(&mut self.pool, max_count, |row| {
+            (get_sort_key(row.squared_distance - row.error), row.row)
+        });
+        self.pool.iter().for_each(|row| segment.locations.prefetch_row(row.row as usize));
+        let create_candidate = |row: &Estimate| {
+            let (mut unit_count, mut addresses) = segment.locations.get(row.row as usize);
+            let storage_block =
+                parameters.is_beam.then(|| segment.find_storage_block(addresses[0])).flatten();
+            if let Some(block) = &storage_block {
+                (unit_count, addresses) = (block[1], &block[..1]);
+            }
+            Candidate {
+                source: 0,
+                position: segment.first_position() + row.row,
+                id: segment.ids().get(row.row as usize),
+                estimate: row.squared_distance,
+                error: row.error,
+                unit_count,
+                addresses: addresses.into(),
+            }
+        };
+        let mut candidates = self.pool.iter().map(create_candidate).collect();
+        limit_candidates(&mut candidates, parameters, self.bound.width());
+        candidates
+    }
+}
+
+/// Sorts `candidates` by their optimistic distance and bounds their number, however many rows are duplicates.
+pub(super) fn limit_candidates(candidates: &mut Vec<Candidate>, parameters: &SearchParameters, width: usize) {
+    let get_key = |row: &Candidate| (get_sort_key(row.estimate - row.error), row.error.to_bits());
+    candidates.sort_unstable_by(|left, right| {
+        get_key(left)
+            .cmp(&get_key(right))
+            .then_with(|| (&left.id, left.source).cmp(&(&right.id, right.source)))
+    });
+    // Equal estimates come from equal vectors, of which only those with the smallest ids can be returned.
+    let max_tie_count = if parameters.is_exhaustive { width + 64 } else { width };
+    let (mut previous_key, mut tie_count) = (None, 0);
+    candidates.retain(|candidate| {
+        let key = Some(get_key(candidate));
+        tie_count = if std::mem::replace(&mut previous_key, key) == key { tie_count + 1 } else { 1 };
+        tie_count <= max_tie_count
+    });
+    candidates.truncate(parameters.get_max_candidate_count(width));
+}

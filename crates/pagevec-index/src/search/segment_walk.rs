@@ -1,0 +1,171 @@
+//! The best-first walk over the blocks of one segment.
+
+use pagevec_vector::prefetch;
+
+use super::math::{get_sort_key, keep_smallest};
+use super::model::{CellShape, compute_vote_log_odds, compute_voter_weight};
+use super::protocol::Vote;
+use super::segment_scan::SegmentScan;
+use crate::format::get_offset_range;
+
+/// The number of blocks in the first batch. Each batch doubles it.
+const FIRST_BATCH_BLOCK_COUNT: usize = 4;
+/// One group is expanded per this many blocks of a batch.
+const BLOCKS_PER_EXPANDED_GROUP: usize = 2;
+/// Rows whose votes weigh less than this leave the pool.
+const MIN_VOTER_WEIGHT: f32 = 0.05;
+/// The most votes that a reply carries for other segments.
+const MAX_OUTWARD_VOTE_COUNT: usize = 96;
+
+/// The state of a walk. A block is measured when its group is expanded or when it gets a vote.
+pub(super) struct SegmentWalk<'a, 'b> {
+    scan: &'a mut SegmentScan<'b>,
+    /// The groups that are not expanded.
+    groups: Vec<(u32, CellShape)>,
+    /// The blocks that are measured and not scanned.
+    frontier: Vec<(u32, CellShape)>,
+    is_measured: Vec<bool>,
+    incoming_votes: &'a [Vote],
+    /// The votes of the current round, per block.
+    votes: Vec<f32>,
+}
+
+impl<'a, 'b> SegmentWalk<'a, 'b> {
+    pub fn new(scan: &'a mut SegmentScan<'b>, incoming_votes: &'a [Vote]) -> Self {
+        let (table, block_count) = (&scan.segment.groups, scan.segment.codes.block_count());
+        let mut groups = Vec::with_capacity(table.len());
+        table.measure_cells(scan.scanner.query(), 0..table.len(), |group, cell| {
+            groups.push((group as u32, CellShape::new(cell)));
+        });
+        let (is_measured, votes) = (vec![false; block_count], vec![0.0; block_count]);
+        Self { scan, groups, frontier: Vec::new(), is_measured, incoming_votes, votes }
+    }
+
+    /// Scans blocks until none is likely enough to hold a neighbor. Returns the votes for other segments.
+    pub fn run(mut self) -> Vec<Vote> {
+        let mut batch_size = FIRST_BATCH_BLOCK_COUNT;
+        loop {
+            let has_expanded = self.expand_groups(batch_size / BLOCKS_PER_EXPANDED_GROUP);
+            self.count_votes();
+            let blocks = self.take_blocks(batch_size);
+            if blocks.is_empty() && !has_expanded {
+                return self.collect_outward_votes();
+            }
+            self.scan.scan_blocks(&blocks);
+            batch_size = batch_size.saturating_mul(2);
+        }
+    }
+
+    /// Scans only the nearest block.
+    pub fn enter(mut self) {
+        self.expand_groups(FIRST_BATCH_BLOCK_COUNT);
+        let blocks = self.take_blocks(1);
+        self.scan.scan_blocks(&blocks);
+    }
+
+    /// Measures the blocks of up to `count` groups, and returns whether any group was likely enough.
+    fn expand_groups(&mut self, count: usize) -> bool {
+        let (bound, min_log_odds) = (self.scan.bound.get(), self.scan.query.parameters.min_log_odds);
+        let groups = take_best(&mut self.groups, count, bound, min_log_odds, |_, shape| {
+            shape.compute_group_log_odds(bound)
+        });
+        for &group in &groups {
+            self.measure_blocks(get_offset_range(&self.scan.segment.group_offsets, group as usize));
+        }
+        !groups.is_empty()
+    }
+
+    fn measure_blocks(&mut self, blocks: std::ops::Range<usize>) {
+        self.scan.segment.codes.centroids().measure_cells(
+            self.scan.scanner.query(),
+            blocks,
+            |block, cell| {
+                if !std::mem::replace(&mut self.is_measured[block], true) {
+                    self.frontier.push((block as u32, CellShape::new(cell)));
+                }
+            },
+        );
+    }
+
+    /// Calls `visit` with every vote of the pool's rows. Their weights depend on the current bound.
+    fn visit_votes(scan: &SegmentScan, mut visit: impl FnMut(Vote)) {
+        let (bound, exits) = (scan.bound.get(), &scan.segment.exits);
+        if scan.query.parameters.vote_weight > 0.0 && scan.bound.is_full() {
+            scan.pool.iter().for_each(|row| prefetch(exits.get_entries(row.row)));
+            for row in &scan.pool {
+                let weight = compute_voter_weight(row.squared_distance, bound);
+                exits.get_blocks(row.row).for_each(|block| visit(Vote { block, weight }));
+            }
+        }
+    }
+
+    fn count_votes(&mut self) {
+        let limit = self.scan.get_limit();
+        self.scan.pool.retain(|row| {
+            limit.admits(row.squared_distance, row.error)
+                || compute_voter_weight(row.squared_distance, limit.squared_distance) >= MIN_VOTER_WEIGHT
+        });
+        self.votes.fill(0.0);
+        let (first_block, mut unmeasured) = (self.scan.segment.first_block, Vec::new());
+        let mut count_vote = |vote: Vote| {
+            let block = vote.block.wrapping_sub(first_block) as usize;
+            if let Some(total) = self.votes.get_mut(block) {
+                if *total == 0.0 && !self.is_measured[block] {
+                    unmeasured.push(block);
+                }
+                *total += vote.weight;
+            }
+        };
+        self.incoming_votes.iter().copied().for_each(&mut count_vote);
+        Self::visit_votes(self.scan, count_vote);
+        unmeasured.into_iter().for_each(|block| self.measure_blocks(block..block + 1));
+    }
+
+    fn take_blocks(&mut self, count: usize) -> Vec<u32> {
+        let (bound, parameters) = (self.scan.bound.get(), &self.scan.query.parameters);
+        take_best(&mut self.frontier, count, bound, parameters.min_log_odds, |block, shape| {
+            let vote_log_odds = parameters.vote_weight * compute_vote_log_odds(self.votes[block as usize]);
+            shape.compute_block_log_odds(bound) + vote_log_odds
+        })
+    }
+
+    fn collect_outward_votes(&self) -> Vec<Vote> {
+        let (first_block, mut votes) = (self.scan.segment.first_block, Vec::new());
+        Self::visit_votes(self.scan, |vote| {
+            if vote.block.wrapping_sub(first_block) as usize >= self.votes.len() {
+                votes.push(vote);
+            }
+        });
+        votes.sort_by_key(|vote| vote.block);
+        votes.dedup_by(|vote, total| {
+            let is_same_block = vote.block == total.block;
+            total.weight += if is_same_block { vote.weight } else { 0.0 };
+            is_same_block
+        });
+        keep_smallest(&mut votes, MAX_OUTWARD_VOTE_COUNT, |vote| (get_sort_key(-vote.weight), vote.block));
+        votes
+    }
+}
+
+/// Removes from `cells` up to `count` of those whose log-odds reach `min_log_odds`, and returns them best first.
+pub(super) fn take_best<T: Copy>(
+    cells: &mut Vec<(T, CellShape)>,
+    count: usize,
+    bound: f32,
+    min_log_odds: f32,
+    compute_log_odds: impl Fn(T, &CellShape) -> f32,
+) -> Vec<T> {
+    let mut ranks = Vec::new();
+    for (index, (cell, shape)) in cells.iter().enumerate() {
+        let log_odds = compute_log_odds(*cell, shape);
+        if log_odds >= min_log_odds || bound.is_infinite() {
+            ranks.push((i64::from(get_sort_key(shape.get_rank(bound, log_odds))) << 32) | index as i64);
+        }
+    }
+    keep_smallest(&mut ranks, count, |&rank| rank);
+    let mut indexes: Vec<usize> = ranks.into_iter().map(|rank| rank as u32 as usize).collect();
+    let best = indexes.iter().map(|&index| cells[index].0).collect();
+    indexes.sort_unstable();
+    indexes.into_iter().rev().for_each(|index| _ = cells.swap_remove(index));
+    best
+}

@@ -1,0 +1,113 @@
+//! The coordinator's side of the in-memory walk: stages of segment tasks, each with a tighter bound.
+
+use std::sync::Arc;
+
+use super::bound::DistanceBound;
+use super::protocol::{Candidate, RowKey, TaskReply, Work};
+use super::router::Router;
+use super::segment_scan::limit_candidates;
+use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SegmentTask};
+use crate::FormatError;
+
+/// The most segments in each stage; the last entry repeats. The first stage only has to find a bound.
+const STAGE_SEGMENT_COUNTS: [usize; 5] = [1, 16, 64, 256, 1_024];
+
+/// The candidates that a walk over the runs, or a scan of the log after it, has found.
+#[derive(Clone, Debug)]
+pub(super) struct Candidates {
+    pub rows: Vec<Candidate>,
+    pub bound: DistanceBound,
+    /// Only the counts of scan work are set.
+    pub work: SearchOutput,
+}
+
+impl Candidates {
+    pub fn new(bound: DistanceBound) -> Self {
+        Self { rows: Vec::new(), bound, work: SearchOutput::default() }
+    }
+
+    /// Drops the rows that the bound rules out, and sorts the others.
+    pub fn prune(&mut self, query: &ScanQuery) {
+        let limit = query.get_candidate_limit(self.bound.get());
+        self.rows.retain(|row| limit.admits(row.estimate, row.error));
+        limit_candidates(&mut self.rows, &query.parameters, self.bound.width());
+    }
+}
+
+/// Walks the runs until no further segment is worth a task. `query` has an empty bound.
+pub(super) async fn walk_runs<B: SearchBackend>(
+    index: &IndexView,
+    query: &ScanQuery,
+    backend: &B,
+) -> Result<Candidates, B::Error> {
+    let mut router = Router::new(index, &query.rotated)?;
+    let mut found = Candidates::new(query.bound.clone());
+    loop {
+        let count =
+            STAGE_SEGMENT_COUNTS[(found.work.scan_stages as usize).min(STAGE_SEGMENT_COUNTS.len() - 1)];
+        let tasks = router.choose_segments(count, found.bound.get(), &query.parameters);
+        if tasks.is_empty() {
+            return Ok(found);
+        }
+        let stage_query = ScanQuery { bound: found.bound.clone(), ..query.clone() };
+        for mut reply in run_stage(index, stage_query, tasks, backend, &mut found.work).await? {
+            router.add_votes(reply.run_index, &reply.votes);
+            reply.candidates.iter().for_each(|row| found.bound.insert(row.estimate, row.error));
+            found.rows.append(&mut reply.candidates);
+        }
+        found.prune(query);
+    }
+}
+
+/// Runs `tasks`, adds their cost to `work`, and returns one reply per task in the order of the segments.
+pub(super) async fn run_stage<B: SearchBackend>(
+    index: &IndexView,
+    query: ScanQuery,
+    mut tasks: Vec<SegmentTask>,
+    backend: &B,
+    work: &mut SearchOutput,
+) -> Result<Vec<TaskReply>, B::Error> {
+    if tasks.is_empty() {
+        return Ok(Vec::new());
+    }
+    tasks.sort_unstable_by_key(|task| (task.run_index, task.segment_index));
+    let keys: Vec<(u32, u32)> = tasks.iter().map(|task| (task.run_index, task.segment_index)).collect();
+    let replies = backend.scan(Arc::new(query), tasks).await?;
+    let mut replies: Vec<TaskReply> = replies.into_iter().flat_map(|reply| reply.tasks).collect();
+    replies.sort_unstable_by_key(|reply| (reply.run_index, reply.segment_index));
+    if !replies.iter().map(|reply| (reply.run_index, reply.segment_index)).eq(keys.iter().copied()) {
+        let message = format!("{} scan replies do not match their {} tasks", replies.len(), keys.len());
+        return Err(FormatError::new(&index.runs()[keys[0].0 as usize].page, message).into());
+    }
+    work.scan_stages += 1;
+    work.segment_task_count += keys.len() as u32;
+    for reply in &mut replies {
+        work.scanned_code_count += reply.scanned_code_count;
+        reply.candidates.iter_mut().for_each(|candidate| candidate.source = reply.run_index);
+    }
+    Ok(replies)
+}
+
+/// Returns one task for each segment that has any of the rows of runs at `keys`.
+pub(super) fn create_row_tasks(
+    index: &IndexView,
+    mut keys: Vec<RowKey>,
+    create_work: fn(Vec<u32>) -> Work,
+) -> Result<Vec<SegmentTask>, FormatError> {
+    keys.sort_unstable();
+    keys.dedup();
+    let find_segment = |&(run_index, position): &RowKey| {
+        (run_index, index.runs()[run_index as usize].find_segment(position))
+    };
+    let create_task = |keys: &[RowKey]| match find_segment(&keys[0]) {
+        (run_index, Some(segment_index)) => {
+            let work = create_work(keys.iter().map(|key| key.1).collect());
+            Ok(SegmentTask { run_index, segment_index: segment_index as u32, work })
+        }
+        (run_index, None) => {
+            let message = format!("a record names position {}, which the run does not have", keys[0].1);
+            Err(FormatError::new(&index.runs()[run_index as usize].page, message))
+        }
+    };
+    keys.chunk_by(|left, right| find_segment(left) == find_segment(right)).map(create_task).collect()
+}
