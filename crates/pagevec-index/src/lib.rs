@@ -4,7 +4,9 @@ pub mod build;
 pub mod format;
 pub mod rows;
 pub mod search;
+pub mod select;
 
 pub use format::*;
 pub use rows::*;
 pub use search::*;
+pub use select::*;

@@ -64,12 +64,12 @@ impl IdColumn {
     }
 
     /// The indexes of the smallest and the largest id of a column that is not empty.
-    pub(crate) fn get_bounds(&self) -> (usize, usize) {
+    pub(in crate::rows) fn get_bounds(&self) -> (usize, usize) {
         self.bounds
     }
 
     /// Tests 1 to 64 rows for `low <= id <= high`.
-    pub(crate) fn match_range(&self, rows: Range<usize>, low: Key<'_>, high: Key<'_>) -> u64 {
+    pub(in crate::rows) fn match_range(&self, rows: Range<usize>, low: Key<'_>, high: Key<'_>) -> u64 {
         match (&self.keys, low, high) {
             (KeyArray::Numbers(numbers), Key::Number(low), Key::Number(high)) => {
                 numbers.match_range(rows, low, high)
@@ -77,6 +77,13 @@ impl IdColumn {
             (keys, ..) if low == high => collect_mask(rows.map(|index| keys.get(index) == low)),
             (keys, ..) => collect_mask(rows.map(|index| (low..=high).contains(&keys.get(index)))),
         }
+    }
+
+    /// Tests 1 to 64 rows for `id <= cutoff`, or for `id >= cutoff` if `descending`.
+    pub(crate) fn match_up_to(&self, rows: Range<usize>, cutoff: Key<'_>, descending: bool) -> u64 {
+        let (min, max) = (self.get_key(self.bounds.0), self.get_key(self.bounds.1));
+        let (low, high) = if descending { (cutoff, max) } else { (min, cutoff) };
+        if low <= high { self.match_range(rows, low, high) } else { 0 }
     }
 
     /// Tests 1 to 64 rows for membership in `set`.

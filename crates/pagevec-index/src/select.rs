@@ -1,0 +1,149 @@
+//! Queries without a vector: counting, locating and listing the rows that match a filter.
+//!
+//! They use only the id and attribute columns, so they read no row records.
+
+use serde::{Deserialize, Serialize};
+
+use crate::rows::{Key, iterate_set_bits};
+use crate::{Extent, Filter, FormatError, RowId, SegmentData};
+
+/// What to return about the matching rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SelectMode {
+    /// Only their number.
+    Count,
+    /// All of them, ordered by run and position. The caller's filter must bound their number.
+    Positions,
+    /// The `limit` rows with the smallest ids, or the largest if `descending`, in that order.
+    FirstById { limit: usize, descending: bool },
+}
+
+/// A query over the live rows of some segments.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SelectQuery {
+    /// `None` matches every row.
+    pub filter: Option<Filter>,
+    pub mode: SelectMode,
+}
+
+/// A matching row.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SelectMatch {
+    pub id: RowId,
+    pub run_id: u128,
+    pub position: u32,
+    /// The row's primary record.
+    pub record: Extent,
+}
+
+/// The answer of one or more segments.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SelectReply {
+    /// The number of matching rows, in every mode and whatever the limit.
+    pub count: u64,
+    pub matches: Vec<SelectMatch>,
+}
+
+impl SelectReply {
+    /// Combines the replies of disjoint sets of segments. The result does not depend on their order.
+    pub fn merge(replies: impl IntoIterator<Item = Self>, mode: &SelectMode) -> Self {
+        let mut merged = Self::default();
+        for mut reply in replies {
+            merged.count += reply.count;
+            merged.matches.append(&mut reply.matches);
+        }
+        merged.matches.sort_by_key(|row| (row.run_id, row.position));
+        if let SelectMode::FirstById { limit, descending } = *mode {
+            merged.matches.sort_by(
+                |left, right| if descending { right.id.cmp(&left.id) } else { left.id.cmp(&right.id) },
+            );
+            merged.matches.truncate(limit);
+        }
+        merged
+    }
+}
+
+/// A row as its id, the index of its segment, and its index in that segment.
+type Candidate<'a> = (Key<'a>, usize, usize);
+
+/// Runs `query` on `segments`.
+pub fn execute_select(query: &SelectQuery, segments: &[SegmentData]) -> Result<SelectReply, FormatError> {
+    let (mut count, mut mask) = (0, Vec::new());
+    let mut candidates: Vec<Candidate> = Vec::new();
+    // Once `limit` candidates are known, no id beyond the last of them can be in the answer.
+    let mut cutoff = None;
+    for (segment_index, data) in segments.iter().enumerate() {
+        compute_live_matches(data, query.filter.as_ref(), &mut mask)?;
+        count += count_set_bits(&mask);
+        if matches!(query.mode, SelectMode::Count | SelectMode::FirstById { limit: 0, .. }) {
+            continue;
+        }
+        let ids = data.segment.ids();
+        for (word_index, &word) in mask.iter().enumerate().filter(|(_, word)| **word != 0) {
+            let rows = word_index * 64..ids.len().min(word_index * 64 + 64);
+            let within_cutoff = match (query.mode, cutoff) {
+                (SelectMode::FirstById { descending, .. }, Some(cutoff)) => {
+                    ids.match_up_to(rows.clone(), cutoff, descending)
+                }
+                _ => u64::MAX,
+            };
+            let matching_rows = iterate_set_bits(word & within_cutoff).map(|offset| rows.start + offset);
+            candidates.extend(matching_rows.map(|row| (ids.get_key(row), segment_index, row)));
+            if let SelectMode::FirstById { limit, descending } = query.mode
+                && candidates.len() / 2 >= limit
+            {
+                let order = |left: &Candidate, right: &Candidate| {
+                    if descending { right.cmp(left) } else { left.cmp(right) }
+                };
+                cutoff = Some(candidates.select_nth_unstable_by(limit - 1, order).1.0);
+                candidates.truncate(limit);
+            }
+        }
+    }
+    let matches = candidates.into_iter().map(|(_, segment_index, row)| {
+        let segment = &segments[segment_index].segment;
+        let position = segment.first_position() + row as u32;
+        SelectMatch {
+            id: segment.ids().get(row),
+            run_id: segment.run_id(),
+            position,
+            record: segment.get_record(row),
+        }
+    });
+    Ok(SelectReply::merge([SelectReply { count, matches: matches.collect() }], &query.mode))
+}
+
+fn count_set_bits(mask: &[u64]) -> u64 {
+    mask.iter().map(|word| u64::from(word.count_ones())).sum()
+}
+
+/// Replaces `mask` with one bit per row, or with nothing if the filter rules out the whole segment.
+fn compute_live_matches(
+    data: &SegmentData,
+    filter: Option<&Filter>,
+    mask: &mut Vec<u64>,
+) -> Result<(), FormatError> {
+    let (first_position, row_count) = (data.segment.first_position(), data.segment.row_count());
+    let all_rows = Filter::And(Vec::new());
+    let filter = data.resolve_filter(filter.unwrap_or(&all_rows))?;
+    filter.evaluate(0..if filter.matches_nothing() { 0 } else { row_count as usize }, mask);
+    if data.deleted.is_empty() {
+        return Ok(());
+    }
+    // Few matches are looked up in the deleted positions; otherwise those positions are iterated.
+    if count_set_bits(mask) <= mask.len() as u64 {
+        for (word, word_position) in mask.iter_mut().zip((first_position..).step_by(64)) {
+            let deleted =
+                iterate_set_bits(*word).filter(|&offset| data.is_deleted(word_position + offset as u32));
+            *word = deleted.fold(*word, |word, offset| word & !(1 << offset));
+        }
+    } else {
+        for position in
+            data.deleted.iter().flat_map(|bitmap| bitmap.range(first_position..first_position + row_count))
+        {
+            let row = (position - first_position) as usize;
+            mask[row / 64] &= !(1 << (row % 64));
+        }
+    }
+    Ok(())
+}
