@@ -1,0 +1,171 @@
+//! The behavior that the protocol requires of a store, checked against each available one.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use object_store::memory::InMemory;
+use pagevec_storage::Priority::{Background, Head, Query};
+use pagevec_storage::{
+    Credentials, Environment, Store, StoreConfig, StoreError, SwapOutcome, retry_on_corruption, seal, unseal,
+};
+use pagevec_store::{StoreOptions, TestStore};
+
+async fn connect(endpoint: String, bucket: &str, credentials: Credentials) -> Result<Store, StoreError> {
+    let environment = Environment::system(1);
+    let url = format!("s3://{bucket}/contract/{:016x}", environment.random_u64());
+    Store::connect(&StoreConfig::new(url, Some(endpoint), credentials), environment).await
+}
+
+async fn connect_to_test_store(server: &TestStore, bucket: &str) -> Result<Store, StoreError> {
+    connect(server.endpoint(), bucket, Credentials::from_keys("test", "test")).await
+}
+
+async fn list_keys(
+    store: &Store,
+    directory: &str,
+    start_after: Option<&str>,
+    limit: Option<usize>,
+) -> Vec<String> {
+    let entries = store.list(directory, start_after, limit, Background).await.unwrap();
+    entries.into_iter().map(|entry| entry.key).collect()
+}
+
+async fn check_contract(store: &Store) {
+    store.verify_conditional_writes().await.unwrap();
+    check_reads(store).await;
+    check_swaps(store).await;
+    check_concurrent_increments(store).await;
+    check_listings(store).await;
+    store.delete(list_keys(store, "", None, None).await).await.unwrap();
+    assert_eq!(list_keys(store, "", None, None).await, [""; 0]);
+}
+
+async fn check_reads(store: &Store) {
+    let object: Bytes = (0..20_000_000u32).map(|index| (index % 251) as u8).collect();
+    let (key, length) = ("reads/a b+c=%41.bin", object.len());
+    store.put(key, object.clone(), Background).await.unwrap();
+    for range in [0..1, 5..5, 1000..400_000, length - 1..length, 3..length] {
+        let bytes = store.get_range(key, range.start as u64..range.end as u64, Query).await.unwrap();
+        assert!(bytes == object[range.clone()], "range {range:?} differs");
+    }
+    assert!(
+        store.get_range(key, length as u64 - 1..length as u64 + 1, Query).await.unwrap_err().is_corrupt()
+    );
+    let error = store.get_range("reads/missing", 0..1, Query).await.unwrap_err();
+    assert_eq!(error, StoreError::NotFound { key: "reads/missing".to_owned() });
+    assert_eq!(store.get("reads/missing", Head).await, Ok(None));
+    store.put("reads/empty", Bytes::new(), Head).await.unwrap();
+    assert_eq!(store.get("reads/empty", Head).await.unwrap().unwrap().0, "");
+    assert!(matches!(store.get("reads/../other", Head).await, Err(StoreError::Configuration { .. })));
+}
+
+async fn check_swaps(store: &Store) {
+    let SwapOutcome::Applied(first) = store.swap("head", "1".into(), None).await else {
+        panic!("create failed")
+    };
+    assert_eq!(store.get("head", Head).await, Ok(Some(("1".into(), first.clone()))));
+    assert_eq!(store.swap("head", "2".into(), None).await, SwapOutcome::Conflict);
+    assert!(
+        matches!(store.swap("head", "3".into(), Some(&first)).await, SwapOutcome::Applied(next) if next != first)
+    );
+    assert_eq!(store.swap("head", "4".into(), Some(&first)).await, SwapOutcome::Conflict);
+    assert_eq!(store.get("head", Head).await.unwrap().unwrap().0, "3");
+    assert_eq!(store.swap("missing", "5".into(), Some(&first)).await, SwapOutcome::Conflict);
+    assert_eq!(store.get("missing", Head).await, Ok(None));
+}
+
+/// Each writer appends its id to a list until it finds the id there. A lost update would drop an id.
+async fn check_concurrent_increments(store: &Store) {
+    let read_list = async || match store.get("list", Head).await.unwrap() {
+        Some((bytes, version)) => (unseal::<Vec<u32>>("list", &bytes).unwrap(), Some(version)),
+        None => (Vec::new(), None),
+    };
+    let append_id = async |id| loop {
+        let (mut list, version) = read_list().await;
+        if list.contains(&id) {
+            break;
+        }
+        list.push(id);
+        store.swap("list", seal("list", &list), version.as_ref()).await;
+    };
+    join_all((0..20).map(append_id)).await;
+    let mut list = read_list().await.0;
+    list.sort_unstable();
+    assert_eq!(list, Vec::from_iter(0..20));
+}
+
+async fn check_listings(store: &Store) {
+    let keys: Vec<String> = (0..1100).map(|index| format!("listing/{:02}/{index:04}", index / 100)).collect();
+    for batch in keys.chunks(50) {
+        try_join_all(batch.iter().map(|key| store.put(key, "abc".into(), Background))).await.unwrap();
+    }
+    store.put("listing-sibling/a", "abc".into(), Background).await.unwrap();
+    assert_eq!(list_keys(store, "listing", None, None).await, keys);
+    assert_eq!(list_keys(store, "listing/", Some(&keys[7]), Some(1001)).await, keys[8..1009]);
+    assert_eq!(list_keys(store, "listing/10", None, None).await, keys[1000..]);
+    assert_eq!(list_keys(store, "absent", None, None).await, [""; 0]);
+
+    let before = store.list("listing", None, Some(1), Head).await.unwrap().remove(0);
+    assert!(
+        before.size == 3 && before.last_modified_ms.abs_diff(store.environment().now_unix_ms()) < 3_600_000
+    );
+    store.put(&keys[0], "xyz".into(), Background).await.unwrap();
+    assert_ne!(store.list("listing", None, Some(1), Head).await.unwrap()[0].version, before.version);
+
+    store.delete([&keys[1..], &["listing/missing".to_owned()]].concat()).await.unwrap();
+    assert_eq!(list_keys(store, "listing", None, None).await, keys[..1]);
+}
+
+#[tokio::test]
+async fn in_memory_store_meets_the_contract() {
+    check_contract(&Store::new(Arc::new(InMemory::new()), Environment::system(1))).await;
+}
+
+#[tokio::test]
+async fn test_store_meets_the_contract() {
+    let server = TestStore::start(StoreOptions::default()).unwrap();
+    check_contract(&connect_to_test_store(&server, "pagevec").await.unwrap()).await;
+}
+
+#[tokio::test]
+#[ignore = "requires an S3 server at PAGEVEC_TEST_ENDPOINT"]
+async fn external_store_meets_the_contract() {
+    let endpoint = std::env::var("PAGEVEC_TEST_ENDPOINT").expect("PAGEVEC_TEST_ENDPOINT is not set");
+    let read_variable =
+        |name: &str, default: &str| std::env::var(name).unwrap_or_else(|_| default.to_owned());
+    let credentials = Credentials::from_keys(
+        read_variable("PAGEVEC_TEST_ACCESS_KEY_ID", "test"),
+        read_variable("PAGEVEC_TEST_SECRET_ACCESS_KEY", "test"),
+    );
+    let bucket = read_variable("PAGEVEC_TEST_BUCKET", "pagevec");
+    check_contract(&connect(endpoint, &bucket, credentials).await.unwrap()).await;
+}
+
+#[tokio::test]
+async fn missing_bucket_is_refused_at_startup() {
+    let server = TestStore::start(StoreOptions::default()).unwrap();
+    let error = connect_to_test_store(&server, "absent").await.err().unwrap();
+    assert!(matches!(error, StoreError::Configuration { .. }), "{error}");
+}
+
+#[tokio::test]
+async fn injected_faults_never_reach_a_reader() {
+    let server = TestStore::start(StoreOptions::default()).unwrap();
+    let store = connect_to_test_store(&server, "pagevec").await.unwrap();
+    let value = vec![7u8; 100_000];
+    let sealed = seal("part", &value);
+    server.configure(|settings| {
+        (settings.error_rate, settings.applied_error_rate, settings.conflict_rate) = (0.1, 0.1, 0.1);
+    });
+    store.put("part", sealed.clone(), Background).await.unwrap();
+    check_concurrent_increments(&store).await;
+    server.configure(|settings| (settings.cut_body_rate, settings.corrupt_rate) = (0.1, 0.01));
+    for _ in 0..500 {
+        let read = || async {
+            unseal::<Vec<u8>>("part", &store.get_range("part", 0..sealed.len() as u64, Query).await?)
+        };
+        assert!(retry_on_corruption(StoreError::is_corrupt, read).await.unwrap() == value);
+    }
+    assert!(server.get_stats().total.fault_count > 0);
+}
