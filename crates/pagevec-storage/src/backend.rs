@@ -34,13 +34,16 @@ pub struct ObjectEntry {
 
 pub(crate) struct Backend {
     pub client: Arc<dyn ObjectStore>,
+    /// Replaces `client` for range reads.
+    pub range_client: Option<Arc<dyn ObjectStore>>,
     /// Empty, or ends with a slash.
     pub prefix: String,
 }
 
 impl Backend {
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let result = self.client.get_range(&self.resolve_key(key)?, range.clone()).await;
+        let client = self.range_client.as_ref().unwrap_or(&self.client);
+        let result = client.get_range(&self.resolve_key(key)?, range.clone()).await;
         let bytes = result.map_err(|error| classify_error(key, &error))?;
         if bytes.len() as u64 != range.end - range.start {
             let message = format!("the range {range:?} returned {} bytes", bytes.len());

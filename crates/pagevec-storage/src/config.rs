@@ -5,11 +5,17 @@ use std::time::Duration;
 
 use object_store::aws::AmazonS3Builder;
 use object_store::azure::MicrosoftAzureBuilder;
-use object_store::client::HttpConnector;
+use object_store::client::{HttpClient, HttpConnector};
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use crate::StoreError;
+use crate::backend::Backend;
+use crate::range_client::{build_range_client, variant};
+
+pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+type Client = Arc<dyn ObjectStore>;
 
 /// The source of the store's credentials.
 #[derive(Clone)]
@@ -63,67 +69,97 @@ impl StoreConfig {
         Self { url: url.into(), endpoint, region: None, credentials, block_cache_bytes: 0 }
     }
 
-    /// Returns the client, and the key prefix, which is empty or ends with a slash. Sends no request.
-    pub(crate) fn build_client(
+    /// Creates the provider's client without sending a request. If `range_transport` is given, S3 range reads use
+    /// it. All other requests use `connector`.
+    pub(crate) fn build_backend(
         &self,
         connector: impl HttpConnector,
-    ) -> Result<(Arc<dyn ObjectStore>, String), StoreError> {
+        range_transport: Option<HttpClient>,
+    ) -> Result<Backend, StoreError> {
         let (scheme, bucket, prefix) = self.parse_url()?;
-        self.check_endpoint()?;
-        let keys = match &self.credentials {
-            Credentials::Static { access_key_id, secret_access_key, .. }
-                if access_key_id.is_empty() || secret_access_key.is_empty() =>
-            {
-                return Err(self.describe_error("the access key id or the secret access key is empty"));
-            }
-            Credentials::Static { access_key_id, secret_access_key, session_token } => {
-                Some((access_key_id, secret_access_key, session_token))
-            }
-            Credentials::Ambient => None,
-        };
-        // The crate would resend a conditional PUT after a 5xx, and report its own write as a conflict.
-        let retry = RetryConfig { max_retries: 0, ..RetryConfig::default() };
-        let options = ClientOptions::new()
-            .with_allow_http(self.endpoint.is_some())
-            .with_connect_timeout(Duration::from_secs(2))
-            .with_timeout_disabled();
-        let client: object_store::Result<Arc<dyn ObjectStore>> = match (scheme, keys) {
-            ("s3", keys) => {
-                let mut builder = match keys {
-                    Some((id, secret, token)) => token.iter().fold(
-                        AmazonS3Builder::new().with_access_key_id(id).with_secret_access_key(secret),
-                        AmazonS3Builder::with_token,
-                    ),
-                    None => AmazonS3Builder::from_env(),
-                };
-                builder = self.endpoint.iter().fold(builder, AmazonS3Builder::with_endpoint);
-                builder = self.region.iter().fold(builder, AmazonS3Builder::with_region);
-                let builder = builder.with_bucket_name(bucket).with_retry(retry).with_client_options(options);
-                builder.with_http_connector(connector).build().map(|client| Arc::new(client) as _)
-            }
-            ("gs", None) => {
-                let builder = GoogleCloudStorageBuilder::from_env();
-                let builder = self.endpoint.iter().fold(builder, |builder, url| builder.with_base_url(url));
-                let builder = builder.with_bucket_name(bucket).with_retry(retry).with_client_options(options);
-                builder.with_http_connector(connector).build().map(|client| Arc::new(client) as _)
-            }
-            ("gs", Some(_)) => return Err(self.describe_error("gs:// requires ambient credentials")),
-            ("az", keys) => {
-                let builder = keys.map_or_else(MicrosoftAzureBuilder::from_env, |(account, key, _)| {
-                    MicrosoftAzureBuilder::new().with_account(account).with_access_key(key)
-                });
-                let builder =
-                    self.endpoint.iter().cloned().fold(builder, MicrosoftAzureBuilder::with_endpoint);
-                let builder =
-                    builder.with_container_name(bucket).with_retry(retry).with_client_options(options);
-                builder.with_http_connector(connector).build().map(|client| Arc::new(client) as _)
-            }
+        self.check_settings(scheme)?;
+        let clients = match scheme {
+            "s3" => self.build_s3_clients(bucket, connector, range_transport),
+            "gs" => self.build_gcs_client(bucket, connector).map(|client| (client, None)),
+            "az" => self.build_azure_client(bucket, connector).map(|client| (client, None)),
             _ => return Err(self.describe_error(format!("the scheme is {scheme}, expected s3, gs or az"))),
         };
         if scheme != "s3" {
             tracing::warn!(scheme, "this object store is untested; only s3:// is tested");
         }
-        Ok((client.map_err(|error| self.describe_error(error))?, prefix))
+        let (client, range_client) = clients.map_err(|error| self.describe_error(error))?;
+        Ok(Backend { client, range_client, prefix })
+    }
+
+    fn build_s3_clients(
+        &self,
+        bucket: &str,
+        connector: impl HttpConnector,
+        range_transport: Option<HttpClient>,
+    ) -> object_store::Result<(Client, Option<Client>)> {
+        let builder = match &self.credentials {
+            Credentials::Static { access_key_id, secret_access_key, session_token } => {
+                session_token.iter().fold(
+                    AmazonS3Builder::new()
+                        .with_access_key_id(access_key_id)
+                        .with_secret_access_key(secret_access_key),
+                    AmazonS3Builder::with_token,
+                )
+            }
+            Credentials::Ambient => AmazonS3Builder::from_env(),
+        };
+        let builder = self.endpoint.iter().fold(builder, AmazonS3Builder::with_endpoint);
+        let builder = (self.region.iter().fold(builder, AmazonS3Builder::with_region))
+            .with_bucket_name(bucket)
+            // Every object has its own checksum, so a SHA-256 of the body would only cost CPU time.
+            .with_unsigned_payload(!variant("signed_put"))
+            .with_retry(create_retry_config())
+            .with_client_options(self.create_client_options());
+        let client = builder.clone().with_http_connector(connector).build()?;
+        let range_client = match range_transport {
+            Some(transport) => build_range_client(builder, client.credentials().clone(), transport)?,
+            None => None,
+        };
+        Ok((Arc::new(client), range_client.map(|client| Arc::new(client) as _)))
+    }
+
+    fn build_gcs_client(&self, bucket: &str, connector: impl HttpConnector) -> object_store::Result<Client> {
+        let builder = GoogleCloudStorageBuilder::from_env();
+        let builder = (self.endpoint.iter().fold(builder, |builder, url| builder.with_base_url(url)))
+            .with_bucket_name(bucket)
+            .with_retry(create_retry_config())
+            .with_client_options(self.create_client_options());
+        Ok(Arc::new(builder.with_http_connector(connector).build()?))
+    }
+
+    fn build_azure_client(
+        &self,
+        container: &str,
+        connector: impl HttpConnector,
+    ) -> object_store::Result<Client> {
+        let builder = match &self.credentials {
+            Credentials::Static { access_key_id, secret_access_key, .. } => {
+                MicrosoftAzureBuilder::new().with_account(access_key_id).with_access_key(secret_access_key)
+            }
+            Credentials::Ambient => MicrosoftAzureBuilder::from_env(),
+        };
+        let builder = (self.endpoint.iter().cloned().fold(builder, MicrosoftAzureBuilder::with_endpoint))
+            .with_container_name(container)
+            .with_retry(create_retry_config())
+            .with_client_options(self.create_client_options());
+        Ok(Arc::new(builder.with_http_connector(connector).build()?))
+    }
+
+    fn create_client_options(&self) -> ClientOptions {
+        let is_plaintext = self.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://"));
+        ClientOptions::new()
+            .with_allow_http(is_plaintext)
+            .with_no_system_certificates(
+                is_plaintext && matches!(self.credentials, Credentials::Static { .. }),
+            )
+            .with_connect_timeout(CONNECT_TIMEOUT)
+            // The scheduler owns the request timeouts.
+            .with_timeout_disabled()
     }
 
     fn parse_url(&self) -> Result<(&str, &str, String), StoreError> {
@@ -139,11 +175,18 @@ impl StoreConfig {
         Ok((scheme, bucket, if prefix.is_root() { String::new() } else { format!("{prefix}/") }))
     }
 
-    fn check_endpoint(&self) -> Result<(), StoreError> {
+    fn check_settings(&self, scheme: &str) -> Result<(), StoreError> {
+        if let Credentials::Static { access_key_id, secret_access_key, .. } = &self.credentials {
+            if access_key_id.is_empty() || secret_access_key.is_empty() {
+                return Err(self.describe_error("the access key id or the secret access key is empty"));
+            }
+            if scheme == "gs" {
+                return Err(self.describe_error("gs:// requires ambient credentials"));
+            }
+        }
         match &self.endpoint {
-            Some(endpoint) if !endpoint.starts_with("http://") && !endpoint.starts_with("https://") => {
-                Err(self
-                    .describe_error(format!("the endpoint {endpoint:?} must start with http:// or https://")))
+            Some(url) if !url.starts_with("http://") && !url.starts_with("https://") => {
+                Err(self.describe_error(format!("the endpoint {url:?} must start with http:// or https://")))
             }
             _ => Ok(()),
         }
@@ -152,4 +195,10 @@ impl StoreConfig {
     fn describe_error(&self, cause: impl std::fmt::Display) -> StoreError {
         StoreError::Configuration { message: format!("store URL {:?}: {cause}", self.url) }
     }
+}
+
+/// Disables the crate's retries. It would resend a conditional PUT after a 5xx, and then report its own write as
+/// a conflict.
+fn create_retry_config() -> RetryConfig {
+    RetryConfig { max_retries: 0, ..RetryConfig::default() }
 }

@@ -7,7 +7,6 @@ use object_store::ClientOptions;
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 use parking_lot::Mutex;
 
-use crate::backend::Backend;
 use crate::{
     Credentials, Environment, Priority, Store, StoreConfig, StoreError, SwapOutcome, retry_on_corruption,
 };
@@ -65,8 +64,9 @@ fn create_config(url: &str) -> StoreConfig {
 fn open_store(status: u16, body: &'static str, block_cache_bytes: u64) -> (Store, RecordingConnector) {
     let connector = RecordingConnector::default();
     connector.set_response(status, body);
-    let (client, prefix) = create_config("s3://bucket/a/b/").build_client(connector.clone()).unwrap();
-    (Store::from_backend(Backend { client, prefix }, block_cache_bytes, Environment::simulated(1)), connector)
+    let transport = Some(HttpClient::new(connector.clone()));
+    let backend = create_config("s3://bucket/a/b/").build_backend(connector.clone(), transport).unwrap();
+    (Store::from_backend(backend, block_cache_bytes, Environment::simulated(1)), connector)
 }
 
 #[tokio::test(start_paused = true)]
@@ -99,7 +99,7 @@ fn invalid_settings_are_refused_before_a_client_exists() {
     ];
     for (config, expected) in cases {
         let connector = RecordingConnector::default();
-        let message = config.build_client(connector.clone()).unwrap_err().to_string();
+        let message = config.build_backend(connector.clone(), None).err().unwrap().to_string();
         assert!(message.contains(expected), "{message}");
         assert_eq!(connector.0.lock().client_count, 0);
     }
@@ -169,4 +169,25 @@ async fn corrupt_bytes_do_not_stay_in_the_block_cache() {
         retry_on_corruption(StoreError::is_corrupt, read_and_decode).await.unwrap();
         assert_eq!(connector.take_request_count(), expected_request_count);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn signature_of_a_range_read_is_per_object_and_excludes_the_range() {
+    let (store, connector) = open_store(206, "good", 0);
+    for (key, range) in [("a", 0..4), ("a", 0..3), ("b", 0..4)] {
+        let _ = store.get_range(key, range, Priority::Query).await;
+    }
+    let recording = connector.0.lock();
+    let signatures: Vec<&str> = recording
+        .requests
+        .iter()
+        .map(|request| request.headers()["authorization"].to_str().unwrap())
+        .collect();
+    assert!(
+        signatures[0].contains("SignedHeaders=host;x-amz-content-sha256;x-amz-date,"),
+        "{}",
+        signatures[0]
+    );
+    assert_eq!(signatures[0], signatures[1]);
+    assert_ne!(Some(&signatures[0]), signatures.last());
 }

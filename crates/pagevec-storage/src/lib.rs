@@ -14,6 +14,7 @@ mod error;
 mod http_tests;
 mod page_cache;
 mod range_cache;
+mod range_client;
 mod scheduler;
 mod self_test;
 mod store;

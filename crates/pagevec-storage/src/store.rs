@@ -10,6 +10,7 @@ use object_store::client::ReqwestConnector;
 
 use crate::backend::Backend;
 use crate::range_cache::{RangeCache, RangeRequest};
+use crate::range_client::create_transport;
 use crate::scheduler::{Operation, Request, Scheduler};
 use crate::{Environment, ObjectEntry, ObjectVersion, Priority, StoreConfig, StoreError};
 
@@ -44,8 +45,9 @@ struct StoreState {
 impl Store {
     /// Opens the store of `config`, and refuses it unless [`Store::verify_conditional_writes`] passes.
     pub async fn connect(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
-        let (client, prefix) = config.build_client(ReqwestConnector::default())?;
-        let store = Self::from_backend(Backend { client, prefix }, config.block_cache_bytes, environment);
+        let range_transport = create_transport(config.endpoint.as_deref());
+        let backend = config.build_backend(ReqwestConnector::default(), range_transport)?;
+        let store = Self::from_backend(backend, config.block_cache_bytes, environment);
         store.verify_conditional_writes().await?;
         Ok(store)
     }
@@ -61,7 +63,11 @@ impl Store {
         capacity_bytes: u64,
         environment: Environment,
     ) -> Self {
-        Self::from_backend(Backend { client, prefix: String::new() }, capacity_bytes, environment)
+        Self::from_backend(
+            Backend { client, range_client: None, prefix: String::new() },
+            capacity_bytes,
+            environment,
+        )
     }
 
     pub(crate) fn from_backend(backend: Backend, block_cache_bytes: u64, environment: Environment) -> Self {

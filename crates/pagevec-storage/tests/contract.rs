@@ -9,7 +9,7 @@ use pagevec_storage::Priority::{Background, Head, Query};
 use pagevec_storage::{
     Credentials, Environment, Store, StoreConfig, StoreError, SwapOutcome, retry_on_corruption, seal, unseal,
 };
-use pagevec_store::{StoreOptions, TestStore};
+use pagevec_store::{ShardOptions, StoreOptions, TestStore};
 
 async fn connect(endpoint: String, bucket: &str, credentials: Credentials) -> Result<Store, StoreError> {
     let environment = Environment::system(1);
@@ -168,4 +168,26 @@ async fn injected_faults_never_reach_a_reader() {
         assert!(retry_on_corruption(StoreError::is_corrupt, read).await.unwrap() == value);
     }
     assert!(server.get_stats().total.fault_count > 0);
+}
+
+#[tokio::test]
+async fn range_reads_follow_redirects_between_shards() {
+    let listeners = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let shards: Vec<_> = listeners
+        .iter()
+        .map(|listener| listener.local_addr().unwrap().to_string().parse().unwrap())
+        .collect();
+    let start_shard = |(index, listener)| {
+        let sharding =
+            ShardOptions { shards: shards.clone(), shard_index: Some(index), ..ShardOptions::default() };
+        TestStore::start_with_listener(listener, StoreOptions { sharding, ..StoreOptions::default() })
+            .unwrap()
+    };
+    let servers: Vec<TestStore> = listeners.into_iter().enumerate().map(start_shard).collect();
+    let store = connect_to_test_store(&servers[0], "pagevec").await.unwrap();
+    for key in (0..40).map(|index| format!("{index}/part")) {
+        store.put(&key, "abc".into(), Background).await.unwrap();
+        assert_eq!(store.get_range(&key, 1..3, Query).await.unwrap(), "bc");
+    }
+    assert!(servers.iter().all(|server| server.get_stats().total.read_count > 0));
 }

@@ -1,0 +1,139 @@
+//! The connection pool and the redirects of range reads.
+
+use std::collections::VecDeque;
+use std::io;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http::header::{LOCATION, RANGE};
+use http::uri::Authority;
+use http::{HeaderMap, Response, StatusCode, Uri};
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::proxy::matcher::Matcher;
+use hyper_util::rt::TokioIo;
+use object_store::client::{HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+use tower_service::Service;
+
+use super::connection::Connection;
+use crate::config::CONNECT_TIMEOUT;
+
+const DEFAULT_ENDPOINT: &str = "https://s3.amazonaws.com";
+/// A connection that was idle for longer is closed at the next request to its host.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// Returns `None` if the environment selects a proxy for `endpoint`, or the system has no CA certificates.
+pub(crate) fn create_transport(endpoint: Option<&str>) -> Option<HttpClient> {
+    if super::variant("reqwest") {
+        use object_store::client::HttpConnector;
+        return object_store::client::ReqwestConnector::default()
+            .connect(&object_store::ClientOptions::new().with_allow_http(true).with_timeout_disabled())
+            .ok();
+    }
+    let uri: Uri = endpoint.unwrap_or(DEFAULT_ENDPOINT).parse().ok()?;
+    if Matcher::from_env().intercept(&uri).is_some() {
+        return None;
+    }
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    let tls = HttpsConnectorBuilder::new()
+        .with_provider_and_platform_verifier(rustls::crypto::aws_lc_rs::default_provider())
+        .ok()?;
+    let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
+    if super::variant("hyper") {
+        let client = hyper_util::client::legacy::Client::builder(hyper_util::rt::TokioExecutor::new())
+            .build(connector);
+        return Some(HttpClient::new(HyperTransport(client)));
+    }
+    Some(HttpClient::new(Transport { connector, idle_connections: Mutex::default() }))
+}
+
+#[derive(Debug)]
+struct HyperTransport(
+    hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, object_store::client::HttpRequestBody>,
+);
+
+#[async_trait::async_trait]
+impl HttpService for HyperTransport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        use http_body_util::BodyExt;
+        let response =
+            self.0.request(request).await.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
+        Ok(response.map(|body| {
+            object_store::client::HttpResponseBody::new(
+                body.map_err(|error| HttpError::new(HttpErrorKind::Request, error)),
+            )
+        }))
+    }
+}
+
+type Stream = TokioIo<<HttpsConnector<HttpConnector> as Service<Uri>>::Response>;
+/// A connection and its expiry.
+type IdleConnection = (Instant, Box<Connection<Stream>>);
+
+#[derive(Debug)]
+struct Transport {
+    connector: HttpsConnector<HttpConnector>,
+    /// By host, oldest first.
+    idle_connections: Mutex<FxHashMap<Authority, VecDeque<IdleConnection>>>,
+}
+
+impl Transport {
+    fn take_idle_connection(&self, authority: &Authority) -> Option<Box<Connection<Stream>>> {
+        let mut idle_connections = self.idle_connections.lock();
+        let (connections, now) = (idle_connections.get_mut(authority)?, Instant::now());
+        while connections.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
+        connections.pop_back().map(|(_, connection)| connection)
+    }
+
+    async fn send_request(&self, uri: &Uri, headers: &HeaderMap) -> io::Result<Response<Bytes>> {
+        let authority = uri.authority().ok_or_else(|| io::Error::other(format!("URL {uri} has no host")))?;
+        let mut idle_connection = self.take_idle_connection(authority);
+        loop {
+            let is_reused = idle_connection.is_some();
+            let mut connection = match idle_connection.take() {
+                Some(connection) => connection,
+                None => {
+                    let stream = self.connector.clone().call(uri.clone()).await.map_err(io::Error::other)?;
+                    Box::new(Connection::new(TokioIo::new(stream)))
+                }
+            };
+            match connection.send_get(uri, headers).await {
+                // The server closed the connection while it was idle.
+                Err(_) if is_reused && !connection.has_received_bytes() => {}
+                Ok(response) if connection.is_reusable() => {
+                    let mut idle_connections = self.idle_connections.lock();
+                    let connections = idle_connections.entry(authority.clone()).or_default();
+                    connections.push_back((Instant::now() + IDLE_TIMEOUT, connection));
+                    return Ok(response);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Follows at most one temporary redirect, with the same scheme and without the signature.
+    async fn send_with_redirect(&self, request: &HttpRequest) -> io::Result<Response<Bytes>> {
+        let response = self.send_request(request.uri(), request.headers()).await?;
+        let location = (response.headers().get(LOCATION))
+            .filter(|_| response.status() == StatusCode::TEMPORARY_REDIRECT)
+            .and_then(|location| Uri::try_from(location.as_bytes()).ok())
+            .filter(|location| location.scheme() == request.uri().scheme());
+        let Some(location) = location else { return Ok(response) };
+        let range = request.headers().get(RANGE).map(|range| (RANGE, range.clone()));
+        Box::pin(self.send_request(&location, &range.into_iter().collect())).await
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Transport {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let response = self.send_with_redirect(&request).await;
+        Ok(response.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error))?.map(Into::into))
+    }
+}
