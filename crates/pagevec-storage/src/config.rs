@@ -11,7 +11,7 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use crate::StoreError;
 use crate::backend::Backend;
-use crate::range_client::{build_range_client, variant};
+use crate::range_client::build_range_client;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -112,7 +112,7 @@ impl StoreConfig {
         let builder = (self.region.iter().fold(builder, AmazonS3Builder::with_region))
             .with_bucket_name(bucket)
             // Every object has its own checksum, so a SHA-256 of the body would only cost CPU time.
-            .with_unsigned_payload(!variant("signed_put"))
+            .with_unsigned_payload(true)
             .with_retry(create_retry_config())
             .with_client_options(self.create_client_options());
         let client = builder.clone().with_http_connector(connector).build()?;

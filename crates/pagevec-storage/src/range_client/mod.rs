@@ -8,25 +8,20 @@ mod signing;
 mod transport;
 
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredentialProvider};
+use object_store::client::HttpClient;
 
 use self::signing::SigningService;
 pub(crate) use self::transport::create_transport;
-
-pub(crate) fn variant(name: &str) -> bool {
-    static VARIANT: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("VARIANT").unwrap_or_default());
-    VARIANT.contains(name)
-}
 
 /// Returns a client like that of `builder` over `transport`, or `None` if it needs more than a plain signature.
 pub(crate) fn build_range_client(
     builder: AmazonS3Builder,
     credentials: AwsCredentialProvider,
-    transport: object_store::client::HttpClient,
+    transport: HttpClient,
 ) -> object_store::Result<Option<AmazonS3>> {
     use AmazonS3ConfigKey::{Region, RequestPayer, S3Express, SkipSignature};
     let is_enabled = |key| builder.get_config_value(key).is_some_and(|value| value != "false");
-    if [RequestPayer, S3Express, SkipSignature].iter().any(is_enabled) || variant("stock") {
+    if [RequestPayer, S3Express, SkipSignature].iter().any(is_enabled) {
         return Ok(None);
     }
     let region = builder.get_config_value(&Region).unwrap_or_else(|| "us-east-1".to_owned());

@@ -41,11 +41,7 @@ impl SigningService {
 
     async fn get_signature(&self, uri: &Uri) -> object_store::Result<Arc<Signature>> {
         let (target, now) = (uri.path_and_query().map_or("", |target| target.as_str()), Instant::now());
-        if let Some(signature) = self
-            .signatures
-            .get(target)
-            .filter(|signature| now < signature.expiry && !super::variant("nocache"))
-        {
+        if let Some(signature) = self.signatures.get(target).filter(|signature| now < signature.expiry) {
             return Ok(signature);
         }
         let credential = self.credentials.get_credential().await?;

@@ -27,12 +27,6 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Returns `None` if the environment selects a proxy for `endpoint`, or the system has no CA certificates.
 pub(crate) fn create_transport(endpoint: Option<&str>) -> Option<HttpClient> {
-    if super::variant("reqwest") {
-        use object_store::client::HttpConnector;
-        return object_store::client::ReqwestConnector::default()
-            .connect(&object_store::ClientOptions::new().with_allow_http(true).with_timeout_disabled())
-            .ok();
-    }
     let uri: Uri = endpoint.unwrap_or(DEFAULT_ENDPOINT).parse().ok()?;
     if Matcher::from_env().intercept(&uri).is_some() {
         return None;
@@ -45,31 +39,7 @@ pub(crate) fn create_transport(endpoint: Option<&str>) -> Option<HttpClient> {
         .with_provider_and_platform_verifier(rustls::crypto::aws_lc_rs::default_provider())
         .ok()?;
     let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
-    if super::variant("hyper") {
-        let client = hyper_util::client::legacy::Client::builder(hyper_util::rt::TokioExecutor::new())
-            .build(connector);
-        return Some(HttpClient::new(HyperTransport(client)));
-    }
     Some(HttpClient::new(Transport { connector, idle_connections: Mutex::default() }))
-}
-
-#[derive(Debug)]
-struct HyperTransport(
-    hyper_util::client::legacy::Client<HttpsConnector<HttpConnector>, object_store::client::HttpRequestBody>,
-);
-
-#[async_trait::async_trait]
-impl HttpService for HyperTransport {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        use http_body_util::BodyExt;
-        let response =
-            self.0.request(request).await.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?;
-        Ok(response.map(|body| {
-            object_store::client::HttpResponseBody::new(
-                body.map_err(|error| HttpError::new(HttpErrorKind::Request, error)),
-            )
-        }))
-    }
 }
 
 type Stream = TokioIo<<HttpsConnector<HttpConnector> as Service<Uri>>::Response>;
