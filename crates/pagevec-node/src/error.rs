@@ -1,5 +1,6 @@
 //! The error type of every node operation, shaped by what the caller should do next.
 
+use pagevec_index::FormatError;
 use pagevec_storage::StoreError;
 use serde::{Deserialize, Serialize};
 
@@ -64,5 +65,11 @@ impl From<StoreError> for Error {
             StoreError::Corrupt { .. } => ErrorCode::CorruptData,
         };
         Self::new(code, error.to_string())
+    }
+}
+
+impl From<FormatError> for Error {
+    fn from(error: FormatError) -> Self {
+        Self::new(ErrorCode::CorruptData, error.to_string())
     }
 }

@@ -1,7 +1,7 @@
 //! Bounds extra requests to a fraction of the successful ones.
 
 /// A token bucket that only successes refill, so an outage cannot multiply the load.
-pub(super) struct Budget {
+pub struct Budget {
     tokens: f64,
     tokens_per_success: f64,
     capacity: f64,

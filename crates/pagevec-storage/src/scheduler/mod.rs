@@ -20,7 +20,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::admission::Admission;
-use self::budget::Budget;
+pub use self::budget::Budget;
 use self::latency::LatencyTracker;
 use self::rate_limit::RateLimits;
 pub use self::request::Priority;

@@ -1,0 +1,132 @@
+//! The query nodes of one membership, and the load that this coordinator observes on each.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::pages::PageKey;
+use super::placement::Placer;
+use crate::cluster::{Member, MemberState, Role};
+
+/// The weight of a new sample in a moving average of latency.
+const LATENCY_SAMPLE_WEIGHT: f32 = 0.1;
+/// A latency estimate halves in this time without a sample, so that an avoided node is tried again.
+const LATENCY_HALF_LIFE: Duration = Duration::from_millis(500);
+/// How long a node is assumed to lack a page after it has said so.
+const MISS_LIFETIME: Duration = Duration::from_millis(500);
+
+/// An exponential moving average of latency that decays while no sample arrives.
+#[derive(Default)]
+pub struct LatencyAverage {
+    seconds: f32,
+    updated_at: Option<Instant>,
+}
+
+impl LatencyAverage {
+    pub fn get(&self, now: Instant) -> Duration {
+        let age = self.updated_at.map_or(Duration::ZERO, |updated_at| now - updated_at);
+        Duration::from_secs_f32(self.seconds * (-age.div_duration_f32(LATENCY_HALF_LIFE)).exp2())
+    }
+
+    pub fn record(&mut self, latency: Duration, now: Instant) {
+        let average = self.get(now).as_secs_f32();
+        self.seconds = average + LATENCY_SAMPLE_WEIGHT * (latency.as_secs_f32() - average);
+        self.updated_at = Some(now);
+    }
+}
+
+/// A node that can serve segments.
+pub struct Owner {
+    pub member: Member,
+    pub observations: Mutex<Observations>,
+}
+
+/// What the local coordinator has seen of an [`Owner`].
+#[derive(Default)]
+pub struct Observations {
+    pub latency: LatencyAverage,
+    pub outstanding_call_count: u32,
+    /// The pages that the node has reported as not resident, with the time of the report.
+    misses: FxHashMap<PageKey, Instant>,
+}
+
+impl Observations {
+    pub fn record_miss(&mut self, page: PageKey, now: Instant) {
+        if self.misses.len() == self.misses.capacity() {
+            self.misses.retain(|_, reported_at| now - *reported_at < MISS_LIFETIME);
+        }
+        self.misses.insert(page, now);
+    }
+
+    pub fn record_hit(&mut self, page: &PageKey) {
+        self.misses.remove(page);
+    }
+
+    pub fn is_missing(&self, page: &PageKey, now: Instant) -> bool {
+        self.misses.get(page).is_some_and(|&reported_at| now - reported_at < MISS_LIFETIME)
+    }
+}
+
+/// A non-empty list of nodes over which segments are placed.
+pub struct Fleet {
+    pub owners: Vec<Arc<Owner>>,
+    pub placer: Placer,
+}
+
+/// The fleets of one membership. They are the same unless a node is joining or leaving.
+pub struct Fleets {
+    pub members: Arc<Vec<Member>>,
+    /// The active and leaving nodes, which take the traffic.
+    pub serving: Arc<Fleet>,
+    /// The active and joining nodes, which load their shares before they become `serving`.
+    pub target: Arc<Fleet>,
+}
+
+impl Fleets {
+    /// Reuses what is unchanged from `previous`. Without any query node, `local` serves everything.
+    pub fn new(
+        members: Arc<Vec<Member>>,
+        local: Member,
+        replica_count: usize,
+        previous: Option<&Self>,
+    ) -> Self {
+        let mut known_fleets: Vec<Arc<Fleet>> =
+            previous.into_iter().flat_map(|fleets| [fleets.serving.clone(), fleets.target.clone()]).collect();
+        let mut owners_by_id: FxHashMap<_, _> = known_fleets
+            .iter()
+            .flat_map(|fleet| &fleet.owners)
+            .map(|owner| (owner.member.id, owner.clone()))
+            .collect();
+        let mut create_fleet = |excluded_state: MemberState| {
+            let query_nodes = || members.iter().filter(|member| member.role.includes(Role::Query));
+            let candidate_lists = [
+                query_nodes().filter(|member| member.state != excluded_state).collect(),
+                query_nodes().collect(),
+            ];
+            let nodes: Vec<&Member> = candidate_lists
+                .into_iter()
+                .find(|nodes: &Vec<_>| !nodes.is_empty())
+                .unwrap_or_else(|| vec![&local]);
+            let has_same_nodes = |fleet: &&Arc<Fleet>| {
+                fleet.owners.iter().map(|owner| owner.member.id).eq(nodes.iter().map(|member| member.id))
+            };
+            if let Some(fleet) = known_fleets.iter().find(has_same_nodes) {
+                return fleet.clone();
+            }
+            let owners = nodes.iter().map(|&member| {
+                let create_owner =
+                    || Arc::new(Owner { member: member.clone(), observations: Mutex::default() });
+                owners_by_id.entry(member.id).or_insert_with(create_owner).clone()
+            });
+            let fleet =
+                Arc::new(Fleet { owners: owners.collect(), placer: Placer::new(&nodes, replica_count) });
+            known_fleets.push(fleet.clone());
+            fleet
+        };
+        let (serving, target) = (create_fleet(MemberState::Joining), create_fleet(MemberState::Leaving));
+        Self { members, serving, target }
+    }
+}

@@ -1,0 +1,173 @@
+//! Spreads the in-memory part of the index over the query nodes, and runs scans and selects on it.
+
+mod fleet;
+mod handover;
+mod owner;
+mod pages;
+mod placement;
+mod residency;
+mod routing;
+mod run_set;
+mod scatter;
+mod subquery;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_index::{
+    Filter, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask, SelectQuery, SelectReply,
+};
+use pagevec_storage::{Environment, PageCache, Store};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Semaphore;
+use tokio::time::Instant;
+
+use self::fleet::Fleets;
+use self::handover::NamespaceOpener;
+pub use self::pages::PageKey;
+use self::pages::{Namespace, PageLoader};
+use self::residency::Residency;
+use self::run_set::{Routes, SegmentAddress};
+pub use self::run_set::{RunSet, RunState};
+use self::scatter::HedgeControl;
+use self::subquery::{Operation, Subquery};
+use crate::cluster::Cluster;
+use crate::error::Result;
+
+/// Settings of segment placement and warming.
+#[derive(Clone, Debug)]
+pub struct SegmentsConfig {
+    /// The capacity of the page cache.
+    pub memory_bytes: u64,
+    /// Replicas per segment, as far as memory allows. All nodes should use the same value.
+    pub replica_count: usize,
+    /// The rate at which a node loads segments that no query waits for.
+    pub warming_bytes_per_second: u64,
+    /// The time after which a joining node takes traffic even though it is not warm.
+    pub join_timeout: Duration,
+    /// The time after which a leaving node stops waiting for the others to load its share.
+    pub drain_timeout: Duration,
+    /// Loads segments only when a query needs them. It saves the reads of segments that no query
+    /// touches, but every publication then starts cold, so it is off. Enable it only to reproduce that
+    /// failure. See `journal/faults.md`.
+    pub is_warming_disabled: bool,
+    /// Never repeats a slow subquery. It saves at most 5% of the subqueries, but a paused node then
+    /// stalls queries until it is suspected, so it is off. Enable it only to measure that. See
+    /// `journal/hedging.md`.
+    pub is_hedging_disabled: bool,
+}
+
+impl SegmentsConfig {
+    pub fn new(memory_bytes: u64) -> Self {
+        Self {
+            memory_bytes,
+            replica_count: 2,
+            warming_bytes_per_second: 256 << 20,
+            join_timeout: Duration::from_secs(1800),
+            drain_timeout: Duration::from_secs(60),
+            is_warming_disabled: false,
+            is_hedging_disabled: false,
+        }
+    }
+}
+
+/// The local node's roles as an owner of segments and as a caller of other owners.
+pub struct Segments {
+    cluster: Arc<Cluster>,
+    environment: Environment,
+    config: SegmentsConfig,
+    loader: Arc<PageLoader>,
+    fleets: Mutex<Arc<Fleets>>,
+    residency: RwLock<Residency>,
+    namespace_opener: Mutex<Option<NamespaceOpener>>,
+    next_warming_start: Mutex<Instant>,
+    batch_permits: Semaphore,
+    hedging: Mutex<HedgeControl>,
+    call_counter: metrics::Counter,
+}
+
+impl Segments {
+    /// Registers the handlers of subqueries. Call [`Self::join`] once the node is able to serve.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        store: Store,
+        environment: Environment,
+        config: SegmentsConfig,
+    ) -> Arc<Self> {
+        let fleets = Fleets::new(cluster.members(), cluster.local(), config.replica_count, None);
+        let segments = Arc::new(Self {
+            loader: Arc::new(PageLoader::new(cluster.clone(), store, config.memory_bytes)),
+            cluster,
+            environment,
+            config,
+            fleets: Mutex::new(Arc::new(fleets)),
+            residency: RwLock::default(),
+            namespace_opener: Mutex::default(),
+            next_warming_start: Mutex::new(Instant::now()),
+            batch_permits: Semaphore::new(owner::CONCURRENT_BATCH_COUNT),
+            hedging: Mutex::default(),
+            call_counter: metrics::counter!("pagevec_subqueries_total"),
+        });
+        segments.register_operation::<ScanQuery>();
+        segments.register_operation::<SelectQuery>();
+        segments
+    }
+
+    fn register_operation<O: Operation>(self: &Arc<Self>) {
+        let segments = self.clone();
+        self.cluster.register(move |subquery: Subquery<O>| segments.clone().handle_subquery(subquery));
+    }
+
+    /// The cache that accounts for the node's index memory.
+    pub fn get_cache(&self) -> &PageCache<PageKey> {
+        &self.loader.cache
+    }
+
+    /// Executes `tasks` on the owners of their segments. The replies cover each task exactly once.
+    pub async fn scan(
+        &self,
+        run_set: &RunSet,
+        query: Arc<ScanQuery>,
+        tasks: Vec<SegmentTask>,
+    ) -> Result<Vec<ScanReply>> {
+        let tasks = tasks.into_iter().map(|task| {
+            let (run_index, segment_index) = (task.run_index as usize, task.segment_index as usize);
+            (SegmentAddress { run_index, segment_index }, task)
+        });
+        self.scatter(run_set, query, tasks.collect()).await
+    }
+
+    /// Executes `query` on every segment of `run_set`.
+    pub async fn select(&self, run_set: &RunSet, query: SelectQuery) -> Result<SelectReply> {
+        let query = Arc::new(query);
+        let tasks = run_set.list_segments().map(|address| (address, ())).collect();
+        let replies = self.scatter(run_set, query.clone(), tasks).await?;
+        Ok(SelectReply::merge(replies, &query.mode))
+    }
+
+    /// Adds to the segment of a log object the large columns that `filter` needs.
+    pub async fn load_segment_data(
+        &self,
+        namespace: &str,
+        segment: Arc<Segment>,
+        filter: Option<&Filter>,
+    ) -> Result<SegmentData> {
+        let columns = self.loader.load_columns(&Namespace::new(namespace), &segment, filter).await?;
+        Ok(SegmentData { segment, deleted: Vec::new(), columns })
+    }
+
+    fn get_routes(&self, run_set: &RunSet) -> Arc<Routes> {
+        let fleets = {
+            let mut fleets = self.fleets.lock();
+            let members = self.cluster.members();
+            if !Arc::ptr_eq(&fleets.members, &members) {
+                let replica_count = self.config.replica_count;
+                *fleets = Arc::new(Fleets::new(members, self.cluster.local(), replica_count, Some(&fleets)));
+            }
+            fleets.clone()
+        };
+        run_set.get_routes(fleets)
+    }
+}

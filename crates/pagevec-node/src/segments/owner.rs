@@ -1,0 +1,160 @@
+//! Executes subqueries. Any node can do so for any segment: ownership is only a cache policy.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use pagevec_index::{Segment, SegmentData};
+use pagevec_storage::{Priority, Retention};
+
+use super::Segments;
+use super::pages::Namespace;
+use super::subquery::{MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem, SubqueryReply};
+use crate::error::Result;
+
+/// The batches of long operations that a node loads or executes at once.
+pub const CONCURRENT_BATCH_COUNT: usize = 4;
+/// A long operation on resident segments of at most this size in all is as short as a walk.
+const MAX_INLINE_BYTES: u64 = 1 << 20;
+/// Bounds how long a batch occupies a compute thread.
+const MAX_BATCH_BYTES: u64 = 16 << 20;
+/// A batch takes at most this fraction of the cache's capacity, unless it is a single segment.
+const BATCH_CAPACITY_DIVISOR: u64 = 8 * CONCURRENT_BATCH_COUNT as u64;
+
+/// What the items of one subquery share.
+struct Context<O> {
+    namespace: Namespace,
+    operation: Arc<O>,
+    runs: Vec<RunDeletes>,
+}
+
+type Input<O> = (<O as Operation>::Task, SegmentData);
+/// An item, with its segment if that is resident.
+type AcceptedItem<O> = (SubqueryItem<<O as Operation>::Task>, Option<Arc<Segment>>);
+
+impl Segments {
+    pub(super) async fn handle_subquery<O: Operation>(
+        self: Arc<Self>,
+        Subquery { namespace, operation, runs, items }: Subquery<O>,
+    ) -> Result<SubqueryReply<O::Output>> {
+        self.observe_runs(&namespace, items.iter().map(|item| item.page.extent.artifact_id));
+        let mut reply = SubqueryReply { outputs: Vec::new(), missed_indexes: Vec::new(), has_loaded: false };
+        let mut accepted = Vec::with_capacity(items.len());
+        for (index, item) in items.into_iter().enumerate() {
+            let segment = self.loader.cache.get::<Segment>(&namespace.get_page_key(item.page.extent));
+            if segment.is_some() || item.miss_policy == MissPolicy::Load {
+                reply.has_loaded |= segment.is_none();
+                accepted.push((item, segment));
+                continue;
+            }
+            reply.missed_indexes.push(index);
+            if item.miss_policy == MissPolicy::Replicate {
+                self.add_extra_replica(&namespace, item.page);
+            }
+        }
+        let context = Context { namespace, operation, runs };
+        let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();
+        if context.operation.is_long() && (segment_bytes > MAX_INLINE_BYTES || reply.has_loaded) {
+            reply.outputs = self.execute_in_batches(&context, accepted).await?;
+        } else if !accepted.is_empty() {
+            // A short scan takes less time than a handoff to another thread and back.
+            let inputs = self.load_inputs(&context, accepted, Priority::Query).await?;
+            reply.outputs.push(context.operation.execute(inputs)?);
+        }
+        Ok(reply)
+    }
+
+    async fn execute_in_batches<O: Operation>(
+        self: &Arc<Self>,
+        context: &Context<O>,
+        items: Vec<AcceptedItem<O>>,
+    ) -> Result<Vec<O::Output>> {
+        let max_bytes = MAX_BATCH_BYTES.min(self.config.memory_bytes / BATCH_CAPACITY_DIVISOR);
+        let (mut batches, mut batch_bytes) = (Vec::<Vec<_>>::new(), 0);
+        // The segments are looked up again per batch, so a waiting batch keeps no evicted page alive.
+        for (item, _) in items {
+            batch_bytes += item.page.memory_bytes;
+            match batches.last_mut() {
+                Some(batch) if batch_bytes <= max_bytes => batch.push(item),
+                _ => {
+                    batch_bytes = item.page.memory_bytes;
+                    batches.push(vec![item]);
+                }
+            }
+        }
+        let execute_batch = |batch: Vec<SubqueryItem<O::Task>>| async move {
+            let _permit = self.batch_permits.acquire().await;
+            let look_up = |item: SubqueryItem<O::Task>| {
+                let segment = self.loader.cache.get(&context.namespace.get_page_key(item.page.extent));
+                (item, segment)
+            };
+            let inputs = self
+                .load_inputs(context, batch.into_iter().map(look_up).collect(), Priority::Warming)
+                .await?;
+            let operation = context.operation.clone();
+            self.environment.compute(move || operation.execute(inputs)).await
+        };
+        futures::stream::iter(batches).map(execute_batch).buffered(CONCURRENT_BATCH_COUNT).try_collect().await
+    }
+
+    async fn load_inputs<O: Operation>(
+        self: &Arc<Self>,
+        context: &Context<O>,
+        items: Vec<AcceptedItem<O>>,
+        priority: Priority,
+    ) -> Result<Vec<Input<O>>> {
+        let mut inputs = Vec::with_capacity(items.len());
+        let mut incomplete_items = Vec::new();
+        for (item, segment) in items {
+            match segment.as_ref().and_then(|segment| self.find_resident_data(context, &item, segment)) {
+                Some(data) => inputs.push((item.task, data)),
+                None => incomplete_items.push((item, segment)),
+            }
+        }
+        if !incomplete_items.is_empty() {
+            let loads = incomplete_items.into_iter().map(|item| self.load_input(context, item, priority));
+            inputs.extend(try_join_all(loads).await?);
+        }
+        Ok(inputs)
+    }
+
+    /// The common case, without the cost of one future per segment.
+    fn find_resident_data<O: Operation>(
+        &self,
+        Context { namespace, operation, runs }: &Context<O>,
+        item: &SubqueryItem<O::Task>,
+        segment: &Arc<Segment>,
+    ) -> Option<SegmentData> {
+        let (cache, deletes) = (&self.loader.cache, &runs[item.run_index]);
+        let stored = deletes.stored.map(|artifact_id| cache.get(&namespace.get_deletes_key(artifact_id)));
+        let deleted = stored.into_iter().chain(deletes.pending.clone().map(Some)).collect::<Option<_>>()?;
+        let column_extents =
+            operation.get_filter().into_iter().flat_map(|filter| segment.large_columns(filter));
+        let columns =
+            column_extents.map(|extent| cache.get(&namespace.get_page_key(extent))).collect::<Option<_>>()?;
+        Some(SegmentData { segment: segment.clone(), deleted, columns })
+    }
+
+    async fn load_input<O: Operation>(
+        self: &Arc<Self>,
+        Context { namespace, operation, runs }: &Context<O>,
+        (item, segment): AcceptedItem<O>,
+        priority: Priority,
+    ) -> Result<Input<O>> {
+        let deletes = &runs[item.run_index];
+        let load_segment = async {
+            let segment = match segment {
+                Some(segment) => segment,
+                None => self.load_on_demand(namespace, item.page, priority)?.await?,
+            };
+            let columns = self.loader.load_columns(namespace, &segment, operation.get_filter()).await?;
+            Ok((segment, columns))
+        };
+        let load_deletes = try_join_all(deletes.stored.map(|artifact_id| {
+            self.loader.load_deletes(namespace, artifact_id, Retention::Transient, Priority::Query)
+        }));
+        let ((segment, columns), mut deleted) = futures::future::try_join(load_segment, load_deletes).await?;
+        deleted.extend(deletes.pending.clone());
+        Ok((item.task, SegmentData { segment, deleted, columns }))
+    }
+}

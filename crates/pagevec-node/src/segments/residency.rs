@@ -1,0 +1,339 @@
+//! Keeps the local node's *share* resident: the pages that placement assigns to it.
+//!
+//! Pages outside the share are evicted first, but not before their memory is needed, so queries on
+//! the previous manifest or membership still find them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use pagevec_catalog::ArtifactId;
+use pagevec_storage::{Priority, Retention};
+use rustc_hash::FxHashSet;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Segments;
+use super::pages::{Namespace, PageKey, SegmentLoad, SegmentPage};
+use super::placement::MEMORY_FILL_RATIO;
+use super::run_set::RunSet;
+use crate::error::Result;
+
+const WARMING_CONCURRENCY: usize = 8;
+/// How often a share is checked for pages that were evicted, or that had no room or failed to load.
+const SHARE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// After a swap, loading waits this long so that it evicts nothing that running queries still need.
+const SWAP_SETTLING_DELAY: Duration = Duration::from_millis(500);
+/// How long a page that has left the share stays cached at most.
+const RELEASE_DELAY: Duration = Duration::from_secs(20);
+/// How long a page outside the share is protected after a stand-in has loaded it.
+const STAND_IN_LIFETIME: Duration = Duration::from_secs(60);
+/// How long the pages of a candidate manifest are protected if it is never published.
+const CANDIDATE_LIFETIME: Duration = Duration::from_secs(300);
+/// The least time between two refreshes of a namespace that subqueries trigger.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+enum Page {
+    Segment(SegmentPage),
+    Deletes(ArtifactId),
+}
+
+type Share = BTreeMap<PageKey, (Page, Retention)>;
+
+struct ActiveNamespace {
+    /// Dropping it ends the task that maintains the share.
+    run_set: watch::Sender<Arc<RunSet>>,
+    run_ids: FxHashSet<ArtifactId>,
+    share: Arc<Share>,
+}
+
+#[derive(Default)]
+pub struct Residency {
+    namespaces: BTreeMap<Arc<str>, ActiveNamespace>,
+    /// The namespaces that are being refreshed or were refreshed within [`REFRESH_INTERVAL`].
+    refreshing: FxHashSet<Arc<str>>,
+}
+
+impl Residency {
+    fn get_retention(&self, namespace: &str, key: &PageKey) -> Option<Retention> {
+        Some(self.namespaces.get(namespace)?.share.get(key)?.1)
+    }
+}
+
+impl Segments {
+    /// Loads the local share of a candidate manifest at a paced rate, before it is published. Its first
+    /// replicas may displace second replicas of the current manifest, but no first replica.
+    pub async fn prepare(self: &Arc<Self>, run_set: &Arc<RunSet>) -> Result<()> {
+        if self.config.is_warming_disabled {
+            return Ok(());
+        }
+        let (name, share) = (&run_set.namespace.name, self.compute_share(run_set));
+        let residency = || self.residency.read();
+        let new_keys =
+            share.keys().filter(|key| residency().get_retention(name, key).is_none()).copied().collect();
+        let _demotion = scopeguard::guard(new_keys, |keys| self.demote_later(name, keys, CANDIDATE_LIFETIME));
+        self.load_share(&run_set.namespace, &share).await
+    }
+
+    /// Makes `run_set` the current manifest of its namespace. The local share stays resident across
+    /// membership changes, and the pages of retired runs are released.
+    pub fn activate(self: &Arc<Self>, run_set: Arc<RunSet>) {
+        let run_ids = run_set.get_runs().iter().map(|run| run.info.id).collect();
+        let mut residency = self.residency.write();
+        if let Some(active) = residency.namespaces.get_mut(&run_set.namespace.name) {
+            active.run_ids = run_ids;
+            active.run_set.send_replace(run_set);
+            return;
+        }
+        let name = run_set.namespace.name.clone();
+        let (run_set, updates) = watch::channel(run_set);
+        residency.namespaces.insert(name, ActiveNamespace { run_set, run_ids, share: Arc::default() });
+        self.cluster.spawn(self.clone().maintain_share(updates));
+    }
+
+    /// Releases the local share of a namespace.
+    pub fn deactivate(self: &Arc<Self>, namespace: &str) {
+        let removed = self.residency.write().namespaces.remove_entry(namespace);
+        if let Some((name, active)) = removed {
+            self.release_pages(name, active.share.keys().copied().collect());
+        }
+    }
+
+    pub(super) fn list_active_run_sets(&self) -> Vec<Arc<RunSet>> {
+        self.residency.read().namespaces.values().map(|active| active.run_set.borrow().clone()).collect()
+    }
+
+    /// Loads the local share of a manifest under the current membership.
+    pub(super) async fn warm(self: &Arc<Self>, run_set: &RunSet) -> Result<()> {
+        self.load_share(&run_set.namespace, &self.compute_share(run_set)).await
+    }
+
+    async fn maintain_share(self: Arc<Self>, mut updates: watch::Receiver<Arc<RunSet>>) {
+        let mut members = self.cluster.watch_members();
+        let mut is_new_manifest = false;
+        loop {
+            members.mark_unchanged();
+            let run_set = updates.borrow_and_update().clone();
+            let share = Arc::new(self.compute_share(&run_set));
+            let has_released = self.replace_share(&run_set, &share);
+            let keep_loaded = async {
+                if is_new_manifest && has_released {
+                    sleep(SWAP_SETTLING_DELAY).await;
+                }
+                loop {
+                    if !self.config.is_warming_disabled
+                        && let Err(error) = self.load_share(&run_set.namespace, &share).await
+                    {
+                        tracing::debug!(%error, namespace = %run_set.namespace.name, "warming failed");
+                    }
+                    sleep(SHARE_CHECK_INTERVAL).await;
+                }
+            };
+            is_new_manifest = tokio::select! {
+                biased;
+                result = updates.changed() => if result.is_ok() { true } else { return },
+                _ = members.changed() => false,
+                () = keep_loaded => return,
+            };
+        }
+    }
+
+    /// The union of the local shares in the serving and the target assignment.
+    fn compute_share(&self, run_set: &RunSet) -> Share {
+        let routes = self.get_routes(run_set);
+        let mut share = Share::new();
+        for address in run_set.list_segments() {
+            let ranks = [&routes.serving, &routes.target].into_iter().filter_map(|assignment| {
+                assignment.get_owners(address).position(|owner| self.cluster.is_local(&owner.member))
+            });
+            let Some(rank) = ranks.min() else { continue };
+            let retention = if rank == 0 { Retention::Primary } else { Retention::Secondary };
+            let page = Page::Segment(run_set.get_segment(address).into());
+            share.insert(run_set.get_page_key(address), (page, retention));
+            if let Some(artifact_id) = run_set.get_runs()[address.run_index].deletes.stored {
+                let key = run_set.namespace.get_deletes_key(artifact_id);
+                share.insert(key, (Page::Deletes(artifact_id), Retention::Primary));
+            }
+        }
+        share
+    }
+
+    /// Returns whether any page has left the share.
+    fn replace_share(self: &Arc<Self>, run_set: &Arc<RunSet>, share: &Arc<Share>) -> bool {
+        let name = &run_set.namespace.name;
+        let old_share = match self.residency.write().namespaces.get_mut(name) {
+            Some(active) => std::mem::replace(&mut active.share, share.clone()),
+            None => return false,
+        };
+        for (key, (_, retention)) in share.iter() {
+            self.loader.cache.set_retention(key, *retention);
+        }
+        let released_keys: Vec<_> =
+            old_share.keys().filter(|key| !share.contains_key(key)).copied().collect();
+        let has_released = !released_keys.is_empty();
+        self.release_pages(name.clone(), released_keys);
+        has_released
+    }
+
+    fn release_pages(self: &Arc<Self>, name: Arc<str>, keys: Vec<PageKey>) {
+        for key in &keys {
+            self.loader.cache.set_retention(key, Retention::Transient);
+        }
+        self.visit_unowned_later(name, keys, RELEASE_DELAY, |segments, key| {
+            segments.loader.cache.remove(key)
+        });
+    }
+
+    fn demote_later(self: &Arc<Self>, name: &Arc<str>, keys: Vec<PageKey>, delay: Duration) {
+        self.visit_unowned_later(name.clone(), keys, delay, |segments, key| {
+            segments.loader.cache.set_retention(key, Retention::Transient);
+        });
+    }
+
+    /// After `delay`, applies `visit` to those of `keys` that are then outside the share.
+    fn visit_unowned_later(
+        self: &Arc<Self>,
+        name: Arc<str>,
+        keys: Vec<PageKey>,
+        delay: Duration,
+        visit: fn(&Self, &PageKey),
+    ) {
+        if keys.is_empty() {
+            return;
+        }
+        let segments = self.clone();
+        self.cluster.spawn(async move {
+            sleep(delay).await;
+            let residency = segments.residency.read();
+            let unowned_keys = keys.iter().filter(|key| residency.get_retention(&name, key).is_none());
+            unowned_keys.for_each(|key| visit(&segments, key));
+        });
+    }
+
+    /// Loads the missing pages of `share` for which there is room, first replicas first.
+    async fn load_share(self: &Arc<Self>, namespace: &Namespace, share: &Share) -> Result<()> {
+        let mut missing_pages: Vec<_> = share
+            .iter()
+            .filter(|(key, _)| !self.loader.cache.contains(key))
+            .map(|(_, entry)| *entry)
+            .collect();
+        missing_pages.sort_by_key(|(_, retention)| std::cmp::Reverse(*retention));
+        let loads = futures::stream::iter(missing_pages).map(Ok);
+        loads
+            .try_for_each_concurrent(WARMING_CONCURRENCY, |(page, retention)| {
+                self.load_page(namespace, page, retention)
+            })
+            .await
+    }
+
+    async fn load_page(
+        self: &Arc<Self>,
+        namespace: &Namespace,
+        page: Page,
+        retention: Retention,
+    ) -> Result<()> {
+        let page = match page {
+            Page::Segment(page) => page,
+            Page::Deletes(artifact_id) => {
+                return self
+                    .loader
+                    .load_deletes(namespace, artifact_id, retention, Priority::Warming)
+                    .await
+                    .map(drop);
+            }
+        };
+        let key = namespace.get_page_key(page.extent);
+        let can_load = || self.loader.is_loading(&key) || self.has_room(page.memory_bytes, retention);
+        if !self.loader.is_loading(&key) && !self.loader.cache.contains(&key) && can_load() {
+            self.wait_for_warming_turn(page.extent.length).await;
+        }
+        if !self.loader.cache.contains(&key) && can_load() {
+            self.loader.start_segment_load(namespace, page, retention, Priority::Warming)?.await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a page fits without evicting one of its own class. Background loads that evicted their
+    /// own class would reload each other forever.
+    fn has_room(&self, memory_bytes: u64, retention: Retention) -> bool {
+        let usage = self.loader.cache.usage();
+        let protected_bytes: u64 = usage.bytes_by_retention[retention as usize..].iter().sum();
+        let limit_bytes = match retention {
+            Retention::Secondary => (usage.capacity_bytes as f64 * (1.0 + MEMORY_FILL_RATIO) / 2.0) as u64,
+            Retention::Primary | Retention::Transient => usage.capacity_bytes,
+        };
+        protected_bytes + usage.reserved_bytes + self.loader.get_loading_bytes() + memory_bytes <= limit_bytes
+    }
+
+    async fn wait_for_warming_turn(&self, byte_count: u64) {
+        let duration =
+            Duration::from_secs_f64(byte_count as f64 / self.config.warming_bytes_per_second as f64);
+        let start = {
+            let mut next_start = self.next_warming_start.lock();
+            let start = Instant::now().max(*next_start);
+            *next_start = start + duration;
+            start
+        };
+        sleep_until(start).await;
+    }
+
+    /// Loads a segment that a subquery waits for. A stand-in for a query may displace second replicas;
+    /// a long operation displaces nothing that is owned.
+    pub(super) fn load_on_demand(
+        self: &Arc<Self>,
+        namespace: &Namespace,
+        page: SegmentPage,
+        priority: Priority,
+    ) -> Result<SegmentLoad> {
+        let key = namespace.get_page_key(page.extent);
+        let owned_retention = self.residency.read().get_retention(&namespace.name, &key);
+        let is_stand_in = owned_retention.is_none() && priority == Priority::Query;
+        let is_new_stand_in = is_stand_in && !self.loader.is_loading(&key);
+        let retention =
+            owned_retention.unwrap_or(if is_stand_in { Retention::Secondary } else { Retention::Transient });
+        let load = self.loader.start_segment_load(namespace, page, retention, priority)?;
+        if is_new_stand_in {
+            self.demote_later(&namespace.name, vec![key], STAND_IN_LIFETIME);
+        }
+        Ok(load)
+    }
+
+    /// Loads a hot segment into memory that no owned page needs, one segment at a time.
+    pub(super) fn add_extra_replica(&self, namespace: &Namespace, page: SegmentPage) {
+        let usage = self.loader.cache.usage();
+        let owned_bytes = usage.page_bytes - usage.bytes_by_retention[Retention::Transient as usize];
+        let has_room = owned_bytes + usage.reserved_bytes + page.memory_bytes <= usage.capacity_bytes;
+        if has_room && self.loader.get_loading_bytes() == 0 {
+            metrics::counter!("pagevec_segment_extra_replicas_total").increment(1);
+            self.loader.start_segment_load(namespace, page, Retention::Transient, Priority::Warming).ok();
+        }
+    }
+
+    /// Refreshes a namespace if a subquery names a run that is not in its current manifest here. This is
+    /// how a node that coordinates no queries of the namespace learns of its share.
+    pub(super) fn observe_runs(
+        self: &Arc<Self>,
+        namespace: &Namespace,
+        mut run_ids: impl Iterator<Item = ArtifactId>,
+    ) {
+        let name = &namespace.name;
+        let residency = self.residency.read();
+        let active = residency.namespaces.get(name);
+        if active.is_some_and(|active| run_ids.all(|id| active.run_ids.contains(&id)))
+            || residency.refreshing.contains(name)
+        {
+            return;
+        }
+        drop(residency);
+        if self.residency.write().refreshing.insert(name.clone()) {
+            let (segments, name) = (self.clone(), name.clone());
+            self.cluster.spawn(async move {
+                segments.open_namespace(&name).await;
+                sleep(REFRESH_INTERVAL).await;
+                segments.residency.write().refreshing.remove(&name);
+            });
+        }
+    }
+}

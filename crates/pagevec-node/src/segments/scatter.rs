@@ -1,0 +1,233 @@
+//! Sends the segments of an operation to their owners, with failover and hedging.
+//!
+//! The outputs cover every segment exactly once, or the operation fails. A hedge repeats all segments
+//! of one call, and only one of the two results is used.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select, try_join_all};
+use pagevec_storage::Budget;
+use tokio::time::{Instant, sleep};
+
+use super::Segments;
+use super::fleet::{LatencyAverage, Owner};
+use super::pages::SegmentPage;
+use super::routing::{Exclusions, Router};
+use super::run_set::{Routes, RunSet, SegmentAddress};
+use super::subquery::{MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem};
+use crate::cluster::Health;
+use crate::error::{Error, ErrorCode, Result};
+
+const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// The nodes that may fail for one segment before the operation fails.
+const MAX_FAILED_NODE_COUNT: usize = 6;
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(15);
+/// A call is hedged after this multiple of the average latency.
+const HEDGE_LATENCY_RATIO: u32 = 4;
+const HEDGES_PER_CALL: f64 = 0.05;
+const HEDGE_BURST_COUNT: f64 = 64.0;
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(15);
+
+/// The state of hedging that all operations of a coordinator share.
+pub struct HedgeControl {
+    latency: LatencyAverage,
+    budget: Budget,
+}
+
+impl Default for HedgeControl {
+    fn default() -> Self {
+        Self { latency: LatencyAverage::default(), budget: Budget::new(HEDGES_PER_CALL, HEDGE_BURST_COUNT) }
+    }
+}
+
+/// One operation in progress. An *item* is an index into `tasks`.
+struct Scatter<'a, O: Operation> {
+    segments: &'a Segments,
+    run_set: &'a RunSet,
+    routes: Arc<Routes>,
+    operation: Arc<O>,
+    tasks: Vec<(SegmentAddress, O::Task)>,
+}
+
+impl Segments {
+    pub(super) async fn scatter<O: Operation>(
+        &self,
+        run_set: &RunSet,
+        operation: Arc<O>,
+        tasks: Vec<(SegmentAddress, O::Task)>,
+    ) -> Result<Vec<O::Output>> {
+        let items = (0..tasks.len()).collect();
+        let scatter = Scatter { segments: self, run_set, routes: self.get_routes(run_set), operation, tasks };
+        scatter.dispatch(items, Exclusions::default()).await
+    }
+}
+
+impl<O: Operation> Scatter<'_, O> {
+    fn dispatch(&self, items: Vec<usize>, exclusions: Exclusions) -> BoxFuture<'_, Result<Vec<O::Output>>> {
+        async move {
+            let addresses = items.iter().map(|&item| self.tasks[item].0);
+            let groups = (exclusions.failed.len() < MAX_FAILED_NODE_COUNT)
+                .then(|| self.create_router(&exclusions).route(addresses, !self.operation.is_long()))
+                .flatten()
+                .ok_or_else(|| {
+                    let (segment_count, node_count) = (items.len(), exclusions.failed.len());
+                    let message =
+                        format!("no reachable node for {segment_count} segments; {node_count} calls failed");
+                    Error::new(ErrorCode::NodeUnreachable, message)
+                })?;
+            let calls = groups.into_iter().map(|mut group| {
+                group.items.iter_mut().for_each(|(index, _)| *index = items[*index]);
+                self.call_with_hedge(group.owner, group.items, &exclusions)
+            });
+            Ok(try_join_all(calls).await?.into_iter().flatten().collect())
+        }
+        .boxed()
+    }
+
+    fn create_router<'b>(&self, exclusions: &'b Exclusions) -> Router<'_, 'b> {
+        Router::new(&self.segments.cluster, self.run_set, &self.routes, exclusions, self.get_avoided_health())
+    }
+
+    /// A short stall is not worth repeating a long operation elsewhere.
+    fn get_avoided_health(&self) -> Health {
+        if self.operation.is_long() { Health::Suspected } else { Health::Unresponsive }
+    }
+
+    async fn call_with_hedge(
+        &self,
+        owner: &Owner,
+        group: Vec<(usize, MissPolicy)>,
+        exclusions: &Exclusions,
+    ) -> Result<Vec<O::Output>> {
+        let exclude_owner = || {
+            let mut exclusions = exclusions.clone();
+            exclusions.failed.push(owner.member.id);
+            exclusions
+        };
+        let repeat_elsewhere =
+            || self.dispatch(group.iter().map(|&(item, _)| item).collect(), exclude_owner());
+        let mut call = pin!(self.call(owner, &group));
+        let first_result = tokio::select! {
+            biased;
+            result = &mut call => result,
+            () = self.wait_until_hedge(owner, &group, exclude_owner) => {
+                metrics::counter!("pagevec_subquery_hedges_total").increment(1);
+                match select(call, repeat_elsewhere()).await {
+                    Either::Left((Ok((outputs, missed)), _)) if missed.is_empty() => return Ok(outputs),
+                    Either::Left((_, hedge)) => return hedge.await,
+                    Either::Right((Ok(outputs), _)) => return Ok(outputs),
+                    Either::Right((Err(_), call)) => call.await,
+                }
+            }
+        };
+        match first_result {
+            Ok((outputs, missed)) if missed.is_empty() => Ok(outputs),
+            Ok((mut outputs, missed)) => {
+                metrics::counter!("pagevec_subquery_misses_total").increment(1);
+                let mut exclusions = exclusions.clone();
+                exclusions.missed.push(owner.member.id);
+                outputs.extend(self.dispatch(missed, exclusions).await?);
+                Ok(outputs)
+            }
+            Err(error) if error.code == ErrorCode::NodeUnreachable => {
+                metrics::counter!("pagevec_subquery_failovers_total").increment(1);
+                repeat_elsewhere().await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// A slow call is hedged within a budget, and only to nodes that hold its segments. A call to a node
+    /// that has stopped answering pings is always hedged, even if a stand-in has to load segments.
+    async fn wait_until_hedge(
+        &self,
+        owner: &Owner,
+        group: &[(usize, MissPolicy)],
+        exclude_owner: impl Fn() -> Exclusions,
+    ) {
+        let hedging = &self.segments.hedging;
+        if self.segments.config.is_hedging_disabled {
+            return std::future::pending().await;
+        }
+        let latency = hedging.lock().latency.get(Instant::now());
+        sleep(MIN_HEDGE_DELAY.max(latency * HEDGE_LATENCY_RATIO)).await;
+        if !self.operation.is_long() {
+            let exclusions = exclude_owner();
+            let mut router = self.create_router(&exclusions);
+            if group.iter().all(|&(item, _)| router.has_replica(self.tasks[item].0))
+                && hedging.lock().budget.try_spend()
+            {
+                return;
+            }
+        }
+        while self.segments.cluster.get_health(&owner.member) < self.get_avoided_health() {
+            sleep(HEALTH_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the outputs, and the items whose segments are not resident on `owner`.
+    async fn call(
+        &self,
+        owner: &Owner,
+        group: &[(usize, MissPolicy)],
+    ) -> Result<(Vec<O::Output>, Vec<usize>)> {
+        let is_long = self.operation.is_long();
+        let start = Instant::now();
+        owner.observations.lock().outstanding_call_count += 1;
+        // A call that loses to its hedge is a latency sample too.
+        let mut is_sample = scopeguard::guard(!is_long, |is_sample| {
+            let mut observations = owner.observations.lock();
+            observations.outstanding_call_count -= 1;
+            if is_sample {
+                let now = Instant::now();
+                observations.latency.record(now - start, now);
+            }
+        });
+        let timeout = if is_long { LONG_CALL_TIMEOUT } else { SHORT_CALL_TIMEOUT };
+        self.segments.call_counter.increment(1);
+        let reply = self.segments.cluster.call(&owner.member, self.build_subquery(group), timeout).await?;
+
+        let now = Instant::now();
+        *is_sample &= !reply.has_loaded;
+        if *is_sample {
+            let mut hedging = self.segments.hedging.lock();
+            hedging.latency.record(now - start, now);
+            hedging.budget.record_success();
+        }
+        let missed: Vec<usize> = reply.missed_indexes.iter().map(|&index| group[index].0).collect();
+        let get_key = |item: usize| self.run_set.get_page_key(self.tasks[item].0);
+        let mut observations = owner.observations.lock();
+        missed.iter().for_each(|&item| observations.record_miss(get_key(item), now));
+        for &(item, _) in group.iter().filter(|(_, policy)| *policy == MissPolicy::Load) {
+            observations.record_hit(&get_key(item));
+        }
+        Ok((reply.outputs, missed))
+    }
+
+    fn build_subquery(&self, group: &[(usize, MissPolicy)]) -> Subquery<O> {
+        let mut run_indexes: Vec<usize> =
+            group.iter().map(|&(item, _)| self.tasks[item].0.run_index).collect();
+        run_indexes.sort_unstable();
+        run_indexes.dedup();
+        let runs = run_indexes.iter().map(|&run_index| RunDeletes {
+            stored: self.run_set.get_runs()[run_index].deletes.stored,
+            pending: self.run_set.get_pending_deletes(run_index),
+        });
+        let items = group.iter().map(|&(item, miss_policy)| {
+            let (address, task) = self.tasks[item].clone();
+            let run_index = run_indexes.partition_point(|&run_index| run_index < address.run_index);
+            SubqueryItem {
+                task,
+                page: SegmentPage::from(self.run_set.get_segment(address)),
+                run_index,
+                miss_policy,
+            }
+        });
+        let (namespace, operation) = (self.run_set.namespace.clone(), self.operation.clone());
+        Subquery { namespace, operation, runs: runs.collect(), items: items.collect() }
+    }
+}

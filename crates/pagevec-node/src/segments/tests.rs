@@ -1,0 +1,298 @@
+//! Real runs on simulated nodes. The clock is paused and a store read takes [`READ_LATENCY`], so a
+//! search that takes less has waited for no segment.
+
+use std::collections::BTreeMap;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use pagevec_catalog::{Deletes, format_part_key};
+use pagevec_index::build::LayoutOptions;
+use pagevec_index::*;
+use pagevec_storage::{Priority, Retention, seal};
+use roaring::RoaringBitmap;
+use tokio::time::sleep;
+
+use super::*;
+use crate::cluster::{ClusterConfig, MemoryNetwork, Role};
+use crate::error::{Error, ErrorCode};
+
+const NAMESPACE: &str = "test";
+const DIMENSION: usize = 144;
+const ROW_COUNT: u64 = 8000;
+const READ_LATENCY: Duration = Duration::from_millis(200);
+
+struct StoredRun {
+    state: RunState,
+    parts: BTreeMap<u32, Bytes>,
+}
+
+/// Two builds of the same rows, so that one can replace the other.
+static RUNS: LazyLock<[StoredRun; 2]> = LazyLock::new(|| [1, 2].map(build_run));
+
+fn generate_vector(seed: u64) -> Vec<f32> {
+    let environment = Environment::simulated(seed);
+    (0..DIMENSION).map(|_| environment.random_fraction() as f32 - 0.5).collect()
+}
+
+fn build_run(id: u128) -> StoredRun {
+    let mut rows = RowBatch::new(DIMENSION);
+    (0..ROW_COUNT)
+        .for_each(|row| rows.push(RowId::Integer(row), &generate_vector(row), Attributes::default()));
+    let layout = LayoutOptions { segment_row_count: 200, group_row_count: 100, ..LayoutOptions::default() };
+    let parts = Mutex::new(BTreeMap::new());
+    let emit = |part, bytes: Vec<u8>| drop(parts.lock().insert(part, Bytes::from(bytes)));
+    let info = write_run(id, &rows, Metric::EuclideanSquared, &RunOptions { code_bits: 2, layout }, &emit);
+    let parts = parts.into_inner();
+    let top = Arc::new(RunTop::decode(&info.top, slice_part(&parts, &info.top)).unwrap());
+    StoredRun { state: RunState { top, info, deletes: Deletes::default() }, parts }
+}
+
+fn slice_part(parts: &BTreeMap<u32, Bytes>, extent: &Extent) -> Bytes {
+    parts[&extent.part].slice(extent.offset as usize..(extent.offset + extent.length) as usize)
+}
+
+fn create_run_set(run_index: usize) -> Arc<RunSet> {
+    Arc::new(RunSet::new(NAMESPACE, vec![RUNS[run_index].state.clone()]))
+}
+
+struct TestNode {
+    segments: Arc<Segments>,
+    run_set: Arc<RunSet>,
+}
+
+impl SearchBackend for TestNode {
+    type Error = Error;
+
+    async fn scan(&self, query: Arc<ScanQuery>, tasks: Vec<SegmentTask>) -> Result<Vec<ScanReply>> {
+        self.segments.scan(&self.run_set, query, tasks).await
+    }
+
+    async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
+        Ok(extents
+            .iter()
+            .map(|extent| slice_part(&RUNS[extent.artifact_id as usize - 1].parts, extent))
+            .collect())
+    }
+}
+
+impl TestNode {
+    async fn search(&self, seed: u64, strategy: Strategy) -> Result<Vec<RowId>> {
+        let tops = self.run_set.get_runs().iter().map(|run| run.top.clone()).collect();
+        let index = Arc::new(IndexView::new(Metric::EuclideanSquared, DIMENSION, tops));
+        let request = SearchRequest {
+            vector: generate_vector(ROW_COUNT + seed),
+            top_k: 10,
+            strategy,
+            ..SearchRequest::default()
+        };
+        let output = Search::new(index, request, DEFAULT_EFFORT).run(&LogView::default(), self).await?;
+        Ok(output.hits.into_iter().map(|hit| hit.id).collect())
+    }
+
+    /// Runs 20 searches in sequence. Returns their results and the longest latency.
+    async fn run_searches(&self) -> (Vec<Vec<RowId>>, Duration) {
+        let (mut results, mut max_latency) = (Vec::new(), Duration::ZERO);
+        for seed in 0..20 {
+            let start = Instant::now();
+            results.push(self.search(seed, Strategy::LookAhead).await.unwrap());
+            max_latency = max_latency.max(start.elapsed());
+            sleep(Duration::from_millis(5)).await;
+        }
+        (results, max_latency)
+    }
+
+    async fn assert_warm_searches(&self, expected: &[Vec<RowId>]) {
+        let (results, max_latency) = self.run_searches().await;
+        assert_eq!(results, expected);
+        assert!(max_latency < READ_LATENCY, "{max_latency:?}");
+    }
+
+    fn get_cached_bytes(&self, retention: Retention) -> u64 {
+        self.segments.get_cache().usage().bytes_by_retention[retention as usize]
+    }
+}
+
+struct Fixture {
+    network: Arc<MemoryNetwork>,
+    store: Store,
+    config: SegmentsConfig,
+}
+
+impl Fixture {
+    /// Each node gets `memory_ratio` times the size of one run.
+    async fn new(memory_ratio: f64, replica_count: usize) -> Self {
+        let throttle = ThrottleConfig { wait_get_per_call: READ_LATENCY, ..ThrottleConfig::default() };
+        let store =
+            Store::new(Arc::new(ThrottledStore::new(InMemory::new(), throttle)), Environment::simulated(1));
+        for run in RUNS.iter() {
+            for (&part, bytes) in &run.parts {
+                let key = format_part_key(NAMESPACE, run.state.info.id, part);
+                store.put(&key, bytes.clone(), Priority::Background).await.unwrap();
+            }
+        }
+        let memory_bytes = (RUNS[0].state.info.memory_bytes as f64 * memory_ratio) as u64;
+        let config = SegmentsConfig { replica_count, ..SegmentsConfig::new(memory_bytes) };
+        Self { network: MemoryNetwork::new(Duration::from_millis(1)), store, config }
+    }
+
+    /// The node opens the namespace only when `Segments` asks for it.
+    async fn start_node(&self, index: usize, role: Role) -> TestNode {
+        let (store, environment) = (self.store.clone(), self.store.environment().clone());
+        let config = ClusterConfig::new(role, self.config.memory_bytes, format!("node{index}:80"));
+        let transport = self.network.bind(&format!("node{index}:1"));
+        let cluster = Cluster::start(config, store.clone(), environment.clone(), transport).await.unwrap();
+        let node = TestNode {
+            segments: Segments::new(cluster, store, environment, self.config.clone()),
+            run_set: create_run_set(0),
+        };
+        let (segments, run_set) = (node.segments.clone(), node.run_set.clone());
+        let open_namespace = move |_| {
+            if segments.list_active_run_sets().is_empty() {
+                segments.activate(run_set.clone());
+            }
+            std::future::ready(())
+        };
+        node.segments.join(open_namespace).await.unwrap();
+        while !node.segments.is_warm() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        node
+    }
+
+    async fn start_warm_nodes(&self, count: usize) -> Vec<TestNode> {
+        let nodes = join_all((0..count).map(|index| self.start_node(index, Role::Query))).await;
+        nodes.iter().for_each(|node| node.segments.activate(node.run_set.clone()));
+        sleep(Duration::from_secs(10)).await;
+        nodes
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn answers_do_not_depend_on_placement() {
+    let fixture = Fixture::new(2.0, 2).await;
+    let indexer = fixture.start_node(9, Role::Indexer).await;
+    let (expected, _) = indexer.run_searches().await;
+    let expected_exact = indexer.search(0, Strategy::Exhaustive).await.unwrap();
+
+    let nodes = fixture.start_warm_nodes(5).await;
+    for node in [&nodes[0], &nodes[4], &indexer] {
+        node.assert_warm_searches(&expected).await;
+        assert_eq!(node.search(0, Strategy::Exhaustive).await.unwrap(), expected_exact);
+    }
+    for retention in [Retention::Primary, Retention::Secondary] {
+        let cached_bytes: u64 = nodes.iter().map(|node| node.get_cached_bytes(retention)).sum();
+        assert_eq!(cached_bytes, RUNS[0].state.info.memory_bytes);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn subqueries_make_idle_owners_load_their_shares() {
+    let fixture = Fixture::new(1.0, 2).await;
+    let nodes = join_all((0..4).map(|index| fixture.start_node(index, Role::Query))).await;
+    sleep(Duration::from_secs(1)).await;
+    nodes[0].search(0, Strategy::LookAhead).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    let primary_bytes: u64 = nodes.iter().map(|node| node.get_cached_bytes(Retention::Primary)).sum();
+    assert_eq!(primary_bytes, RUNS[0].state.info.memory_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_replica_hides_a_node_that_is_cut_off() {
+    let fixture = Fixture::new(0.7, 2).await;
+    let nodes = fixture.start_warm_nodes(5).await;
+    let (expected, _) = nodes[0].run_searches().await;
+    fixture.network.isolate("node3:1");
+    for _ in 0..5 {
+        nodes[0].assert_warm_searches(&expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stand_ins_replace_a_single_replica() {
+    let fixture = Fixture::new(0.5, 1).await;
+    let nodes = fixture.start_warm_nodes(5).await;
+    let (expected, _) = nodes[0].run_searches().await;
+    fixture.network.isolate("node3:1");
+    assert_eq!(nodes[0].run_searches().await.0, expected);
+    nodes[0].assert_warm_searches(&expected).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn joins_and_leaves_cause_no_cold_search() {
+    let fixture = Fixture::new(0.7, 1).await;
+    let nodes = fixture.start_warm_nodes(4).await;
+    let (expected, _) = nodes[0].run_searches().await;
+    let search_forever = async {
+        loop {
+            nodes[0].assert_warm_searches(&expected).await;
+        }
+    };
+    let replace_nodes = async {
+        for (index, node) in nodes.iter().enumerate().skip(1) {
+            node.segments.drain().await;
+            node.segments.cluster.stop();
+            let successor = fixture.start_node(10 + index, Role::Query).await;
+            assert!(successor.get_cached_bytes(Retention::Primary) > 0);
+            sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        () = search_forever => {}
+        () = replace_nodes => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_prepared_run_displaces_second_replicas_and_starts_warm() {
+    let fixture = Fixture::new(0.7, 2).await;
+    let mut nodes = fixture.start_warm_nodes(4).await;
+    let (expected, _) = nodes[0].run_searches().await;
+    let candidate = create_run_set(1);
+    let run_sets: Vec<_> = nodes.iter().map(|_| create_run_set(1)).collect();
+    for (node, run_set) in nodes.iter().zip(&run_sets) {
+        node.segments.prepare(run_set).await.unwrap();
+    }
+    nodes[0].assert_warm_searches(&expected).await;
+
+    nodes.iter().zip(run_sets).for_each(|(node, run_set)| node.segments.activate(run_set));
+    nodes[0].run_set = candidate;
+    nodes[0].assert_warm_searches(&expected).await;
+
+    sleep(Duration::from_secs(30)).await;
+    let cached_bytes: u64 = nodes.iter().map(|node| node.segments.get_cache().usage().page_bytes).sum();
+    assert_eq!(cached_bytes, 2 * RUNS[1].state.info.memory_bytes);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_select_applies_deletes_on_nodes_smaller_than_the_run() {
+    let fixture = Fixture::new(0.15, 2).await;
+    let nodes = fixture.start_warm_nodes(2).await;
+    let key = format_part_key(NAMESPACE, 7, 0);
+    let stored: RoaringBitmap = (0..1000).collect();
+    fixture.store.put(&key, seal(&key, &stored), Priority::Background).await.unwrap();
+    let deletes = Deletes { stored: Some(7), pending: (5000..5010).collect(), ..Deletes::default() };
+    let run_set = RunSet::new(NAMESPACE, vec![RunState { deletes, ..RUNS[0].state.clone() }]);
+    let query = SelectQuery { filter: None, mode: SelectMode::Count };
+    assert_eq!(nodes[0].segments.select(&run_set, query).await.unwrap().count, ROW_COUNT - 1010);
+}
+
+#[tokio::test(start_paused = true)]
+async fn excess_cold_bytes_are_refused() {
+    let fixture = Fixture::new(0.05, 1).await;
+    let node = fixture.start_node(0, Role::Query).await;
+    let error = node.search(0, Strategy::LookAhead).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Overloaded, "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_collected_run_is_an_explicit_error() {
+    let fixture = Fixture::new(1.0, 2).await;
+    let nodes = join_all((0..3).map(|index| fixture.start_node(index, Role::Query))).await;
+    let keys = RUNS[0].parts.keys().map(|&part| format_part_key(NAMESPACE, 1, part)).collect();
+    fixture.store.delete(keys).await.unwrap();
+    let error = nodes[0].search(0, Strategy::LookAhead).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::VersionRetired, "{error}");
+}
