@@ -1,0 +1,57 @@
+# CPU time of the store client
+
+## Problem
+
+A query makes about four range reads, and its whole CPU goal is 1 ms. With the stock `object_store` client, `perf` showed
+no single hot spot: SHA-256 (five HMACs per request) 8%, the allocator 9%, and a long tail of URL parsing, header maps,
+channels and task wakeups. At 160 µs per read, the client alone took two thirds of the goal.
+
+## Method
+
+`cargo run --release -p pagevec-storage --example read_cost -- http://127.0.0.1:9000`, against a `pagevec-store` process
+with the `brief` profile. Open loop, two tokio threads, mimalloc, plain HTTP on loopback. The figure is process CPU time
+(user and kernel, load generator included) per read. Variants ran alternately, three times each, on a shared 32-core
+virtual machine at a load average near 25, so all three runs are shown. The commit "Add a range read client with
+selectable transports" has every variant.
+
+## Options
+
+Microseconds per read at 8,000 reads/s:
+
+| Variant | 3 KB | 100 KB |
+|---|---|---|
+| Stock client (reqwest, a signature per request) | 82, 94, 103 | 103, 119, 129 |
+| reqwest, signature reused | 67, 86, 95 | 86, 108, 109 |
+| hyper's pooled client, signature reused | 68, 78, 80 | 82, 91, 95 |
+| Direct transport, a signature per request | 74, 78, 86 | 91, 104, 105 |
+| **Direct transport, signature reused** | **58, 60, 61** | **71, 72, 76** |
+
+At 2,000 reads/s, where almost every response wakes an idle thread:
+
+| Variant | 3 KB | 100 KB | 500 KB |
+|---|---|---|---|
+| Stock client | 150, 151, 174 | 157, 168, 192 | 291, 301, 306 |
+| reqwest, signature reused | 140, 145, 194 | 143, 150, 170 | 261, 264, 308 |
+| hyper's pooled client, signature reused | 110, 113, 172 | 125, 149, 192 | 234, 280, 336 |
+| Direct transport, a signature per request | 98, 138, 151 | 121, 164, 165 | 215, 230, 249 |
+| **Direct transport, signature reused** | **104, 104, 117** | **106, 136, 160** | **174, 202, 228** |
+
+- **Signature reuse** gains 8 to 18 µs alone. `Range` need not be signed, so one signature serves every read of an object for a
+  minute. The crate's own `AwsAuthorizer` still computes it. The cache holds 4,096 objects, so at billions of rows it
+  mostly misses, and the fourth row of the first table applies.
+- **The direct transport** gains about 16 µs alone on small reads and 70 µs at 500 KB. It writes the request and reads the
+  response in the calling task, with `httparse`, directly into the final buffer. hyper needs a connection task, two channels and a
+  second copy of the body. The price is about 250 lines of HTTP/1.1 of our own, limited to range GETs. A proxy, S3 Express or requester-pays
+  selects the stock client.
+- **Unsigned PUT payloads** cut a 32 MiB upload from 1.08-1.27 ms per MiB to 0.33-0.53. Objects carry their own checksums.
+- **Allocator:** disabling mimalloc's purging changed 161 and 315 µs (3 KB, 500 KB) to 145 and 278 in one run, which is within the noise. Not adopted.
+
+The contract suite passes with these settings against SeaweedFS 4.18, which verifies signatures, over HTTP and over TLS.
+
+## What remains
+
+At 2,000 reads/s the kernel takes 59% of a 3 KB read, and most of that is thread wakeups: 37% of the samples are in
+`finish_task_switch` and spinlock release, which are slow on this virtual machine. Loopback also charges the receive path of the
+server to the sender. The cost per read falls with load for that reason. TLS was not timed.
+
+Wrong guess: signing was expected to dominate. It is less than a fifth.
