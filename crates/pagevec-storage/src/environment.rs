@@ -3,6 +3,7 @@
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::task::{Poll, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
@@ -19,8 +20,34 @@ const SIMULATED_START_UNIX_MS: u64 = 1_893_456_000_000;
 pub struct Environment(Arc<Kind>);
 
 enum Kind {
-    System { foreground: ThreadPool, background: ThreadPool },
-    Simulated { generator: Mutex<Xoshiro256PlusPlus>, start: Instant, clock_offset_ms: AtomicI64 },
+    System {
+        foreground: ThreadPool,
+        background: ThreadPool,
+    },
+    Simulated {
+        generator: Mutex<Xoshiro256PlusPlus>,
+        start: Instant,
+        clock_offset_ms: AtomicI64,
+        process: Mutex<Process>,
+    },
+}
+
+/// The scheduling state of a simulated process.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum ProcessState {
+    /// Its tasks run.
+    #[default]
+    Running,
+    /// Its tasks are not polled, while time passes.
+    Paused,
+    /// Its tasks are dropped.
+    Killed,
+}
+
+#[derive(Default)]
+struct Process {
+    state: ProcessState,
+    tasks: Vec<Waker>,
 }
 
 impl Environment {
@@ -46,6 +73,7 @@ impl Environment {
             generator: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)),
             start: Instant::now(),
             clock_offset_ms: AtomicI64::new(0),
+            process: Mutex::default(),
         }))
     }
 
@@ -100,6 +128,41 @@ impl Environment {
         }
     }
 
+    /// Pauses, resumes or kills every task that was wrapped by [`Self::bind_task`].
+    ///
+    /// # Panics
+    /// If the environment is not simulated.
+    pub fn set_process_state(&self, state: ProcessState) {
+        let Kind::Simulated { process, .. } = &*self.0 else {
+            panic!("set_process_state requires a simulated environment");
+        };
+        let mut process = process.lock();
+        process.state = state;
+        process.tasks.iter().for_each(Waker::wake_by_ref);
+    }
+
+    /// Wraps the root future of a spawned task, so that a simulation can pause and kill it with its process.
+    pub fn bind_task<F: Future>(&self, task: F) -> impl Future<Output = F::Output> + use<F> {
+        let environment = self.clone();
+        let task = Box::pin(task);
+        async move {
+            let Kind::Simulated { process, .. } = &*environment.0 else { return task.await };
+            let (mut task, mut is_registered) = (Some(task), false);
+            std::future::poll_fn(|context| {
+                if !std::mem::replace(&mut is_registered, true) {
+                    process.lock().tasks.push(context.waker().clone());
+                }
+                let state = process.lock().state;
+                task.take_if(|_| state == ProcessState::Killed);
+                match &mut task {
+                    Some(task) if state == ProcessState::Running => task.as_mut().poll(context),
+                    _ => Poll::Pending,
+                }
+            })
+            .await
+        }
+    }
+
     /// Runs latency-sensitive `work` off the I/O threads. It is skipped if the future is dropped first.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         match &*self.0 {
@@ -150,6 +213,19 @@ mod tests {
         tokio::time::sleep(Duration::from_secs(10)).await;
         environment.set_clock_offset_ms(-3_000);
         assert_eq!(environment.now_unix_ms(), SIMULATED_START_UNIX_MS + 7_000);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bound_task_follows_the_process_state() {
+        let environment = Environment::simulated(5);
+        let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
+        tokio::spawn(environment.bind_task(async move { while sender.send(()).await.is_ok() {} }));
+        environment.set_process_state(ProcessState::Paused);
+        assert!(tokio::time::timeout(Duration::from_secs(1), receiver.recv()).await.is_err());
+        environment.set_process_state(ProcessState::Running);
+        assert_eq!(receiver.recv().await, Some(()));
+        environment.set_process_state(ProcessState::Killed);
+        assert_eq!(receiver.recv().await, None);
     }
 
     #[tokio::test]

@@ -23,7 +23,7 @@ pub use backend::{ObjectEntry, ObjectVersion};
 pub use config::{Credentials, StoreConfig};
 pub use corruption::retry_on_corruption;
 pub use envelope::{seal, unseal};
-pub use environment::Environment;
+pub use environment::{Environment, ProcessState};
 pub use error::StoreError;
 pub use page_cache::{PageCache, PageCacheUsage, Reservation, Retention};
 pub use scheduler::{Budget, Priority};
