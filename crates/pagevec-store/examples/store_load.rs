@@ -12,9 +12,15 @@ use hyper::Request;
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
+use tokio::sync::Semaphore;
 
 const OBJECT_BYTES: usize = 32_000_000;
 const PREFIX_COUNT: usize = 32;
+/// Reads in this period open the connections and are not measured.
+const WARMUP_SECONDS: u32 = 3;
+
+/// Without a bound, one stall opens connections until the search for a free port saturates this client.
+static READ_PERMITS: Semaphore = Semaphore::const_new(2_000);
 
 type HttpClient = Client<HttpConnector, Full<Bytes>>;
 
@@ -65,13 +71,13 @@ async fn write_objects(client: &HttpClient, arguments: &Arguments) -> anyhow::Re
     Ok(())
 }
 
-async fn read_range(client: HttpClient, url: String, range: Range<usize>) -> anyhow::Result<Duration> {
-    let start = Instant::now();
+async fn read_range(client: HttpClient, url: String, range: Range<usize>) -> anyhow::Result<()> {
+    let _permit = READ_PERMITS.acquire().await?;
     let request = Request::get(url).header("range", format!("bytes={}-{}", range.start, range.end - 1));
     let mut response = client.request(request.body(Full::default())?).await?;
     ensure!(response.status().is_success(), "GET returned {}", response.status());
     while response.frame().await.transpose()?.is_some() {}
-    Ok(start.elapsed())
+    Ok(())
 }
 
 fn read_objects(
@@ -80,20 +86,21 @@ fn read_objects(
     runtime: &tokio::runtime::Runtime,
 ) -> anyhow::Result<()> {
     let start = Instant::now();
-    let reads = (0..arguments.read_rate * arguments.seconds).map(|index| {
+    let reads = (0..arguments.read_rate * (WARMUP_SECONDS + arguments.seconds)).map(|index| {
         let send_time = start + Duration::from_secs(1) * index / arguments.read_rate;
         std::thread::sleep(send_time.saturating_duration_since(Instant::now()));
         let length = rand::random_range(arguments.min_read_bytes..=arguments.max_read_bytes);
         let offset = rand::random_range(0..=OBJECT_BYTES - length);
         let url = arguments.format_url(rand::random_range(0..arguments.object_count));
         let read = read_range(client.clone(), url, offset..offset + length);
-        runtime.spawn(async move { anyhow::Ok(send_time.elapsed() + read.await?) })
+        runtime.spawn(async move { read.await.map(|()| send_time.elapsed()) })
     });
     let reads: Vec<_> = reads.collect();
     let mut latencies =
         reads.into_iter().map(|read| runtime.block_on(read)?).collect::<anyhow::Result<Vec<_>>>()?;
+    latencies.drain(..(arguments.read_rate * WARMUP_SECONDS) as usize);
     latencies.sort();
-    print!("{} reads in {:.1?}:", latencies.len(), start.elapsed());
+    print!("{} reads:", latencies.len());
     for percentile in [0.0, 1.0, 50.0, 99.0, 99.9] {
         print!(" p{percentile} {:.1?}", latencies[(latencies.len() as f64 * percentile / 100.0) as usize]);
     }

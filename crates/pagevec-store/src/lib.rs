@@ -21,6 +21,7 @@ mod listing;
 mod options;
 mod partitions;
 mod s3;
+mod sendfile;
 mod server;
 mod service;
 mod settings;

@@ -18,6 +18,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
 use crate::body::{Request, Response, create_xml_response};
+use crate::sendfile::{Connection, FileQueue};
 use crate::service::Service;
 use crate::{Settings, Stats, StoreOptions, admin, s3};
 
@@ -148,18 +149,24 @@ async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
         let service = service.clone();
         tokio::spawn(async move {
             let _ = stream.set_nodelay(true);
-            let handler = service_fn(|request| handle_request(&service, request));
+            let file_queue = FileQueue::default();
+            let connection = TokioIo::new(Connection { stream, file_queue: file_queue.clone() });
+            let handler = service_fn(|request| handle_request(&service, &file_queue, request));
             // A connection error means that the client left or that a fault cut the body.
-            let _ = http1::Builder::new().serve_connection(TokioIo::new(stream), handler).await;
+            let _ = http1::Builder::new().writev(true).serve_connection(connection, handler).await;
         });
     }
 }
 
-async fn handle_request(service: &Arc<Service>, request: Request) -> Result<Response, Infallible> {
+async fn handle_request(
+    service: &Arc<Service>,
+    file_queue: &FileQueue,
+    request: Request,
+) -> Result<Response, Infallible> {
     let result = if request.uri().path().starts_with("/_") {
         admin::handle_request(service, request).await
     } else {
-        s3::handle_request(service, request).await
+        s3::handle_request(service, file_queue, request).await
     };
     Ok(result.unwrap_or_else(|error| {
         let mut response = create_xml_response(&error).unwrap_or_default();

@@ -6,7 +6,6 @@
 
 mod key_locks;
 mod object_file;
-mod reader;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -22,7 +21,6 @@ use tempfile::TempDir;
 
 use self::key_locks::KeyLocks;
 pub(crate) use self::object_file::{Metadata, StagedObject, StagingFile};
-pub(crate) use self::reader::{CHUNK_BYTES, read_chunk};
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::listing::{Listing, ListingQuery};
 

@@ -16,8 +16,8 @@ use tokio::time::Instant;
 use super::{Exchange, wait_until};
 use crate::Profile;
 use crate::body::{Body, Response};
-use crate::disk::{CHUNK_BYTES, read_chunk};
 use crate::error::{ErrorCode, Result};
+use crate::sendfile::{CHUNK_BYTES, FileQueue, read_chunk};
 use crate::settings::Access;
 
 impl Exchange<'_> {
@@ -69,13 +69,14 @@ impl Exchange<'_> {
         let draw_offset = |rate| self.inject_fault(rate).then(|| rand::random_range(range.clone()));
         let transfer = Transfer {
             file,
+            file_queue: self.file_queue.clone(),
             cut_offset: draw_offset(self.admission.settings.cut_body_rate),
             corrupt_offset: draw_offset(self.admission.settings.corrupt_rate),
             remaining: range,
             profile: self.admission.settings.profile,
             send_time: self.response_time,
         };
-        // The headers wait for the first chunk, so that a small response is one timer and one write.
+        // The headers wait for the first chunk, so that a small response is one timer and one packet.
         self.response_time +=
             self.admission.settings.profile.compute_transfer_time(length.min(CHUNK_BYTES as u64));
         let frames = futures::stream::try_unfold(transfer, Transfer::produce_frame);
@@ -86,6 +87,7 @@ impl Exchange<'_> {
 /// A response body that is paced at the profile's transfer rate.
 struct Transfer {
     file: Arc<File>,
+    file_queue: FileQueue,
     remaining: Range<u64>,
     profile: Profile,
     /// When the bytes before `remaining` were due.
@@ -109,11 +111,16 @@ impl Transfer {
         self.remaining.start = end;
         self.send_time += self.profile.compute_transfer_time(end - start);
         wait_until(self.send_time).await;
-        let mut chunk = read_chunk(&self.file, start, (end - start) as usize).await?;
-        if let Some(offset) = self.corrupt_offset.filter(|offset| (start..end).contains(offset)) {
-            chunk.as_mut()[(offset - start) as usize] ^= 1 << rand::random_range(0..8);
-        }
-        Ok(Some((Frame::data(Bytes::from_owner(chunk)), self)))
+        let length = (end - start) as usize;
+        let chunk = match self.corrupt_offset.filter(|offset| (start..end).contains(offset)) {
+            Some(offset) => {
+                let mut bytes = read_chunk(self.file.clone(), start, length).await?;
+                bytes[(offset - start) as usize] ^= 1 << rand::random_range(0..8);
+                bytes.into()
+            }
+            None => self.file_queue.create_chunk(&self.file, start, length).await?,
+        };
+        Ok(Some((Frame::data(chunk), self)))
     }
 }
 

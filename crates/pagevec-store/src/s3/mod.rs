@@ -19,6 +19,7 @@ pub(crate) use self::multipart::MultipartUploads;
 use crate::admission::Admission;
 use crate::body::{Request, Response, drain_body};
 use crate::error::{ErrorCode, Result};
+use crate::sendfile::FileQueue;
 use crate::service::Service;
 use crate::settings::Access;
 
@@ -29,6 +30,7 @@ const CREDENTIAL_PARAMETER: &str = "X-Amz-Credential";
 struct Exchange<'a> {
     service: &'a Arc<Service>,
     admission: Admission<'a>,
+    file_queue: &'a FileQueue,
     request: Request,
     /// Empty for an operation on the bucket.
     key: String,
@@ -38,7 +40,11 @@ struct Exchange<'a> {
     response_time: Instant,
 }
 
-pub(crate) async fn handle_request(service: &Arc<Service>, request: Request) -> Result<Response> {
+pub(crate) async fn handle_request(
+    service: &Arc<Service>,
+    file_queue: &FileQueue,
+    request: Request,
+) -> Result<Response> {
     let path = percent_decode_str(request.uri().path()).decode_utf8().map_err(|error| {
         ErrorCode::InvalidArgument.with_message(format!("the path is not UTF-8: {error}"))
     })?;
@@ -70,7 +76,8 @@ pub(crate) async fn handle_request(service: &Arc<Service>, request: Request) -> 
     let admission = Admission::new(service, client);
     let arrival_time = Instant::now();
     let response_time = arrival_time + admission.settings.profile.draw_latency();
-    let mut exchange = Exchange { service, admission, request, key, parameters, arrival_time, response_time };
+    let mut exchange =
+        Exchange { service, admission, file_queue, request, key, parameters, arrival_time, response_time };
     let result = exchange.execute(&bucket).await;
     if result.is_err() {
         drain_body(exchange.request.body_mut()).await;

@@ -46,3 +46,18 @@ fn data_directory_admits_one_store() {
     let _store = TestStore::start(options.clone()).unwrap();
     assert!(TestStore::start(options).err().unwrap().to_string().contains("another store is using"));
 }
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn reads_are_correct_across_page_cache_hits_and_misses() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_child, client) = spawn_store(directory.path()).await;
+    let content = generate_bytes(16 << 20);
+    put_object(&client, "key", content.clone(), PutMode::Create).await.unwrap();
+    let file = std::fs::File::open(directory.path().join("objects/0")).unwrap();
+    for offset in [0, 8 << 20] {
+        rustix::fs::fadvise(&file, offset, std::num::NonZero::new(4 << 20), rustix::fs::Advice::DontNeed)
+            .unwrap();
+    }
+    assert!(get_object(&client, "key").await.unwrap() == content);
+}
