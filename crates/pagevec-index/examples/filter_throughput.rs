@@ -26,8 +26,8 @@ fn time_filter(name: &str, filter: &Filter, ids: &IdColumn, columns: &[Attribute
     let first_ms = seconds[0] * 1e3;
     seconds.sort_by(f64::total_cmp);
     let match_count: u32 = mask.iter().map(|word| word.count_ones()).sum();
-    let median_ns = seconds[REPEAT_COUNT / 2] * 1e9 / ROW_COUNT as f64;
-    println!("{name:<36} {median_ns:6.2} ns/row, first call {first_ms:7.2} ms, {match_count} matches");
+    let best_ns = seconds[0] * 1e9 / ROW_COUNT as f64;
+    println!("{name:<36} {best_ns:6.2} ns/row, first call {first_ms:7.2} ms, {match_count} matches");
 }
 
 fn main() {
@@ -66,7 +66,8 @@ fn main() {
         time_filter(name, &filter, &ids, &columns);
     }
 
-    let id_kinds: [(&str, fn(u32) -> RowId); 4] = [
+    type IdFactory = fn(u32) -> RowId;
+    let id_kinds: [(&str, IdFactory); 4] = [
         ("dense integer", |number| RowId::Integer(u64::from(number) % 50_000_000)),
         ("sparse integer", |number| RowId::Integer(number.into())),
         ("uuid", |number| RowId::Uuid(Uuid::from_u64_pair(number.into(), 7))),

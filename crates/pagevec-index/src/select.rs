@@ -4,7 +4,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Key, iterate_set_bits};
+use crate::rows::{Key, iterate_set_bits, retain_set_bits};
 use crate::{Extent, Filter, FormatError, RowId, SegmentData};
 
 /// What to return about the matching rows.
@@ -133,9 +133,7 @@ fn compute_live_matches(
     // Few matches are looked up in the deleted positions; otherwise those positions are iterated.
     if count_set_bits(mask) <= mask.len() as u64 {
         for (word, word_position) in mask.iter_mut().zip((first_position..).step_by(64)) {
-            let deleted =
-                iterate_set_bits(*word).filter(|&offset| data.is_deleted(word_position + offset as u32));
-            *word = deleted.fold(*word, |word, offset| word & !(1 << offset));
+            *word = retain_set_bits(*word, |offset| !data.is_deleted(word_position + offset as u32));
         }
     } else {
         for position in

@@ -178,7 +178,7 @@ fn typical_columns_take_few_bytes_per_row() {
     }
     let ids: Vec<RowId> =
         (0..ROW_COUNT as u64).map(|index| RowId::Integer((1 << 50) + index * 40_000)).collect();
-    assert!(IdColumn::build(&ids).memory_bytes() < ROW_COUNT * 4 + 100);
+    assert!(IdColumn::build(&ids).memory_bytes() <= ROW_COUNT * 4 + size_of::<IdColumn>());
 }
 
 #[test]

@@ -7,11 +7,14 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use uuid::Uuid;
 
 use super::key::KeyArray;
-use super::{Key, KeySet, collect_mask};
+use super::packed::PackedIntegers;
+use super::{Key, collect_mask, retain_set_bits};
 use crate::rows::{IdType, RowId};
 
-/// Ids in row order. Integer ids take 4 bytes each while they span less than 2^32, UUIDs take 16, and strings
-/// take their length, plus an offset if their lengths differ.
+const UUID_BYTES: usize = size_of::<Uuid>();
+
+/// Ids in row order. Integer ids take 4 bytes each while they span less than 2^32, UUIDs take 20, and strings
+/// take their length plus 4, plus an offset if their lengths differ.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub struct IdColumn {
@@ -19,6 +22,9 @@ pub struct IdColumn {
     keys: KeyArray,
     /// The indexes of the smallest and the largest id.
     bounds: (usize, usize),
+    /// For UUIDs and strings, so that a search by id compares integers. See `journal/filter-columns.md`.
+    #[serde(skip)]
+    fingerprints: Option<PackedIntegers>,
 }
 
 impl IdColumn {
@@ -32,7 +38,17 @@ impl IdColumn {
             .collect();
         let first = (0..keys.len()).min_by_key(|&index| keys[index]).unwrap_or(0);
         let last = (0..keys.len()).max_by_key(|&index| keys[index]).unwrap_or(0);
-        Self { id_type, keys: KeyArray::new(&keys), bounds: (first, last) }
+        Self { id_type, keys: KeyArray::new(&keys), bounds: (first, last), fingerprints: None }
+            .compute_fingerprints()
+    }
+
+    fn compute_fingerprints(mut self) -> Self {
+        if !matches!(self.keys, KeyArray::Numbers(_)) {
+            let fingerprints: Vec<u64> =
+                (0..self.len()).map(|index| self.keys.get(index).compute_fingerprint()).collect();
+            self.fingerprints = Some(PackedIntegers::new(&fingerprints));
+        }
+        self
     }
 
     pub fn len(&self) -> usize {
@@ -54,7 +70,9 @@ impl IdColumn {
     }
 
     pub fn memory_bytes(&self) -> usize {
-        size_of::<Self>() + self.keys.memory_bytes()
+        size_of::<Self>()
+            + self.keys.memory_bytes()
+            + self.fingerprints.as_ref().map_or(0, PackedIntegers::memory_bytes)
     }
 
     /// An id in a form that sorts as ids do and needs no allocation.
@@ -74,7 +92,14 @@ impl IdColumn {
             (KeyArray::Numbers(numbers), Key::Number(low), Key::Number(high)) => {
                 numbers.match_range(rows, low, high)
             }
-            (keys, ..) if low == high => collect_mask(rows.map(|index| keys.get(index) == low)),
+            (KeyArray::FixedBytes { width: UUID_BYTES, bytes }, Key::Bytes(low), Key::Bytes(high))
+                if let (Ok(low), Ok(high)) = (low.try_into(), high.try_into()) =>
+            {
+                let range = u128::from_be_bytes(low)..=u128::from_be_bytes(high);
+                collect_mask(
+                    bytes.as_chunks().0[rows].iter().map(|&id| range.contains(&u128::from_be_bytes(id))),
+                )
+            }
             (keys, ..) => collect_mask(rows.map(|index| (low..=high).contains(&keys.get(index)))),
         }
     }
@@ -86,14 +111,32 @@ impl IdColumn {
         if low <= high { self.match_range(rows, low, high) } else { 0 }
     }
 
-    /// Tests 1 to 64 rows for membership in `set`.
-    pub(in crate::rows) fn match_set(&self, rows: Range<usize>, set: &KeySet) -> u64 {
-        match &self.keys {
-            KeyArray::Numbers(numbers) => numbers.match_set(rows, &set.numbers),
-            keys => set.match_strings(rows.len(), |index| {
-                keys.get(rows.start + index).as_bytes().unwrap_or_default()
-            }),
+    /// Tests 1 to 64 rows for membership in a set of ids. `match_fingerprints` tests the rows' fingerprints against
+    /// those of the set, and `is_member` rules out hash collisions.
+    pub(in crate::rows) fn match_members(
+        &self,
+        rows: Range<usize>,
+        match_fingerprints: impl Fn(&PackedIntegers, Range<usize>) -> u64,
+        is_member: impl Fn(Key<'_>) -> bool,
+    ) -> u64 {
+        match (&self.keys, &self.fingerprints) {
+            (KeyArray::Numbers(numbers), _) => match_fingerprints(numbers, rows),
+            (keys, fingerprints) => {
+                let fingerprints = fingerprints.as_ref().expect("a column of byte strings has fingerprints");
+                retain_set_bits(match_fingerprints(fingerprints, rows.clone()), |offset| {
+                    is_member(keys.get(rows.start + offset))
+                })
+            }
         }
+    }
+
+    /// Tests 1 to 64 rows for `id == key`, where `fingerprint` is that of `key`.
+    pub(in crate::rows) fn match_key(&self, rows: Range<usize>, key: Key<'_>, fingerprint: u64) -> u64 {
+        self.match_members(
+            rows,
+            |numbers, rows| numbers.match_range(rows, fingerprint, fingerprint),
+            |id| id == key,
+        )
     }
 }
 
@@ -108,6 +151,8 @@ impl<'de> Deserialize<'de> for IdColumn {
         let column = Self::deserialize(deserializer)?;
         let is_valid =
             column.keys.is_well_formed() && column.bounds.0.max(column.bounds.1) < column.len().max(1);
-        is_valid.then_some(column).ok_or_else(|| D::Error::custom("inconsistent id column"))
+        is_valid
+            .then(|| column.compute_fingerprints())
+            .ok_or_else(|| D::Error::custom("inconsistent id column"))
     }
 }

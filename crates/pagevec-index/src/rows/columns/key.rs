@@ -41,11 +41,19 @@ impl<'a> Key<'a> {
         })
     }
 
+    /// A number itself, or a 32-bit hash of a byte string.
+    pub fn compute_fingerprint(self) -> u64 {
+        match self {
+            Self::Number(number) => number,
+            Self::Bytes(bytes) => xxhash_rust::xxh3::xxh3_64(bytes) >> 32,
+        }
+    }
+
     pub fn as_number(self) -> Option<u64> {
         if let Self::Number(number) = self { Some(number) } else { None }
     }
 
-    pub fn as_bytes(self) -> Option<&'a [u8]> {
+    fn as_bytes(self) -> Option<&'a [u8]> {
         if let Self::Bytes(bytes) = self { Some(bytes) } else { None }
     }
 }

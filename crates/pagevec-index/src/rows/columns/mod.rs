@@ -15,7 +15,7 @@ pub use attribute::AttributeColumn;
 pub(super) use attribute::CodeTest;
 pub use id::IdColumn;
 pub(crate) use key::Key;
-pub(super) use set::{KeySet, NumberSet};
+pub(super) use set::NumberSet;
 
 /// A mask of the lowest `count` bits, for `count` from 1 to 64.
 pub(super) fn fill_low_bits(count: usize) -> u64 {
@@ -46,4 +46,9 @@ pub(crate) fn iterate_set_bits(mut mask: u64) -> impl Iterator<Item = usize> {
         mask &= mask.wrapping_sub(1);
         index
     })
+}
+
+/// Clears the set bits of `mask` whose index does not satisfy `keep`.
+pub(crate) fn retain_set_bits(mask: u64, keep: impl Fn(usize) -> bool) -> u64 {
+    iterate_set_bits(mask).fold(0, |kept, index| kept | u64::from(keep(index)) << index)
 }

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use pagevec_vector::PodVec;
+use pagevec_vector::{Cpu, PodVec};
 use serde::{Deserialize, Serialize};
 
 use super::set::NumberSet;
@@ -105,42 +105,54 @@ impl PackedIntegers {
         match_width!(self, values => values[range].iter().copied().map(widen_value).fold(sum, u64::wrapping_add), _ => sum)
     }
 
-    /// Tests 1 to 64 values for `low <= value <= high`.
+    /// Tests 1 to 64 values for `low <= value <= high`, where `low <= high`.
     pub fn match_range(&self, range: Range<usize>, low: u64, high: u64) -> u64 {
         let Some(high) = high.checked_sub(self.base) else { return 0 };
         let low = low.saturating_sub(self.base);
-        match_width!(
+        let mask = match_width!(
             self,
-            values => match_differences(&values[range], low, high),
-            _ => if low == 0 { fill_low_bits(range.len()) } else { 0 }
-        )
+            values => match_differences(&values[range.start..], low, high),
+            _ => if low == 0 { u64::MAX } else { 0 }
+        );
+        mask & fill_low_bits(range.len())
     }
 
     /// Tests 1 to 64 values for membership in `set`.
     pub fn match_set(&self, range: Range<usize>, set: &NumberSet) -> u64 {
         let base = self.base;
-        match_width!(
-            self,
-            values => {
-                let values = &values[range];
-                set.match_all(values.len(), |index| base.wrapping_add(widen_value(values[index])))
+        let mut numbers = [base; 64];
+        let candidates = Cpu::detect().vectorize(
+            #[inline(always)]
+            || {
+                match_width!(
+                    self,
+                    values => for (number, &value) in numbers.iter_mut().zip(&values[range.start..]) {
+                        *number = base.wrapping_add(widen_value(value));
+                    },
+                    _ => {}
+                );
+                set.find_candidates(&numbers)
             },
-            _ => set.match_all(range.len(), |_| base)
-        )
+        );
+        set.verify_candidates(&numbers, candidates & fill_low_bits(range.len()))
     }
 }
 
+#[inline(always)]
 fn widen_value<T: Width>(value: T) -> u64 {
     value.into()
 }
 
+/// Tests the first 64 of `values`, however few the caller needs: a constant length compiles to a few vector
+/// instructions without a loop.
 fn match_differences<T: Width>(values: &[T], low: u64, high: u64) -> u64 {
     let (Ok(low), high) = (T::try_from(low), T::try_from(high).unwrap_or(T::MAX)) else { return 0 };
     let span = high.subtract_wrapping(low);
-    let is_match = |value: &T| value.subtract_wrapping(low) <= span;
-    // A constant length lets the compiler unroll the common case completely.
-    match <&[T; 64]>::try_from(values) {
-        Ok(values) => collect_mask(values.iter().map(is_match)),
-        Err(_) => collect_mask(values.iter().map(is_match)),
-    }
+    let Some(values) = values.first_chunk::<64>() else {
+        return collect_mask(values.iter().map(|value| value.subtract_wrapping(low) <= span));
+    };
+    Cpu::detect().vectorize(
+        #[inline(always)]
+        || collect_mask(values.iter().map(|value| value.subtract_wrapping(low) <= span)),
+    )
 }

@@ -1,12 +1,13 @@
 //! A set of ids that is tested against every row of many segments.
 
 use std::fmt;
+use std::ops::Range;
 use std::sync::OnceLock;
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::rows::RowId;
-use crate::rows::columns::{Key, KeySet};
+use crate::rows::columns::{Key, NumberSet};
+use crate::rows::{IdColumn, RowId};
 
 /// Sorted distinct ids. The lookup table is built on first use and is not serialized.
 #[derive(Serialize)]
@@ -14,14 +15,14 @@ use crate::rows::columns::{Key, KeySet};
 pub struct IdSet {
     ids: Vec<RowId>,
     #[serde(skip)]
-    keys: OnceLock<KeySet>,
+    fingerprints: OnceLock<NumberSet>,
 }
 
 impl IdSet {
     pub fn new(mut ids: Vec<RowId>) -> Self {
         ids.sort_unstable();
         ids.dedup();
-        Self { ids, keys: OnceLock::new() }
+        Self { ids, fingerprints: OnceLock::new() }
     }
 
     pub fn ids(&self) -> &[RowId] {
@@ -38,8 +39,15 @@ impl IdSet {
         &tail[..tail.partition_point(|id| id <= last)]
     }
 
-    pub(super) fn get_key_set(&self) -> &KeySet {
-        self.keys.get_or_init(|| KeySet::new(self.ids.iter().map(Key::from_id)))
+    /// Tests 1 to 64 rows of `column` for membership.
+    pub(super) fn match_rows(&self, column: &IdColumn, rows: Range<usize>) -> u64 {
+        let fingerprints = self.fingerprints.get_or_init(|| {
+            NumberSet::new(
+                &self.ids.iter().map(|id| Key::from_id(id).compute_fingerprint()).collect::<Vec<_>>(),
+            )
+        });
+        let is_member = |key: Key<'_>| self.ids.binary_search_by(|id| Key::from_id(id).cmp(&key)).is_ok();
+        column.match_members(rows, |numbers, rows| numbers.match_set(rows, fingerprints), is_member)
     }
 }
 

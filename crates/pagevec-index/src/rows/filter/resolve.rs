@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::{Filter, IdSet, Test};
-use crate::rows::columns::{CodeTest, Key, KeySet, NumberSet, fill_low_bits};
-use crate::rows::{AttributeColumn, ID_FIELD, IdColumn, RowId, Value};
+use crate::rows::columns::{CodeTest, Key, NumberSet, fill_low_bits};
+use crate::rows::{AttributeColumn, ID_FIELD, IdColumn, Value};
 
 /// Up to this many values, one vectorized comparison per value is faster than a table lookup per row.
 const MAX_COMPARISON_COUNT: usize = 4;
@@ -20,7 +20,9 @@ enum Node<'a> {
     Attribute(&'a AttributeColumn, CodeTest),
     /// Ids from the first key to the second, inclusive.
     IdRange(&'a IdColumn, Key<'a>, Key<'a>),
-    IdSet(&'a IdColumn, &'a KeySet),
+    /// One id and its fingerprint.
+    Id(&'a IdColumn, Key<'a>, u64),
+    IdSet(&'a IdColumn, &'a IdSet),
 }
 
 impl Filter {
@@ -67,10 +69,13 @@ impl Filter {
 fn resolve_id_set<'a>(column: &'a IdColumn, set: &'a IdSet) -> Node<'a> {
     let (first, last) = column.get_bounds();
     let ids = set.get_ids_between(&column.get(first), &column.get(last));
-    if ids.len() > MAX_COMPARISON_COUNT || matches!(ids, [RowId::Uuid(_) | RowId::Text(_), _, ..]) {
-        return Node::IdSet(column, set.get_key_set());
+    if ids.len() > MAX_COMPARISON_COUNT {
+        return Node::IdSet(column, set);
     }
-    Node::combine_all(ids.iter().map(Key::from_id).map(|key| Node::IdRange(column, key, key)), false)
+    Node::combine_all(
+        ids.iter().map(Key::from_id).map(|key| Node::Id(column, key, key.compute_fingerprint())),
+        false,
+    )
 }
 
 fn resolve_id_test<'a>(column: &'a IdColumn, test: Test, operand: &'a Value) -> Node<'a> {
@@ -79,6 +84,7 @@ fn resolve_id_test<'a>(column: &'a IdColumn, test: Test, operand: &'a Value) -> 
     let create_range = |low: Key<'a>, high: Key<'a>| match (low.max(min), high.min(max)) {
         (low, high) if low > high => Node::Constant(false),
         range if range == (min, max) => Node::Constant(true),
+        (low, high) if low == high => Node::Id(column, low, low.compute_fingerprint()),
         (low, high) => Node::IdRange(column, low, high),
     };
     let nodes = operand.elements().iter().filter_map(Key::from_value).map(|key| match test {
@@ -154,7 +160,8 @@ impl<'a> Node<'a> {
             Self::Not(child) => all_rows & !child.evaluate_word(rows),
             Self::Attribute(column, test) => column.match_rows(rows, test),
             Self::IdRange(column, low, high) => column.match_range(rows, *low, *high),
-            Self::IdSet(column, set) => column.match_set(rows, set),
+            Self::Id(column, key, fingerprint) => column.match_key(rows, *key, *fingerprint),
+            Self::IdSet(column, set) => set.match_rows(column, rows),
         }
     }
 }
