@@ -1,6 +1,6 @@
 //! The error type of every node operation, shaped by what the caller should do next.
 
-use pagevec_index::FormatError;
+use pagevec_index::{FormatError, InvalidInput};
 use pagevec_storage::StoreError;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,31 @@ impl Error {
     /// Creates an error.
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }
+    }
+
+    pub(crate) fn is_corrupt(&self) -> bool {
+        self.code == ErrorCode::CorruptData
+    }
+
+    /// Whether the operation took no effect of its own and may succeed later.
+    pub(crate) fn is_transient(&self) -> bool {
+        use ErrorCode::*;
+        matches!(
+            self.code,
+            Overloaded
+                | WriteBacklog
+                | StoreThrottled
+                | StoreUnavailable
+                | NodeUnreachable
+                | DeadlineExceeded
+                | VersionRetired
+        )
+    }
+}
+
+impl From<InvalidInput> for Error {
+    fn from(error: InvalidInput) -> Self {
+        Self::new(ErrorCode::InvalidInput, error.to_string())
     }
 }
 

@@ -1,5 +1,27 @@
 //! Query coordinator, segment owner, committer, indexer, membership and RPC.
+//!
+//! [`Node`] is the entry point. ARCHITECTURE.md follows one query and one write through the modules.
 
+mod artifacts;
 pub mod cluster;
+mod config;
 pub mod error;
+mod export;
+mod import;
+mod indexer;
+mod namespace;
+mod node;
+mod query;
+mod request;
 pub mod segments;
+mod state;
+mod write;
+
+pub use cluster::{Member, Role};
+pub use config::{IndexerConfig, Limits, NodeConfig};
+pub use error::{Error, ErrorCode, Result};
+pub use namespace::check_namespace_name;
+pub use node::Node;
+pub use pagevec_catalog::{Publication, PublicationKind};
+pub use query::QueryPermit;
+pub use request::*;

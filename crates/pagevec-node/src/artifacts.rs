@@ -1,0 +1,67 @@
+//! Reads and writes of the immutable objects of one namespace.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagevec_catalog::{ArtifactId, Deletes, format_part_key};
+use pagevec_index::Extent;
+use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal};
+use roaring::RoaringBitmap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::{Error, Result};
+
+/// Access to the artifacts of one namespace at one priority.
+#[derive(Clone)]
+pub struct Artifacts {
+    pub store: Store,
+    pub namespace: Arc<str>,
+    pub priority: Priority,
+}
+
+impl Artifacts {
+    pub fn format_key(&self, id: ArtifactId, part: u32) -> String {
+        format_part_key(&self.namespace, id, part)
+    }
+
+    /// Reads `extent` without verifying it.
+    pub async fn read(&self, extent: Extent) -> Result<Bytes> {
+        let key = self.format_key(extent.artifact_id, extent.part);
+        Ok(self.store.get_range(&key, extent.offset..extent.offset + extent.length, self.priority).await?)
+    }
+
+    /// Reads `extent` and decodes it, again if `decode` finds the bytes corrupt.
+    pub async fn read_decoded<T, F>(&self, extent: Extent, decode: impl Fn(Bytes) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        retry_on_corruption(Error::is_corrupt, || async { decode(self.read(extent).await?).await }).await
+    }
+
+    /// Reads a whole object that [`Self::put_sealed`] wrote.
+    pub async fn read_sealed<T: DeserializeOwned>(&self, id: ArtifactId, part: u32) -> Result<T> {
+        let key = self.format_key(id, part);
+        let result = retry_on_corruption(StoreError::is_corrupt, || async {
+            let object = self.store.get(&key, self.priority).await?;
+            unseal(&key, &object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?.0)
+        });
+        Ok(result.await?)
+    }
+
+    /// Returns all deleted positions of `deletes`.
+    pub async fn read_deletes(&self, deletes: &Deletes) -> Result<RoaringBitmap> {
+        Ok(match deletes.stored {
+            Some(id) => self.read_sealed::<RoaringBitmap>(id, 0).await? | &deletes.pending,
+            None => deletes.pending.clone(),
+        })
+    }
+
+    pub async fn put(&self, id: ArtifactId, part: u32, bytes: Bytes) -> Result<()> {
+        Ok(self.store.put(&self.format_key(id, part), bytes, self.priority).await?)
+    }
+
+    pub async fn put_sealed<T: Serialize + Sync>(&self, id: ArtifactId, part: u32, value: &T) -> Result<()> {
+        self.put(id, part, seal(&self.format_key(id, part), value)).await
+    }
+}

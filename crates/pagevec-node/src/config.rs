@@ -1,0 +1,101 @@
+//! Settings of a node.
+
+use std::time::Duration;
+
+use crate::cluster::{ClusterConfig, Role};
+use crate::segments::SegmentsConfig;
+
+/// All settings of a node.
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    /// Role, address and heartbeats.
+    pub cluster: ClusterConfig,
+    /// Replicas and warming.
+    pub segments: SegmentsConfig,
+    /// Index builds, compaction and garbage collection.
+    pub indexer: IndexerConfig,
+    /// Bounds on requests.
+    pub limits: Limits,
+}
+
+impl NodeConfig {
+    /// Returns the default settings. A node with both roles gives each half of `memory_bytes`.
+    pub fn new(role: Role, memory_bytes: u64, http_address: String) -> Self {
+        let role_memory_bytes = if role == Role::All { memory_bytes / 2 } else { memory_bytes };
+        Self {
+            cluster: ClusterConfig::new(role, role_memory_bytes, http_address),
+            segments: SegmentsConfig::new(role_memory_bytes),
+            indexer: IndexerConfig::default(),
+            limits: Limits::default(),
+        }
+    }
+}
+
+/// Settings of the indexer role. The maintenance leader's values apply to a namespace.
+#[derive(Clone, Debug)]
+pub struct IndexerConfig {
+    /// Bits per dimension in the codes of new runs: 1 or 2.
+    pub code_bits: u8,
+    /// Copies of each row that a large run stores next to the row's neighbors.
+    pub copy_count: usize,
+    /// Upper bound on the rows of one run. Indexer and fleet memory can lower it.
+    pub max_run_row_count: u64,
+    /// Lower bound on the rows of one segment.
+    pub min_segment_row_count: usize,
+    /// Upper bound on the probe queries of a namespace. Half of them tune, the other half gate.
+    pub max_probe_count: usize,
+    /// Deleted positions of a run that stay in the manifest before they move to a bitmap object.
+    pub max_pending_delete_count: u64,
+    /// Age of the oldest log entry at which the log is indexed.
+    pub flush_interval: Duration,
+    /// Time between the retirement of an object and its deletion.
+    pub gc_grace: Duration,
+    /// Time within which the bytes of a deleted row leave the bucket.
+    pub erasure_deadline: Duration,
+}
+
+impl Default for IndexerConfig {
+    fn default() -> Self {
+        Self {
+            code_bits: 2,
+            copy_count: 3,
+            max_run_row_count: 2_000_000,
+            min_segment_row_count: 4096,
+            max_probe_count: 1024,
+            max_pending_delete_count: 1024,
+            flush_interval: Duration::from_secs(15),
+            gc_grace: Duration::from_secs(30),
+            erasure_deadline: Duration::from_secs(30 * 24 * 3600),
+        }
+    }
+}
+
+/// Bounds on requests and on the head.
+#[derive(Clone, Debug)]
+pub struct Limits {
+    /// Queries that a node coordinates at once.
+    pub max_query_count: usize,
+    /// Time after which a query fails.
+    pub query_timeout: Duration,
+    /// Time after which a write fails or its outcome is reported as unknown.
+    pub write_timeout: Duration,
+    /// Log entries at which writes are refused.
+    pub max_log_entry_count: usize,
+    /// Receipts that a head retains for recognizing retried requests.
+    pub retained_receipt_count: usize,
+    /// Lifetime of an export, and of an import that has not been committed.
+    pub job_lifetime: Duration,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_query_count: 1024,
+            query_timeout: Duration::from_secs(10),
+            write_timeout: Duration::from_secs(30),
+            max_log_entry_count: 768,
+            retained_receipt_count: 1024,
+            job_lifetime: Duration::from_secs(3 * 24 * 3600),
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Export: a job pins one version, and any node serves its rows part by part.
+
+use std::sync::Arc;
+
+use pagevec_catalog::make_artifact_id;
+use pagevec_index::RowBatch;
+use pagevec_storage::Priority;
+
+use crate::error::{Error, ErrorCode, Result};
+use crate::indexer::Source;
+use crate::namespace::{Namespace, Snapshot};
+use crate::state::{Head, JobKind, report_missing_job};
+use crate::write::Control;
+use crate::{ExportDescription, Node};
+
+/// A pinned version, divided into parts of one read each.
+pub struct Export {
+    snapshot: Snapshot,
+    /// The runs, and then the log entries.
+    sources: Vec<Source>,
+}
+
+impl Export {
+    pub fn has_ended(&self, head: &Head) -> bool {
+        let job_id = self.snapshot.head.version;
+        head.version > job_id && head.find_job(job_id).is_none()
+    }
+}
+
+impl Node {
+    /// Pins the current version until [`Self::cancel_job`], or until the job expires.
+    pub async fn begin_export(self: &Arc<Self>, name: &str) -> Result<ExportDescription> {
+        let namespace = self.namespaces.open(name)?;
+        let committed = self.commit_control(&namespace, Control::BeginExport).await?;
+        let job_id = committed.version;
+        let describe = async {
+            let message = "the reply that described the pinned version was lost";
+            let head = committed.head.ok_or(Error::new(ErrorCode::NodeUnreachable, message))?;
+            let artifacts = self.open_artifacts(&namespace, Priority::Warming);
+            artifacts.put_sealed(make_artifact_id(job_id, 0), 0, &head).await?;
+            self.get_export(name, job_id).await
+        };
+        let description = describe.await;
+        if description.is_err() {
+            // If this fails too, the job expires.
+            self.cancel_job(name, job_id).await.ok();
+        }
+        description
+    }
+
+    /// Describes a live export.
+    pub async fn get_export(self: &Arc<Self>, name: &str, job_id: u64) -> Result<ExportDescription> {
+        let export = self.load_export(&self.namespaces.open(name)?, job_id).await?;
+        let part_count = export.sources.iter().map(|source| source.extents.len() as u32).sum();
+        Ok(ExportDescription {
+            job_id,
+            version: job_id,
+            part_count,
+            schema: export.snapshot.get_schema().clone(),
+        })
+    }
+
+    /// Returns one part of an export. Each live row of the version is in exactly one part.
+    pub async fn get_export_part(
+        self: &Arc<Self>,
+        name: &str,
+        job_id: u64,
+        part_index: u32,
+    ) -> Result<RowBatch> {
+        let namespace = self.namespaces.open(name)?;
+        let export = self.load_export(&namespace, job_id).await?;
+        let mut parts = (export.sources.iter().enumerate()).flat_map(|(source_index, source)| {
+            source.extents.iter().map(move |extent| (source_index, *extent))
+        });
+        let (source_index, extent) = parts.nth(part_index as usize).ok_or_else(|| {
+            Error::new(ErrorCode::InvalidInput, format!("export {job_id} has no part {part_index}"))
+        })?;
+        let source = Source { extents: vec![extent], ..export.sources[source_index].clone() };
+        let artifacts = self.open_artifacts(&namespace, Priority::Background);
+        let mut rows = RowBatch::new(export.snapshot.get_schema().dimension);
+        self.read_sources(&artifacts, vec![source], &mut rows).await?;
+        if source_index < export.snapshot.index.manifest.runs.len() {
+            let is_live: Vec<_> = rows.ids.iter().map(|id| !export.snapshot.log.masks(id)).collect();
+            rows.retain_rows(|index| is_live[index]);
+        }
+        Ok(rows)
+    }
+
+    async fn load_export(self: &Arc<Self>, namespace: &Arc<Namespace>, job_id: u64) -> Result<Arc<Export>> {
+        let head = self.confirm_head(namespace).await?;
+        head.find_job(job_id)
+            .filter(|job| job.kind == JobKind::Export)
+            .ok_or_else(|| report_missing_job(job_id))?;
+        if let Some(export) =
+            namespace.export.lock().clone().filter(|export| export.snapshot.head.version == job_id)
+        {
+            return Ok(export);
+        }
+        let artifacts = self.open_artifacts(namespace, Priority::Warming);
+        let head = artifacts.read_sealed(make_artifact_id(job_id, 0), 0).await?;
+        let snapshot = self.load_snapshot(namespace, head).await?;
+        let run_sources =
+            (0..snapshot.index.tops.len()).map(|run_index| Source::from_run(&snapshot.index, run_index));
+        let sources = run_sources.chain(Source::list_log(&snapshot)).collect();
+        let export = Arc::new(Export { snapshot, sources });
+        *namespace.export.lock() = Some(export.clone());
+        Ok(export)
+    }
+}

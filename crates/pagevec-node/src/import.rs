@@ -1,0 +1,150 @@
+//! The client's side of a bulk import: parts are staged under a job, and become visible all at once.
+//!
+//! Part `K` is the artifact with the job's epoch and nonce `K`. Its rows are written first and at most
+//! once. Its summary follows and marks the part as present.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagevec_catalog::{get_epoch, get_nonce, list_artifacts, make_artifact_id};
+use pagevec_index::{Extent, RowBatch, RowId, SchemaUpdate, WriteRequest};
+use pagevec_storage::{Priority, SwapOutcome};
+use serde::{Deserialize, Serialize};
+
+use crate::artifacts::Artifacts;
+use crate::error::{Error, ErrorCode, Result};
+use crate::indexer::seal_batch;
+use crate::state::find_import;
+use crate::write::Control;
+use crate::{ImportStatus, Node};
+
+const ROWS_PART: u32 = 0;
+pub const SUMMARY_PART: u32 = 1;
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// What planning needs to know about a staged part without reading its vectors.
+#[derive(Serialize, Deserialize)]
+pub struct PartSummary {
+    pub rows: Extent,
+    pub ids: Vec<RowId>,
+}
+
+impl Node {
+    /// Opens an import, and returns its job id. Nothing changes in the namespace until the commit. If an
+    /// unfinished import has the same `resume_key`, returns that one instead.
+    pub async fn begin_import(
+        self: &Arc<Self>,
+        name: &str,
+        declaration: SchemaUpdate,
+        resume_key: Option<u128>,
+    ) -> Result<u64> {
+        let namespace = self.namespaces.open(name)?;
+        if resume_key.is_some() {
+            let head = self.confirm_head(&namespace).await?;
+            let has_key = |job_id: &u64| {
+                find_import(&head, *job_id).is_ok_and(|import| import.resume_key == resume_key)
+            };
+            if let Some(job_id) = head.jobs.iter().map(|job| job.id).find(has_key) {
+                return Ok(job_id);
+            }
+        }
+        Ok(self.commit_control(&namespace, Control::BeginImport { declaration, resume_key }).await?.version)
+    }
+
+    /// Validates and stores one part. Repeating the call with the same rows has no further effect.
+    pub async fn put_import_part(
+        self: &Arc<Self>,
+        name: &str,
+        job_id: u64,
+        part_index: u32,
+        rows: RowBatch,
+    ) -> Result<()> {
+        let namespace = self.namespaces.open(name)?;
+        let import = find_import(&*self.confirm_head(&namespace).await?, job_id)?.clone();
+        if import.commit.is_some() {
+            return Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} is already committed")));
+        }
+        let id = make_artifact_id(job_id, part_index.into());
+        let artifacts = self.open_artifacts(&namespace, Priority::Background);
+        let key = artifacts.format_key(id, ROWS_PART);
+        let mut request =
+            WriteRequest { upserts: rows, schema: import.declaration, ..WriteRequest::default() };
+        let (known_schema, sealed_key) = (import.schema.clone(), key.clone());
+        let encode = move || {
+            let schema = request.conform(known_schema.as_ref())?;
+            Ok::<_, Error>((schema, seal_batch(&sealed_key, 0, &request.upserts), request.upserts.ids))
+        };
+        let (schema, bytes, ids) = self.environment.compute(encode).await?;
+        if import.schema.as_ref() != Some(&schema) {
+            self.commit_control(&namespace, Control::ExtendImportSchema { job_id, schema }).await?;
+        }
+        let rows = Extent { artifact_id: id, part: ROWS_PART, offset: 0, length: bytes.len() as u64 };
+        if !create_object(&artifacts, &key, bytes).await? {
+            let message = format!("part {part_index} of import {job_id} is already stored with other rows");
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        }
+        artifacts.put_sealed(id, SUMMARY_PART, &PartSummary { rows, ids }).await
+    }
+
+    /// Returns the progress of an import.
+    pub async fn get_import(self: &Arc<Self>, name: &str, job_id: u64) -> Result<ImportStatus> {
+        let head = self.confirm_head(&self.namespaces.open(name)?).await?;
+        if let Some(&(_, version)) = head.finished_imports.iter().find(|(id, _)| *id == job_id) {
+            return Ok(ImportStatus::Done { version });
+        }
+        if find_import(&head, job_id)?.commit.is_some() {
+            return Ok(ImportStatus::Building);
+        }
+        let artifacts = list_artifacts(&self.store, name, make_artifact_id(job_id, 0)).await?;
+        let parts =
+            artifacts.into_iter().filter(|(id, objects)| get_epoch(*id) == job_id && objects.len() == 2);
+        Ok(ImportStatus::Uploading { part_indexes: parts.map(|(id, _)| get_nonce(id) as u32).collect() })
+    }
+
+    /// Declares that the import consists of the parts `0..part_count`, and hands it to the indexers. Where
+    /// parts share an id, the later part wins. Repeating the call has no further effect.
+    pub async fn commit_import(self: &Arc<Self>, name: &str, job_id: u64, part_count: u32) -> Result<()> {
+        let ImportStatus::Uploading { part_indexes } = self.get_import(name, job_id).await? else {
+            return Ok(());
+        };
+        let missing_index = (0..part_count).find(|&index| part_indexes.get(index as usize) != Some(&index));
+        let problem = match missing_index {
+            Some(index) => format!("part {index} is missing"),
+            None if part_indexes.len() > part_count as usize => {
+                format!("{} parts are stored", part_indexes.len())
+            }
+            None => {
+                let control = Control::CommitImport { job_id, part_count };
+                return self.commit_control(&self.namespaces.open(name)?, control).await.map(drop);
+            }
+        };
+        let message = format!("cannot commit import {job_id} with part_count {part_count}: {problem}");
+        Err(Error::new(ErrorCode::InvalidInput, message))
+    }
+
+    /// Cancels an import that has not been published, or releases an export.
+    pub async fn cancel_job(self: &Arc<Self>, name: &str, job_id: u64) -> Result<()> {
+        self.commit_control(&self.namespaces.open(name)?, Control::EndJob { job_id }).await.map(drop)
+    }
+}
+
+/// Stores `bytes` unless `key` exists. Returns whether `key` now holds `bytes`.
+async fn create_object(artifacts: &Artifacts, key: &str, bytes: Bytes) -> Result<bool> {
+    let mut result = Ok(false);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        result = match artifacts.store.swap(key, bytes.clone(), None).await {
+            SwapOutcome::Applied(_) => Ok(true),
+            // A difference can also come from corruption in transit, so it has to repeat.
+            SwapOutcome::Conflict => Ok(artifacts
+                .store
+                .get(key, artifacts.priority)
+                .await?
+                .is_some_and(|(stored, _)| stored == bytes)),
+            SwapOutcome::Unknown(error) => Err(error.into()),
+        };
+        if result == Ok(true) {
+            break;
+        }
+    }
+    result
+}

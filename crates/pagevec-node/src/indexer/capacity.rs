@@ -1,0 +1,115 @@
+//! How large a run may be, given the memory of the indexers and of the query nodes.
+
+use std::iter::Sum;
+
+use pagevec_index::build::estimate_build_bytes_per_row;
+use serde::{Deserialize, Serialize};
+
+use super::source::Source;
+use crate::Node;
+use crate::cluster::Role;
+use crate::state::{Manifest, Run};
+
+/// Share of an indexer's memory that one build may take. The rest is for flushes and transfers.
+pub const BUILD_MEMORY_SHARE: f64 = 0.5;
+/// Share of the query nodes' memory that runs may fill.
+const FLEET_MEMORY_SHARE: f64 = 0.85;
+/// However full the query nodes are, a run may take this share of their memory, or this many rows.
+const MIN_FLEET_SHARE: f64 = 1.0 / 16.0;
+const MIN_FLEET_ROW_COUNT: u64 = 16_384;
+/// Memory of a row on its owner beside the code: scalars, id, locations and its share of the block layer.
+const ROW_OVERHEAD_BYTES: usize = 56;
+/// Placement balances well with this many segments per node.
+const SEGMENTS_PER_NODE: u64 = 16;
+const MAX_SEGMENT_ROW_COUNT: usize = 262_144;
+
+/// An amount of rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    pub row_count: u64,
+    /// Bytes of the ids, vectors and attributes.
+    pub byte_count: u64,
+}
+
+impl Size {
+    pub fn of_run(run: &Run) -> Self {
+        Self { row_count: run.get_live_count(), byte_count: run.get_live_bytes() }
+    }
+
+    pub fn of_sources(sources: &[Source]) -> Self {
+        sources.iter().map(|source| source.size).sum()
+    }
+
+    /// Returns the peak memory of building a run of this size.
+    pub fn estimate_build_bytes(self, dimension: usize) -> u64 {
+        let attribute_bytes = self.byte_count.saturating_sub(self.row_count * 4 * dimension as u64);
+        self.row_count * estimate_build_bytes_per_row(dimension) as u64 + 2 * attribute_bytes
+    }
+}
+
+impl Sum for Size {
+    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
+        sizes.fold(Self::default(), |total, size| Self {
+            row_count: total.row_count + size.row_count,
+            byte_count: total.byte_count + size.byte_count,
+        })
+    }
+}
+
+/// The limits on one run.
+#[derive(Clone, Copy, Debug)]
+pub struct Capacity {
+    pub dimension: usize,
+    pub row_count: u64,
+    pub build_bytes: u64,
+    pub segment_row_count: usize,
+}
+
+impl Capacity {
+    /// Returns how many runs of full capacity `size` amounts to.
+    pub fn measure_load(&self, size: Size) -> f64 {
+        let memory_load = size.estimate_build_bytes(self.dimension) as f64 / self.build_bytes as f64;
+        memory_load.max(size.row_count as f64 / self.row_count as f64)
+    }
+
+    pub fn fits(&self, size: Size) -> bool {
+        size.row_count <= 1 || self.measure_load(size) <= 1.0
+    }
+}
+
+impl Node {
+    /// Returns the limits on new runs when `added_row_count` rows join those of `manifest`.
+    ///
+    /// A run and its replacement are both in memory during a publication, so a run must fit into the
+    /// memory that is left beside one replica of everything.
+    pub(super) fn compute_capacity(
+        &self,
+        dimension: usize,
+        manifest: &Manifest,
+        added_row_count: u64,
+    ) -> Capacity {
+        let config = &self.indexer.config;
+        let query_nodes = self.list_members_with_role(Role::Query);
+        let fleet_bytes = query_nodes.iter().map(|member| member.memory_bytes).sum::<u64>() as f64;
+        let row_bytes = (dimension * usize::from(config.code_bits) / 8 + ROW_OVERHEAD_BYTES) as f64;
+        let run_bytes = manifest.runs.iter().map(|run| run.info.memory_bytes).sum::<u64>() as f64;
+        let spare_bytes = fleet_bytes * FLEET_MEMORY_SHARE - run_bytes - added_row_count as f64 * row_bytes;
+        let fleet_row_count = match query_nodes.is_empty() {
+            true => u64::MAX,
+            false => {
+                MIN_FLEET_ROW_COUNT.max((spare_bytes.max(fleet_bytes * MIN_FLEET_SHARE) / row_bytes) as u64)
+            }
+        };
+        let indexers = self.list_members_with_role(Role::Indexer);
+        let indexer_bytes =
+            indexers.iter().map(|member| member.memory_bytes).fold(self.indexer.memory_bytes, u64::min);
+        let segment_count = SEGMENTS_PER_NODE * query_nodes.len().max(1) as u64;
+        let segment_row_count = ((manifest.count_live_rows(&[]) + added_row_count) / segment_count) as usize;
+        Capacity {
+            dimension,
+            row_count: fleet_row_count.min(config.max_run_row_count),
+            build_bytes: (indexer_bytes as f64 * BUILD_MEMORY_SHARE) as u64,
+            segment_row_count: segment_row_count.min(MAX_SEGMENT_ROW_COUNT).max(config.min_segment_row_count),
+        }
+    }
+}

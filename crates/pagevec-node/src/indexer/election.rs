@@ -1,0 +1,209 @@
+//! Getting a maintenance leader to every namespace that has work, without polling idle ones.
+//!
+//! The committer notifies an indexer after its swaps. Indexers read the heads when they start and when a
+//! node disappears, since that node may have owed a notification or led a namespace. An election only
+//! chooses who tries: registering the job revokes any other leader.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pagevec_catalog::list_namespace_names;
+use pagevec_storage::Priority;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::{sleep, timeout};
+
+use super::leader::Leader;
+use crate::Node;
+use crate::cluster::{Health, Member, Role, Rpc};
+use crate::error::{Error, Result};
+use crate::namespace::Namespace;
+use crate::state::{Head, StoredHead};
+
+const NOTIFICATION_INTERVAL: Duration = Duration::from_millis(500);
+const WAKE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often an indexer checks on another node that leads an unsettled namespace.
+const STANDBY_INTERVAL: Duration = Duration::from_secs(2);
+/// A takeover abandons the builds in progress, so the leader has to fail this many checks in a row.
+const TAKEOVER_FAILURE_COUNT: u32 = 3;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Bounds the error that a jump of the wall clock causes in a sleep.
+const MAX_SLEEP: Duration = Duration::from_secs(600);
+const SCAN_CONCURRENCY: usize = 32;
+
+/// The per-namespace state of notifications, on the sending and on the receiving side.
+#[derive(Default)]
+pub struct MaintenanceSignal {
+    /// `None` while no task sends notifications, and otherwise whether one is owed.
+    is_notification_owed: Mutex<Option<bool>>,
+    is_supervised: AtomicBool,
+    changed: Notify,
+}
+
+impl MaintenanceSignal {
+    /// Waits until the head may have changed.
+    pub async fn wait(&self) {
+        self.changed.notified().await;
+    }
+}
+
+/// Tells an indexer that a namespace may have work.
+#[derive(Serialize, Deserialize)]
+pub struct Wake(pub Arc<str>);
+
+impl Rpc for Wake {
+    const METHOD: &'static str = "indexer.wake";
+    type Reply = ();
+}
+
+impl Node {
+    /// Returns the holder of the maintenance job, if it is a member.
+    fn find_job_holder(&self, head: &Head) -> Option<Member> {
+        let (_, leader_id) = head.find_maintenance_job()?;
+        self.cluster.members().iter().find(|member| member.id.0 == leader_id).cloned()
+    }
+
+    /// Makes sure that an indexer reads the head after this call.
+    pub(crate) fn notify_indexer(self: &Arc<Self>, namespace: &Arc<Namespace>) {
+        if namespace.maintenance.is_notification_owed.lock().replace(true).is_none() {
+            self.cluster.spawn(self.clone().send_notifications(namespace.clone()));
+        }
+    }
+
+    async fn send_notifications(self: Arc<Self>, namespace: Arc<Namespace>) {
+        let is_owed = &namespace.maintenance.is_notification_owed;
+        loop {
+            {
+                let mut is_owed = is_owed.lock();
+                if is_owed.take() != Some(true) {
+                    return;
+                }
+                *is_owed = Some(false);
+            }
+            let holder = self.find_job_holder(&namespace.get_newest_head());
+            let holder = holder.filter(|holder| self.cluster.get_health(holder) != Health::Suspected);
+            let is_delivered = match holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer)) {
+                Some(indexer) => {
+                    self.cluster.call(&indexer, Wake(namespace.name.clone()), WAKE_TIMEOUT).await.is_ok()
+                }
+                None => false,
+            };
+            if !is_delivered {
+                *is_owed.lock() = Some(true);
+            }
+            sleep(NOTIFICATION_INTERVAL).await;
+        }
+    }
+
+    pub(super) fn wake_supervisor(self: &Arc<Self>, name: &str) -> Result<()> {
+        let namespace = self.namespaces.open(name)?;
+        namespace.maintenance.changed.notify_one();
+        if !namespace.maintenance.is_supervised.swap(true, Ordering::SeqCst) {
+            self.cluster.spawn(self.clone().supervise(namespace));
+        }
+        Ok(())
+    }
+
+    /// Leads the namespace whenever it has work and no other live leader, until no work is scheduled.
+    async fn supervise(self: Arc<Self>, namespace: Arc<Namespace>) {
+        let signal = &namespace.maintenance;
+        let mut failure_count = 0;
+        loop {
+            timeout(Duration::ZERO, signal.wait()).await.ok();
+            match self.check_leader(&namespace, &mut failure_count).await {
+                Ok(Some(due_ms)) => {
+                    let get_delay =
+                        || Duration::from_millis(due_ms.saturating_sub(self.environment.now_unix_ms()));
+                    while !get_delay().is_zero()
+                        && timeout(get_delay().min(MAX_SLEEP), signal.wait()).await.is_err()
+                    {
+                    }
+                }
+                Ok(None) => {
+                    // A wake-up from here on either starts another supervisor or is seen below.
+                    signal.is_supervised.store(false, Ordering::SeqCst);
+                    let is_woken = timeout(Duration::ZERO, signal.wait()).await.is_ok();
+                    if !is_woken || signal.is_supervised.swap(true, Ordering::SeqCst) {
+                        return;
+                    }
+                }
+                Err(error) => {
+                    tracing::info!(%error, namespace = %namespace.name, "maintenance was interrupted");
+                    sleep(self.environment.add_jitter(RETRY_DELAY)).await;
+                }
+            }
+        }
+    }
+
+    /// Leads a term or checks on the leader, if work is due. Returns the wall-clock time of the next check.
+    async fn check_leader(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        failure_count: &mut u32,
+    ) -> Result<Option<u64>> {
+        let head = self.confirm_head(namespace).await?;
+        if head.maintenance_due_ms.is_none_or(|due_ms| due_ms > self.environment.now_unix_ms()) {
+            return Ok(head.maintenance_due_ms);
+        }
+        let holder = self.find_job_holder(&head).filter(|_| *failure_count < TAKEOVER_FAILURE_COUNT);
+        match holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer)) {
+            Some(leader) if !self.cluster.is_local(&leader) => {
+                let result = self.cluster.call(&leader, Wake(namespace.name.clone()), WAKE_TIMEOUT).await;
+                *failure_count = if result.is_ok() { 0 } else { *failure_count + 1 };
+                sleep(self.environment.add_jitter(STANDBY_INTERVAL)).await;
+            }
+            _ => {
+                *failure_count = 0;
+                Leader::run_term(self, namespace).await?;
+            }
+        }
+        Ok(Some(0))
+    }
+
+    /// Scans the heads at startup, and again whenever a member disappears.
+    pub(crate) async fn watch_for_orphaned_namespaces(self: Arc<Self>) {
+        let mut members = self.cluster.watch_members();
+        let list_ids = |members: &[Member]| members.iter().map(|member| member.id).collect::<BTreeSet<_>>();
+        loop {
+            let mut known_ids = list_ids(&members.borrow_and_update());
+            while let Err(error) = self.scan_heads().await {
+                tracing::warn!(%error, "cannot scan the namespaces for work");
+                sleep(self.environment.add_jitter(RETRY_DELAY)).await;
+            }
+            loop {
+                if members.changed().await.is_err() {
+                    return;
+                }
+                let ids = list_ids(&members.borrow_and_update());
+                if !known_ids.is_subset(&ids) {
+                    break;
+                }
+                known_ids = ids;
+            }
+        }
+    }
+
+    async fn scan_heads(self: &Arc<Self>) -> Result<()> {
+        let mut names = list_namespace_names(&self.store, "", None, None, Priority::Background).await?;
+        // The election skips a node that is still joining, so two indexers look at each name.
+        names.retain(|name| {
+            self.cluster.rank(name, Role::Indexer).iter().take(2).any(|member| self.cluster.is_local(member))
+        });
+        let check_head = |name: String| async move {
+            if StoredHead::read(&self.store, &name, Priority::Background)
+                .await?
+                .head
+                .maintenance_due_ms
+                .is_some()
+            {
+                self.wake_supervisor(&name)?;
+            }
+            Ok::<_, Error>(())
+        };
+        stream::iter(names).map(Ok).try_for_each_concurrent(SCAN_CONCURRENCY, check_head).await
+    }
+}

@@ -1,0 +1,348 @@
+//! One term of a namespace's maintenance leader: from registering the job until the namespace is settled.
+//!
+//! Tasks run in parallel on any indexers, and the leader publishes their results one at a time. It keeps
+//! its plans in memory only. A successor revokes the job, which makes all unpublished output garbage.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_catalog::{ArtifactId, get_epoch};
+use pagevec_storage::Priority;
+use rustc_hash::FxHashSet;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use super::capacity::Size;
+use super::collection::{CollectionPass, CollectionSchedule};
+use super::planner::plan_compactions;
+use super::probes::Probes;
+use super::publish::{Change, Draft};
+use super::retry_transient;
+use super::source::Source;
+use super::staged::list_import_sources;
+use super::task::{Task, TaskIds, TaskOutput};
+use crate::Node;
+use crate::error::{Error, ErrorCode, Result};
+use crate::namespace::{Namespace, Snapshot};
+use crate::state::{Head, JobKind, Manifest, report_missing_job};
+use crate::write::Control;
+
+/// The log is indexed when it reaches this fraction of the size at which writes are refused.
+const FLUSH_FRACTION: u64 = 6;
+/// Compactions that may be in progress per indexer. Their inputs and outputs exist side by side.
+const COMPACTIONS_PER_INDEXER: usize = 4;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The head is read at least this often during a term, in case a notification was lost.
+const MAX_SLEEP: Duration = Duration::from_secs(10);
+
+enum Event {
+    TaskEnded(u32, Result<TaskOutput>),
+    Collected(CollectionPass),
+}
+
+struct RunningTask {
+    ids: Arc<TaskIds>,
+    change: Change,
+}
+
+pub struct Leader {
+    node: Arc<Node>,
+    namespace: Arc<Namespace>,
+    job_id: u64,
+    /// The probes of the current index.
+    probes: Probes,
+    tasks: BTreeMap<u32, RunningTask>,
+    next_task_number: u32,
+    events: JoinSet<Event>,
+    collection: CollectionSchedule,
+    /// The first log entry, and when this leader first saw it. Its age does not depend on another node's clock.
+    oldest_log: Option<(ArtifactId, Instant)>,
+    /// After a failure, no task starts before this time.
+    backoff_end: Instant,
+}
+
+impl Leader {
+    /// Maintains `namespace` until it is settled. An error ends the term and abandons its tasks.
+    pub async fn run_term(node: &Arc<Node>, namespace: &Arc<Namespace>) -> Result<()> {
+        let control = Control::BeginMaintenance { leader_id: node.cluster.local().id.0 };
+        let job_id = node.commit_control(namespace, control).await?.version;
+        let head = node.confirm_head(namespace).await?;
+        if head.schema.is_none() {
+            node.spawn_refresh(namespace);
+        }
+        let mut leader = Self {
+            node: node.clone(),
+            namespace: namespace.clone(),
+            job_id,
+            probes: Probes::read(&node.open_artifacts(namespace, Priority::Warming), &head).await?,
+            tasks: BTreeMap::new(),
+            next_task_number: 0,
+            events: JoinSet::new(),
+            collection: CollectionSchedule::new(node.indexer.config.gc_grace),
+            oldest_log: None,
+            backoff_end: Instant::now(),
+        };
+        loop {
+            let wake_time = match leader.start_due_work().await {
+                Ok(Some(wake_time)) => wake_time,
+                Ok(None) => return Ok(()),
+                // A store outage or a lost node must not cost the builds in progress.
+                Err(error) if error.is_transient() || error.code == ErrorCode::OutcomeUnknown => {
+                    tracing::debug!(%error, namespace = %namespace.name, "cannot plan maintenance");
+                    Instant::now() + RETRY_DELAY
+                }
+                Err(error) => return Err(error),
+            };
+            tokio::select! {
+                biased;
+                Some(event) = leader.events.join_next() => {
+                    let event = event.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))?;
+                    leader.handle_event(event).await?;
+                }
+                () = namespace.maintenance.wait() => {}
+                () = sleep_until(wake_time) => {}
+            }
+        }
+    }
+
+    /// Returns the current head, and its snapshot if the namespace exists. Fails if the job has been revoked.
+    async fn confirm(&self) -> Result<(Arc<Head>, Option<Arc<Snapshot>>)> {
+        let (head, snapshot) = match self.node.confirm_snapshot(&self.namespace).await {
+            Ok(snapshot) => (snapshot.head.clone(), Some(snapshot)),
+            Err(error) if error.code == ErrorCode::NamespaceNotFound => {
+                let head = self.namespace.get_newest_head();
+                if head.schema.is_some() {
+                    return Err(Error::new(ErrorCode::VersionRetired, "the namespace has just been created"));
+                }
+                (head, None)
+            }
+            Err(error) => return Err(error),
+        };
+        head.find_job(self.job_id).ok_or_else(|| report_missing_job(self.job_id))?;
+        Ok((head, snapshot))
+    }
+
+    /// Returns when to look again, or `None` once the namespace is settled.
+    async fn start_due_work(&mut self) -> Result<Option<Instant>> {
+        let (head, snapshot) = self.confirm().await?;
+        let (now, now_ms) = (Instant::now(), self.node.environment.now_unix_ms());
+        if let Some(job) =
+            head.jobs.iter().find(|job| job.expires_at_ms.is_some_and(|time_ms| time_ms <= now_ms))
+        {
+            self.node.commit_control(&self.namespace, Control::EndJob { job_id: job.id }).await?;
+            return Ok(Some(now));
+        }
+        if now < self.backoff_end {
+            return Ok(Some(self.backoff_end));
+        }
+        let mut wake_time = now + MAX_SLEEP;
+        if let Some(snapshot) = &snapshot {
+            wake_time = self.start_flush(snapshot).map_or(wake_time, |flush_time| flush_time.min(wake_time));
+            self.start_import(snapshot);
+            self.start_compactions(snapshot, now_ms);
+        }
+        let is_idle = self.tasks.is_empty() && head.log.is_empty();
+        if is_idle && self.collection.is_clean_at(head.version) {
+            let manifest = snapshot.as_ref().map(|snapshot| &snapshot.index.manifest);
+            let control = match self.collection.has_undecided_log() {
+                true => Control::Advance,
+                false => Control::Settle {
+                    expected_version: head.version,
+                    due_ms: self.find_due_time(&head, manifest),
+                },
+            };
+            let is_settling = matches!(control, Control::Settle { .. });
+            self.node.commit_control(&self.namespace, control).await?;
+            return Ok((!is_settling).then_some(now));
+        }
+        // A task's artifacts are protected until it has ended, and by then a published one is in the head.
+        let (job_id, first_future_number) = (self.job_id, self.next_task_number);
+        let running_numbers: Vec<_> = self.tasks.keys().copied().collect();
+        let is_in_progress = move |id| {
+            TaskIds::get_task_number(job_id, id)
+                .is_some_and(|number| number >= first_future_number || running_numbers.contains(&number))
+        };
+        if let Some(pass) =
+            self.collection.start_pass(&self.node, &self.namespace, &head, job_id, is_in_progress)
+        {
+            self.events.spawn(async { Event::Collected(pass.await) });
+        }
+        Ok(Some(self.collection.get_start_time(head.version).map_or(wake_time, |time| time.min(wake_time))))
+    }
+
+    /// Half of the deadline is left for the rewrite and the collection.
+    fn get_erasure_delay_ms(&self) -> u64 {
+        self.node.indexer.config.erasure_deadline.as_millis() as u64 / 2
+    }
+
+    fn find_due_time(&self, head: &Head, manifest: Option<&Manifest>) -> Option<u64> {
+        let delete_times =
+            manifest.into_iter().flat_map(|manifest| &manifest.runs).filter_map(|run| run.deletes.oldest_ms);
+        let erasure_times = delete_times.map(|time_ms| time_ms + self.get_erasure_delay_ms());
+        erasure_times.chain(head.jobs.iter().filter_map(|job| job.expires_at_ms)).min()
+    }
+
+    /// Starts a flush if one is due. Otherwise returns when it will be.
+    fn start_flush(&mut self, snapshot: &Arc<Snapshot>) -> Option<Instant> {
+        let (first, last) = snapshot.head.log.first().zip(snapshot.head.log.last())?;
+        if self.tasks.values().any(|task| matches!(task.change, Change::Flush { .. })) {
+            return None;
+        }
+        self.oldest_log.take_if(|(id, _)| *id != first.id);
+        let flush_time = self.oldest_log.get_or_insert((first.id, Instant::now())).1
+            + self.node.indexer.config.flush_interval;
+        let is_large = snapshot.head.get_log_index_bytes() * FLUSH_FRACTION >= self.node.get_log_byte_limit()
+            || snapshot.head.log.len() * 3 >= self.node.limits.max_log_entry_count;
+        let blocks_import =
+            list_committed_imports(&snapshot.head).any(|(_, commit)| get_epoch(first.id) < commit.version);
+        if !is_large && !blocks_import && Instant::now() < flush_time {
+            return Some(flush_time);
+        }
+        let (flushed_version, oldest_ms) = (get_epoch(last.id), first.time_ms);
+        let change = Change::Flush { flushed_version, ids: snapshot.log.masked_ids(), oldest_ms };
+        let (sources, row_count) = (Source::list_log(snapshot).collect(), snapshot.log.live_row_count());
+        self.spawn_task(snapshot, change, |task| task.run(sources, Vec::new(), false, row_count));
+        None
+    }
+
+    fn start_import(&mut self, snapshot: &Arc<Snapshot>) {
+        let head = &snapshot.head;
+        let Some((job_id, commit)) = list_committed_imports(head).min_by_key(|(_, commit)| commit.version)
+        else {
+            return;
+        };
+        let is_running = self.tasks.values().any(|task| matches!(task.change, Change::Import { .. }));
+        // The log masks the runs, so a write that precedes the import must have left the log.
+        if is_running || head.log.first().is_some_and(|entry| get_epoch(entry.id) < commit.version) {
+            return;
+        }
+        let part_count = commit.part_count;
+        self.spawn_task(snapshot, Change::Import { job_id, part_count }, |task| async move {
+            let sources =
+                list_import_sources(&task.artifacts, job_id, part_count, task.node.indexer.memory_bytes / 8)
+                    .await?;
+            let row_count = Size::of_sources(&sources).row_count;
+            task.run(sources, Vec::new(), false, row_count).await
+        });
+    }
+
+    fn start_compactions(&mut self, snapshot: &Arc<Snapshot>, now_ms: u64) {
+        let (index, node) = (&snapshot.index, &self.node);
+        let capacity = node.compute_capacity(snapshot.get_schema().dimension, &index.manifest, 0);
+        let erasure_cutoff_ms = now_ms.saturating_sub(self.get_erasure_delay_ms());
+        let compactions =
+            plan_compactions(&index.manifest, &self.list_busy_ids(), &capacity, erasure_cutoff_ms);
+        let max_task_count =
+            COMPACTIONS_PER_INDEXER * node.list_members_with_role(crate::Role::Indexer).len().max(1);
+        for compaction in compactions.into_iter().take(max_task_count.saturating_sub(self.tasks.len())) {
+            let input_ids =
+                compaction.run_indexes.iter().map(|&run_index| index.manifest.runs[run_index].id).collect();
+            let sources =
+                compaction.run_indexes.iter().map(|&run_index| Source::from_run(index, run_index)).collect();
+            let change = Change::Compaction { input_ids, late_deletes: Vec::new() };
+            self.spawn_task(snapshot, change, |task| {
+                task.run(sources, compaction.region, compaction.is_push_down, 0)
+            });
+        }
+    }
+
+    fn list_busy_ids(&self) -> FxHashSet<ArtifactId> {
+        let input_lists = self.tasks.values().filter_map(|task| match &task.change {
+            Change::Compaction { input_ids, .. } => Some(input_ids),
+            _ => None,
+        });
+        input_lists.flatten().copied().collect()
+    }
+
+    fn spawn_task<F>(&mut self, snapshot: &Snapshot, change: Change, run: impl FnOnce(Task) -> F)
+    where
+        F: Future<Output = Result<TaskOutput>> + Send + 'static,
+    {
+        let number = self.next_task_number;
+        self.next_task_number += 1;
+        let ids = Arc::new(TaskIds::new(self.job_id, number));
+        let running = run(Task {
+            node: self.node.clone(),
+            artifacts: self.node.open_artifacts(&self.namespace, Priority::Background),
+            ids: ids.clone(),
+            schema: snapshot.get_schema().clone(),
+            index: snapshot.index.clone(),
+            is_urgent: matches!(change, Change::Flush { .. }),
+            output: Default::default(),
+        });
+        self.events.spawn(async move { Event::TaskEnded(number, running.await) });
+        self.tasks.insert(number, RunningTask { ids, change });
+    }
+
+    async fn handle_event(&mut self, event: Event) -> Result<()> {
+        let (number, output) = match event {
+            Event::TaskEnded(number, output) => (number, output),
+            Event::Collected(pass) => {
+                self.collection.end_pass(pass);
+                return Ok(());
+            }
+        };
+        let task = self.tasks.remove(&number).expect("each task ends once");
+        self.collection.invalidate();
+        let candidate = async {
+            let output = output?;
+            retry_transient(&self.node.environment, RETRY_DELAY, || async {
+                let base = self.confirm().await?.1.ok_or_else(|| report_missing_job(self.job_id))?;
+                if let Change::Import { job_id, .. } = task.change {
+                    base.head.find_job(job_id).ok_or_else(|| report_missing_job(job_id))?;
+                }
+                let draft = Draft {
+                    node: &self.node,
+                    namespace: &self.namespace,
+                    artifacts: &self.node.open_artifacts(&self.namespace, Priority::Warming),
+                    ids: &task.ids,
+                    job_id: self.job_id,
+                    base: &base,
+                    busy_ids: self.list_busy_ids(),
+                    manifest: base.index.manifest.clone(),
+                    probes: self.probes.clone(),
+                    deleted_inputs: Vec::new(),
+                };
+                draft.finish(&task.change, &output).await
+            })
+            .await
+        };
+        let candidate = match candidate.await {
+            Ok(candidate) => candidate,
+            Err(error) => {
+                tracing::warn!(%error, namespace = %self.namespace.name, "a maintenance task failed and is planned again");
+                metrics::counter!("pagevec_maintenance_failures_total").increment(1);
+                self.backoff_end = Instant::now() + RETRY_DELAY;
+                return Ok(());
+            }
+        };
+        // An unknown outcome ends the term: only revoking the job keeps the swap from landing later.
+        let commit = || self.node.commit_control(&self.namespace, Control::Publish(candidate.change.clone()));
+        let version = retry_transient(&self.node.environment, RETRY_DELAY, commit).await?.version;
+        let publication = candidate.change.publication;
+        tracing::info!(
+            namespace = %self.namespace.name, version, kind = ?publication.kind, recall = publication.recall,
+            effort = publication.effort, run_count = publication.run_count, row_count = publication.row_count,
+            "published an index"
+        );
+        metrics::counter!("pagevec_publications_total").increment(1);
+        self.node.spawn_refresh(&self.namespace);
+        self.probes = candidate.probes;
+        for task in self.tasks.values_mut() {
+            if let Change::Compaction { input_ids, late_deletes } = &mut task.change {
+                let deleted =
+                    candidate.deleted_inputs.iter().filter(|found| input_ids.contains(&found.run_id));
+                late_deletes.extend(deleted.map(|found| found.id.clone()));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn list_committed_imports(head: &Head) -> impl Iterator<Item = (u64, crate::state::ImportCommit)> {
+    head.jobs.iter().filter_map(|job| match &job.kind {
+        JobKind::Import(import) => Some((job.id, import.commit?)),
+        _ => None,
+    })
+}

@@ -1,0 +1,162 @@
+//! The indexer role: turns the log and imports into runs, compacts runs and collects garbage.
+//!
+//! `election` finds each namespace a `leader`. The leader asks the `planner` what to rewrite, runs each
+//! `task` on `worker`s, and passes the output through `publish` and its recall `gate`.
+
+mod capacity;
+mod collection;
+mod election;
+mod gate;
+mod leader;
+mod planner;
+mod probes;
+mod publish;
+mod source;
+mod staged;
+mod task;
+mod worker;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_storage::Environment;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+
+use self::capacity::BUILD_MEMORY_SHARE;
+pub use self::election::MaintenanceSignal;
+use self::election::Wake;
+pub use self::probes::Probes;
+pub use self::source::{Source, seal_batch};
+use crate::cluster::{Health, Member, NodeId, Role};
+use crate::error::Result;
+use crate::{IndexerConfig, Node};
+
+/// Share of an indexer's memory that all tasks together may reserve. Transfers and leaders use the rest.
+const TASK_MEMORY_SHARE: f64 = 0.7;
+/// One task computes while the other one transfers.
+const TASKS_PER_WORKER: usize = 2;
+const MAX_TRANSFER_CONCURRENCY: u64 = 48;
+const MAX_TRANSFER_BYTES: u64 = 1 << 30;
+const MAX_ATTEMPT_COUNT: u32 = 6;
+const WORKER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+/// The settings and the resources that all namespaces share on one indexer.
+pub struct Indexer {
+    config: IndexerConfig,
+    memory_bytes: u64,
+    /// In KiB.
+    task_memory: Arc<Semaphore>,
+    /// The part of `task_memory` that is open to tasks that are not urgent.
+    background_memory: Arc<Semaphore>,
+    /// Tasks that this node has assigned to each worker.
+    assignment_counts: Mutex<BTreeMap<NodeId, usize>>,
+    assignment_queue: tokio::sync::Mutex<()>,
+    assignment_ended: Notify,
+}
+
+/// A worker's slot for one task.
+struct Assignment<'a> {
+    indexer: &'a Indexer,
+    worker: Member,
+}
+
+impl Drop for Assignment<'_> {
+    fn drop(&mut self) {
+        let mut counts = self.indexer.assignment_counts.lock();
+        counts.entry(self.worker.id).and_modify(|count| *count -= 1);
+        counts.retain(|_, count| *count > 0);
+        self.indexer.assignment_ended.notify_one();
+    }
+}
+
+fn convert_to_kib(byte_count: u64, share: f64) -> u32 {
+    (byte_count as f64 * share / 1024.0) as u32
+}
+
+impl Indexer {
+    pub fn new(config: IndexerConfig, memory_bytes: u64) -> Self {
+        let create_budget = |share| Arc::new(Semaphore::new(convert_to_kib(memory_bytes, share) as usize));
+        Self {
+            config,
+            memory_bytes,
+            task_memory: create_budget(TASK_MEMORY_SHARE),
+            background_memory: create_budget(BUILD_MEMORY_SHARE),
+            assignment_counts: Mutex::default(),
+            assignment_queue: tokio::sync::Mutex::default(),
+            assignment_ended: Notify::new(),
+        }
+    }
+
+    /// Waits until `byte_count` of the task memory is free.
+    async fn reserve_memory(&self, byte_count: u64, is_urgent: bool) -> Vec<OwnedSemaphorePermit> {
+        let kib_count =
+            convert_to_kib(byte_count, 1.0).min(convert_to_kib(self.memory_bytes, BUILD_MEMORY_SHARE));
+        let mut permits = Vec::new();
+        for budget in [&self.background_memory, &self.task_memory].into_iter().skip(is_urgent.into()) {
+            permits.push(
+                budget.clone().acquire_many_owned(kib_count).await.expect("the semaphore is never closed"),
+            );
+        }
+        permits
+    }
+
+    /// Returns how many objects of `byte_count` one task transfers at a time.
+    fn get_transfer_concurrency(&self, byte_count: u64) -> usize {
+        (MAX_TRANSFER_BYTES.min(self.memory_bytes / 24) / byte_count.max(1))
+            .clamp(1, MAX_TRANSFER_CONCURRENCY) as usize
+    }
+}
+
+impl Node {
+    pub(crate) fn register_indexer_handlers(self: &Arc<Self>) {
+        self.register(async |node, Wake(name)| node.wake_supervisor(&name));
+        self.register(Self::build_run);
+        self.register(Self::partition_rows);
+    }
+
+    /// Waits for a free slot, and takes it on the least busy indexer.
+    async fn assign_worker(&self) -> Assignment<'_> {
+        let indexer = &self.indexer;
+        let _turn = indexer.assignment_queue.lock().await;
+        loop {
+            let mut workers = self.list_members_with_role(Role::Indexer);
+            workers.retain(|worker| self.cluster.get_health(worker) != Health::Suspected);
+            {
+                let mut counts = indexer.assignment_counts.lock();
+                let get_count = |worker: &Member| counts.get(&worker.id).copied().unwrap_or(0);
+                // The local node comes last among equals, because it also runs the flushes.
+                let worker = workers
+                    .into_iter()
+                    .min_by_key(|worker| (get_count(worker), self.cluster.is_local(worker)));
+                if let Some(worker) = worker.filter(|worker| get_count(worker) < TASKS_PER_WORKER) {
+                    *counts.entry(worker.id).or_default() += 1;
+                    return Assignment { indexer, worker };
+                }
+            }
+            tokio::time::timeout(WORKER_POLL_INTERVAL, indexer.assignment_ended.notified()).await.ok();
+        }
+    }
+}
+
+/// Repeats `attempt` a bounded number of times while it fails with an error that time can cure.
+async fn retry_transient<T, F>(
+    environment: &Environment,
+    delay: Duration,
+    attempt: impl Fn() -> F,
+) -> Result<T>
+where
+    F: Future<Output = Result<T>>,
+{
+    for attempt_count in 1..MAX_ATTEMPT_COUNT {
+        match attempt().await {
+            Err(error) if error.is_transient() || error.is_corrupt() => {
+                tracing::debug!(%error, attempt_count, "retrying a maintenance step");
+                tokio::time::sleep(environment.add_jitter(delay * attempt_count)).await;
+            }
+            result => return result,
+        }
+    }
+    attempt().await
+}

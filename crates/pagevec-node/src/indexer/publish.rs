@@ -1,0 +1,217 @@
+//! Publishing the output of a task: apply deletes, warm the owners, pass the recall gate, swap the head.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{TryStreamExt, pin_mut};
+use pagevec_catalog::{ArtifactId, IndexPointer, Publication, PublicationKind};
+use pagevec_index::{DEFAULT_EFFORT, Filter, RowId, SelectMatch, SelectMode, SelectQuery};
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashSet;
+
+use super::gate::Gate;
+use super::probes::{ProbeSampling, Probes};
+use super::staged::read_summaries;
+use super::task::{TaskIds, TaskOutput};
+use crate::Node;
+use crate::artifacts::Artifacts;
+use crate::cluster::Role;
+use crate::error::{Error, Result};
+use crate::namespace::{LoadedIndex, Namespace, Prepare, Snapshot};
+use crate::state::Manifest;
+use crate::write::IndexChange;
+
+const PREPARE_TIMEOUT: Duration = Duration::from_secs(3600);
+const MAX_IDS_PER_SELECT: usize = 1_000_000;
+/// The effort is calibrated again when the row count has changed by this factor.
+const CALIBRATION_FACTOR: f64 = 1.25;
+
+/// What a task's runs replace.
+pub enum Change {
+    /// The log up to `flushed_version`, which upserts or deletes `ids`.
+    Flush { flushed_version: u64, ids: Vec<RowId>, oldest_ms: u64 },
+    /// The runs `input_ids`. Flushes and imports have deleted `late_deletes` from them since the task began.
+    Compaction { input_ids: Vec<ArtifactId>, late_deletes: Vec<RowId> },
+    /// Every row with an id of the import.
+    Import { job_id: u64, part_count: u32 },
+}
+
+/// A change that is ready for the swap.
+pub struct Candidate {
+    pub change: IndexChange,
+    pub probes: Probes,
+    /// The rows that the change deletes from runs that are being compacted.
+    pub deleted_inputs: Vec<SelectMatch>,
+}
+
+/// The next index, while it is derived from the current one.
+pub struct Draft<'a> {
+    pub node: &'a Arc<Node>,
+    pub namespace: &'a Namespace,
+    pub artifacts: &'a Artifacts,
+    pub ids: &'a TaskIds,
+    pub job_id: u64,
+    pub base: &'a Snapshot,
+    pub busy_ids: FxHashSet<ArtifactId>,
+    pub manifest: Manifest,
+    pub probes: Probes,
+    pub deleted_inputs: Vec<SelectMatch>,
+}
+
+impl Draft<'_> {
+    pub async fn finish(mut self, change: &Change, output: &TaskOutput) -> Result<Candidate> {
+        let (kind, flushed_version, import_id) = self.remove_replaced_rows(change).await?;
+        if self.manifest.runs.is_empty() {
+            self.manifest.regions.clear();
+        }
+        let first_added_index = self.manifest.runs.len();
+        self.manifest.runs.extend(output.runs.iter().cloned());
+        for (path, region) in &output.regions {
+            self.manifest.regions.entry(path.clone()).or_insert(*region);
+        }
+        let mut index = self.warm(None).await?;
+        let mut late_ids = FxHashSet::default();
+        if let Change::Compaction { input_ids, late_deletes } = change
+            && !late_deletes.is_empty()
+        {
+            // An overwritten id is also live in a newer run, where it must stay.
+            let mut matches = self.find_rows(&index, late_deletes.clone()).await?;
+            matches.retain(|found| output.runs.iter().any(|run| run.id == found.run_id));
+            let inputs = self.base.index.manifest.runs.iter().filter(|run| input_ids.contains(&run.id));
+            let oldest_ms = inputs.filter_map(|run| run.deletes.oldest_ms).min().unwrap_or_default();
+            self.delete_positions(&matches, oldest_ms).await?;
+            index = self.warm(Some(index)).await?;
+            late_ids.extend(late_deletes);
+        }
+
+        let row_count = index.live_row_count;
+        let probe_count = ProbeSampling::new(row_count, self.node.indexer.config.max_probe_count).probe_count;
+        let candidates = output.probe_candidates.iter().filter(|probe| !late_ids.contains(&probe.id));
+        self.probes.add_candidates(candidates.cloned(), probe_count);
+        let gate = Gate { node: self.node, artifacts: self.artifacts, index: &index };
+        gate.replenish(&mut self.probes, probe_count, self.base.get_schema().dimension).await?;
+        let first_new_index =
+            if kind == PublicationKind::Compaction { index.tops.len() } else { first_added_index };
+        gate.update_neighbors(&mut self.probes, first_new_index).await?;
+        let (effort, calibrated_row_count) =
+            self.base.head.index.map_or((DEFAULT_EFFORT, 0), |base| (base.effort, base.calibrated_row_count));
+        let growth = row_count as f64 / calibrated_row_count as f64;
+        let should_calibrate = !(1.0 / CALIBRATION_FACTOR..CALIBRATION_FACTOR).contains(&growth);
+        let measurement = gate.choose_effort(&self.probes, effort, should_calibrate).await?;
+
+        let probes_id = self.ids.allocate();
+        self.artifacts.put_sealed(probes_id, 0, &self.probes).await?;
+        let change = IndexChange {
+            job_id: self.job_id,
+            base_manifest_id: self.base.index.manifest_id,
+            index: IndexPointer {
+                manifest_id: index.manifest_id.expect("the draft is stored"),
+                probes_id,
+                effort: measurement.effort,
+                calibrated_row_count: if should_calibrate { row_count } else { calibrated_row_count },
+            },
+            flushed_version,
+            import_id,
+            publication: Publication {
+                version: 0,
+                time_ms: 0,
+                kind,
+                recall: measurement.recall as f32,
+                probe_count: measurement.probe_count,
+                effort: measurement.effort,
+                run_count: index.tops.len() as u32,
+                row_count,
+            },
+        };
+        self.namespace.set_candidate(index);
+        Ok(Candidate { change, probes: self.probes, deleted_inputs: self.deleted_inputs })
+    }
+
+    /// Returns the kind of the publication, the last log version that it includes, and the import that it ends.
+    async fn remove_replaced_rows(&mut self, change: &Change) -> Result<(PublicationKind, u64, Option<u64>)> {
+        match change {
+            Change::Flush { flushed_version, ids, oldest_ms } => {
+                self.delete_ids(ids.clone(), *oldest_ms).await?;
+                Ok((PublicationKind::Flush, *flushed_version, None))
+            }
+            Change::Compaction { input_ids, .. } => {
+                self.manifest.runs.retain(|run| !input_ids.contains(&run.id));
+                Ok((PublicationKind::Compaction, 0, None))
+            }
+            &Change::Import { job_id, part_count } => {
+                if self.base.index.live_row_count > 0 {
+                    let now_ms = self.node.environment.now_unix_ms();
+                    let summaries = read_summaries(self.artifacts, job_id, part_count);
+                    pin_mut!(summaries);
+                    let mut ids = Vec::new();
+                    while let Some(summary) = summaries.try_next().await? {
+                        ids.extend(summary.ids);
+                        if ids.len() >= MAX_IDS_PER_SELECT {
+                            self.delete_ids(std::mem::take(&mut ids), now_ms).await?;
+                        }
+                    }
+                    self.delete_ids(ids, now_ms).await?;
+                }
+                Ok((PublicationKind::Import, 0, Some(job_id)))
+            }
+        }
+    }
+
+    /// Deletes `ids` from the runs of the base. The owners find them, since they hold the ids in memory.
+    async fn delete_ids(&mut self, ids: Vec<RowId>, time_ms: u64) -> Result<()> {
+        let mut matches = self.find_rows(&self.base.index, ids).await?;
+        self.probes.remove_rows(&matches.iter().map(|found| &found.id).collect());
+        self.delete_positions(&matches, time_ms).await?;
+        matches.retain(|found| self.busy_ids.contains(&found.run_id));
+        self.deleted_inputs.extend(matches);
+        Ok(())
+    }
+
+    async fn find_rows(&self, index: &LoadedIndex, ids: Vec<RowId>) -> Result<Vec<SelectMatch>> {
+        let query = SelectQuery { filter: Some(Filter::id_in(ids)), mode: SelectMode::Positions };
+        Ok(self.node.segments.select(&index.run_set, query).await?.matches)
+    }
+
+    async fn delete_positions(&mut self, matches: &[SelectMatch], time_ms: u64) -> Result<()> {
+        let mut positions_by_run = BTreeMap::<ArtifactId, RoaringBitmap>::new();
+        for found in matches {
+            positions_by_run.entry(found.run_id).or_default().insert(found.position);
+        }
+        let (artifacts, max_pending_count) =
+            (self.artifacts, self.node.indexer.config.max_pending_delete_count);
+        let mut updates = Vec::new();
+        for run in &mut self.manifest.runs {
+            let Some(positions) = positions_by_run.remove(&run.id) else { continue };
+            let deletes = &mut run.deletes;
+            deletes.count += positions.difference_len(&deletes.pending) as u32;
+            deletes.pending |= positions;
+            deletes.oldest_ms = Some(deletes.oldest_ms.map_or(time_ms, |oldest_ms| oldest_ms.min(time_ms)));
+            if deletes.pending.len() > max_pending_count {
+                let id = self.ids.allocate();
+                updates.push(async move {
+                    let deleted = artifacts.read_deletes(deletes).await?;
+                    artifacts.put_sealed(id, 0, &deleted).await?;
+                    (deletes.stored, deletes.pending, deletes.count) =
+                        (Some(id), RoaringBitmap::new(), deleted.len() as u32);
+                    Ok::<_, Error>(())
+                });
+            }
+        }
+        try_join_all(updates).await.map(drop)
+    }
+
+    /// Stores the manifest, and has every query node load its share. A node that fails to does so on demand.
+    async fn warm(&self, previous: Option<Arc<LoadedIndex>>) -> Result<Arc<LoadedIndex>> {
+        let (manifest_id, schema) = (self.ids.allocate(), self.base.get_schema());
+        self.artifacts.put_sealed(manifest_id, 0, &self.manifest).await?;
+        let request = Prepare { namespace: self.namespace.name.clone(), schema: schema.clone(), manifest_id };
+        let members = self.node.list_members_with_role(Role::Query);
+        let (index, _) = futures::join!(
+            self.node.load_index(self.namespace, schema, Some(manifest_id), previous),
+            self.node.cluster.broadcast(members, request, PREPARE_TIMEOUT)
+        );
+        index
+    }
+}

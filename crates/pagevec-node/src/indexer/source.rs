@@ -1,0 +1,120 @@
+//! Stored rows as the input of a task: runs, log objects, import parts and partitioned batches.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagevec_catalog::Deletes;
+use pagevec_index::{Extent, RowBatch, decode_primary_rows};
+use pagevec_storage::{seal, unseal};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use super::capacity::Size;
+use crate::Node;
+use crate::artifacts::Artifacts;
+use crate::error::{Error, Result};
+use crate::namespace::{LoadedIndex, Snapshot};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Encoding {
+    /// Row records, which carry their positions.
+    Records,
+    /// The output of [`seal_batch`]. A row's position is its index.
+    Batch,
+}
+
+/// Live rows in the bucket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Source {
+    pub encoding: Encoding,
+    pub extents: Vec<Extent>,
+    /// Positions to leave out.
+    pub deletes: Deletes,
+    /// Size of the live rows. It is an estimate for a share of a run.
+    pub size: Size,
+}
+
+/// Encodes `rows` for storage at `offset` of the object `key`.
+pub fn seal_batch(key: &str, offset: u64, rows: &RowBatch) -> Bytes {
+    seal(&format_batch_context(key, offset), rows)
+}
+
+fn format_batch_context(key: &str, offset: u64) -> String {
+    format!("{key}@{offset}")
+}
+
+impl Source {
+    pub fn from_run(index: &LoadedIndex, run_index: usize) -> Self {
+        let run = &index.manifest.runs[run_index];
+        let extents =
+            if run.get_live_count() > 0 { index.tops[run_index].top.record_parts() } else { Vec::new() };
+        Self { encoding: Encoding::Records, extents, deletes: run.deletes.clone(), size: Size::of_run(run) }
+    }
+
+    /// Describes a single extent of `row_count` rows, of which `excluded` are not live.
+    pub fn from_extent(encoding: Encoding, extent: Extent, row_count: u64, excluded: RoaringBitmap) -> Self {
+        let live_count = row_count - excluded.len();
+        let size = Size { row_count: live_count, byte_count: extent.length / row_count.max(1) * live_count };
+        let extents = if live_count > 0 { vec![extent] } else { Vec::new() };
+        Self { encoding, extents, deletes: Deletes { pending: excluded, ..Deletes::default() }, size }
+    }
+
+    /// Returns one source per log entry, without the rows that later entries supersede.
+    pub fn list_log(snapshot: &Snapshot) -> impl Iterator<Item = Self> {
+        snapshot.log.entries().iter().zip(&snapshot.head.log).map(|(loaded, entry)| {
+            let superseded = RoaringBitmap::clone(&loaded.superseded);
+            Self::from_extent(Encoding::Records, loaded.index.records(), entry.row_count.into(), superseded)
+        })
+    }
+
+    /// Returns one source per extent, each with an equal share of the size.
+    pub fn split(&self) -> impl Iterator<Item = Self> {
+        self.extents.iter().map(|&extent| {
+            let share = |total: u64| total.div_ceil(self.extents.len() as u64);
+            let size =
+                Size { row_count: share(self.size.row_count), byte_count: share(self.size.byte_count) };
+            Self { encoding: self.encoding, extents: vec![extent], deletes: self.deletes.clone(), size }
+        })
+    }
+}
+
+impl Node {
+    /// Appends the live rows of `sources` to `rows`, in order.
+    pub(crate) async fn read_sources(
+        &self,
+        artifacts: &Artifacts,
+        sources: Vec<Source>,
+        rows: &mut RowBatch,
+    ) -> Result<()> {
+        let mut reads = Vec::new();
+        for source in sources {
+            let deleted = Arc::new(artifacts.read_deletes(&source.deletes).await?);
+            reads.extend(source.extents.into_iter().map(|extent| (extent, source.encoding, deleted.clone())));
+        }
+        let longest = reads.iter().map(|(extent, ..)| extent.length).max().unwrap_or(0);
+        let dimension = rows.dimension;
+        let read_extent = |(extent, encoding, deleted): (Extent, Encoding, Arc<RoaringBitmap>)| {
+            artifacts.read_decoded(extent, move |bytes| {
+                let (key, deleted) = (artifacts.format_key(extent.artifact_id, extent.part), deleted.clone());
+                self.environment.compute(move || {
+                    let (positions, mut batch) = match encoding {
+                        Encoding::Records => decode_primary_rows(&extent, &bytes, dimension)?,
+                        Encoding::Batch => {
+                            let batch: RowBatch = unseal(&format_batch_context(&key, extent.offset), &bytes)?;
+                            ((0..batch.len() as u32).collect(), batch)
+                        }
+                    };
+                    batch.retain_rows(|index| !deleted.contains(positions[index]));
+                    Ok::<_, Error>(batch)
+                })
+            })
+        };
+        let mut batches =
+            stream::iter(reads).map(read_extent).buffered(self.indexer.get_transfer_concurrency(longest));
+        while let Some(batch) = batches.try_next().await? {
+            rows.append(batch);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,269 @@
+//! A leader's task: turns stored rows into new runs, dividing them among regions until they fit.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join_all};
+use pagevec_catalog::{ArtifactId, Deletes, Region, RegionPath, get_epoch, get_nonce, make_artifact_id};
+use pagevec_index::build::{LayoutOptions, Splitter};
+use pagevec_index::{RowBatch, RunOptions, Schema};
+use parking_lot::Mutex;
+
+use super::capacity::{Capacity, Size};
+use super::probes::{Probe, ProbeSampling};
+use super::retry_transient;
+use super::source::Source;
+use super::worker::{BuildRun, PartitionRows, TaskInput};
+use crate::Node;
+use crate::artifacts::Artifacts;
+use crate::cluster::Rpc;
+use crate::error::Result;
+use crate::namespace::LoadedIndex;
+use crate::state::Run;
+
+/// With fewer children, the tree gets deep and a large share of the rows waits in inner regions.
+const MIN_CHILD_COUNT: u16 = 8;
+const MAX_CHILD_COUNT: u16 = 256;
+/// New children start at this share of the capacity, which leaves room for imbalance and growth.
+const CHILD_LOAD: f64 = 0.6;
+const SAMPLE_ROWS_PER_CHILD: u64 = 512;
+/// Import parts may be ordered by topic, so a sample is drawn from many of them.
+const MIN_SAMPLE_EXTENT_COUNT: u64 = 64;
+/// If one child gets this share of the sample, the rows are too similar to be divided by geometry.
+const MAX_CHILD_SHARE: f64 = 0.75;
+const MAX_PARTITION_BYTES: u64 = 512 << 20;
+/// A failed or cut-off worker is detected long before this.
+const WORKER_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// The artifact ids of one task: the job is the epoch, and the nonce is the task number and a counter.
+pub struct TaskIds {
+    job_id: u64,
+    task_number: u32,
+    counter: AtomicU32,
+}
+
+impl TaskIds {
+    pub fn new(job_id: u64, task_number: u32) -> Self {
+        Self { job_id, task_number, counter: AtomicU32::new(0) }
+    }
+
+    pub fn allocate(&self) -> ArtifactId {
+        let counter = self.counter.fetch_add(1, Ordering::Relaxed);
+        make_artifact_id(self.job_id, (u64::from(self.task_number) << 32) | u64::from(counter))
+    }
+
+    /// Returns the number of the task that allocated `id`, if a task of `job_id` did.
+    pub fn get_task_number(job_id: u64, id: ArtifactId) -> Option<u32> {
+        (get_epoch(id) == job_id).then_some((get_nonce(id) >> 32) as u32)
+    }
+}
+
+/// What a task adds to the manifest.
+#[derive(Default)]
+pub struct TaskOutput {
+    pub runs: Vec<Run>,
+    pub regions: BTreeMap<RegionPath, Region>,
+    pub probe_candidates: Vec<Probe>,
+}
+
+/// The fixed inputs of a task, and its output so far.
+pub struct Task {
+    pub node: Arc<Node>,
+    pub artifacts: Artifacts,
+    pub ids: Arc<TaskIds>,
+    pub schema: Schema,
+    /// The index when the task began.
+    pub index: Arc<LoadedIndex>,
+    pub is_urgent: bool,
+    pub output: Mutex<TaskOutput>,
+}
+
+/// The limits that apply to all runs of a task.
+struct Bounds {
+    capacity: Capacity,
+    sampling: ProbeSampling,
+}
+
+impl Task {
+    /// Builds the rows of `sources` into runs in or below `region`. `added_row_count` of them are not in
+    /// the index yet.
+    pub async fn run(
+        self,
+        sources: Vec<Source>,
+        region: RegionPath,
+        is_push_down: bool,
+        added_row_count: u64,
+    ) -> Result<TaskOutput> {
+        let row_count = self.index.live_row_count + added_row_count;
+        let bounds = Bounds {
+            capacity: self.node.compute_capacity(
+                self.schema.dimension,
+                &self.index.manifest,
+                added_row_count,
+            ),
+            sampling: ProbeSampling::new(row_count, self.node.indexer.config.max_probe_count),
+        };
+        self.place_rows(&bounds, sources, region, is_push_down).await?;
+        Ok(self.output.into_inner())
+    }
+
+    fn place_rows<'a>(
+        &'a self,
+        bounds: &'a Bounds,
+        sources: Vec<Source>,
+        region: RegionPath,
+        is_push_down: bool,
+    ) -> BoxFuture<'a, Result<()>> {
+        async move {
+            let size = Size::of_sources(&sources);
+            if size.row_count == 0 {
+                return Ok(());
+            }
+            if !is_push_down && bounds.capacity.fits(size) {
+                return self.build_run(bounds, sources, region).await;
+            }
+            let pieces: Vec<_> = sources.iter().flat_map(Source::split).collect();
+            let division = match self.index.manifest.regions.get(&region) {
+                Some(division) => *division,
+                None => {
+                    let division = self.divide_region(&pieces, bounds.capacity.measure_load(size)).await?;
+                    self.output.lock().regions.insert(region.clone(), division);
+                    division
+                }
+            };
+            let chunk_bytes = MAX_PARTITION_BYTES.min(bounds.capacity.build_bytes / 3);
+            let partitions = group_sources(pieces, chunk_bytes)
+                .into_iter()
+                .map(|chunk| self.call_worker(chunk, move |input| PartitionRows { input, region: division }));
+            let mut children = BTreeMap::<u16, Vec<Source>>::new();
+            for (child, source) in try_join_all(partitions).await?.into_iter().flatten() {
+                children.entry(child).or_default().push(source);
+            }
+            let placements = children.into_iter().map(|(child, sources)| {
+                self.place_rows(bounds, sources, [&region[..], &[child]].concat(), false)
+            });
+            try_join_all(placements).await.map(drop)
+        }
+        .boxed()
+    }
+
+    async fn build_run(&self, bounds: &Bounds, sources: Vec<Source>, region: RegionPath) -> Result<()> {
+        let config = &self.node.indexer.config;
+        // Copies save reads only where a query finds several of its neighbors in the same run.
+        let row_count = Size::of_sources(&sources).row_count;
+        let copy_count = match self.index.manifest.count_live_rows(&region) / row_count {
+            0..4 => config.copy_count,
+            4..12 => config.copy_count.min(1),
+            _ => 0,
+        };
+        let segment_row_count = bounds.capacity.segment_row_count;
+        let layout = LayoutOptions { segment_row_count, copy_count, ..LayoutOptions::default() };
+        let options = RunOptions { code_bits: config.code_bits, layout };
+        let (metric, sampling) = (self.schema.metric, bounds.sampling);
+        let create_request = |input| BuildRun { input, metric, options: options.clone(), sampling };
+        if let Some(built) = self.call_worker(sources, create_request).await? {
+            let (info, logical_bytes) = (built.info, built.logical_bytes);
+            let run = Run {
+                id: info.id,
+                row_count: info.row_count,
+                info,
+                logical_bytes,
+                region,
+                deletes: Deletes::default(),
+            };
+            let mut output = self.output.lock();
+            output.runs.push(run);
+            output.probe_candidates.extend(built.probe_candidates);
+        }
+        Ok(())
+    }
+
+    /// Chooses the children of a region whose `pieces` amount to `load` runs of full capacity.
+    async fn divide_region(&self, pieces: &[Source], load: f64) -> Result<Region> {
+        let child_count = ((load / CHILD_LOAD).ceil() as u16).clamp(MIN_CHILD_COUNT, MAX_CHILD_COUNT);
+        let (dimension, metric) = (self.schema.dimension, self.schema.metric);
+        let memory_row_count = self.node.indexer.memory_bytes / 16 / (4 * dimension as u64);
+        let sample_count = (SAMPLE_ROWS_PER_CHILD * u64::from(child_count)).min(memory_row_count);
+        let sample = self.sample_vectors(pieces, sample_count).await?;
+        let train = move || {
+            let sample_count = sample.len() / dimension;
+            if sample_count < child_count.into() {
+                return None;
+            }
+            let splitter = Splitter::train(&sample, dimension, metric, child_count.into(), 0);
+            let mut row_counts = vec![0; splitter.child_count()];
+            splitter.assign(&sample).into_iter().for_each(|child| row_counts[child as usize] += 1);
+            row_counts
+                .iter()
+                .all(|&count| f64::from(count) < sample_count as f64 * MAX_CHILD_SHARE)
+                .then_some(splitter)
+        };
+        let Some(splitter) = self.node.environment.compute(train).await else {
+            return Ok(Region { splitter_id: None, child_count });
+        };
+        let id = self.ids.allocate();
+        self.artifacts.put_sealed(id, 0, &splitter).await?;
+        Ok(Region { splitter_id: Some(id), child_count: splitter.child_count() as u16 })
+    }
+
+    /// Returns about `sample_count` vectors, evenly spaced over evenly spaced `pieces`.
+    async fn sample_vectors(&self, pieces: &[Source], sample_count: u64) -> Result<Vec<f32>> {
+        let total = Size::of_sources(pieces).row_count;
+        let piece_step =
+            (pieces.len() as u64 / MIN_SAMPLE_EXTENT_COUNT).min(total / sample_count.max(1)).max(1);
+        let row_step = (total / piece_step / sample_count.max(1)).max(1) as usize;
+        let chosen = pieces.iter().step_by(piece_step as usize).cloned().collect();
+        let mut sample = Vec::new();
+        for chunk in group_sources(chosen, MAX_PARTITION_BYTES.min(self.node.indexer.memory_bytes / 16)) {
+            let mut rows = RowBatch::new(self.schema.dimension);
+            self.node.read_sources(&self.artifacts, chunk, &mut rows).await?;
+            sample.extend(rows.vectors.chunks(rows.dimension).step_by(row_step).flatten());
+        }
+        Ok(sample)
+    }
+
+    /// Runs a request on the least busy indexer. Each attempt writes a new artifact.
+    async fn call_worker<R: Rpc>(
+        &self,
+        sources: Vec<Source>,
+        create_request: impl Fn(TaskInput) -> R,
+    ) -> Result<R::Reply> {
+        let node = &self.node;
+        retry_transient(&node.environment, RETRY_DELAY, || async {
+            let assignment = if self.is_urgent { None } else { Some(node.assign_worker().await) };
+            let worker = assignment
+                .as_ref()
+                .map_or_else(|| node.cluster.local(), |assignment| assignment.worker.clone());
+            let request = create_request(TaskInput {
+                namespace: self.artifacts.namespace.clone(),
+                output_id: self.ids.allocate(),
+                dimension: self.schema.dimension,
+                sources: sources.clone(),
+                is_urgent: self.is_urgent,
+            });
+            node.cluster.call(&worker, request, WORKER_TIMEOUT).await
+        })
+        .await
+    }
+}
+
+/// Packs consecutive sources into groups of at most `max_bytes`, or of one source.
+fn group_sources(sources: Vec<Source>, max_bytes: u64) -> Vec<Vec<Source>> {
+    let mut groups = Vec::<Vec<Source>>::new();
+    let mut group_bytes = 0;
+    for source in sources {
+        group_bytes += source.size.byte_count;
+        match groups.last_mut() {
+            Some(group) if group_bytes <= max_bytes => group.push(source),
+            _ => {
+                group_bytes = source.size.byte_count;
+                groups.push(vec![source]);
+            }
+        }
+    }
+    groups
+}

@@ -1,0 +1,106 @@
+//! Learning the current version of a namespace.
+//!
+//! A linearizable read needs a store read of the head that began after the request arrived. Queries on
+//! a node share calls to the committer, and the committer shares its store reads among all nodes, so
+//! the rate of head reads depends on neither the load nor the fleet. The committer only saves reads:
+//! any node that reads the head itself gets an equally valid answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::select_ok;
+use pagevec_storage::Priority;
+use serde::{Deserialize, Serialize};
+
+use super::Namespace;
+use crate::Node;
+use crate::cluster::{Health, Member, Role, Rpc};
+use crate::error::Result;
+use crate::state::{Head, StoredHead};
+
+/// Minimum time between the starts of two store reads of one head by one node.
+const STORE_READ_INTERVAL: Duration = Duration::from_millis(8);
+/// Minimum time between two calls to the committer. It grows with the fleet, which caps the committer's load.
+const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
+const CALL_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(150);
+/// Time without a reply from the committer after which a node also reads the head itself.
+const DIRECT_READ_DELAY: Duration = Duration::from_millis(100);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Asks for a fresh store read of a head. The reply is `None` unless it is newer than `known_version`.
+#[derive(Serialize, Deserialize)]
+struct ReadHead {
+    namespace: Arc<str>,
+    known_version: u64,
+}
+
+impl Rpc for ReadHead {
+    const METHOD: &'static str = "namespace.read_head";
+    type Reply = Option<Arc<Head>>;
+}
+
+pub fn register_head_handlers(node: &Arc<Node>) {
+    node.register(async |node, request: ReadHead| {
+        let head = node.join_head_read(&node.namespaces.open(&request.namespace)?).await?;
+        Ok((head.version > request.known_version).then_some(head))
+    });
+}
+
+impl Node {
+    /// Returns the node that should swap the head of `namespace`.
+    pub(crate) fn elect_committer(&self, namespace: &Namespace) -> Member {
+        self.cluster.elect(&namespace.name, Role::Query).unwrap_or_else(|| self.cluster.local())
+    }
+
+    /// Returns a version at least as new as every version that was published before this call.
+    pub(crate) async fn confirm_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
+        let interval = MIN_CALL_INTERVAL.max(CALL_INTERVAL_PER_MEMBER * self.cluster.members().len() as u32);
+        let create_read = || self.clone().read_head_through_committer(namespace.clone());
+        namespace.confirmations.join(&self.cluster, interval, create_read).await
+    }
+
+    async fn read_head_through_committer(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
+        let committer = self.elect_committer(&namespace);
+        if self.cluster.is_local(&committer) || self.cluster.get_health(&committer) != Health::Responsive {
+            return self.join_head_read(&namespace).await;
+        }
+        let remote_read = async {
+            let known = namespace.get_newest_head();
+            let request = ReadHead { namespace: namespace.name.clone(), known_version: known.version };
+            let reply = self.cluster.call(&committer, request, CALL_TIMEOUT).await?;
+            Ok(namespace.observe_head(reply.unwrap_or(known)))
+        };
+        race_with_fallback(remote_read, DIRECT_READ_DELAY, self.join_head_read(&namespace)).await
+    }
+
+    async fn join_head_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
+        let create_read = || {
+            let (node, namespace) = (self.clone(), namespace.clone());
+            async move { Ok(node.read_stored_head(&namespace).await?.head.clone()) }
+        };
+        namespace.store_reads.join(&self.cluster, STORE_READ_INTERVAL, create_read).await
+    }
+
+    /// Reads the head object from the store.
+    pub(crate) async fn read_stored_head(&self, namespace: &Namespace) -> Result<Arc<StoredHead>> {
+        metrics::counter!("pagevec_head_reads_total").increment(1);
+        Ok(namespace
+            .observe_stored_head(StoredHead::read(&self.store, &namespace.name, Priority::Head).await?))
+    }
+}
+
+/// Returns the first success of `primary` and `fallback`, or the last error. `fallback` starts when
+/// `primary` fails or has taken `delay`.
+pub(super) async fn race_with_fallback<T>(
+    primary: impl Future<Output = Result<T>> + Send,
+    delay: Duration,
+    fallback: impl Future<Output = Result<T>> + Send,
+) -> Result<T> {
+    let mut primary = primary.boxed();
+    match tokio::time::timeout(delay, &mut primary).await {
+        Ok(Ok(value)) => Ok(value),
+        Ok(Err(_)) => fallback.await,
+        Err(_) => Ok(select_ok([primary, fallback.boxed()]).await?.0),
+    }
+}

@@ -1,0 +1,283 @@
+//! Loading a version for queries: the manifest, the top layers and the log's index sections.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagevec_catalog::{ArtifactId, LogEntry};
+use pagevec_index::{DEFAULT_EFFORT, IndexView, LogIndex, LogView, RunTop, Schema};
+use pagevec_storage::{Priority, Reservation};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Namespace;
+use super::confirm::race_with_fallback;
+use crate::Node;
+use crate::cluster::{Health, Role, Rpc};
+use crate::error::{Error, ErrorCode, Result};
+use crate::segments::{RunSet, RunState};
+use crate::state::{Head, Manifest, get_log_index_extent, report_missing_namespace};
+
+const LOAD_CONCURRENCY: usize = 256;
+/// Time without the committer's copy of a log index after which a node also reads it from the store.
+const LOG_READ_DELAY: Duration = Duration::from_millis(40);
+const FETCH_LOG_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A manifest with the top layers of its runs.
+pub struct LoadedIndex {
+    pub manifest_id: Option<ArtifactId>,
+    pub manifest: Manifest,
+    pub tops: Vec<Arc<ReservedTop>>,
+    pub run_set: Arc<RunSet>,
+    pub view: Arc<IndexView>,
+    pub live_row_count: u64,
+}
+
+/// A top layer that counts toward the memory budget for as long as any version uses it.
+pub struct ReservedTop {
+    pub top: Arc<RunTop>,
+    _reservation: Reservation,
+}
+
+struct ReservedLog {
+    index: Arc<LogIndex>,
+    _reservation: Reservation,
+}
+
+/// Everything that a query needs to read one version of an existing namespace.
+pub struct Snapshot {
+    pub head: Arc<Head>,
+    pub index: Arc<LoadedIndex>,
+    pub log: LogView,
+    /// One per entry of `head.log`.
+    log_indexes: Vec<Arc<ReservedLog>>,
+}
+
+impl Snapshot {
+    pub fn get_schema(&self) -> &Schema {
+        self.head.schema.as_ref().expect("a snapshot is loaded only for a head with a schema")
+    }
+
+    pub fn get_effort(&self) -> u8 {
+        self.head.index.map_or(DEFAULT_EFFORT, |index| index.effort)
+    }
+
+    /// An unindexed overwrite or delete still counts the row that it masks.
+    pub fn get_approximate_row_count(&self) -> u64 {
+        self.index.live_row_count + self.log.live_row_count()
+    }
+}
+
+/// Asks the committer for the index section of a log object that it wrote.
+#[derive(Serialize, Deserialize)]
+struct FetchLog {
+    namespace: Arc<str>,
+    id: ArtifactId,
+}
+
+impl Rpc for FetchLog {
+    const METHOD: &'static str = "namespace.fetch_log";
+    type Reply = Bytes;
+}
+
+/// Makes a query node load its share of a manifest that is about to be published.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prepare {
+    pub namespace: Arc<str>,
+    pub schema: Schema,
+    pub manifest_id: ArtifactId,
+}
+
+impl Rpc for Prepare {
+    const METHOD: &'static str = "namespace.prepare";
+    type Reply = ();
+}
+
+/// Makes a query node load the current version without waiting for a query.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Refresh {
+    pub namespace: Arc<str>,
+}
+
+impl Rpc for Refresh {
+    const METHOD: &'static str = "namespace.refresh";
+    type Reply = ();
+}
+
+pub fn register_snapshot_handlers(node: &Arc<Node>) {
+    node.register(async |node, request: FetchLog| {
+        let namespace = node.namespaces.open(&request.namespace)?;
+        let recent_logs = namespace.recent_logs.lock();
+        let bytes = recent_logs.iter().find(|(id, _)| *id == request.id).map(|(_, bytes)| bytes.clone());
+        bytes.ok_or_else(|| {
+            Error::new(ErrorCode::VersionRetired, "the committer does not hold this log object")
+        })
+    });
+    node.register(async |node, request: Prepare| {
+        let namespace = node.namespaces.open(&request.namespace)?;
+        let index = node.load_index(&namespace, &request.schema, Some(request.manifest_id), None).await?;
+        namespace.set_candidate(index.clone());
+        node.segments.prepare(&index.run_set).await
+    });
+    node.register(async |node, request: Refresh| node.refresh_namespace(&request.namespace).await);
+}
+
+impl Node {
+    /// Loads the current version of `name`, or releases the memory of a deleted namespace.
+    pub(crate) async fn refresh_namespace(self: &Arc<Self>, name: &str) -> Result<()> {
+        match self.confirm_snapshot(&self.namespaces.open(name)?).await {
+            Err(error) if error.code != ErrorCode::NamespaceNotFound => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns a snapshot at least as new as every version that was published before this call.
+    pub(crate) async fn confirm_snapshot(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+    ) -> Result<Arc<Snapshot>> {
+        let head = self.confirm_head(namespace).await?;
+        let find_loaded =
+            || namespace.get_snapshot().filter(|snapshot| snapshot.head.version >= head.version);
+        if let Some(snapshot) = find_loaded() {
+            return Ok(snapshot);
+        }
+        let _loading = namespace.snapshot_loading.lock().await;
+        if let Some(snapshot) = find_loaded() {
+            return Ok(snapshot);
+        }
+        let head = namespace.get_newest_head();
+        if head.schema.is_none() {
+            *namespace.snapshot.lock() = None;
+            *namespace.candidate.lock() = None;
+            self.segments.deactivate(&namespace.name);
+        }
+        let snapshot = Arc::new(self.load_snapshot(namespace, head).await?);
+        let previous = namespace.snapshot.lock().replace(snapshot.clone());
+        if previous.is_none_or(|previous| !Arc::ptr_eq(&previous.index, &snapshot.index)) {
+            namespace.candidate.lock().take_if(|candidate| Arc::ptr_eq(candidate, &snapshot.index));
+            if self.role.includes(Role::Query) {
+                self.segments.activate(snapshot.index.run_set.clone());
+            }
+        }
+        Ok(snapshot)
+    }
+
+    /// Loads exactly the version `head`, reusing what the node holds of other versions.
+    pub(crate) async fn load_snapshot(&self, namespace: &Namespace, head: Arc<Head>) -> Result<Snapshot> {
+        let schema = head.schema.as_ref().ok_or_else(|| report_missing_namespace(&namespace.name))?;
+        let previous = namespace.get_snapshot();
+        let (index, log_indexes) = futures::try_join!(
+            self.load_index(namespace, schema, head.get_manifest_id(), None),
+            self.load_log_indexes(namespace, &head.log, previous.as_deref())
+        )?;
+        let (mut log, reused_count) =
+            match previous.filter(|previous| head.log.starts_with(&previous.head.log)) {
+                Some(previous) => (previous.log.clone(), previous.head.log.len()),
+                None => (LogView::default(), 0),
+            };
+        log_indexes[reused_count..].iter().for_each(|entry| log.push(entry.index.clone()));
+        Ok(Snapshot { head, index, log, log_indexes })
+    }
+
+    /// Loads a manifest, reusing what the current version, the candidate and `known` hold.
+    pub(crate) async fn load_index(
+        &self,
+        namespace: &Namespace,
+        schema: &Schema,
+        manifest_id: Option<ArtifactId>,
+        known: Option<Arc<LoadedIndex>>,
+    ) -> Result<Arc<LoadedIndex>> {
+        let current = namespace.get_snapshot().filter(|snapshot| {
+            // An empty index has no manifest id, so only the schema tells it from that of a deleted predecessor.
+            let other = snapshot.get_schema();
+            (other.metric, other.dimension) == (schema.metric, schema.dimension)
+        });
+        let candidate = namespace.candidate.lock().clone();
+        let loaded: Vec<_> = [current.map(|snapshot| snapshot.index.clone()), candidate, known]
+            .into_iter()
+            .flatten()
+            .collect();
+        if let Some(index) = loaded.iter().find(|index| index.manifest_id == manifest_id) {
+            return Ok(index.clone());
+        }
+        let artifacts = &self.open_artifacts(namespace, Priority::Warming);
+        let manifest: Manifest = match manifest_id {
+            Some(id) => artifacts.read_sealed(id, 0).await?,
+            None => Manifest::default(),
+        };
+        let loaded_tops: FxHashMap<_, _> = loaded
+            .iter()
+            .flat_map(|index| index.manifest.runs.iter().map(|run| run.id).zip(&index.tops))
+            .collect();
+        let loads: Vec<_> = manifest
+            .runs
+            .iter()
+            .map(|run| (run.info.top, loaded_tops.get(&run.id).copied().cloned()))
+            .collect();
+        let tops: Vec<_> = stream::iter(loads)
+            .map(|(extent, loaded_top)| async move {
+                if let Some(top) = loaded_top {
+                    return Ok(top);
+                }
+                let decode = |bytes| ready(RunTop::decode(&extent, bytes).map_err(Error::from));
+                let top = Arc::new(artifacts.read_decoded(extent, decode).await?);
+                let _reservation = self.segments.get_cache().reserve(top.memory_bytes() as u64);
+                Ok::<_, Error>(Arc::new(ReservedTop { top, _reservation }))
+            })
+            .buffered(LOAD_CONCURRENCY)
+            .try_collect()
+            .await?;
+        let run_states = manifest.runs.iter().zip(&tops).map(|(run, reserved)| RunState {
+            top: reserved.top.clone(),
+            info: run.info.clone(),
+            deletes: run.deletes.clone(),
+        });
+        let run_tops = tops.iter().map(|reserved| reserved.top.clone()).collect();
+        Ok(Arc::new(LoadedIndex {
+            manifest_id,
+            run_set: Arc::new(RunSet::new(&namespace.name, run_states.collect())),
+            view: Arc::new(IndexView::new(schema.metric, schema.dimension, run_tops)),
+            live_row_count: manifest.count_live_rows(&[]),
+            manifest,
+            tops,
+        }))
+    }
+
+    async fn load_log_indexes(
+        &self,
+        namespace: &Namespace,
+        entries: &[LogEntry],
+        previous: Option<&Snapshot>,
+    ) -> Result<Vec<Arc<ReservedLog>>> {
+        let find_loaded = |entry: &LogEntry| {
+            let position = previous?.head.log.binary_search_by_key(&entry.id, |entry| entry.id).ok()?;
+            Some(previous?.log_indexes[position].clone())
+        };
+        let mut indexes: Vec<_> = entries.iter().map_while(find_loaded).collect();
+        let loads = stream::iter(entries[indexes.len()..].to_vec())
+            .map(|entry| self.load_log_index(namespace, entry));
+        indexes.extend(loads.buffered(LOAD_CONCURRENCY).try_collect::<Vec<_>>().await?);
+        Ok(indexes)
+    }
+
+    async fn load_log_index(&self, namespace: &Namespace, entry: LogEntry) -> Result<Arc<ReservedLog>> {
+        let extent = get_log_index_extent(&entry);
+        let decode = |bytes| ready(LogIndex::decode(&extent, bytes).map_err(Error::from));
+        let artifacts = self.open_artifacts(namespace, Priority::Head);
+        let store_read = artifacts.read_decoded(extent, decode);
+        let committer = self.elect_committer(namespace);
+        let index = if self.cluster.get_health(&committer) == Health::Responsive {
+            let request = FetchLog { namespace: namespace.name.clone(), id: entry.id };
+            let fetch =
+                async { decode(self.cluster.call(&committer, request, FETCH_LOG_TIMEOUT).await?).await };
+            race_with_fallback(fetch, LOG_READ_DELAY, store_read).await?
+        } else {
+            store_read.await?
+        };
+        let _reservation = self.segments.get_cache().reserve(index.memory_bytes() as u64);
+        Ok(Arc::new(ReservedLog { index: Arc::new(index), _reservation }))
+    }
+}

@@ -1,0 +1,65 @@
+//! The coordinator: answers each read from one confirmed version.
+
+mod backend;
+mod recall;
+mod search;
+mod select;
+
+use std::sync::Arc;
+
+use pagevec_storage::retry_on_corruption;
+use tokio::sync::OwnedSemaphorePermit;
+
+pub use self::backend::{Backend, ReadSet};
+pub use self::recall::compute_recall;
+pub use self::select::read_matches;
+use crate::error::{Error, ErrorCode, Result};
+use crate::namespace::Snapshot;
+use crate::{Node, QueryStatistics};
+
+/// The right to run one query. It is taken before the request is parsed, so that a refusal is cheap.
+pub struct QueryPermit(#[expect(dead_code, reason = "held for its destructor")] OwnedSemaphorePermit);
+
+impl Node {
+    /// Admits one query, or refuses it because the node or the store is overloaded.
+    pub fn admit_query(&self) -> Result<QueryPermit> {
+        self.store.check_admission()?;
+        Arc::clone(&self.query_slots).try_acquire_owned().map(QueryPermit).map_err(|_| {
+            let message = format!("the node is running its limit of {} queries", self.limits.max_query_count);
+            Error::new(ErrorCode::Overloaded, message)
+        })
+    }
+
+    /// Runs a read within the query timeout. It starts again on the current version if it meets corrupt
+    /// bytes or a collected object, so it never combines two versions.
+    pub(crate) async fn run_read<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let can_restart = |error: &Error| error.is_corrupt() || error.code == ErrorCode::VersionRetired;
+        let timeout = self.limits.query_timeout;
+        tokio::time::timeout(timeout, retry_on_corruption(can_restart, attempt)).await.unwrap_or_else(|_| {
+            Err(Error::new(
+                ErrorCode::DeadlineExceeded,
+                format!("the query did not finish within {timeout:?}"),
+            ))
+        })
+    }
+}
+
+fn collect_statistics(
+    snapshot: &Snapshot,
+    reads: &ReadSet,
+    read_rounds: u32,
+    scanned_code_count: u64,
+) -> QueryStatistics {
+    let (store_reads, store_read_bytes) = reads.count_reads();
+    QueryStatistics {
+        store_reads,
+        store_read_bytes,
+        read_rounds,
+        scanned_code_count,
+        unindexed_row_count: snapshot.log.live_row_count(),
+        approximate_row_count: snapshot.get_approximate_row_count(),
+    }
+}

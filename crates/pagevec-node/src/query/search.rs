@@ -1,0 +1,96 @@
+//! Nearest-neighbor queries.
+//!
+//! The search starts on the version that the node already holds, while the head is being confirmed. If
+//! the confirmed version has other content, the search is repeated on it once. That repetition reuses the
+//! scans and the reads, so a new log entry costs a further read round only if it changes the read plan.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use futures::future::{Either, select};
+use pagevec_index::{Search, SearchOutput, SearchRequest};
+use pagevec_storage::Priority;
+
+use super::{Backend, ReadSet, collect_statistics};
+use crate::error::Result;
+use crate::namespace::{Namespace, Snapshot};
+use crate::{Node, QueryOutcome};
+
+/// Validates `request` against the schema of `snapshot`.
+pub(super) fn create_search(snapshot: &Snapshot, mut request: SearchRequest) -> Result<Search> {
+    let schema = snapshot.get_schema();
+    schema.check_query_vector(&request.vector)?;
+    if let Some(filter) = &mut request.filter {
+        schema.conform_filter(filter)?;
+    }
+    Ok(Search::new(snapshot.index.view.clone(), request, snapshot.get_effort()))
+}
+
+impl Node {
+    /// Finds the nearest rows in a version that includes every write acknowledged before this call.
+    pub async fn query(self: &Arc<Self>, name: &str, request: SearchRequest) -> Result<QueryOutcome> {
+        let namespace = self.namespaces.open(name)?;
+        self.run_read(|| self.attempt_query(&namespace, &request)).await
+    }
+
+    async fn attempt_query(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        request: &SearchRequest,
+    ) -> Result<QueryOutcome> {
+        let reads = ReadSet::new(self.open_artifacts(namespace, Priority::Query));
+        let (snapshot, output) = self.search_confirmed_version(namespace, request, &reads).await?;
+        let statistics = collect_statistics(&snapshot, &reads, output.read_rounds, output.scanned_code_count);
+        Ok(QueryOutcome { version: snapshot.head.version, hits: output.hits, statistics })
+    }
+
+    async fn search_confirmed_version(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        request: &SearchRequest,
+        reads: &ReadSet,
+    ) -> Result<(Arc<Snapshot>, SearchOutput)> {
+        let confirmation = pin!(self.confirm_snapshot(namespace));
+        // A request that the known schema refuses may still be valid at the confirmed version.
+        let mut speculation = namespace
+            .get_snapshot()
+            .and_then(|known| Some((create_search(&known, request.clone()).ok()?, known)));
+        let confirmed = match &mut speculation {
+            None => confirmation.await?,
+            Some((search, known)) => {
+                let output = pin!(self.run_search(search, known, reads));
+                let (confirmed, output) = match select(confirmation, output).await {
+                    Either::Left((confirmed, running)) => (confirmed?, Either::Left(running)),
+                    Either::Right((output, confirmation)) => {
+                        (confirmation.await?, Either::Right(std::future::ready(output)))
+                    }
+                };
+                if confirmed.head.has_same_content(&known.head) {
+                    return Ok((confirmed, output.await?));
+                }
+                confirmed
+            }
+        };
+        metrics::counter!("pagevec_queries_brought_forward_total").increment(1);
+        let has_same_index = |known: &Snapshot| {
+            known.head.index == confirmed.head.index && known.head.schema == confirmed.head.schema
+        };
+        let mut search = match speculation {
+            Some((search, known)) if has_same_index(&known) => search,
+            _ => create_search(&confirmed, request.clone())?,
+        };
+        let output = self.run_search(&mut search, &confirmed, reads).await?;
+        Ok((confirmed, output))
+    }
+
+    pub(super) async fn run_search(
+        &self,
+        search: &mut Search,
+        snapshot: &Snapshot,
+        reads: &ReadSet,
+    ) -> Result<SearchOutput> {
+        let backend =
+            Backend { segments: &self.segments, run_set: &snapshot.index.run_set, first_run_index: 0, reads };
+        search.run(&snapshot.log, &backend).await
+    }
+}

@@ -1,0 +1,288 @@
+//! Group commit: one log object and one swap of the head for all waiting writes.
+//!
+//! The committer holds no lease. If another node swaps first, or the outcome of a swap is unknown, it
+//! reads the head, answers the requests whose receipts are there, and proposes the rest again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagevec_catalog::{Receipt, RequestStatus};
+use pagevec_index::{RowId, SelectMode};
+use pagevec_storage::Priority;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, oneshot};
+
+use super::group::{Group, Proposal};
+use super::{Commit, CommitReply, Committed, Operation, report_unknown_outcome};
+use crate::Node;
+use crate::error::{Error, ErrorCode, Result};
+use crate::namespace::Namespace;
+use crate::state::{Head, StoredHead};
+
+const MAX_GROUP_REQUEST_COUNT: usize = 256;
+const MAX_GROUP_BYTES: usize = 32 << 20;
+/// What a request counts toward the node's queue limit beside its rows.
+const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
+const MAX_ATTEMPT_COUNT: u32 = 8;
+const CONFLICT_DELAY: Duration = Duration::from_millis(25);
+/// Every query node keeps the deleted ids in memory until they are indexed.
+const MAX_FILTER_DELETE_COUNT: usize = 1_000_000;
+const MAX_RECENT_LOG_COUNT: usize = 64;
+const MAX_RECENT_LOG_BYTES: usize = 8 << 20;
+
+/// The requests that wait for a swap of one namespace. `None` while no committer task runs.
+#[derive(Default)]
+pub struct CommitQueue(Mutex<Option<VecDeque<Pending>>>);
+
+struct Pending {
+    request: Commit,
+    reply: oneshot::Sender<Result<CommitReply>>,
+    attempt_count: u32,
+    /// The version that a swap with this request and an unknown outcome would publish.
+    undecided_version: Option<u64>,
+    memory: OwnedSemaphorePermit,
+}
+
+impl Pending {
+    fn succeed(self, reply: CommitReply) {
+        let _ = self.reply.send(Ok(reply));
+    }
+
+    fn fail(self, error: Error) {
+        let error = if self.undecided_version.is_some() { report_unknown_outcome(&error) } else { error };
+        let _ = self.reply.send(Err(error));
+    }
+
+    /// Answers the request if `stored` decides it, and otherwise returns it.
+    fn resolve(mut self, stored: &StoredHead) -> Option<Self> {
+        let version = stored.head.version;
+        match stored.receipts.get_status(self.request.request_id, self.request.base_version) {
+            RequestStatus::Committed(Receipt { version, matched_count, .. }) => {
+                self.succeed(CommitReply::Committed(Committed {
+                    version,
+                    matched_count,
+                    ..Committed::default()
+                }));
+            }
+            RequestStatus::Unknown if self.undecided_version.is_some() => {
+                self.fail(Error::new(ErrorCode::StoreUnavailable, "its receipt is no longer retained"));
+            }
+            RequestStatus::Unknown => self.succeed(CommitReply::StaleBase { version }),
+            RequestStatus::Absent => {
+                self.request.base_version = self.request.base_version.max(version);
+                self.undecided_version.take_if(|undecided_version| *undecided_version <= version);
+                return (!self.reply.is_closed()).then_some(self);
+            }
+        }
+        None
+    }
+
+    /// Whether the request can follow other requests in a swap.
+    fn is_plain_write(&self) -> bool {
+        matches!(&*self.request.operation, Operation::Write(write) if write.delete_filter.is_none())
+    }
+}
+
+pub fn register_commit_handler(node: &Arc<Node>) {
+    node.register(async |node, request: Commit| {
+        let namespace = node.namespaces.open(&request.namespace)?;
+        let byte_count = match &*request.operation {
+            Operation::Write(write) => {
+                REQUEST_OVERHEAD_BYTES + write.upserts.memory_bytes() + size_of_val(write.deletes.as_slice())
+            }
+            // Indexing must be able to publish while writes fill the queue.
+            Operation::Control(_) => 0,
+        };
+        let memory =
+            node.commit_memory.clone().try_acquire_many_owned(byte_count.try_into().unwrap_or(u32::MAX));
+        let memory =
+            memory.map_err(|_| Error::new(ErrorCode::Overloaded, "the committer's queue is full"))?;
+        let (reply, receiver) = oneshot::channel();
+        let pending = Pending { request, reply, attempt_count: 0, undecided_version: None, memory };
+        let start_task = || {
+            node.cluster.spawn(node.clone().run_committer(namespace.clone()));
+            VecDeque::new()
+        };
+        namespace.commit_queue.0.lock().get_or_insert_with(start_task).push_back(pending);
+        receiver.await.map_err(|_| Error::new(ErrorCode::NodeUnreachable, "the committer has stopped"))?
+    });
+}
+
+/// Removes from `waiting` the requests of the next swap.
+fn take_group(waiting: &mut VecDeque<Pending>, max_count: usize) -> Vec<Pending> {
+    let is_control = |pending: &Pending| matches!(*pending.request.operation, Operation::Control(_));
+    let mut group = Vec::<Pending>::new();
+    let mut byte_count = 0;
+    while let Some(next) = waiting.front() {
+        let is_repeated = group.iter().any(|other| other.request.request_id == next.request.request_id);
+        let is_full = group.len() >= max_count || byte_count >= MAX_GROUP_BYTES;
+        if group
+            .first()
+            .is_some_and(|first| is_control(first) || !next.is_plain_write() || is_repeated || is_full)
+        {
+            break;
+        }
+        byte_count += next.memory.num_permits();
+        group.extend(waiting.pop_front());
+    }
+    group
+}
+
+impl Node {
+    async fn run_committer(self: Arc<Self>, namespace: Arc<Namespace>) {
+        let mut waiting = VecDeque::new();
+        let mut known = namespace.get_stored_head();
+        loop {
+            {
+                let mut queue = namespace.commit_queue.0.lock();
+                waiting.extend(queue.iter_mut().flat_map(|arrivals| arrivals.drain(..)));
+                if waiting.is_empty() {
+                    *queue = None;
+                    return;
+                }
+            }
+            let stored = match known.take() {
+                Some(stored) => Ok(stored),
+                None => self.read_stored_head(&namespace).await,
+            };
+            let stored = match stored {
+                Ok(stored) => stored,
+                Err(error) => {
+                    waiting.drain(..).for_each(|pending| pending.fail(error.clone()));
+                    continue;
+                }
+            };
+            waiting = waiting.into_iter().filter_map(|pending| pending.resolve(&stored)).collect();
+            // A swap must not drop the receipts that it adds.
+            let mut group =
+                take_group(&mut waiting, MAX_GROUP_REQUEST_COUNT.min(self.limits.retained_receipt_count));
+            if group.is_empty() {
+                known = Some(stored);
+                continue;
+            }
+            match self.commit_group(&namespace, &stored, &mut group).await {
+                Ok(stored) => known = Some(stored),
+                Err(error) => {
+                    let delay = CONFLICT_DELAY * group[0].attempt_count;
+                    for mut pending in group.into_iter().rev() {
+                        pending.attempt_count += 1;
+                        match pending.attempt_count < MAX_ATTEMPT_COUNT {
+                            true => waiting.push_front(pending),
+                            false => pending.fail(error.clone()),
+                        }
+                    }
+                    tokio::time::sleep(self.environment.add_jitter(delay)).await;
+                }
+            }
+        }
+    }
+
+    /// Makes one attempt. On success, answers and removes every request of `group` and returns the new head.
+    async fn commit_group(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        base: &Arc<StoredHead>,
+        group: &mut Vec<Pending>,
+    ) -> Result<Arc<StoredHead>> {
+        let inputs = Group {
+            name: namespace.name.clone(),
+            base: base.head.clone(),
+            operations: group.iter().map(|pending| pending.request.operation.clone()).collect(),
+            matched_ids: self.match_delete_filter(namespace, &base.head, &group[0].request.operation).await,
+            log_nonce: self.environment.random_u64(),
+            log_byte_limit: self.get_log_byte_limit(),
+            now_ms: self.environment.now_unix_ms(),
+            limits: self.limits.clone(),
+        };
+        let (Proposal { head, log_object, verdicts }, matched_ids) =
+            self.environment.compute(move || (inputs.build_proposal(), inputs.matched_ids)).await;
+        let mut matched_ids = matched_ids.unwrap_or_default();
+        let version = head.version;
+        let conflict = || Error::new(ErrorCode::Overloaded, "other nodes keep swapping the head first");
+
+        let stored = if verdicts.iter().any(Result::is_ok) {
+            let mut receipts = base.receipts.clone();
+            for (index, pending) in group.iter().enumerate().filter(|(index, _)| verdicts[*index].is_ok()) {
+                let matched_count = if index == 0 { matched_ids.len() as u32 } else { 0 };
+                let receipt = Receipt { request_id: pending.request.request_id, version, matched_count };
+                receipts.record(receipt, self.limits.retained_receipt_count);
+            }
+            if let Some(bytes) = log_object {
+                self.store_log_object(namespace, &head, bytes).await?;
+            }
+            let outcome = base.swap(&self.store, &namespace.name, head, receipts).await;
+            if outcome.is_err() {
+                group.iter_mut().for_each(|pending| pending.undecided_version = Some(version));
+            }
+            metrics::counter!("pagevec_head_swaps_total").increment(1);
+            // Whatever the reply says, the swap may have been applied.
+            self.notify_indexer(namespace);
+            let stored = outcome?.ok_or_else(conflict)?;
+            // This swap has taken the version that any undecided one needed.
+            group.iter_mut().for_each(|pending| pending.undecided_version = None);
+            let own_head = stored.head.clone();
+            (namespace.observe_stored_head(stored), own_head)
+        } else {
+            // A refusal is valid only if it was decided on the current head, and no swap proves that here.
+            let stored = self.read_stored_head(namespace).await?;
+            if stored.head.version != base.head.version {
+                return Err(conflict());
+            }
+            (stored, base.head.clone())
+        };
+        let (newest, own_head) = stored;
+        for (pending, verdict) in group.drain(..).zip(verdicts) {
+            let matched_ids = std::mem::take(&mut matched_ids);
+            let head = matches!(*pending.request.operation, Operation::Control(_)).then(|| own_head.clone());
+            let matched_count = matched_ids.len() as u32;
+            let committed = Committed { version, matched_count, matched_ids: Some(matched_ids), head };
+            match verdict {
+                Ok(()) => pending.succeed(CommitReply::Committed(committed)),
+                Err(error) => pending.fail(error),
+            }
+        }
+        Ok(newest)
+    }
+
+    async fn store_log_object(&self, namespace: &Namespace, head: &Head, bytes: Bytes) -> Result<()> {
+        let entry = head.log.last().expect("the proposal has added an entry");
+        let index_section = Bytes::copy_from_slice(&bytes[..entry.index_length as usize]);
+        self.open_artifacts(namespace, Priority::Head).put(entry.id, 0, bytes).await?;
+        let mut recent_logs = namespace.recent_logs.lock();
+        recent_logs.retain(|(id, _)| *id >= head.log[0].id);
+        while recent_logs.len() >= MAX_RECENT_LOG_COUNT
+            || recent_logs.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > MAX_RECENT_LOG_BYTES
+        {
+            recent_logs.pop_front();
+        }
+        recent_logs.push_back((entry.id, index_section));
+        Ok(())
+    }
+
+    /// Returns the ids that the delete filter of `operation` matches at exactly the version `head`.
+    async fn match_delete_filter(
+        &self,
+        namespace: &Namespace,
+        head: &Arc<Head>,
+        operation: &Operation,
+    ) -> Result<Vec<RowId>> {
+        let filter = match operation {
+            Operation::Write(write) if write.delete_filter.is_some() && head.schema.is_some() => {
+                &write.delete_filter
+            }
+            _ => return Ok(Vec::new()),
+        };
+        let snapshot = self.load_snapshot(namespace, head.clone()).await?;
+        let mode = SelectMode::FirstById { limit: MAX_FILTER_DELETE_COUNT + 1, descending: false };
+        let matches = self.select_rows(namespace, &snapshot, filter.clone(), mode).await?.matches;
+        if matches.len() > MAX_FILTER_DELETE_COUNT {
+            let message = format!(
+                "delete_by_filter matches more than {MAX_FILTER_DELETE_COUNT} rows; narrow the filter"
+            );
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        }
+        Ok(matches.into_iter().map(|found| found.id).collect())
+    }
+}

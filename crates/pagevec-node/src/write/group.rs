@@ -1,0 +1,112 @@
+//! Turning the operations of one swap into the next head and its log object.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagevec_catalog::{LogEntry, make_artifact_id};
+use pagevec_index::{RowBatch, RowId, Schema, WriteRequest, write_log};
+use rustc_hash::FxHashSet;
+
+use super::operation::{Operation, adopt_schema};
+use crate::config::Limits;
+use crate::error::{Error, ErrorCode, Result};
+use crate::state::Head;
+
+/// The inputs of one swap.
+pub struct Group {
+    pub name: Arc<str>,
+    pub base: Arc<Head>,
+    /// One control operation, or any number of writes.
+    pub operations: Vec<Arc<Operation>>,
+    /// The ids that the first write's delete filter matches at `base`. No other write has a filter.
+    pub matched_ids: Result<Vec<RowId>>,
+    pub log_nonce: u64,
+    pub log_byte_limit: u64,
+    pub now_ms: u64,
+    pub limits: Limits,
+}
+
+/// A head that is ready to be swapped in once `log_object` is stored.
+pub struct Proposal {
+    pub head: Head,
+    /// The content of the last entry of `head.log`, if this swap adds it.
+    pub log_object: Option<Bytes>,
+    /// Whether each operation was accepted.
+    pub verdicts: Vec<Result<()>>,
+}
+
+impl Group {
+    /// Validates each operation against the effects of the accepted ones before it.
+    pub fn build_proposal(&self) -> Proposal {
+        let mut head =
+            Head { version: self.base.version + 1, maintenance_due_ms: Some(0), ..(*self.base).clone() };
+        let mut writes = Vec::new();
+        let mut verdicts = Vec::new();
+        for (index, operation) in self.operations.iter().enumerate() {
+            verdicts.push(match &**operation {
+                Operation::Control(control) => {
+                    control.apply(&self.name, &mut head, self.now_ms, &self.limits)
+                }
+                Operation::Write(request) => {
+                    self.admit_write(&mut head, request.clone(), index == 0).map(|write| writes.push(write))
+                }
+            });
+        }
+        let log_object = head.schema.as_ref().and_then(|schema| self.encode_log(schema, writes));
+        let log_object = log_object.map(|(entry, bytes)| {
+            head.log.push(entry);
+            bytes
+        });
+        Proposal { head, log_object, verdicts }
+    }
+
+    fn admit_write(
+        &self,
+        head: &mut Head,
+        mut request: WriteRequest,
+        is_first: bool,
+    ) -> Result<WriteRequest> {
+        let schema = request.conform(head.schema.as_ref())?;
+        if is_first {
+            request.deletes.extend(self.matched_ids.clone()?);
+        }
+        let (entry_count, byte_count) = (head.log.len(), head.get_log_index_bytes());
+        if entry_count >= self.limits.max_log_entry_count || byte_count >= self.log_byte_limit {
+            let message = format!(
+                "the unindexed log of namespace {:?} is full: {entry_count} of {} entries, {byte_count} of {} bytes \
+                 of codes and ids; writes resume when an indexer has caught up",
+                self.name, self.limits.max_log_entry_count, self.log_byte_limit
+            );
+            return Err(Error::new(ErrorCode::WriteBacklog, message));
+        }
+        adopt_schema(head, schema, self.now_ms);
+        Ok(request)
+    }
+
+    fn encode_log(&self, schema: &Schema, writes: Vec<WriteRequest>) -> Option<(LogEntry, Bytes)> {
+        let (rows, deletes) = merge_writes(schema.dimension, writes);
+        if rows.is_empty() && deletes.is_empty() {
+            return None;
+        }
+        let id = make_artifact_id(self.base.version + 1, self.log_nonce);
+        let (bytes, index_length) = write_log(id, &rows, &deletes, schema.metric);
+        let (length, row_count) = (bytes.len() as u64, rows.len() as u32);
+        Some((LogEntry { id, index_length, length, row_count, time_ms: self.now_ms }, bytes.into()))
+    }
+}
+
+/// Keeps the last effect on each id. Within one write, an upsert follows the delete filter.
+fn merge_writes(dimension: usize, writes: Vec<WriteRequest>) -> (RowBatch, Vec<RowId>) {
+    let mut rows = RowBatch::new(dimension);
+    let mut deletes = Vec::new();
+    let mut decided_ids = FxHashSet::default();
+    for mut write in writes.into_iter().rev() {
+        if !write.upserts.is_empty() {
+            let is_last: Vec<_> = write.upserts.ids.iter().map(|id| decided_ids.insert(id.clone())).collect();
+            write.upserts.retain_rows(|index| is_last[index]);
+            rows.append(write.upserts);
+        }
+        deletes.extend(write.deletes.into_iter().filter(|id| decided_ids.insert(id.clone())));
+    }
+    (rows, deletes)
+}

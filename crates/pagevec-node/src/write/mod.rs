@@ -1,0 +1,134 @@
+//! The write path: forwarding an operation to the committer until its outcome is known.
+
+mod committer;
+mod group;
+mod operation;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_index::{RowId, WriteRequest};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+pub use self::committer::{CommitQueue, register_commit_handler};
+pub use self::operation::{Control, IndexChange, Operation};
+use crate::cluster::Rpc;
+use crate::error::{Error, ErrorCode, Result};
+use crate::namespace::Namespace;
+use crate::state::Head;
+use crate::{Node, WriteOutcome};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Asks a node to commit an operation. Any node can; the elected committer avoids conflicts.
+#[derive(Serialize, Deserialize)]
+struct Commit {
+    namespace: Arc<str>,
+    request_id: u64,
+    /// A version at and before which no attempt of this request was committed.
+    base_version: u64,
+    operation: Arc<Operation>,
+}
+
+impl Rpc for Commit {
+    const METHOD: &'static str = "write.commit";
+    type Reply = CommitReply;
+}
+
+#[derive(Serialize, Deserialize)]
+enum CommitReply {
+    Committed(Committed),
+    /// This attempt took no effect, because the head at `version` has dropped receipts newer than the base.
+    StaleBase {
+        version: u64,
+    },
+}
+
+/// The result of a committed operation.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Committed {
+    pub version: u64,
+    matched_count: u32,
+    /// `None` if the commit was recognized from its receipt.
+    matched_ids: Option<Vec<RowId>>,
+    /// The head at `version`, for a control operation that was not recognized from its receipt.
+    pub head: Option<Arc<Head>>,
+}
+
+impl Node {
+    /// Commits a write atomically. The first write creates the namespace.
+    pub async fn write(self: &Arc<Self>, name: &str, request: WriteRequest) -> Result<WriteOutcome> {
+        let (upserted_count, delete_count) = (request.upserts.len() as u64, request.deletes.len() as u64);
+        let committed = self.commit(&self.namespaces.open(name)?, Operation::Write(request)).await?;
+        Ok(WriteOutcome {
+            version: committed.version,
+            upserted_count,
+            deleted_count: delete_count + u64::from(committed.matched_count),
+            matched_ids: committed.matched_ids,
+        })
+    }
+
+    /// Deletes a namespace, and returns the version that did it. Its objects are collected later.
+    pub async fn delete_namespace(self: &Arc<Self>, name: &str) -> Result<u64> {
+        Ok(self.commit_control(&self.namespaces.open(name)?, Control::DeleteNamespace).await?.version)
+    }
+
+    pub(crate) async fn commit_control(
+        &self,
+        namespace: &Arc<Namespace>,
+        control: Control,
+    ) -> Result<Committed> {
+        self.commit(namespace, Operation::Control(control)).await
+    }
+
+    /// Commits `operation` at most once, through as many committers as it takes.
+    async fn commit(&self, namespace: &Arc<Namespace>, operation: Operation) -> Result<Committed> {
+        let operation = Arc::new(operation);
+        let request_id = self.environment.random_u64();
+        let deadline = Instant::now() + self.limits.write_timeout;
+        let mut base_version = namespace.get_newest_head().version;
+        // Once an attempt has ended without an outcome, it can still be committed at any time. From then
+        // on the base must not advance, and a refusal of a later attempt proves nothing.
+        let mut is_undecided = false;
+        loop {
+            let request = Commit {
+                namespace: namespace.name.clone(),
+                request_id,
+                base_version,
+                operation: operation.clone(),
+            };
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            let (error, can_retry) =
+                match self.cluster.call(&self.elect_committer(namespace), request, timeout).await {
+                    Ok(CommitReply::Committed(committed)) => return Ok(committed),
+                    Ok(CommitReply::StaleBase { version }) => {
+                        base_version = version;
+                        let message = "later requests have displaced the record of this request's attempts";
+                        (Error::new(ErrorCode::Overloaded, message), !is_undecided)
+                    }
+                    Err(error)
+                        if matches!(error.code, ErrorCode::NodeUnreachable | ErrorCode::OutcomeUnknown) =>
+                    {
+                        is_undecided = true;
+                        (error, true)
+                    }
+                    Err(error) => {
+                        let can_retry = is_undecided && error.is_transient();
+                        (error, can_retry)
+                    }
+                };
+            if !can_retry || Instant::now() + 2 * RETRY_DELAY >= deadline {
+                return Err(if is_undecided { report_unknown_outcome(&error) } else { error });
+            }
+            sleep(self.environment.add_jitter(RETRY_DELAY)).await;
+        }
+    }
+}
+
+fn report_unknown_outcome(cause: &Error) -> Error {
+    match cause.code {
+        ErrorCode::OutcomeUnknown => cause.clone(),
+        _ => Error::new(ErrorCode::OutcomeUnknown, format!("the write may or may not take effect: {cause}")),
+    }
+}

@@ -1,0 +1,186 @@
+//! The operations that change a head, and the state transitions of those that write no rows.
+
+use pagevec_catalog::{ArtifactId, IndexPointer, Job, Publication, get_epoch};
+use pagevec_index::{Schema, SchemaUpdate, WriteRequest};
+use serde::{Deserialize, Serialize};
+
+use crate::config::Limits;
+use crate::error::{Error, ErrorCode, Result};
+use crate::state::{Head, ImportCommit, ImportState, JobKind, report_missing_job, report_missing_namespace};
+
+/// Bounds the size of the head.
+const MAX_JOB_COUNT: usize = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Operation {
+    Write(WriteRequest),
+    /// Has a swap to itself, so that a job id is also no log object's epoch.
+    Control(Control),
+}
+
+/// A change of the head that adds no log entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Control {
+    DeleteNamespace,
+    BeginImport {
+        declaration: SchemaUpdate,
+        resume_key: Option<u128>,
+    },
+    ExtendImportSchema {
+        job_id: u64,
+        schema: Schema,
+    },
+    CommitImport {
+        job_id: u64,
+        part_count: u32,
+    },
+    BeginExport,
+    /// Revokes an import or an export.
+    EndJob {
+        job_id: u64,
+    },
+    /// Registers the maintenance job, and revokes any earlier one.
+    BeginMaintenance {
+        leader_id: u64,
+    },
+    Publish(IndexChange),
+    /// Changes only the version, which makes every uploaded and uncommitted log object garbage.
+    Advance,
+    /// Ends the maintenance job, provided that nothing has happened since `expected_version`.
+    Settle {
+        expected_version: u64,
+        due_ms: Option<u64>,
+    },
+}
+
+/// A new index that has passed the recall gate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexChange {
+    pub job_id: u64,
+    /// The manifest from which the new one was derived.
+    pub base_manifest_id: Option<ArtifactId>,
+    pub index: IndexPointer,
+    /// The new index includes the log entries up to this version.
+    pub flushed_version: u64,
+    /// The import that this change completes.
+    pub import_id: Option<u64>,
+    /// The committer fills in the version and the time.
+    pub publication: Publication,
+}
+
+/// Gives `head` the `schema` of a write or an import, which creates the namespace if needed.
+pub fn adopt_schema(head: &mut Head, schema: Schema, now_ms: u64) {
+    if head.schema.replace(schema).is_none() {
+        head.created_at_ms = now_ms;
+    }
+    head.updated_at_ms = now_ms;
+}
+
+impl Control {
+    /// Applies the operation to `head`, whose version is already that of the swap.
+    pub fn apply(&self, name: &str, head: &mut Head, now_ms: u64, limits: &Limits) -> Result<()> {
+        let version = head.version;
+        let expires_at_ms = Some(now_ms + limits.job_lifetime.as_millis() as u64);
+        match self {
+            Self::DeleteNamespace => {
+                head.schema.as_ref().ok_or_else(|| report_missing_namespace(name))?;
+                *head = Head { version, maintenance_due_ms: head.maintenance_due_ms, ..Head::default() };
+            }
+            Self::BeginImport { declaration, resume_key } => {
+                let import = ImportState {
+                    resume_key: *resume_key,
+                    declaration: declaration.clone(),
+                    schema: head.schema.clone(),
+                    commit: None,
+                };
+                add_client_job(head, JobKind::Import(import), expires_at_ms)?;
+            }
+            Self::ExtendImportSchema { job_id, schema } => {
+                let import = find_uploading_import(head, *job_id)?;
+                import.schema = Some(merge_schemas(import.schema.as_ref(), schema)?);
+            }
+            Self::CommitImport { job_id, part_count } => {
+                let import = find_uploading_import(head, *job_id)?;
+                import.commit = Some(ImportCommit { part_count: *part_count, version });
+                let message = format!("import {job_id} has no rows from which to take the dimension");
+                let schema = import.schema.clone().ok_or(Error::new(ErrorCode::InvalidInput, message))?;
+                adopt_schema(head, merge_schemas(head.schema.as_ref(), &schema)?, now_ms);
+                head.jobs.iter_mut().filter(|job| job.id == *job_id).for_each(|job| job.expires_at_ms = None);
+            }
+            Self::BeginExport => {
+                head.schema.as_ref().ok_or_else(|| report_missing_namespace(name))?;
+                add_client_job(head, JobKind::Export, expires_at_ms)?;
+            }
+            Self::EndJob { job_id } => {
+                let is_target = |job: &Job<_>| job.id == *job_id && !is_maintenance(job);
+                let position =
+                    head.jobs.iter().position(is_target).ok_or_else(|| report_missing_job(*job_id))?;
+                head.jobs.remove(position);
+            }
+            Self::BeginMaintenance { leader_id } => {
+                head.jobs.retain(|job| !is_maintenance(job));
+                let kind = JobKind::Maintenance { leader_id: *leader_id };
+                head.jobs.push(Job { id: version, expires_at_ms: None, kind });
+            }
+            Self::Publish(change) => change.apply(head, now_ms)?,
+            Self::Advance => {}
+            Self::Settle { expected_version, due_ms } => {
+                if version != expected_version + 1 {
+                    let message = format!("the namespace has changed since version {expected_version}");
+                    return Err(Error::new(ErrorCode::VersionRetired, message));
+                }
+                head.jobs.retain(|job| !is_maintenance(job));
+                head.maintenance_due_ms = *due_ms;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl IndexChange {
+    fn apply(&self, head: &mut Head, now_ms: u64) -> Result<()> {
+        // The objects of a revoked job may have been collected.
+        for job_id in [Some(self.job_id), self.import_id].into_iter().flatten() {
+            head.find_job(job_id).ok_or_else(|| report_missing_job(job_id))?;
+        }
+        if head.get_manifest_id() != self.base_manifest_id {
+            return Err(Error::new(ErrorCode::VersionRetired, "another manifest was published first"));
+        }
+        head.index = Some(self.index);
+        head.log.retain(|entry| get_epoch(entry.id) > self.flushed_version);
+        if self.import_id.is_some() {
+            head.updated_at_ms = now_ms;
+        }
+        let publication = Publication { version: head.version, time_ms: now_ms, ..self.publication };
+        head.record_publication(publication, self.import_id);
+        Ok(())
+    }
+}
+
+fn is_maintenance(job: &Job<ImportState>) -> bool {
+    matches!(job.kind, JobKind::Maintenance { .. })
+}
+
+fn add_client_job(head: &mut Head, kind: JobKind, expires_at_ms: Option<u64>) -> Result<()> {
+    let job_ids: Vec<_> = head.jobs.iter().filter(|job| !is_maintenance(job)).map(|job| job.id).collect();
+    if job_ids.len() >= MAX_JOB_COUNT {
+        let message = format!("the namespace has reached its limit of open imports and exports: {job_ids:?}");
+        return Err(Error::new(ErrorCode::Overloaded, message));
+    }
+    head.jobs.push(Job { id: head.version, expires_at_ms, kind });
+    Ok(())
+}
+
+fn find_uploading_import(head: &mut Head, job_id: u64) -> Result<&mut ImportState> {
+    match head.jobs.iter_mut().find(|job| job.id == job_id).map(|job| &mut job.kind) {
+        Some(JobKind::Import(import)) if import.commit.is_none() => Ok(import),
+        Some(JobKind::Import(_)) => {
+            Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} is already committed")))
+        }
+        _ => Err(report_missing_job(job_id)),
+    }
+}
+
+fn merge_schemas(current: Option<&Schema>, addition: &Schema) -> Result<Schema> {
+    Ok(current.map_or_else(|| Ok(addition.clone()), |current| current.merge(addition))?)
+}
