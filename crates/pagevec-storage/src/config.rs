@@ -91,6 +91,7 @@ impl StoreConfig {
         Ok(Backend { client, range_client, prefix })
     }
 
+    #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]
     fn build_s3_clients(
         &self,
         bucket: &str,
@@ -123,6 +124,7 @@ impl StoreConfig {
         Ok((Arc::new(client), range_client.map(|client| Arc::new(client) as _)))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]
     fn build_gcs_client(&self, bucket: &str, connector: impl HttpConnector) -> object_store::Result<Client> {
         let builder = GoogleCloudStorageBuilder::from_env();
         let builder = (self.endpoint.iter().fold(builder, |builder, url| builder.with_base_url(url)))
@@ -132,6 +134,7 @@ impl StoreConfig {
         Ok(Arc::new(builder.with_http_connector(connector).build()?))
     }
 
+    #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]
     fn build_azure_client(
         &self,
         container: &str,
