@@ -14,7 +14,7 @@ mod node;
 mod query;
 mod request;
 pub mod segments;
-mod state;
+pub mod state;
 mod write;
 
 pub use cluster::{Member, Role};

@@ -19,8 +19,10 @@ const MIN_FLEET_SHARE: f64 = 1.0 / 16.0;
 const MIN_FLEET_ROW_COUNT: u64 = 16_384;
 /// Memory of a row on its owner beside the code: scalars, id, locations and its share of the block layer.
 const ROW_OVERHEAD_BYTES: usize = 56;
-/// Placement balances well with this many segments per node.
-const SEGMENTS_PER_NODE: u64 = 16;
+/// Fewer segments mean fewer calls per query. A fleet that is too full for a second replica needs finer
+/// units to balance its memory. See `journal/placement.md`.
+const SEGMENTS_PER_NODE: u64 = 6;
+const SEGMENTS_PER_FULL_NODE: u64 = 12;
 const MAX_SEGMENT_ROW_COUNT: usize = 262_144;
 
 /// An amount of rows.
@@ -103,7 +105,9 @@ impl Node {
         let indexers = self.list_members_with_role(Role::Indexer);
         let indexer_bytes =
             indexers.iter().map(|member| member.memory_bytes).fold(self.indexer.memory_bytes, u64::min);
-        let segment_count = SEGMENTS_PER_NODE * query_nodes.len().max(1) as u64;
+        let is_full = spare_bytes < fleet_bytes * FLEET_MEMORY_SHARE / 2.0;
+        let segments_per_node = if is_full { SEGMENTS_PER_FULL_NODE } else { SEGMENTS_PER_NODE };
+        let segment_count = segments_per_node * query_nodes.len().max(1) as u64;
         let segment_row_count = ((manifest.count_live_rows(&[]) + added_row_count) / segment_count) as usize;
         Capacity {
             dimension,
