@@ -240,7 +240,8 @@ impl Leader {
                 compaction.run_indexes.iter().map(|&run_index| index.manifest.runs[run_index].id).collect();
             let sources =
                 compaction.run_indexes.iter().map(|&run_index| Source::from_run(index, run_index)).collect();
-            let change = Change::Compaction { input_ids, late_deletes: Vec::new() };
+            let oldest_ms = snapshot.head.log.first().map_or(now_ms, |entry| entry.time_ms);
+            let change = Change::Compaction { input_ids, late_deletes: Vec::new(), oldest_ms };
             self.spawn_task(snapshot, change, |task| {
                 task.run(sources, compaction.region, compaction.is_push_down, 0)
             });
@@ -330,7 +331,7 @@ impl Leader {
         self.node.spawn_refresh(&self.namespace);
         self.probes = candidate.probes;
         for task in self.tasks.values_mut() {
-            if let Change::Compaction { input_ids, late_deletes } = &mut task.change {
+            if let Change::Compaction { input_ids, late_deletes, .. } = &mut task.change {
                 let deleted =
                     candidate.deleted_inputs.iter().filter(|found| input_ids.contains(&found.run_id));
                 late_deletes.extend(deleted.map(|found| found.id.clone()));

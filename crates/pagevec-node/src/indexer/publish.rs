@@ -32,8 +32,9 @@ const CALIBRATION_FACTOR: f64 = 1.25;
 pub enum Change {
     /// The log up to `flushed_version`, which upserts or deletes `ids`.
     Flush { flushed_version: u64, ids: Vec<RowId>, oldest_ms: u64 },
-    /// The runs `input_ids`. Flushes and imports have deleted `late_deletes` from them since the task began.
-    Compaction { input_ids: Vec<ArtifactId>, late_deletes: Vec<RowId> },
+    /// The runs `input_ids`. Flushes and imports have deleted `late_deletes` from them since the task began,
+    /// and none of those deletes was committed before `oldest_ms`.
+    Compaction { input_ids: Vec<ArtifactId>, late_deletes: Vec<RowId>, oldest_ms: u64 },
     /// Every row with an id of the import.
     Import { job_id: u64, part_count: u32 },
 }
@@ -73,15 +74,13 @@ impl Draft<'_> {
         }
         let mut index = self.warm(None).await?;
         let mut late_ids = FxHashSet::default();
-        if let Change::Compaction { input_ids, late_deletes } = change
+        if let Change::Compaction { late_deletes, oldest_ms, .. } = change
             && !late_deletes.is_empty()
         {
             // An overwritten id is also live in a newer run, where it must stay.
             let mut matches = self.find_rows(&index, late_deletes.clone()).await?;
             matches.retain(|found| output.runs.iter().any(|run| run.id == found.run_id));
-            let inputs = self.base.index.manifest.runs.iter().filter(|run| input_ids.contains(&run.id));
-            let oldest_ms = inputs.filter_map(|run| run.deletes.oldest_ms).min().unwrap_or_default();
-            self.delete_positions(&matches, oldest_ms).await?;
+            self.delete_positions(&matches, *oldest_ms).await?;
             index = self.warm(Some(index)).await?;
             late_ids.extend(late_deletes);
         }
