@@ -79,3 +79,11 @@ pub async fn list_namespace_names(
     let names = entries.iter().filter_map(|entry| parse_head_key(&entry.key));
     Ok(names.take_while(|name| name.starts_with(prefix)).map(str::to_owned).collect())
 }
+
+/// Returns the `count` namespaces with the latest swaps, among those in the first page of a listing.
+pub async fn list_recent_namespace_names(store: &Store, count: usize) -> Result<Vec<String>, StoreError> {
+    const PAGE_SIZE: usize = 1000;
+    let mut entries = store.list(HEAD_DIRECTORY, None, Some(PAGE_SIZE), Priority::Warming).await?;
+    entries.sort_by_key(|entry| std::cmp::Reverse(entry.last_modified_ms));
+    Ok(entries.iter().filter_map(|entry| parse_head_key(&entry.key)).take(count).map(str::to_owned).collect())
+}

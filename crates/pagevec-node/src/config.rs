@@ -73,7 +73,7 @@ impl Default for IndexerConfig {
 /// Bounds on requests and on the head.
 #[derive(Clone, Debug)]
 pub struct Limits {
-    /// Queries that a node coordinates at once.
+    /// Queries that a node coordinates at once. The limit falls while its CPUs are overloaded.
     pub max_query_count: usize,
     /// Time after which a query fails.
     pub query_timeout: Duration,

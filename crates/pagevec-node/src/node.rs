@@ -16,6 +16,7 @@ use crate::indexer::Indexer;
 use crate::namespace::{
     Namespace, Refresh, Registry, check_namespace_name, register_head_handlers, register_snapshot_handlers,
 };
+use crate::query::Admission;
 use crate::segments::Segments;
 use crate::state::{StoredHead, report_missing_namespace};
 use crate::write::register_commit_handler;
@@ -37,7 +38,7 @@ pub struct Node {
     pub(crate) segments: Arc<Segments>,
     pub(crate) namespaces: Registry,
     pub(crate) indexer: Indexer,
-    pub(crate) query_slots: Arc<Semaphore>,
+    pub(crate) admission: Arc<Admission>,
     pub(crate) commit_memory: Arc<Semaphore>,
 }
 
@@ -57,7 +58,7 @@ impl Node {
             segments: Segments::new(cluster.clone(), store.clone(), environment.clone(), config.segments),
             namespaces: Registry::default(),
             indexer: Indexer::new(config.indexer, memory_bytes),
-            query_slots: Arc::new(Semaphore::new(config.limits.max_query_count)),
+            admission: Admission::new(config.limits.max_query_count),
             commit_memory: Arc::new(Semaphore::new(COMMIT_QUEUE_BYTES)),
             limits: config.limits,
             store,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
-use pagevec_index::{Extent, ScanQuery, ScanReply, SearchBackend, SegmentTask};
+use pagevec_index::{AttributeColumn, Extent, ScanQuery, ScanReply, SearchBackend, SegmentTask};
 use pagevec_storage::Priority;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -73,6 +73,10 @@ impl SearchBackend for Backend<'_> {
 
     async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
         self.reads.read(extents).await
+    }
+
+    async fn load_columns(&self, extents: Vec<Extent>) -> Result<Vec<Arc<AttributeColumn>>> {
+        self.segments.load_columns(&self.reads.artifacts.namespace, extents).await
     }
 
     fn may_have_deletes(&self, run_index: u32) -> bool {

@@ -1,15 +1,14 @@
 //! The coordinator: answers each read from one confirmed version.
 
+mod admission;
 mod backend;
 mod recall;
 mod search;
 mod select;
 
-use std::sync::Arc;
-
 use pagevec_storage::retry_on_corruption;
-use tokio::sync::OwnedSemaphorePermit;
 
+pub use self::admission::{Admission, QueryPermit};
 pub use self::backend::{Backend, ReadSet};
 pub use self::recall::compute_recall;
 pub use self::select::read_matches;
@@ -17,17 +16,11 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::namespace::Snapshot;
 use crate::{Node, QueryStatistics};
 
-/// The right to run one query. It is taken before the request is parsed, so that a refusal is cheap.
-pub struct QueryPermit(#[expect(dead_code, reason = "held for its destructor")] OwnedSemaphorePermit);
-
 impl Node {
     /// Admits one query, or refuses it because the node or the store is overloaded.
     pub fn admit_query(&self) -> Result<QueryPermit> {
         self.store.check_admission()?;
-        Arc::clone(&self.query_slots).try_acquire_owned().map(QueryPermit).map_err(|_| {
-            let message = format!("the node is running its limit of {} queries", self.limits.max_query_count);
-            Error::new(ErrorCode::Overloaded, message)
-        })
+        self.admission.admit(&self.cluster)
     }
 
     /// Runs a read within the query timeout. It starts again on the current version if it meets corrupt

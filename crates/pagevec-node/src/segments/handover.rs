@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join_all};
 use futures::{FutureExt, StreamExt};
+use pagevec_catalog::list_recent_namespace_names;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -14,6 +15,7 @@ use crate::cluster::{Member, MemberState, NodeId, Role, Rpc};
 use crate::error::Result;
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+const RECENT_NAMESPACE_COUNT: usize = 8;
 const NAMESPACE_CONCURRENCY: usize = 32;
 
 /// Reads the current manifest of a namespace and calls [`Segments::activate`] or
@@ -105,8 +107,16 @@ impl Segments {
 
     async fn take_over_share(self: &Arc<Self>) {
         let (local, mut peers) = (self.cluster.local(), self.list_affected_peers());
+        if !local.role.includes(Role::Query) {
+            return;
+        }
         let replies = self.cluster.broadcast(peers.clone(), ListNamespaces(local.id), LISTING_TIMEOUT).await;
-        let names: BTreeSet<_> = replies.into_iter().flatten().collect();
+        let mut names: BTreeSet<_> = replies.into_iter().flatten().collect();
+        if names.is_empty() {
+            // After a restart of the whole cluster, nobody knows which namespaces were in use.
+            let recent_names = list_recent_namespace_names(&self.loader.store, RECENT_NAMESPACE_COUNT).await;
+            names.extend(recent_names.into_iter().flatten().map(Arc::from));
+        }
         if names.is_empty() {
             return;
         }
@@ -136,7 +146,7 @@ impl Segments {
                 |name| async move { segments.open_namespace(&name).await },
             )
             .await;
-        let warm = |run_set: Arc<_>| async move { segments.warm(&run_set).await };
+        let warm = |run_set: Arc<_>| async move { segments.prepare(&run_set).await };
         let loads = futures::stream::iter(self.list_active_run_sets()).map(warm);
         loads.buffer_unordered(NAMESPACE_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
     }

@@ -17,7 +17,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_index::{
-    Filter, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask, SelectQuery, SelectReply,
+    AttributeColumn, Extent, Filter, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask, SelectQuery,
+    SelectReply,
 };
 use pagevec_storage::{Environment, PageCache, Store};
 use parking_lot::{Mutex, RwLock};
@@ -27,7 +28,7 @@ use tokio::time::Instant;
 use self::fleet::Fleets;
 use self::handover::NamespaceOpener;
 pub use self::pages::PageKey;
-use self::pages::{Namespace, PageLoader};
+use self::pages::{Namespace, PageLoader, list_large_columns};
 use self::residency::Residency;
 use self::run_set::{Routes, SegmentAddress};
 pub use self::run_set::{RunSet, RunState};
@@ -154,8 +155,17 @@ impl Segments {
         segment: Arc<Segment>,
         filter: Option<&Filter>,
     ) -> Result<SegmentData> {
-        let columns = self.loader.load_columns(&Namespace::new(namespace), &segment, filter).await?;
+        let columns = self.load_columns(namespace, list_large_columns(&segment, filter)).await?;
         Ok(SegmentData { segment, deleted: Vec::new(), columns })
+    }
+
+    /// Loads large attribute columns through the cache.
+    pub async fn load_columns(
+        &self,
+        namespace: &str,
+        extents: Vec<Extent>,
+    ) -> Result<Vec<Arc<AttributeColumn>>> {
+        self.loader.load_columns(&Namespace::new(namespace), extents).await
     }
 
     fn get_routes(&self, run_set: &RunSet) -> Arc<Routes> {

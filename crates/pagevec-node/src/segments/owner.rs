@@ -8,7 +8,7 @@ use pagevec_index::{Segment, SegmentData};
 use pagevec_storage::{Priority, Retention};
 
 use super::Segments;
-use super::pages::Namespace;
+use super::pages::{Namespace, list_large_columns};
 use super::subquery::{MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem, SubqueryReply};
 use crate::error::Result;
 
@@ -128,8 +128,7 @@ impl Segments {
         let (cache, deletes) = (&self.loader.cache, &runs[item.run_index]);
         let stored = deletes.stored.map(|artifact_id| cache.get(&namespace.get_deletes_key(artifact_id)));
         let deleted = stored.into_iter().chain(deletes.pending.clone().map(Some)).collect::<Option<_>>()?;
-        let column_extents =
-            operation.get_filter().into_iter().flat_map(|filter| segment.large_columns(filter));
+        let column_extents = list_large_columns(segment, operation.get_filter()).into_iter();
         let columns =
             column_extents.map(|extent| cache.get(&namespace.get_page_key(extent))).collect::<Option<_>>()?;
         Some(SegmentData { segment: segment.clone(), deleted, columns })
@@ -147,7 +146,10 @@ impl Segments {
                 Some(segment) => segment,
                 None => self.load_on_demand(namespace, item.page, priority)?.await?,
             };
-            let columns = self.loader.load_columns(namespace, &segment, operation.get_filter()).await?;
+            let columns = self
+                .loader
+                .load_columns(namespace, list_large_columns(&segment, operation.get_filter()))
+                .await?;
             Ok((segment, columns))
         };
         let load_deletes = try_join_all(deletes.stored.map(|artifact_id| {

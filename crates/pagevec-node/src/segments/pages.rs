@@ -65,6 +65,11 @@ impl From<&SegmentInfo> for SegmentPage {
     }
 }
 
+/// The columns that `filter` needs and that are not part of `segment`.
+pub fn list_large_columns(segment: &Segment, filter: Option<&Filter>) -> Vec<Extent> {
+    filter.map(|filter| segment.large_columns(filter)).unwrap_or_default()
+}
+
 pub type SegmentLoad = Shared<BoxFuture<'static, Result<Arc<Segment>>>>;
 
 #[derive(Default)]
@@ -76,7 +81,7 @@ struct RunningLoads {
 pub struct PageLoader {
     pub cache: PageCache<PageKey>,
     cluster: Arc<Cluster>,
-    store: Store,
+    pub store: Store,
     running_loads: Mutex<RunningLoads>,
     max_cold_bytes: u64,
     /// One permit per byte.
@@ -181,15 +186,13 @@ impl PageLoader {
         self.cache.get_or_load(namespace.get_deletes_key(artifact_id), retention, 0, read).await
     }
 
-    /// Loads the columns that `filter` needs and that are not part of `segment`.
+    /// Loads attribute columns that are too large to be part of their segment.
     pub async fn load_columns(
         &self,
         namespace: &Namespace,
-        segment: &Segment,
-        filter: Option<&Filter>,
+        extents: Vec<Extent>,
     ) -> Result<Vec<Arc<AttributeColumn>>> {
-        let Some(filter) = filter else { return Ok(Vec::new()) };
-        try_join_all(segment.large_columns(filter).into_iter().map(|extent| {
+        try_join_all(extents.into_iter().map(|extent| {
             let read = self.read_page(namespace, extent, Priority::Query, |extent, bytes| {
                 let column = AttributeColumn::decode(extent, bytes)?;
                 let memory_bytes = column.memory_bytes() as u64;

@@ -63,18 +63,34 @@ impl Residency {
 }
 
 impl Segments {
-    /// Loads the local share of a candidate manifest at a paced rate, before it is published. Its first
+    /// Loads the local share of a manifest at a paced rate, usually before it is published. Its first
     /// replicas may displace second replicas of the current manifest, but no first replica.
-    pub async fn prepare(self: &Arc<Self>, run_set: &Arc<RunSet>) -> Result<()> {
+    pub async fn prepare(self: &Arc<Self>, run_set: &RunSet) -> Result<()> {
         if self.config.is_warming_disabled {
             return Ok(());
         }
-        let (name, share) = (&run_set.namespace.name, self.compute_share(run_set));
-        let residency = || self.residency.read();
-        let new_keys =
-            share.keys().filter(|key| residency().get_retention(name, key).is_none()).copied().collect();
-        let _demotion = scopeguard::guard(new_keys, |keys| self.demote_later(name, keys, CANDIDATE_LIFETIME));
-        self.load_share(&run_set.namespace, &share).await
+        let (name, cache) = (&run_set.namespace.name, &self.loader.cache);
+        let mut members = self.cluster.watch_members();
+        loop {
+            let share = self.compute_share(run_set);
+            let mut protected_keys =
+                scopeguard::guard(Vec::new(), |keys| self.demote_later(name, keys, CANDIDATE_LIFETIME));
+            for (key, (_, retention)) in &share {
+                let is_owned = self.residency.read().get_retention(name, key).is_some();
+                if !is_owned {
+                    cache.set_retention(key, *retention);
+                }
+                // An owned page may leave the current share before this function loads it.
+                if !is_owned || !cache.contains(key) {
+                    protected_keys.push(*key);
+                }
+            }
+            tokio::select! {
+                biased;
+                result = self.load_share(&run_set.namespace, &share) => return result,
+                _ = members.changed() => self.visit_unowned(name, &std::mem::take(&mut *protected_keys), Self::demote),
+            }
+        }
     }
 
     /// Makes `run_set` the current manifest of its namespace. The local share stays resident across
@@ -103,11 +119,6 @@ impl Segments {
 
     pub(super) fn list_active_run_sets(&self) -> Vec<Arc<RunSet>> {
         self.residency.read().namespaces.values().map(|active| active.run_set.borrow().clone()).collect()
-    }
-
-    /// Loads the local share of a manifest under the current membership.
-    pub(super) async fn warm(self: &Arc<Self>, run_set: &RunSet) -> Result<()> {
-        self.load_share(&run_set.namespace, &self.compute_share(run_set)).await
     }
 
     async fn maintain_share(self: Arc<Self>, mut updates: watch::Receiver<Arc<RunSet>>) {
@@ -177,22 +188,21 @@ impl Segments {
         has_released
     }
 
+    fn demote(&self, key: &PageKey) {
+        self.loader.cache.set_retention(key, Retention::Transient);
+    }
+
     fn release_pages(self: &Arc<Self>, name: Arc<str>, keys: Vec<PageKey>) {
-        for key in &keys {
-            self.loader.cache.set_retention(key, Retention::Transient);
-        }
+        keys.iter().for_each(|key| self.demote(key));
         self.visit_unowned_later(name, keys, RELEASE_DELAY, |segments, key| {
             segments.loader.cache.remove(key)
         });
     }
 
     fn demote_later(self: &Arc<Self>, name: &Arc<str>, keys: Vec<PageKey>, delay: Duration) {
-        self.visit_unowned_later(name.clone(), keys, delay, |segments, key| {
-            segments.loader.cache.set_retention(key, Retention::Transient);
-        });
+        self.visit_unowned_later(name.clone(), keys, delay, Self::demote);
     }
 
-    /// After `delay`, applies `visit` to those of `keys` that are then outside the share.
     fn visit_unowned_later(
         self: &Arc<Self>,
         name: Arc<str>,
@@ -200,16 +210,21 @@ impl Segments {
         delay: Duration,
         visit: fn(&Self, &PageKey),
     ) {
-        if keys.is_empty() {
-            return;
+        if !keys.is_empty() {
+            let segments = self.clone();
+            self.cluster.spawn(async move {
+                sleep(delay).await;
+                segments.visit_unowned(&name, &keys, visit);
+            });
         }
-        let segments = self.clone();
-        self.cluster.spawn(async move {
-            sleep(delay).await;
-            let residency = segments.residency.read();
-            let unowned_keys = keys.iter().filter(|key| residency.get_retention(&name, key).is_none());
-            unowned_keys.for_each(|key| visit(&segments, key));
-        });
+    }
+
+    /// Applies `visit` to those of `keys` that are outside the current share.
+    fn visit_unowned(&self, name: &str, keys: &[PageKey], visit: fn(&Self, &PageKey)) {
+        let residency = self.residency.read();
+        keys.iter()
+            .filter(|key| residency.get_retention(name, key).is_none())
+            .for_each(|key| visit(self, key));
     }
 
     /// Loads the missing pages of `share` for which there is room, first replicas first.
