@@ -35,7 +35,8 @@ pub fn format_part_key(namespace: &str, id: ArtifactId, part: u32) -> String {
     format!("{prefix:02x}/n-{namespace}/{id:032x}-{part}")
 }
 
-pub(crate) fn parse_artifact_id(key: &str) -> Option<ArtifactId> {
+/// Returns the artifact of a key from [`format_part_key`].
+pub fn parse_artifact_id(key: &str) -> Option<ArtifactId> {
     let (id, part) = key.rsplit_once('/')?.1.split_once('-')?;
     part.parse::<u32>().ok()?;
     ArtifactId::from_str_radix(id, 16).ok()
@@ -49,7 +50,8 @@ pub(crate) fn format_head_key(namespace: &str) -> String {
     format!("{HEAD_DIRECTORY}/{namespace}{HEAD_SUFFIX}")
 }
 
-pub(crate) fn parse_head_key(key: &str) -> Option<&str> {
+/// Returns the namespace name if `key` is that of a head.
+pub fn parse_head_key(key: &str) -> Option<&str> {
     key.strip_prefix(HEAD_DIRECTORY)?.strip_prefix('/')?.strip_suffix(HEAD_SUFFIX)
 }
 

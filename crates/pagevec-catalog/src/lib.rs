@@ -14,6 +14,8 @@ mod receipts;
 pub use garbage::{Collection, Collector, Retained, list_artifacts};
 pub use head::{Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind};
 pub use head_store::{StoredHead, list_namespace_names, list_recent_namespace_names};
-pub use keys::{ArtifactId, format_part_key, get_epoch, get_nonce, make_artifact_id};
+pub use keys::{
+    ArtifactId, format_part_key, get_epoch, get_nonce, make_artifact_id, parse_artifact_id, parse_head_key,
+};
 pub use manifest::{Deletes, Manifest, Region, RegionPath, Run};
 pub use receipts::{Receipt, Receipts, RequestStatus};

@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::hash::Hash;
 use std::sync::Arc;
 
+use futures::FutureExt;
+use futures::channel::oneshot;
+use futures::future::Shared;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
 
 type AnyValue = Arc<dyn Any + Send + Sync>;
-/// The page or the error of a finished load.
-type LoadResult = Option<AnyValue>;
 
 /// The eviction class of a page. Lower classes are evicted first, and never displace higher ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,7 +62,8 @@ struct Page {
 }
 
 struct Load {
-    result: watch::Receiver<LoadResult>,
+    /// The page or the error.
+    result: Shared<oneshot::Receiver<AnyValue>>,
     retention: Retention,
 }
 
@@ -105,22 +106,21 @@ impl<K: Clone + Eq + Hash + Send + 'static> PageCache<K> {
         E: Any + Clone + Send + Sync,
     {
         let sender = loop {
-            let mut receiver = {
+            let result = {
                 let mut state = self.0.lock();
                 if let Some(value) = state.touch_page(&key, retention) {
                     return Ok(downcast_page(value));
                 }
                 let Some(load) = state.loads.get_mut(&key) else {
-                    let (sender, result) = watch::channel(None);
-                    state.loads.insert(key.clone(), Load { result, retention });
+                    let (sender, result) = oneshot::channel();
+                    state.loads.insert(key.clone(), Load { result: result.shared(), retention });
                     state.make_room(estimated_bytes, retention);
                     break sender;
                 };
                 load.retention = load.retention.max(retention);
                 load.result.clone()
             };
-            let result = receiver.wait_for(Option::is_some).await.ok().and_then(|result| result.clone());
-            match result.map(Arc::downcast::<T>) {
+            match result.await.ok().map(Arc::downcast::<T>) {
                 Some(Ok(page)) => return Ok(page),
                 Some(Err(ref other)) if let Some(error) = other.downcast_ref::<E>() => {
                     return Err(error.clone());
@@ -138,10 +138,10 @@ impl<K: Clone + Eq + Hash + Send + 'static> PageCache<K> {
             page
         });
         drop(registration);
-        sender.send_replace(Some(match &result {
+        let _ = sender.send(match &result {
             Ok(page) => page.clone(),
             Err(error) => Arc::new(error.clone()),
-        }));
+        });
         result
     }
 

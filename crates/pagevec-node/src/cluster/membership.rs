@@ -145,14 +145,11 @@ impl Cluster {
         let mut directory = self.directory.lock();
         update(&mut directory);
         let members = directory.list_members();
-        self.members.send_if_modified(|current| {
-            let has_changed = **current != members;
-            if has_changed {
-                tracing::debug!(member_count = members.len(), "membership changed");
-                metrics::gauge!("pagevec_cluster_members").set(members.len() as f64);
-                *current = Arc::new(members);
-            }
-            has_changed
-        });
+        if *self.members() != members {
+            tracing::debug!(member_count = members.len(), "membership changed");
+            metrics::gauge!("pagevec_cluster_members").set(members.len() as f64);
+            *self.members.write() = Arc::new(members);
+            self.members_changed.notify_waiters();
+        }
     }
 }

@@ -20,7 +20,7 @@ use futures::FutureExt;
 use pagevec_storage::{Environment, Store};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -67,7 +67,8 @@ pub struct Cluster {
     authenticator: Authenticator,
     handlers: HandlerTable,
     directory: Mutex<Directory>,
-    members: watch::Sender<Arc<Vec<Member>>>,
+    members: RwLock<Arc<Vec<Member>>>,
+    members_changed: Notify,
     heartbeat_writer: tokio::sync::Mutex<HeartbeatWriter>,
     peers: RwLock<FxHashMap<NodeId, Arc<Peer>>>,
     stopped: CancellationToken,
@@ -102,7 +103,8 @@ impl Cluster {
             transport,
             handlers: HandlerTable::default(),
             directory: Mutex::new(Directory::new(local)),
-            members: watch::Sender::default(),
+            members: RwLock::default(),
+            members_changed: Notify::new(),
             heartbeat_writer: tokio::sync::Mutex::default(),
             peers: RwLock::default(),
             stopped: CancellationToken::new(),
@@ -123,13 +125,13 @@ impl Cluster {
     /// Runs `task` in the background until it ends or the node stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         let stopped = self.stopped.clone();
-        tokio::spawn(async move {
+        tokio::spawn(self.environment.bind_task(async move {
             tokio::select! {
                 biased;
                 () = stopped.cancelled() => {}
                 () = task => {}
             }
-        });
+        }));
     }
 
     /// Sets the handler of one call. Its future is dropped if the caller gives up or disconnects, so
@@ -186,12 +188,15 @@ impl Cluster {
 
     /// The live nodes, the local one and suspected ones included, in the same order on every node.
     pub fn members(&self) -> Arc<Vec<Member>> {
-        self.members.borrow().clone()
+        self.members.read().clone()
     }
 
-    /// Observes the changes of [`Self::members`].
-    pub fn watch_members(&self) -> watch::Receiver<Arc<Vec<Member>>> {
-        self.members.subscribe()
+    /// Waits until [`Self::members`] has changed since it returned `known`.
+    pub async fn wait_for_membership_change(&self, known: &Arc<Vec<Member>>) {
+        let change = self.members_changed.notified();
+        if Arc::ptr_eq(known, &self.members()) {
+            change.await;
+        }
     }
 
     pub fn get_health(&self, member: &Member) -> Health {

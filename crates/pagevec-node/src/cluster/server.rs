@@ -97,12 +97,13 @@ fn start_call(cluster: &Arc<Cluster>, connection: &Arc<Connection>, request: Mes
         return connection.sender.send(Message { kind: MessageKind::Reply, call_id, payload });
     }
     let (cluster, connection) = (cluster.clone(), connection.clone());
-    let task = tokio::spawn(async move {
+    let environment = cluster.environment.clone();
+    let task = tokio::spawn(environment.bind_task(async move {
         let reply = AssertUnwindSafe(cluster.handlers.handle_remote(request.payload)).catch_unwind().await;
         let payload =
             reply.unwrap_or_else(|_| encode_error(Error::new(ErrorCode::Internal, "the handler panicked")));
         connection.sender.send(Message { kind: MessageKind::Reply, call_id, payload });
         connection.running_calls.lock().remove(&call_id);
-    });
+    }));
     running_calls.insert(call_id, task.abort_handle());
 }

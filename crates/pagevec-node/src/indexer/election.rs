@@ -166,23 +166,20 @@ impl Node {
 
     /// Scans the heads at startup, and again whenever a member disappears.
     pub(crate) async fn watch_for_orphaned_namespaces(self: Arc<Self>) {
-        let mut members = self.cluster.watch_members();
         let list_ids = |members: &[Member]| members.iter().map(|member| member.id).collect::<BTreeSet<_>>();
         loop {
-            let mut known_ids = list_ids(&members.borrow_and_update());
+            let mut known = self.cluster.members();
             while let Err(error) = self.scan_heads().await {
                 tracing::warn!(%error, "cannot scan the namespaces for work");
                 sleep(self.environment.add_jitter(RETRY_DELAY)).await;
             }
             loop {
-                if members.changed().await.is_err() {
-                    return;
-                }
-                let ids = list_ids(&members.borrow_and_update());
-                if !known_ids.is_subset(&ids) {
+                self.cluster.wait_for_membership_change(&known).await;
+                let members = self.cluster.members();
+                if !list_ids(&known).is_subset(&list_ids(&members)) {
                     break;
                 }
-                known_ids = ids;
+                known = members;
             }
         }
     }

@@ -166,7 +166,7 @@ impl Leader {
         if let Some(pass) =
             self.collection.start_pass(&self.node, &self.namespace, &head, job_id, is_in_progress)
         {
-            self.events.spawn(async { Event::Collected(pass.await) });
+            self.events.spawn(self.node.environment.bind_task(async { Event::Collected(pass.await) }));
         }
         Ok(Some(self.collection.get_start_time(head.version).map_or(wake_time, |time| time.min(wake_time))))
     }
@@ -272,7 +272,8 @@ impl Leader {
             is_urgent: matches!(change, Change::Flush { .. }),
             output: Default::default(),
         });
-        self.events.spawn(async move { Event::TaskEnded(number, running.await) });
+        self.events
+            .spawn(self.node.environment.bind_task(async move { Event::TaskEnded(number, running.await) }));
         self.tasks.insert(number, RunningTask { ids, change });
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::Cluster;
@@ -20,7 +20,9 @@ const MAX_CONCURRENT_READS: usize = 16;
 pub struct FreshRead<T> {
     schedule: Mutex<Schedule>,
     /// The result of the latest-started read that has ended, with its sequence number.
-    newest_result: watch::Sender<Option<(u64, Result<T>)>>,
+    newest_result: Mutex<Option<(u64, Result<T>)>>,
+    /// Wakes callers in arrival order. A `watch` channel wakes them in random order, which no seed replays.
+    read_ended: Notify,
     read_slots: Semaphore,
 }
 
@@ -35,7 +37,8 @@ impl<T> Default for FreshRead<T> {
     fn default() -> Self {
         Self {
             schedule: Mutex::default(),
-            newest_result: watch::Sender::new(None),
+            newest_result: Mutex::default(),
+            read_ended: Notify::new(),
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
         }
     }
@@ -61,12 +64,15 @@ impl<T: Clone + Send + Sync + 'static> FreshRead<T> {
             }
             schedule.next_sequence_number
         };
-        let mut receiver = self.newest_result.subscribe();
-        let newest = receiver
-            .wait_for(|newest| newest.as_ref().is_some_and(|(number, _)| *number >= required_number))
-            .await
-            .expect("`self` holds the sender");
-        newest.as_ref().expect("the condition requires a result").1.clone()
+        loop {
+            let read_ended = self.read_ended.notified();
+            if let Some((number, result)) = &*self.newest_result.lock()
+                && *number >= required_number
+            {
+                return result.clone();
+            }
+            read_ended.await;
+        }
     }
 
     async fn run_read(self: Arc<Self>, start: Option<Instant>, read: impl Future<Output = Result<T>>) {
@@ -85,12 +91,11 @@ impl<T: Clone + Send + Sync + 'static> FreshRead<T> {
             number
         };
         let result = read.await;
-        self.newest_result.send_if_modified(|newest| {
-            let is_newer = newest.as_ref().is_none_or(|(newest_number, _)| number > *newest_number);
-            if is_newer {
-                *newest = Some((number, result));
-            }
-            is_newer
-        });
+        let mut newest = self.newest_result.lock();
+        if newest.as_ref().is_none_or(|(newest_number, _)| number > *newest_number) {
+            *newest = Some((number, result));
+            drop(newest);
+            self.read_ended.notify_waiters();
+        }
     }
 }

@@ -122,10 +122,9 @@ impl Segments {
     }
 
     async fn maintain_share(self: Arc<Self>, mut updates: watch::Receiver<Arc<RunSet>>) {
-        let mut members = self.cluster.watch_members();
         let mut is_new_manifest = false;
         loop {
-            members.mark_unchanged();
+            let members = self.cluster.members();
             let run_set = updates.borrow_and_update().clone();
             let share = Arc::new(self.compute_share(&run_set));
             let has_released = self.replace_share(&run_set, &share);
@@ -145,7 +144,7 @@ impl Segments {
             is_new_manifest = tokio::select! {
                 biased;
                 result = updates.changed() => if result.is_ok() { true } else { return },
-                _ = members.changed() => false,
+                () = self.cluster.wait_for_membership_change(&members) => false,
                 () = keep_loaded => return,
             };
         }
