@@ -1,1 +1,6 @@
-//! Nearest-neighbor search service whose index lives in object storage.
+//! The HTTP API and the command line of pagevec. `docs/api.md` and `docs/cli.md` are the manuals.
+
+pub mod cli;
+pub mod client;
+pub mod http;
+pub mod wire;

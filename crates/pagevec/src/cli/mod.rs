@@ -1,0 +1,75 @@
+//! The command line.
+
+mod demo;
+mod dev;
+mod local_cluster;
+mod process;
+mod serve;
+mod serve_arguments;
+mod status;
+
+use std::num::NonZeroUsize;
+
+use pagevec_store::{StoreOptions, TestStore};
+
+pub use serve_arguments::ConnectionArguments;
+
+/// Nearest-neighbor search service whose index lives in object storage
+#[derive(Debug, clap::Parser)]
+#[command(name = "pagevec", version)]
+pub enum Command {
+    /// Start a local cluster, load generated vectors, print latency and recall, and exit
+    Demo(demo::DemoArguments),
+    /// Run a test store, query nodes and an indexer on this machine
+    Dev(dev::DevArguments),
+    /// Run one node
+    Serve(Box<serve_arguments::ServeArguments>),
+    /// Show nodes, namespaces, versions, recall and backlog
+    Status(status::StatusArguments),
+    /// The store process of `dev` and `demo`, which therefore need no second executable
+    #[command(hide = true)]
+    TestStore {
+        #[command(flatten)]
+        options: StoreOptions,
+        #[arg(long)]
+        exit_with_stdin: bool,
+    },
+}
+
+/// Runs `command` to its end.
+pub fn run_command(command: Command) -> anyhow::Result<()> {
+    // Each store read in progress holds a connection.
+    pagevec_store::reserve_descriptors();
+    match command {
+        Command::Demo(arguments) => run_future(None, demo::run_demo(arguments)),
+        Command::Dev(arguments) => run_future(Some(NonZeroUsize::MIN), dev::run_dev(arguments)),
+        Command::Serve(arguments) => {
+            run_future(Some(arguments.get_io_thread_count()), serve::run_serve(*arguments))
+        }
+        Command::Status(arguments) => run_future(Some(NonZeroUsize::MIN), status::run_status(arguments)),
+        Command::TestStore { options, exit_with_stdin } => {
+            let store = TestStore::start(options)?;
+            run_future(Some(NonZeroUsize::MIN), async {
+                let stop = process::listen_for_stop(exit_with_stdin)?;
+                process::announce_url(&store.endpoint());
+                stop.await;
+                Ok(())
+            })
+        }
+    }
+}
+
+/// Runs `future` on a new runtime with `thread_count` workers, by default one per CPU.
+fn run_future(
+    thread_count: Option<NonZeroUsize>,
+    future: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(thread_count) = thread_count {
+        builder.worker_threads(thread_count.get());
+    }
+    let runtime = builder.enable_all().thread_name("pagevec-io").build()?;
+    let result = runtime.block_on(future);
+    runtime.shutdown_background();
+    result
+}

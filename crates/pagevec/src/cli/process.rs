@@ -1,0 +1,77 @@
+//! Process-wide concerns: logs, available memory and the signals that stop a command.
+
+use std::io::{IsTerminal, Write};
+
+use anyhow::Context;
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// Starts the line on stdout that tells a parent process the bound address.
+pub const LISTENING_PREFIX: &str = "listening on ";
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum LogFormat {
+    Text,
+    Json,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Logs")]
+pub struct LogArguments {
+    /// Log filter. `info,pagevec::access=debug` adds a line for every request
+    #[arg(long, env = "PAGEVEC_LOG", default_value = "info", value_name = "FILTER")]
+    log: String,
+    /// Format of the log lines on stderr
+    #[arg(long, env = "PAGEVEC_LOG_FORMAT", default_value = "text")]
+    log_format: LogFormat,
+}
+
+impl LogArguments {
+    /// Installs the process-wide log subscriber.
+    pub fn install_subscriber(&self) -> anyhow::Result<()> {
+        let filter =
+            EnvFilter::try_new(&self.log).with_context(|| format!("--log {:?} is invalid", self.log))?;
+        let builder = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_writer(std::io::stderr)
+            .log_internal_errors(false);
+        match self.log_format {
+            LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).init(),
+            LogFormat::Json => builder.json().flatten_event(true).with_span_list(false).init(),
+        }
+        Ok(())
+    }
+}
+
+/// Prints the URL that this process serves. A closed stdout is not an error.
+pub fn announce_url(url: &str) {
+    let _ = writeln!(std::io::stdout(), "{LISTENING_PREFIX}{url}");
+}
+
+/// Returns the memory of the machine, or of the container if that is less.
+pub fn get_available_memory_bytes() -> u64 {
+    let mut system = sysinfo::System::new();
+    system.refresh_memory();
+    system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory).min(system.total_memory())
+}
+
+/// Returns a future that completes on SIGTERM, on SIGINT and, if `watch_stdin` is set, at the end of stdin.
+/// The handlers are installed at once, so a signal before the first poll is not lost.
+pub fn listen_for_stop(watch_stdin: bool) -> std::io::Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
+    if watch_stdin {
+        std::thread::spawn(move || {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            drop(sender);
+        });
+    }
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+            _ = receiver, if watch_stdin => {}
+        }
+    })
+}

@@ -1,0 +1,73 @@
+//! `pagevec serve`: one node, from startup to graceful shutdown.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use anyhow::Context;
+use pagevec_node::Node;
+use pagevec_node::cluster::TcpTransport;
+use pagevec_storage::{Environment, Store};
+use tokio_util::sync::CancellationToken;
+
+use super::process::{announce_url, listen_for_stop};
+use super::serve_arguments::ServeArguments;
+use crate::http::{self, Api, BodyReader, CodecPool};
+
+pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
+    let ServeArguments { network, requests, .. } = &arguments;
+    arguments.log.install_subscriber()?;
+    let keys = network.load_api_keys()?;
+    let store_config = arguments.store.create_store_config()?;
+    let tls = network.tls_certificate.as_deref().zip(network.tls_key.as_deref());
+    let tls = tls.map(|(certificate, key)| http::load_tls_acceptor(certificate, key)).transpose()?;
+    let metrics = http::install_metrics_recorder()?;
+    let mut stop = std::pin::pin!(listen_for_stop(arguments.exit_with_stdin)?);
+
+    let listener = http::bind_listener(network.listen)
+        .with_context(|| format!("cannot listen on {}", network.listen))?;
+    let address = listener.local_addr()?;
+    let rpc_address = network.rpc_listen.unwrap_or(SocketAddr::new(address.ip(), 0));
+    let transport = TcpTransport::bind(rpc_address, network.advertise_host.as_deref())
+        .await
+        .with_context(|| format!("cannot listen for other nodes on {rpc_address}"))?;
+    let http_address = match &network.advertise_host {
+        Some(host) if address.ip().is_unspecified() => format!("{host}:{}", address.port()),
+        _ => address.to_string(),
+    };
+    let thread_count = arguments.get_thread_count().get();
+    let start_node = async {
+        let environment = Environment::system(thread_count);
+        let store = Store::connect(&store_config, environment.clone()).await?;
+        let config = arguments.create_node_config(http_address);
+        anyhow::Ok(Node::start(config, store, environment, Arc::new(transport)).await?)
+    };
+    let node = tokio::select! {
+        node = start_node => node.with_context(|| format!("cannot start a node on the store {}", store_config.url))?,
+        () = &mut stop => return Ok(()),
+    };
+
+    // Half of the threads at most, so that large bodies leave CPU time for queries.
+    let codec_pool = CodecPool::new(thread_count / 2);
+    let body_reader = BodyReader::new(
+        requests.max_body_size.as_u64().try_into()?,
+        requests.body_memory.as_u64().try_into()?,
+        codec_pool.clone(),
+    );
+    let stopping = CancellationToken::new();
+    let api = Api { node: node.clone(), keys, body_reader, codec_pool, metrics, stopping: stopping.clone() };
+    let url = format!("{}://{address}", if tls.is_some() { "https" } else { "http" });
+    tracing::info!(url, store = store_config.url, version = env!("CARGO_PKG_VERSION"), "serving");
+    announce_url(&url);
+
+    let leave = async {
+        stop.await;
+        tracing::info!("leaving the cluster");
+        stopping.cancel();
+        tokio::join!(node.drain(), tokio::time::sleep(requests.drain_delay.into()));
+    };
+    let router = http::create_router(Arc::new(api));
+    http::serve_connections(listener, tls, router, leave, requests.write_timeout.into()).await;
+    node.stop();
+    tracing::info!("stopped");
+    Ok(())
+}

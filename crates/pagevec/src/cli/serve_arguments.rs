@@ -1,0 +1,247 @@
+//! The flags of `pagevec serve`, and their translation into configurations.
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::path::PathBuf;
+
+use anyhow::Context;
+use bytesize::ByteSize;
+use humantime::Duration;
+use pagevec_node::cluster::Role;
+use pagevec_node::{IndexerConfig, Limits, NodeConfig};
+use pagevec_storage::{Credentials, StoreConfig};
+
+use super::process::{LogArguments, get_available_memory_bytes};
+use crate::http::ApiKeys;
+
+/// More I/O threads than this only add wake-ups; distance work has its own pool.
+const MAX_IO_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
+
+#[derive(Debug, clap::Args)]
+pub struct ServeArguments {
+    /// Work that the node accepts
+    #[arg(long, env = "PAGEVEC_ROLE", default_value = "all")]
+    role: RoleName,
+    /// Memory for the index, or for index builds [default: half of the machine's memory]
+    #[arg(long, env = "PAGEVEC_MEMORY", value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// Threads for distance work and for index builds [default: the CPU count]
+    #[arg(long, env = "PAGEVEC_THREADS", value_name = "COUNT")]
+    threads: Option<NonZeroUsize>,
+    /// Exit at the end of stdin, so that the node does not outlive its parent
+    #[arg(long, hide = true)]
+    pub exit_with_stdin: bool,
+    #[command(flatten)]
+    pub store: StoreArguments,
+    #[command(flatten)]
+    pub network: NetworkArguments,
+    #[command(flatten)]
+    pub requests: RequestArguments,
+    #[command(flatten)]
+    index: IndexArguments,
+    #[command(flatten)]
+    pub log: LogArguments,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum RoleName {
+    Query,
+    Indexer,
+    All,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Object store")]
+pub struct StoreArguments {
+    /// Bucket and key prefix, as s3://BUCKET/PREFIX. Keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
+    #[arg(long, env = "PAGEVEC_STORE", value_name = "URL")]
+    store: String,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+    /// Cache of row records, in addition to --memory. It helps only if queries repeat
+    #[arg(long, env = "PAGEVEC_BLOCK_CACHE", value_name = "SIZE", default_value = "0")]
+    block_cache: ByteSize,
+}
+
+/// Flags that select the service and the credentials of a bucket.
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct ConnectionArguments {
+    /// Base URL of an S3-compatible service [default: AWS]
+    #[arg(long, env = "PAGEVEC_ENDPOINT", value_name = "URL")]
+    endpoint: Option<String>,
+    /// Region of the bucket [default: AWS_REGION, or us-east-1]
+    #[arg(long, env = "PAGEVEC_REGION")]
+    region: Option<String>,
+    /// Use the provider's credential chain, which includes the instance metadata service
+    #[arg(long, env = "PAGEVEC_AMBIENT_CREDENTIALS")]
+    ambient_credentials: bool,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Network and access")]
+pub struct NetworkArguments {
+    /// Address of the HTTP API. Any address but loopback needs API keys
+    #[arg(long, env = "PAGEVEC_LISTEN", value_name = "ADDRESS", default_value = "127.0.0.1:7700")]
+    pub listen: SocketAddr,
+    /// Address for traffic between nodes [default: a free port on the IP address of --listen]
+    #[arg(long, env = "PAGEVEC_RPC_LISTEN", value_name = "ADDRESS")]
+    pub rpc_listen: Option<SocketAddr>,
+    /// Host name or IP address at which other nodes reach this one; required with a wildcard address
+    #[arg(long, env = "PAGEVEC_ADVERTISE_HOST", value_name = "HOST")]
+    pub advertise_host: Option<String>,
+    /// A read-write bearer key for all namespaces
+    #[arg(long, env = "PAGEVEC_API_KEY", value_name = "KEY", hide_env_values = true)]
+    api_key: Option<String>,
+    /// JSON array of {name, key, access, namespace_prefixes}
+    #[arg(long, env = "PAGEVEC_API_KEYS_FILE", value_name = "FILE")]
+    api_keys_file: Option<PathBuf>,
+    /// PEM certificate chain; the node then serves HTTPS only
+    #[arg(long, env = "PAGEVEC_TLS_CERTIFICATE", value_name = "FILE", requires = "tls_key")]
+    pub tls_certificate: Option<PathBuf>,
+    /// PEM private key of the certificate
+    #[arg(long, env = "PAGEVEC_TLS_KEY", value_name = "FILE", requires = "tls_certificate")]
+    pub tls_key: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Requests")]
+pub struct RequestArguments {
+    /// Limit on one request body, before and after gzip inflation
+    #[arg(long, env = "PAGEVEC_MAX_BODY_SIZE", value_name = "SIZE", default_value = "256MiB")]
+    pub max_body_size: ByteSize,
+    /// Limit on the sum of the large request bodies in progress; at least --max-body-size is used
+    #[arg(long, env = "PAGEVEC_BODY_MEMORY", value_name = "SIZE", default_value = "512MiB")]
+    pub body_memory: ByteSize,
+    /// Queries in progress at which further ones get 429
+    #[arg(long, env = "PAGEVEC_MAX_QUERIES", value_name = "COUNT", default_value_t = Limits::default().max_query_count)]
+    max_queries: usize,
+    /// Time after which a query fails
+    #[arg(long, env = "PAGEVEC_QUERY_TIMEOUT", value_name = "DURATION", default_value_t = Limits::default().query_timeout.into())]
+    query_timeout: Duration,
+    /// Time after which a write fails or has an unknown outcome
+    #[arg(long, env = "PAGEVEC_WRITE_TIMEOUT", value_name = "DURATION", default_value_t = Limits::default().write_timeout.into())]
+    pub write_timeout: Duration,
+    /// Least time between SIGTERM and closing the listener, during which /readyz fails and requests succeed
+    #[arg(long, env = "PAGEVEC_DRAIN_DELAY", value_name = "DURATION", default_value = "0s")]
+    pub drain_delay: Duration,
+}
+
+#[derive(Debug, clap::Args)]
+#[command(next_help_heading = "Index")]
+struct IndexArguments {
+    /// Query nodes that hold each segment in memory, as far as the memory allows [default: 2]
+    #[arg(long, env = "PAGEVEC_REPLICAS", value_name = "COUNT")]
+    replicas: Option<NonZeroUsize>,
+    /// Bits per dimension in new codes. 1 bit needs about half the memory and more store reads
+    #[arg(long, env = "PAGEVEC_CODE_BITS", value_name = "BITS", default_value_t = IndexerConfig::default().code_bits,
+        value_parser = clap::value_parser!(u8).range(1..=2))]
+    code_bits: u8,
+    /// Extra copies of each row, stored beside its neighbors. They cost storage and save store reads
+    #[arg(long, env = "PAGEVEC_COPIES", value_name = "COUNT", default_value_t = IndexerConfig::default().copy_count as u8,
+        value_parser = clap::value_parser!(u8).range(0..=3))]
+    copies: u8,
+    /// Upper bound on the rows of one graph
+    #[arg(long, env = "PAGEVEC_MAX_RUN_ROWS", value_name = "COUNT", default_value_t = IndexerConfig::default().max_run_row_count,
+        value_parser = clap::value_parser!(u64).range(1000..=u64::from(u32::MAX)))]
+    max_run_rows: u64,
+    /// Age of the oldest unindexed write at which indexing starts
+    #[arg(long, env = "PAGEVEC_FLUSH_INTERVAL", value_name = "DURATION", default_value_t = IndexerConfig::default().flush_interval.into())]
+    flush_interval: Duration,
+    /// Time between the retirement of an object and its deletion
+    #[arg(long, env = "PAGEVEC_GC_GRACE", value_name = "DURATION", default_value_t = IndexerConfig::default().gc_grace.into())]
+    gc_grace: Duration,
+    /// Time within which the bytes of a deleted row leave the bucket
+    #[arg(long, env = "PAGEVEC_ERASURE_DEADLINE", value_name = "DURATION", default_value_t = IndexerConfig::default().erasure_deadline.into())]
+    erasure_deadline: Duration,
+    /// Load segments only on demand, to measure a cold publication. See `SegmentsConfig::is_warming_disabled`
+    #[arg(long, env = "PAGEVEC_DISABLE_WARMING", hide = true)]
+    disable_warming: bool,
+    /// Never repeat a slow subquery, to measure hedging. See `SegmentsConfig::is_hedging_disabled`
+    #[arg(long, env = "PAGEVEC_DISABLE_HEDGING", hide = true)]
+    disable_hedging: bool,
+}
+
+impl ServeArguments {
+    pub fn get_thread_count(&self) -> NonZeroUsize {
+        self.threads.or_else(|| std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN)
+    }
+
+    pub fn get_io_thread_count(&self) -> NonZeroUsize {
+        self.get_thread_count().min(MAX_IO_THREAD_COUNT)
+    }
+
+    pub fn create_node_config(&self, http_address: String) -> NodeConfig {
+        let role = match self.role {
+            RoleName::Query => Role::Query,
+            RoleName::Indexer => Role::Indexer,
+            RoleName::All => Role::All,
+        };
+        let memory_bytes = self.memory.map_or_else(|| get_available_memory_bytes() / 2, |size| size.as_u64());
+        let mut config = NodeConfig::new(role, memory_bytes, http_address);
+        config.segments.replica_count =
+            self.index.replicas.map_or(config.segments.replica_count, NonZeroUsize::get);
+        config.segments.is_warming_disabled = self.index.disable_warming;
+        config.segments.is_hedging_disabled = self.index.disable_hedging;
+        config.indexer.code_bits = self.index.code_bits;
+        config.indexer.copy_count = self.index.copies.into();
+        config.indexer.max_run_row_count = self.index.max_run_rows;
+        config.indexer.flush_interval = self.index.flush_interval.into();
+        config.indexer.gc_grace = self.index.gc_grace.into();
+        config.indexer.erasure_deadline = self.index.erasure_deadline.into();
+        config.limits.max_query_count = self.requests.max_queries;
+        config.limits.query_timeout = self.requests.query_timeout.into();
+        config.limits.write_timeout = self.requests.write_timeout.into();
+        config
+    }
+}
+
+impl StoreArguments {
+    pub fn create_store_config(&self) -> anyhow::Result<StoreConfig> {
+        Ok(StoreConfig {
+            block_cache_bytes: self.block_cache.as_u64(),
+            ..self.connection.create_store_config(&self.store)?
+        })
+    }
+}
+
+impl ConnectionArguments {
+    /// Returns the configuration for `url`, with keys from the environment.
+    pub fn create_store_config(&self, url: &str) -> anyhow::Result<StoreConfig> {
+        let get_variable = |name| std::env::var(name).ok().filter(|value| !value.is_empty());
+        let credentials = match (get_variable("AWS_ACCESS_KEY_ID"), get_variable("AWS_SECRET_ACCESS_KEY")) {
+            _ if self.ambient_credentials => Credentials::Ambient,
+            (Some(access_key_id), Some(secret_access_key)) => Credentials::Static {
+                access_key_id,
+                secret_access_key,
+                session_token: get_variable("AWS_SESSION_TOKEN"),
+            },
+            _ => anyhow::bail!(
+                "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or pass --ambient-credentials"
+            ),
+        };
+        let mut config = StoreConfig::new(url, self.endpoint.clone(), credentials);
+        config.region = self.region.clone().or_else(|| get_variable("AWS_REGION"));
+        Ok(config)
+    }
+}
+
+impl NetworkArguments {
+    /// Loads the keys, and refuses to expose a node that has none.
+    pub fn load_api_keys(&self) -> anyhow::Result<ApiKeys> {
+        let mut keys = ApiKeys::default();
+        if let Some(key) = &self.api_key {
+            keys.add_unrestricted_key(key).context("--api-key")?;
+        }
+        if let Some(path) = &self.api_keys_file {
+            let describe_file = || format!("--api-keys-file {}", path.display());
+            let json = std::fs::read_to_string(path).with_context(describe_file)?;
+            keys.add_keys_from_json(&json).with_context(describe_file)?;
+        }
+        anyhow::ensure!(
+            !keys.is_empty() || self.listen.ip().is_loopback(),
+            "--listen {} is not a loopback address, so the node needs --api-key or --api-keys-file",
+            self.listen
+        );
+        Ok(keys)
+    }
+}

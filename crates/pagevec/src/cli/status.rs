@@ -1,0 +1,67 @@
+//! `pagevec status`: nodes, namespaces, versions, recall and backlog.
+
+use std::io::Write;
+
+use bytesize::ByteSize;
+use comfy_table::{Table, presets};
+
+use crate::client::{Client, ClientArguments};
+use crate::wire::Status;
+
+#[derive(Debug, clap::Args)]
+pub struct StatusArguments {
+    #[command(flatten)]
+    client: ClientArguments,
+    /// Print JSON instead of tables
+    #[arg(long)]
+    json: bool,
+}
+
+pub async fn run_status(arguments: StatusArguments) -> anyhow::Result<()> {
+    let client = Client::new(&arguments.client)?;
+    let mut status: Status = client.get_json("/v1/status").await?;
+    while let Some(cursor) = status.next_cursor {
+        // A cursor is a namespace name, whose characters need no escaping.
+        let page: Status = client.get_json(&format!("/v1/status?cursor={cursor}")).await?;
+        status.namespaces.extend(page.namespaces);
+        status.next_cursor = page.next_cursor;
+    }
+    let text = if arguments.json { serde_json::to_string_pretty(&status)? } else { format_tables(&status) };
+    match writeln!(std::io::stdout(), "{text}") {
+        Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+        _ => Ok(()),
+    }
+}
+
+fn format_tables(status: &Status) -> String {
+    let members = status.members.iter().map(|member| {
+        [
+            member.id.clone(),
+            member.http_address.clone(),
+            format!("{:?}", member.role).to_lowercase(),
+            format!("{:?}", member.state).to_lowercase(),
+            ByteSize(member.memory_bytes).to_string(),
+        ]
+    });
+    let namespaces = status.namespaces.iter().map(|namespace| {
+        [
+            namespace.id.clone(),
+            namespace.index_version.to_string(),
+            namespace.approx_row_count.to_string(),
+            namespace.dimension.to_string(),
+            namespace.run_count.to_string(),
+            namespace.recall.map_or_else(|| "-".to_owned(), |recall| format!("{recall:.3}")),
+            format!("{} rows, {}", namespace.unindexed_rows, ByteSize(namespace.unindexed_bytes)),
+        ]
+    });
+    let members = format_table(["NODE", "ADDRESS", "ROLE", "STATE", "MEMORY"], members);
+    let namespaces = format_table(
+        ["NAMESPACE", "VERSION", "ROWS", "DIMENSION", "RUNS", "RECALL@10", "BACKLOG"],
+        namespaces,
+    );
+    format!("{members}\n\n{namespaces}")
+}
+
+fn format_table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {
+    Table::new().load_style(presets::NOTHING).set_header(header).add_rows(rows).trim_fmt()
+}

@@ -1,0 +1,159 @@
+//! The HTTP client that the command line uses to talk to a node.
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Context;
+use bytes::Bytes;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Method, StatusCode, Url};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Flags that select a node and authenticate to it.
+#[derive(Clone, Debug, clap::Args)]
+pub struct ClientArguments {
+    /// Base URL of any query node
+    #[arg(long, env = "PAGEVEC_URL", default_value = "http://127.0.0.1:7700")]
+    pub url: Url,
+    /// Bearer key, if the node requires one
+    #[arg(long, env = "PAGEVEC_API_KEY", hide_env_values = true)]
+    pub api_key: Option<String>,
+    /// PEM certificate to trust instead of the system's roots
+    #[arg(long, env = "PAGEVEC_CA_CERTIFICATE", value_name = "FILE")]
+    pub ca_certificate: Option<PathBuf>,
+}
+
+/// An error response. Callers that need the code downcast to it.
+#[derive(Debug, Deserialize, thiserror::Error)]
+#[error("{error} ({code}, HTTP {status})")]
+pub struct ResponseError {
+    #[serde(skip)]
+    pub status: u16,
+    pub code: String,
+    pub error: String,
+}
+
+/// A connection pool to one node.
+#[derive(Clone)]
+pub struct Client {
+    http: reqwest::Client,
+    arguments: ClientArguments,
+}
+
+impl Client {
+    /// Creates a client. No connection is opened yet.
+    pub fn new(arguments: &ClientArguments) -> anyhow::Result<Self> {
+        let url = &arguments.url;
+        anyhow::ensure!(
+            matches!(url.scheme(), "http" | "https"),
+            "--url {url} must start with http:// or https://"
+        );
+        let mut builder =
+            reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT);
+        if let Some(path) = &arguments.ca_certificate {
+            let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+            builder = builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(&pem)?);
+        } else if url.scheme() == "http" {
+            // Loading the system's roots is slow, and fails on machines that have none.
+            builder = builder.tls_certs_only([]);
+        }
+        if matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]")) {
+            builder = builder.no_proxy();
+        }
+        Ok(Self { http: builder.build()?, arguments: arguments.clone() })
+    }
+
+    /// Returns a client of another node that shares this one's pool and key.
+    pub fn with_url(&self, url: Url) -> Self {
+        Self { http: self.http.clone(), arguments: ClientArguments { url, ..self.arguments.clone() } }
+    }
+
+    /// Sends a GET request for `path`, which starts with a slash, and decodes the JSON response.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+        decode_response(path, &self.send_bytes(Method::GET, path, Bytes::new()).await?)
+    }
+
+    /// Sends `body` as JSON and decodes the JSON response.
+    pub async fn send_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: &impl Serialize,
+    ) -> anyhow::Result<T> {
+        let body = serde_json::to_vec(body)?.into();
+        decode_response(path, &self.send_request(method, path, "application/json", body).await?)
+    }
+
+    /// Sends a binary `body` and returns the response body.
+    pub async fn send_bytes(&self, method: Method, path: &str, body: Bytes) -> anyhow::Result<Bytes> {
+        self.send_request(method, path, "application/octet-stream", body).await
+    }
+
+    /// Sends one GET request without a key, and returns whether its status is a success.
+    pub async fn probe_path(&self, path: &str) -> anyhow::Result<bool> {
+        Ok(self.http.get(self.format_url(path)).send().await?.status().is_success())
+    }
+
+    fn format_url(&self, path: &str) -> String {
+        format!("{}{path}", self.arguments.url.as_str().trim_end_matches('/'))
+    }
+
+    /// Repeats only requests that the node refused with `Retry-After`, which means that they had no effect.
+    async fn send_request(
+        &self,
+        method: Method,
+        path: &str,
+        content_type: &str,
+        body: Bytes,
+    ) -> anyhow::Result<Bytes> {
+        let url = self.format_url(path);
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            let mut request =
+                self.http.request(method.clone(), &url).header(CONTENT_TYPE, content_type).body(body.clone());
+            if let Some(key) = &self.arguments.api_key {
+                request = request.bearer_auth(key);
+            }
+            let describe_failure = || format!("{method} {url} failed");
+            let response =
+                request.send().await.map_err(reqwest::Error::without_url).with_context(describe_failure)?;
+            let status = response.status();
+            let retry_delay = response.headers().get(RETRY_AFTER).map(|value| {
+                value
+                    .to_str()
+                    .ok()
+                    .and_then(|text| text.parse().ok())
+                    .map_or(DEFAULT_RETRY_DELAY, Duration::from_secs)
+            });
+            let response_body = response.bytes().await.with_context(describe_failure)?;
+            if status.is_success() {
+                return Ok(response_body);
+            }
+            match retry_delay {
+                Some(delay) if delay < deadline.saturating_duration_since(Instant::now()) => {
+                    tokio::time::sleep(delay.mul_f64(rand::random_range(1.0..1.5))).await;
+                }
+                _ => return Err(decode_error(status, &response_body).into()),
+            }
+        }
+    }
+}
+
+fn decode_response<T: DeserializeOwned>(path: &str, body: &[u8]) -> anyhow::Result<T> {
+    serde_json::from_slice(body).with_context(|| format!("cannot decode the response of {path}"))
+}
+
+fn decode_error(status: StatusCode, body: &[u8]) -> ResponseError {
+    let error = serde_json::from_slice(body).unwrap_or_else(|_| ResponseError {
+        status: 0,
+        code: "unknown".to_owned(),
+        error: String::from_utf8_lossy(body).chars().take(200).collect(),
+    });
+    ResponseError { status: status.as_u16(), ..error }
+}

@@ -1,0 +1,54 @@
+//! The route table. `docs/openapi.yaml` must list the same routes, which a test checks.
+
+mod namespaces;
+mod operations;
+mod query;
+mod write;
+
+use axum::http::{Method, Uri};
+use axum::routing::{get, post};
+use axum::{Router, middleware};
+
+use super::telemetry::observe_request;
+use super::{ApiError, ApiState, Code, WriteAccess};
+
+/// Returns the router of a node.
+pub fn create_router(state: ApiState) -> Router {
+    Router::new()
+        .route("/v2/namespaces/{namespace}", post(write::write_rows).delete(namespaces::delete_namespace))
+        .route("/v2/namespaces/{namespace}/query", post(query::query_namespace))
+        .route("/v2/namespaces/{namespace}/metadata", get(namespaces::get_metadata))
+        .route("/v1/namespaces", get(namespaces::list_namespaces))
+        .route(
+            "/v1/namespaces/{namespace}/metadata",
+            get(namespaces::get_metadata).patch(refuse_metadata_update),
+        )
+        .route("/v1/namespaces/{namespace}/schema", get(namespaces::get_schema).post(write::update_schema))
+        .route("/v1/namespaces/{namespace}/versions", get(namespaces::list_versions))
+        .route("/v1/namespaces/{namespace}/hint_cache_warm", get(namespaces::warm_namespace))
+        .route("/v1/namespaces/{namespace}/_debug/recall", post(query::measure_recall))
+        .route("/v1/status", get(operations::get_status))
+        .route("/healthz", get(operations::check_health))
+        .route("/readyz", get(operations::check_readiness))
+        .route("/metrics", get(operations::render_metrics))
+        .fallback(refuse_route)
+        .method_not_allowed_fallback(refuse_method)
+        .layer(middleware::from_fn(observe_request))
+        .with_state(state)
+}
+
+async fn refuse_metadata_update(_: WriteAccess) -> ApiError {
+    ApiError::unsupported("updating metadata (read_only, pinning) is not supported")
+}
+
+async fn refuse_route(uri: Uri) -> ApiError {
+    // An SDK would report a 404 from one of its other routes as a missing namespace.
+    if uri.path().starts_with("/v2/namespaces/") {
+        return ApiError::unsupported(format!("the route {} is not supported", uri.path()));
+    }
+    ApiError::new(Code::RouteNotFound, format!("there is no route {}", uri.path()))
+}
+
+async fn refuse_method(method: Method, uri: Uri) -> ApiError {
+    ApiError::new(Code::MethodNotAllowed, format!("the route {} does not accept {method}", uri.path()))
+}

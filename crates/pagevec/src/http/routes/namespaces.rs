@@ -1,0 +1,150 @@
+//! Routes that list, describe, warm and delete namespaces.
+
+use std::time::{Duration, UNIX_EPOCH};
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use pagevec_index::format_metric;
+use pagevec_node::{NamespaceDescription, NamespacePage, Node};
+use serde::Deserialize;
+use serde_json::{Value as JsonValue, json};
+
+use crate::http::auth::Principal;
+use crate::http::{ApiError, ApiState, Authenticated, ReadAccess, WriteAccess};
+use crate::wire::check_row_count;
+
+const MAX_PAGE_SIZE: usize = 1000;
+const DEFAULT_PAGE_SIZE: i64 = 100;
+
+/// The query string of the routes that list namespaces.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct PageParameters {
+    #[serde(default)]
+    prefix: String,
+    cursor: Option<String>,
+    page_size: Option<i64>,
+}
+
+/// Returns one page of the namespaces that `principal` covers.
+pub async fn list_covered_namespaces(
+    node: &Node,
+    principal: &Principal,
+    parameters: Result<Query<PageParameters>, QueryRejection>,
+) -> Result<NamespacePage, ApiError> {
+    let Query(parameters) = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
+    let page_size =
+        check_row_count("page_size", parameters.page_size.unwrap_or(DEFAULT_PAGE_SIZE), MAX_PAGE_SIZE)?;
+    let cursor = parameters.cursor.filter(|cursor| !cursor.is_empty());
+    let mut names = Vec::new();
+    // The prefixes are sorted and disjoint, so their listings concatenate in name order.
+    for prefix in principal.intersect_prefix(&parameters.prefix) {
+        if names.len() == page_size {
+            return Ok(NamespacePage { next_cursor: names.last().cloned(), names });
+        }
+        let page = node.list_namespaces(&prefix, cursor.as_deref(), page_size - names.len()).await?;
+        names.extend(page.names);
+        if page.next_cursor.is_some() {
+            return Ok(NamespacePage { names, next_cursor: page.next_cursor });
+        }
+    }
+    Ok(NamespacePage { names, next_cursor: None })
+}
+
+pub async fn list_namespaces(
+    State(state): State<ApiState>,
+    Authenticated(principal): Authenticated,
+    parameters: Result<Query<PageParameters>, QueryRejection>,
+) -> Result<Json<JsonValue>, ApiError> {
+    let page = list_covered_namespaces(&state.node, &principal, parameters).await?;
+    let mut body =
+        json!({"namespaces": page.names.iter().map(|name| json!({"id": name})).collect::<Vec<_>>()});
+    if let Some(cursor) = page.next_cursor {
+        body["next_cursor"] = cursor.into();
+    }
+    Ok(Json(body))
+}
+
+fn format_time(unix_ms: u64) -> String {
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(unix_ms)).to_string()
+}
+
+/// Widens an `f32` through its shortest decimal form, so that 0.97 is not printed as 0.9700000286.
+pub fn widen_recall(recall: f32) -> f64 {
+    recall.to_string().parse().unwrap_or(recall.into())
+}
+
+pub async fn get_metadata(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+) -> Result<Json<JsonValue>, ApiError> {
+    let description = state.node.describe_namespace(&namespace).await?;
+    let NamespaceDescription { unindexed_bytes, unindexed_row_count, .. } = description;
+    let index = match unindexed_bytes {
+        0 => json!({"status": "up-to-date"}),
+        _ => {
+            json!({"status": "updating", "unindexed_bytes": unindexed_bytes, "unindexed_rows": unindexed_row_count})
+        }
+    };
+    Ok(Json(json!({
+        "approx_logical_bytes": description.approximate_logical_bytes,
+        "approx_row_count": description.approximate_row_count,
+        "created_at": format_time(description.created_at_ms),
+        "updated_at": format_time(description.updated_at_ms),
+        "schema": description.schema.to_json(),
+        "distance_metric": format_metric(description.schema.metric),
+        "encryption": {"mode": "default"},
+        "index": index,
+        "index_version": description.version,
+        "run_count": description.run_count,
+        "is_settled": description.is_settled,
+    })))
+}
+
+pub async fn get_schema(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+) -> Result<Json<JsonValue>, ApiError> {
+    Ok(Json(state.node.describe_namespace(&namespace).await?.schema.to_json()))
+}
+
+pub async fn list_versions(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+) -> Result<Json<JsonValue>, ApiError> {
+    let description = state.node.describe_namespace(&namespace).await?;
+    let versions = description.publications.iter().map(|publication| {
+        json!({
+            "index_version": publication.version,
+            "published_at": format_time(publication.time_ms),
+            "kind": publication.kind,
+            "recall": widen_recall(publication.recall),
+            "probe_count": publication.probe_count,
+            "effort": publication.effort,
+            "run_count": publication.run_count,
+            "row_count": publication.row_count,
+        })
+    });
+    Ok(Json(json!({"index_version": description.version, "versions": versions.collect::<Vec<_>>()})))
+}
+
+pub async fn warm_namespace(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+) -> Result<(StatusCode, Json<JsonValue>), ApiError> {
+    state.node.warm_namespace(&namespace).await?;
+    Ok((
+        StatusCode::ACCEPTED,
+        Json(json!({"status": "ACCEPTED", "message": "the namespace is being loaded"})),
+    ))
+}
+
+pub async fn delete_namespace(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+) -> Result<Json<JsonValue>, ApiError> {
+    state.node.delete_namespace(&namespace).await?;
+    Ok(Json(json!({"status": "OK"})))
+}

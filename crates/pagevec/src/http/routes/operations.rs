@@ -1,0 +1,83 @@
+//! Routes for probes, monitoring and operators.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use futures::{StreamExt, TryStreamExt};
+use pagevec_node::{ErrorCode, Node};
+use serde_json::{Value as JsonValue, json};
+
+use super::namespaces::{PageParameters, list_covered_namespaces, widen_recall};
+use crate::http::{ApiError, ApiState, Authenticated, Code};
+use crate::wire::{MemberStatus, NamespaceStatus, Status};
+
+const DESCRIBE_CONCURRENCY: usize = 32;
+
+pub async fn check_health() -> Json<JsonValue> {
+    Json(json!({"status": "OK"}))
+}
+
+pub async fn check_readiness(State(state): State<ApiState>) -> Result<Json<JsonValue>, ApiError> {
+    if state.stopping.is_cancelled() {
+        return Err(ApiError::new(Code::NotReady, "the node is shutting down"));
+    }
+    if !state.node.is_ready() {
+        return Err(ApiError::new(Code::NotReady, "the node is loading its share of the index"));
+    }
+    Ok(Json(json!({"status": "OK"})))
+}
+
+pub async fn render_metrics(
+    State(state): State<ApiState>,
+    Authenticated(principal): Authenticated,
+) -> Result<impl IntoResponse, ApiError> {
+    // Labels name namespaces.
+    principal.require_all_namespaces()?;
+    Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], state.metrics.render()))
+}
+
+pub async fn get_status(
+    State(state): State<ApiState>,
+    Authenticated(principal): Authenticated,
+    parameters: Result<Query<PageParameters>, QueryRejection>,
+) -> Result<Json<Status>, ApiError> {
+    principal.require_all_namespaces()?;
+    let node = &state.node;
+    let page = list_covered_namespaces(node, &principal, parameters).await?;
+    let namespaces: Vec<_> = futures::stream::iter(page.names)
+        .map(|name| get_namespace_status(node, name))
+        .buffered(DESCRIBE_CONCURRENCY)
+        .try_collect()
+        .await?;
+    Ok(Json(Status {
+        version: env!("CARGO_PKG_VERSION").to_owned(),
+        index_memory_bytes: node.get_index_memory_bytes(),
+        members: node.list_members().iter().map(MemberStatus::from).collect(),
+        namespaces: namespaces.into_iter().flatten().collect(),
+        next_cursor: page.next_cursor,
+    }))
+}
+
+/// Returns `None` if the namespace has been deleted since it was listed.
+async fn get_namespace_status(node: &Arc<Node>, name: String) -> Result<Option<NamespaceStatus>, ApiError> {
+    let description = match node.describe_namespace(&name).await {
+        Err(error) if error.code == ErrorCode::NamespaceNotFound => return Ok(None),
+        result => result?,
+    };
+    Ok(Some(NamespaceStatus {
+        committer: description.committer_address,
+        id: name,
+        index_version: description.version,
+        dimension: description.schema.dimension,
+        approx_row_count: description.approximate_row_count,
+        unindexed_rows: description.unindexed_row_count,
+        unindexed_bytes: description.unindexed_bytes,
+        run_count: description.run_count,
+        is_settled: description.is_settled,
+        recall: description.publications.last().map(|publication| widen_recall(publication.recall)),
+    }))
+}

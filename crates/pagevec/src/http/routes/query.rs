@@ -1,0 +1,113 @@
+//! Routes that search a namespace.
+
+use std::time::Instant;
+
+use axum::extract::{Request, State};
+use axum::response::Response;
+use pagevec_index::format_metric;
+use pagevec_node::{QueryStatistics, RecallSample};
+use serde::Serialize;
+
+use crate::http::response::ResponseEncoder;
+use crate::http::{ApiError, ApiState, ReadAccess};
+use crate::wire::{
+    Operation, ParsedRecall, Projection, QueryResponse, QueryResult, ResultRow, WireRows, parse_query,
+    parse_recall,
+};
+
+pub async fn query_namespace(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let start_time = Instant::now();
+    let encoder = ResponseEncoder::new(request.headers());
+    let body = state.read_body(request).await?;
+    // Taken after the body has arrived, so that a stalled client holds no permit.
+    let _permit = state.node.admit_query()?;
+    let (query, _reservation) = body.parse(parse_query).await?;
+    if let Some(expected) = query.expected_metric {
+        let actual = state.node.describe_namespace(&namespace).await?.schema.metric;
+        if actual != expected {
+            let (expected, actual) = (format_metric(expected), format_metric(actual));
+            return Err(ApiError::invalid(format!(
+                "distance_metric is {expected}, but the namespace uses {actual}"
+            )));
+        }
+    }
+
+    let execution_start_time = Instant::now();
+    let (version, result, statistics) = match query.operation {
+        Operation::Search(search) => {
+            let outcome = state.node.query(&namespace, search).await?;
+            let rows = project_rows(outcome.hits, query.offset, query.projection);
+            (outcome.version, QueryResult::Rows(rows), outcome.statistics)
+        }
+        Operation::Lookup(lookup) => {
+            let outcome = state.node.lookup(&namespace, lookup).await?;
+            let rows = project_rows(outcome.rows, query.offset, query.projection);
+            (outcome.version, QueryResult::Rows(rows), outcome.statistics)
+        }
+        Operation::Count { filter, labels } => {
+            let outcome = state.node.count(&namespace, filter).await?;
+            let counts = labels.into_iter().map(|label| (label, outcome.count)).collect();
+            (outcome.version, QueryResult::Aggregations(counts), QueryStatistics::default())
+        }
+    };
+    let response =
+        QueryResponse::new(result, version, statistics, execution_start_time.elapsed(), start_time.elapsed());
+    let data_bytes = response.get_logical_bytes();
+    encoder.encode_response(&state.codec_pool, response, data_bytes, Some(version)).await
+}
+
+fn project_rows(rows: Vec<impl Into<ResultRow>>, offset: usize, projection: Projection) -> WireRows {
+    WireRows { rows: rows.into_iter().skip(offset).map(Into::into).collect(), projection }
+}
+
+#[derive(Serialize)]
+struct RecallResponse {
+    avg_recall: f64,
+    avg_ann_count: f64,
+    avg_exhaustive_count: f64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    ground_truth: Option<Vec<GroundTruth>>,
+}
+
+#[derive(Serialize)]
+struct GroundTruth {
+    query_vector: Vec<f32>,
+    nearest_neighbors: WireRows,
+}
+
+pub async fn measure_recall(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let encoder = ResponseEncoder::new(request.headers());
+    let body = state.read_body(request).await?;
+    let _permit = state.node.admit_query()?;
+    let (recall, _reservation) = body.parse(parse_recall).await?;
+    let ParsedRecall { vector, query_count, top_k, filter, includes_ground_truth } = recall;
+    let samples = state.node.measure_recall(&namespace, vector, query_count, top_k, filter).await?;
+
+    let compute_mean = |get_value: fn(&RecallSample) -> f64| {
+        (!samples.is_empty()).then(|| samples.iter().map(get_value).sum::<f64>() / samples.len() as f64)
+    };
+    let mut response = RecallResponse {
+        avg_recall: compute_mean(|sample| sample.recall).unwrap_or(1.0),
+        avg_ann_count: compute_mean(|sample| sample.approximate_hits.len() as f64).unwrap_or(0.0),
+        avg_exhaustive_count: compute_mean(|sample| sample.exact_hits.len() as f64).unwrap_or(0.0),
+        ground_truth: None,
+    };
+    let mut data_bytes = 0;
+    if includes_ground_truth {
+        let convert_sample = |sample: RecallSample| {
+            let nearest_neighbors = project_rows(sample.exact_hits, 0, Projection::default());
+            data_bytes += size_of_val(sample.vector.as_slice()) + nearest_neighbors.compute_logical_bytes();
+            GroundTruth { query_vector: sample.vector, nearest_neighbors }
+        };
+        response.ground_truth = Some(samples.into_iter().map(convert_sample).collect());
+    }
+    encoder.encode_response(&state.codec_pool, response, data_bytes, None).await
+}

@@ -1,0 +1,100 @@
+//! Routes that commit a write.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use axum::Json;
+use axum::extract::{Request, State};
+use axum::response::Response;
+use pagevec_index::{RowId, SchemaUpdate, WriteRequest};
+use pagevec_node::{ErrorCode, Node, WriteOutcome};
+use serde_json::{Value as JsonValue, json};
+
+use crate::http::response::ResponseEncoder;
+use crate::http::{ApiError, ApiState, WriteAccess};
+use crate::wire::{ExactJson, parse_json, parse_write};
+
+/// With the write timeout, this stays below the 60 s after which the SDKs repeat a request.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(25);
+const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+pub async fn write_rows(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+    request: Request,
+) -> Result<Response, ApiError> {
+    let start_time = Instant::now();
+    let encoder = ResponseEncoder::new(request.headers());
+    let (write, _reservation) = state.read_body(request).await?.parse(parse_write).await?;
+    if write.requires_existing_namespace {
+        state.node.describe_namespace(&namespace).await?;
+    }
+    let WriteRequest { upserts, deletes, .. } = &write.request;
+    let written_bytes = size_of_val(upserts.vectors.as_slice())
+        + (upserts.len() + deletes.len()) * size_of::<u64>()
+        + upserts.attributes.iter().map(|attributes| attributes.logical_bytes()).sum::<usize>();
+    let listed_ids = write.returns_affected_ids.then(|| (upserts.ids.clone(), deletes.clone()));
+
+    let outcome = if write.waits_for_backlog {
+        write_after_backlog(&state.node, &namespace, write.request).await?
+    } else {
+        state.node.write(&namespace, write.request).await?
+    };
+
+    let mut body = json!({
+        "status": "OK",
+        "message": "the write is committed",
+        "index_version": outcome.version,
+        "rows_affected": outcome.upserted_count + outcome.deleted_count,
+        "billing": {"billable_logical_bytes_written": written_bytes},
+        "performance": {"server_total_ms": start_time.elapsed().as_millis() as u64 + 1},
+    });
+    for (name, count) in [("rows_upserted", outcome.upserted_count), ("rows_deleted", outcome.deleted_count)]
+    {
+        if count > 0 {
+            body[name] = count.into();
+        }
+    }
+    let mut id_bytes = 0;
+    if let Some((upserted_ids, mut deleted_ids)) = listed_ids {
+        deleted_ids.extend(outcome.matched_ids.into_iter().flatten());
+        deleted_ids.sort_unstable();
+        deleted_ids.dedup();
+        for (name, ids) in [("upserted_ids", upserted_ids), ("deleted_ids", deleted_ids)] {
+            id_bytes += size_of_val(ids.as_slice());
+            if !ids.is_empty() {
+                body[name] = ids.iter().map(RowId::to_json).collect();
+            }
+        }
+    }
+    encoder.encode_response(&state.codec_pool, body, id_bytes, Some(outcome.version)).await
+}
+
+/// Repeats a write while the log is full. A write refused for that reason has had no effect.
+async fn write_after_backlog(
+    node: &Arc<Node>,
+    namespace: &str,
+    request: WriteRequest,
+) -> pagevec_node::Result<WriteOutcome> {
+    let deadline = Instant::now() + BACKLOG_TIMEOUT;
+    loop {
+        match node.write(namespace, request.clone()).await {
+            Err(error) if error.code == ErrorCode::WriteBacklog && Instant::now() < deadline => {
+                tokio::time::sleep(BACKLOG_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+pub async fn update_schema(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+    request: Request,
+) -> Result<Json<JsonValue>, ApiError> {
+    let parse_schema = |bytes: &[u8]| Ok(SchemaUpdate::from_json(&parse_json::<ExactJson>(bytes)?.0)?);
+    let (schema, _reservation) = state.read_body(request).await?.parse(parse_schema).await?;
+    state.node.describe_namespace(&namespace).await?;
+    state.node.write(&namespace, WriteRequest { schema, ..WriteRequest::default() }).await?;
+    Ok(Json(state.node.describe_namespace(&namespace).await?.schema.to_json()))
+}

@@ -1,0 +1,163 @@
+//! The accept loop: connection limits, TLS and graceful shutdown.
+
+use std::net::SocketAddr;
+use std::path::Path;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use anyhow::Context as _;
+use axum::Router;
+use bytes::Bytes;
+use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::service::Service;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
+use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
+use tokio_rustls::rustls::{ServerConfig, crypto};
+
+const LISTEN_BACKLOG: u32 = 4096;
+const MAX_CONNECTION_COUNT: usize = 32_768;
+const MAX_BUFFER_BYTES: usize = 256 << 10;
+/// Longer than the idle timeouts of common clients and load balancers, so that they close first.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Binds `address` with a backlog that absorbs connection bursts.
+pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+/// Loads a PEM certificate chain and its private key.
+pub fn load_tls_acceptor(certificate_path: &Path, key_path: &Path) -> anyhow::Result<TlsAcceptor> {
+    let chain = CertificateDer::pem_file_iter(certificate_path)
+        .and_then(Iterator::collect)
+        .with_context(|| format!("cannot read the TLS certificate {}", certificate_path.display()))?;
+    let key = PrivateKeyDer::from_pem_file(key_path)
+        .with_context(|| format!("cannot read the TLS key {}", key_path.display()))?;
+    let config = ServerConfig::builder_with_provider(Arc::new(crypto::aws_lc_rs::default_provider()))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)
+        .with_context(|| {
+            format!("{} and {} are not a valid pair", certificate_path.display(), key_path.display())
+        })?;
+    Ok(TlsAcceptor::from(Arc::new(config)))
+}
+
+/// Serves `router` until `stop` completes, then waits up to `drain_timeout` for the requests in progress.
+pub async fn serve_connections(
+    listener: TcpListener,
+    tls: Option<TlsAcceptor>,
+    router: Router,
+    stop: impl Future<Output = ()>,
+    drain_timeout: Duration,
+) {
+    let connections = GracefulShutdown::new();
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let accept = async {
+        while let Ok(permit) = permits.clone().acquire_owned().await {
+            let stream = match listener
+                .accept()
+                .await
+                .and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream))
+            {
+                Ok(stream) => stream,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    continue;
+                }
+            };
+            let (tls, router, watcher) = (tls.clone(), router.clone(), connections.watcher());
+            tokio::spawn(async move {
+                let _permit = permit;
+                let Some(tls) = tls else { return serve_connection(stream, router, watcher).await };
+                match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream))
+                    .await
+                    .unwrap_or_else(|error| Err(error.into()))
+                {
+                    Ok(stream) => serve_connection(stream, router, watcher).await,
+                    Err(error) => tracing::debug!(%error, "TLS handshake failed"),
+                }
+            });
+        }
+    };
+    tokio::select! {
+        () = accept => {}
+        () = stop => {}
+    }
+    drop(listener);
+    if timeout(drain_timeout, connections.shutdown()).await.is_err() {
+        tracing::warn!(?drain_timeout, "closing connections with requests still in progress");
+    }
+}
+
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    router: Router,
+    watcher: Watcher,
+) {
+    let router = TowerToHyperService::new(router);
+    let service = hyper::service::service_fn(move |request: hyper::Request<Incoming>| {
+        router.call(request.map(|body| DiscardOnDrop(Some(body))))
+    });
+    let connection = hyper::server::conn::http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
+        .serve_connection(TokioIo::new(stream), service);
+    if let Err(error) = watcher.watch(connection).await {
+        tracing::debug!(%error, "connection ended with an error");
+    }
+}
+
+/// A request body whose unread remainder is received and discarded. Without it, refusing a request
+/// early would reset the connection: the client could miss the status, and overload would cause reconnects.
+struct DiscardOnDrop(Option<Incoming>);
+
+impl Body for DiscardOnDrop {
+    type Data = Bytes;
+    type Error = hyper::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
+        let Some(body) = &mut self.0 else { return Poll::Ready(None) };
+        let frame = ready!(Pin::new(body).poll_frame(context));
+        if !matches!(frame, Some(Ok(_))) {
+            self.0 = None;
+        }
+        Poll::Ready(frame)
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.as_ref().map_or_else(|| SizeHint::with_exact(0), Body::size_hint)
+    }
+}
+
+impl Drop for DiscardOnDrop {
+    fn drop(&mut self) {
+        if let Some(mut body) = self.0.take().filter(|body| !body.is_end_stream()) {
+            tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
+                while let Some(Ok(_)) =
+                    std::future::poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await
+                {
+                }
+            }));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Request ids, request logs and HTTP metrics.
+
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
+
+use axum::extract::{MatchedPath, Request};
+use axum::http::{HeaderName, HeaderValue, Method};
+use axum::middleware::Next;
+use axum::response::Response;
+use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use tracing::Instrument;
+
+use super::ApiError;
+
+const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
+const MAX_REQUEST_ID_LENGTH: usize = 128;
+/// Failures are logged at most this often, so that logging cannot add to an overload.
+const FAILURE_LOG_INTERVAL_MS: u64 = 20;
+const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
+const DURATION_BUCKETS: [f64; 17] =
+    [0.001, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.2, 0.3, 0.5, 1.0, 2.5, 10.0, 60.0, 600.0];
+
+/// Installs the process-wide metrics recorder. Call it before the node starts, which registers its metrics.
+pub fn install_metrics_recorder() -> anyhow::Result<PrometheusHandle> {
+    let handle = PrometheusBuilder::new()
+        .set_buckets_for_metric(Matcher::Suffix("_seconds".to_owned()), &DURATION_BUCKETS)?
+        .install_recorder()?;
+    metrics::describe_counter!(
+        "pagevec_http_requests_total",
+        "HTTP requests by route, status and error code"
+    );
+    metrics::describe_histogram!(
+        "pagevec_http_request_duration_seconds",
+        "Time from request head to response"
+    );
+    let upkeep_handle = handle.clone();
+    tokio::spawn(async move {
+        loop {
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
+            upkeep_handle.run_upkeep();
+        }
+    });
+    Ok(handle)
+}
+
+/// Middleware that gives each request an id and a log span, and records its outcome.
+pub async fn observe_request(request: Request, next: Next) -> Response {
+    let start_time = Instant::now();
+    let request_id = match request.headers().get(REQUEST_ID).map(HeaderValue::to_str) {
+        Some(Ok(id)) if (1..=MAX_REQUEST_ID_LENGTH).contains(&id.len()) => id.to_owned(),
+        _ => format!("{:016x}", rand::random::<u64>()),
+    };
+    // Labels come from fixed sets, never from the client's text.
+    let method = get_method_label(request.method());
+    let route = request.extensions().get::<MatchedPath>().map_or("unknown", MatchedPath::as_str).to_owned();
+    let span = tracing::info_span!(
+        "request",
+        request_id,
+        method,
+        path = request.uri().path(),
+        key = tracing::field::Empty
+    );
+    let mut response = next.run(request).instrument(span.clone()).await;
+
+    let duration = start_time.elapsed();
+    let duration_ms = duration.as_millis() as u64;
+    let status = response.status().as_u16();
+    let error = response.extensions_mut().remove::<ApiError>();
+    let code = error.as_ref().map_or("ok", |error| error.code.get_name());
+    match error {
+        Some(ApiError { message: error, .. }) if status == 500 || acquire_failure_log_slot() => {
+            if status >= 500 {
+                tracing::warn!(parent: &span, status, code, error, duration_ms, "request failed");
+            } else {
+                tracing::info!(parent: &span, status, code, error, duration_ms, "request refused");
+            }
+        }
+        _ => {
+            tracing::debug!(target: "pagevec::access", parent: &span, status, code, duration_ms, "request served")
+        }
+    }
+    metrics::histogram!("pagevec_http_request_duration_seconds", "method" => method, "route" => route.clone())
+        .record(duration);
+    metrics::counter!(
+        "pagevec_http_requests_total",
+        "method" => method, "route" => route, "status" => status.to_string(), "code" => code
+    )
+    .increment(1);
+    if let Ok(value) = HeaderValue::try_from(request_id) {
+        response.headers_mut().insert(REQUEST_ID, value);
+    }
+    response
+}
+
+fn get_method_label(method: &Method) -> &'static str {
+    ["POST", "GET", "PUT", "DELETE", "HEAD", "PATCH"]
+        .into_iter()
+        .find(|name| method == name)
+        .unwrap_or("OTHER")
+}
+
+/// A leaky bucket that allows a burst of one second's worth of log lines.
+fn acquire_failure_log_slot() -> bool {
+    static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+    static NEXT_SLOT_MS: AtomicU64 = AtomicU64::new(0);
+    let now_ms = START_TIME.elapsed().as_millis() as u64;
+    NEXT_SLOT_MS
+        .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |slot_ms| {
+            (slot_ms < now_ms + 1000).then_some(slot_ms.max(now_ms) + FAILURE_LOG_INTERVAL_MS)
+        })
+        .is_ok()
+}

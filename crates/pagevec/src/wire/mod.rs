@@ -1,0 +1,20 @@
+//! The JSON bodies of the HTTP API. Nothing here performs I/O.
+
+mod json;
+mod query;
+mod recall;
+mod response;
+mod status;
+#[cfg(test)]
+mod tests;
+mod upserts;
+mod vector;
+mod write;
+
+pub use json::{ExactJson, parse_json};
+pub use query::{Operation, ParsedQuery, Projection, check_row_count, parse_filter, parse_query};
+pub use recall::{ParsedRecall, parse_recall};
+pub use response::{QueryResponse, QueryResult, ResultRow, WireRows};
+pub use status::{MemberStatus, NamespaceStatus, Status};
+pub use vector::WireVector;
+pub use write::{ParsedWrite, parse_write};

@@ -1,0 +1,60 @@
+//! The body of `GET /v1/status`, which the server writes and `pagevec status` reads.
+
+use pagevec_node::cluster::{Member, MemberState, Role};
+use serde::{Deserialize, Serialize};
+
+/// The cluster as one node sees it.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Status {
+    /// The release of the answering node.
+    pub version: String,
+    /// Index pages that the answering node holds in memory.
+    pub index_memory_bytes: u64,
+    pub members: Vec<MemberStatus>,
+    /// One page of the namespaces.
+    pub namespaces: Vec<NamespaceStatus>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub next_cursor: Option<String>,
+}
+
+/// One node.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub id: String,
+    pub role: Role,
+    pub state: MemberState,
+    pub http_address: String,
+    pub rpc_address: String,
+    pub memory_bytes: u64,
+}
+
+impl From<&Member> for MemberStatus {
+    fn from(member: &Member) -> Self {
+        Self {
+            id: member.id.to_string(),
+            role: member.role,
+            state: member.state,
+            http_address: member.http_address.to_string(),
+            rpc_address: member.rpc_address.to_string(),
+            memory_bytes: member.memory_bytes,
+        }
+    }
+}
+
+/// One namespace.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct NamespaceStatus {
+    pub id: String,
+    pub index_version: u64,
+    pub dimension: usize,
+    pub approx_row_count: u64,
+    pub unindexed_rows: u64,
+    pub unindexed_bytes: u64,
+    pub run_count: usize,
+    /// Whether indexing, compaction and garbage collection have nothing to do now.
+    pub is_settled: bool,
+    /// Recall@10 of the latest index publication.
+    pub recall: Option<f64>,
+    /// The HTTP address of the node that commits the namespace's writes.
+    pub committer: String,
+}
