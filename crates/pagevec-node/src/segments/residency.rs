@@ -70,8 +70,8 @@ impl Segments {
             return Ok(());
         }
         let (name, cache) = (&run_set.namespace.name, &self.loader.cache);
-        let mut members = self.cluster.watch_members();
         loop {
+            let members = self.cluster.members();
             let share = self.compute_share(run_set);
             let mut protected_keys =
                 scopeguard::guard(Vec::new(), |keys| self.demote_later(name, keys, CANDIDATE_LIFETIME));
@@ -88,7 +88,9 @@ impl Segments {
             tokio::select! {
                 biased;
                 result = self.load_share(&run_set.namespace, &share) => return result,
-                _ = members.changed() => self.visit_unowned(name, &std::mem::take(&mut *protected_keys), Self::demote),
+                () = self.cluster.wait_for_membership_change(&members) => {
+                    self.visit_unowned(name, &std::mem::take(&mut *protected_keys), Self::demote);
+                }
             }
         }
     }
