@@ -69,10 +69,12 @@ impl Node {
     ) -> Result<RowBatch> {
         let namespace = self.namespaces.open(name)?;
         let export = self.load_export(&namespace, job_id).await?;
-        let mut parts = (export.sources.iter().enumerate()).flat_map(|(source_index, source)| {
-            source.extents.iter().map(move |extent| (source_index, *extent))
-        });
-        let (source_index, extent) = parts.nth(part_index as usize).ok_or_else(|| {
+        let part = (export.sources.iter().enumerate())
+            .flat_map(|(source_index, source)| {
+                source.extents.iter().map(move |extent| (source_index, *extent))
+            })
+            .nth(part_index as usize);
+        let (source_index, extent) = part.ok_or_else(|| {
             Error::new(ErrorCode::InvalidInput, format!("export {job_id} has no part {part_index}"))
         })?;
         let source = Source { extents: vec![extent], ..export.sources[source_index].clone() };

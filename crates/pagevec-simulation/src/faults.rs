@@ -1,0 +1,102 @@
+//! Random faults.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::fleet::format_address;
+use crate::{Access, Simulation, StoreFaults};
+
+const DAY_MS: i64 = 24 * 3600 * 1000;
+/// Long enough for a node to be suspected, expire from the membership, and miss several publications.
+const MAX_FAULT_MS: u64 = 30_000;
+
+impl Simulation {
+    /// Injects one fault after another until `end`, and ends each one. Several of these loops overlap faults.
+    pub(crate) async fn inject_faults(self: Arc<Self>, end: Instant) {
+        while timeout_at(end, sleep(self.random.draw_duration(100..=5000))).await.is_ok() {
+            // A fault at a random time rarely falls between two particular requests, so half of them follow one.
+            let Ok(index) = timeout_at(end, self.choose_victim()).await else { return };
+            let duration = self.random.draw_duration(50..=MAX_FAULT_MS);
+            self.inject_fault(index, duration.min(end.duration_since(Instant::now()))).await;
+        }
+    }
+
+    async fn choose_victim(&self) -> usize {
+        if self.random.draw_bool(0.5) {
+            return self.choose_node();
+        }
+        let target =
+            self.random.choose(&[Access::Swap, Access::Swap, Access::Put, Access::List, Access::Delete]);
+        self.intercept(move |_, access, key| access == target && !key.starts_with("nodes")).await.node
+    }
+
+    async fn inject_fault(self: &Arc<Self>, index: usize, duration: Duration) {
+        match self.random.draw_integer(0..=9) {
+            0 | 1 => {
+                self.count_event("fault: crash");
+                self.kill_node(index);
+                sleep(duration).await;
+                self.restart_node(index);
+            }
+            2..=4 => {
+                self.count_event("fault: pause");
+                self.pause_node(index);
+                sleep(duration).await;
+                match self.random.draw_bool(0.8) {
+                    true => self.resume_node(index),
+                    // To its peers this is a power loss: silence first, and a new process later.
+                    false => self.restart_node(index),
+                }
+            }
+            5 | 6 => {
+                self.count_event("fault: partition");
+                match self.random.draw_bool(0.5) {
+                    true => self.isolate_node(index),
+                    false => {
+                        self.network.block_link(&format_address(index), &format_address(self.choose_node()))
+                    }
+                }
+                sleep(duration).await;
+                self.heal_network();
+            }
+            7 => {
+                self.count_event("fault: clock jump");
+                let jump_ms = self.random.choose(&[60_000, 100 * DAY_MS]) * self.random.choose(&[-1, 1]);
+                self.set_clock_skew(index, jump_ms);
+                sleep(duration).await;
+                self.set_clock_skew(index, 0);
+            }
+            8 => {
+                self.count_event("fault: store unreachable");
+                self.bucket.faults.lock().disconnected_node = Some(index);
+                sleep(duration).await;
+                self.bucket.faults.lock().disconnected_node = None;
+            }
+            _ => {
+                self.count_event("fault: late swap");
+                let swap = self.intercept(|_, access, _| access == Access::Swap);
+                if let Ok(mut swap) = tokio::time::timeout(duration, swap).await {
+                    swap.fail_response();
+                    sleep(duration / 4).await;
+                    swap.resume();
+                }
+            }
+        }
+    }
+
+    /// Enables a random subset of the store's faults, since all of them at once would leave little progress.
+    pub(crate) fn draw_store_faults(&self) -> StoreFaults {
+        let draw_rate = || self.random.choose(&[0.0, 0.0, 0.01, 0.1]);
+        StoreFaults {
+            error_rate: draw_rate(),
+            throttle_rate: draw_rate(),
+            applied_error_rate: draw_rate(),
+            late_effect_rate: draw_rate(),
+            delay_rate: draw_rate() / 4.0,
+            corruption_rate: draw_rate() / 2.0,
+            disconnected_node: None,
+        }
+    }
+}

@@ -1,0 +1,170 @@
+//! The simulated processes: starting, killing, pausing and calling them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_node::{Error, ErrorCode, IndexerConfig, Limits, Node, NodeConfig, Result, Role};
+use pagevec_storage::{Environment, ProcessState, Store};
+use tokio::sync::oneshot;
+use tokio::time::sleep;
+
+use crate::Simulation;
+use crate::object_store::BucketClient;
+
+const MEMORY_BYTES: u64 = 64 << 20;
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// The nodes of a simulation and their settings.
+#[derive(Clone, Debug)]
+pub struct Topology {
+    /// The role of each node.
+    pub roles: Vec<Role>,
+    /// Settings of the indexers.
+    pub indexer: IndexerConfig,
+    /// Bounds on requests.
+    pub limits: Limits,
+    /// Capacity of each node's page cache.
+    pub page_cache_bytes: u64,
+    /// Capacity of each node's block cache.
+    pub block_cache_bytes: u64,
+    /// Replicas per segment.
+    pub replica_count: usize,
+}
+
+impl Default for Topology {
+    /// Three query nodes and two indexers, with thresholds that tens of rows reach, and no GC grace period.
+    fn default() -> Self {
+        Self {
+            roles: vec![Role::Query, Role::Query, Role::Query, Role::Indexer, Role::Indexer],
+            indexer: IndexerConfig {
+                max_run_row_count: 48,
+                min_segment_row_count: 16,
+                max_probe_count: 4,
+                max_pending_delete_count: 2,
+                flush_interval: Duration::from_secs(1),
+                gc_grace: Duration::ZERO,
+                ..IndexerConfig::default()
+            },
+            limits: Limits::default(),
+            page_cache_bytes: MEMORY_BYTES,
+            block_cache_bytes: 0,
+            replica_count: 2,
+        }
+    }
+}
+
+/// One incarnation of a node.
+pub struct Process {
+    pub environment: Environment,
+    /// The virtual time of its start, which is the clock offset that makes its wall clock correct.
+    start_ms: i64,
+    /// `None` until it has started, and after it is killed.
+    pub node: Option<Arc<Node>>,
+}
+
+pub fn format_address(index: usize) -> String {
+    format!("node-{index}:1")
+}
+
+impl Simulation {
+    /// Starts node `index` with empty caches, after killing its previous process.
+    pub fn restart_node(self: &Arc<Self>, index: usize) {
+        self.kill_node(index);
+        let environment = Environment::simulated(self.random.draw_seed());
+        let start_ms = self.bucket.get_elapsed_time().as_millis() as i64;
+        environment.set_clock_offset_ms(start_ms);
+        self.processes
+            .lock()
+            .insert(index, Process { environment: environment.clone(), start_ms, node: None });
+        tokio::spawn(environment.bind_task(self.clone().start_until_success(index, environment.clone())));
+    }
+
+    async fn start_until_success(self: Arc<Self>, index: usize, environment: Environment) {
+        let (topology, address) = (&self.topology, format_address(index));
+        let mut config = NodeConfig::new(topology.roles[index], MEMORY_BYTES, address.clone());
+        (config.indexer, config.limits) = (topology.indexer.clone(), topology.limits.clone());
+        config.segments.memory_bytes = topology.page_cache_bytes;
+        config.segments.replica_count = topology.replica_count;
+        let node = loop {
+            let client = Arc::new(BucketClient { bucket: self.bucket.clone(), node: index });
+            let store = Store::with_block_cache(client, topology.block_cache_bytes, environment.clone());
+            match Node::start(config.clone(), store, environment.clone(), self.network.bind(&address)).await {
+                Ok(node) => break node,
+                Err(error) => tracing::debug!(index, %error, "the node failed to start"),
+            }
+            sleep(RESTART_DELAY).await;
+        };
+        self.processes.lock().get_mut(&index).expect("a killed process does not run").node = Some(node);
+    }
+
+    /// Kills the process of node `index`. Its peers see their connections close.
+    pub fn kill_node(&self, index: usize) {
+        let Some(process) = self.processes.lock().remove(&index) else { return };
+        tracing::debug!(index, "killing the node");
+        process.environment.set_process_state(ProcessState::Killed);
+        self.network.unbind(&format_address(index));
+        // The handlers refer to the node, so its memory is freed only after they are dropped.
+        process.node.inspect(|node| node.stop());
+    }
+
+    /// Stops the tasks of node `index` while time passes, as SIGSTOP does.
+    pub fn pause_node(&self, index: usize) {
+        self.set_process_state(index, ProcessState::Paused);
+    }
+
+    /// Continues the tasks of node `index`.
+    pub fn resume_node(&self, index: usize) {
+        self.set_process_state(index, ProcessState::Running);
+    }
+
+    fn set_process_state(&self, index: usize, state: ProcessState) {
+        tracing::debug!(index, ?state, "changing the process state");
+        self.processes.lock().get(&index).inspect(|process| process.environment.set_process_state(state));
+    }
+
+    /// Sets the wall clock of node `index` to `skew_ms` beyond the true time.
+    pub fn set_clock_skew(&self, index: usize, skew_ms: i64) {
+        tracing::debug!(index, skew_ms, "setting the clock skew");
+        if let Some(process) = self.processes.lock().get(&index) {
+            process.environment.set_clock_offset_ms(process.start_ms + skew_ms);
+        }
+    }
+
+    /// Holds back all traffic between node `index` and the other nodes.
+    pub fn isolate_node(&self, index: usize) {
+        tracing::debug!(index, "isolating the node");
+        self.network.isolate(&format_address(index));
+    }
+
+    /// Ends every partition.
+    pub fn heal_network(&self) {
+        self.network.heal();
+    }
+
+    pub(crate) fn get_node(&self, index: usize) -> Option<Arc<Node>> {
+        self.processes.lock().get(&index)?.node.clone()
+    }
+
+    /// Runs `operation` as a task of node `index`. If the node is killed meanwhile, the outcome is unknown.
+    pub async fn call_node<T, F>(&self, index: usize, operation: impl FnOnce(Arc<Node>) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let node =
+            self.get_node(index).ok_or(Error::new(ErrorCode::NodeUnreachable, "connection refused"))?;
+        let (sender, receiver) = oneshot::channel();
+        let operation = operation(node);
+        let task = self.processes.lock()[&index].environment.bind_task(async move {
+            let _ = sender.send(operation.await);
+        });
+        tokio::spawn(task);
+        let result = receiver.await.unwrap_or(Err(Error::new(ErrorCode::OutcomeUnknown, "connection reset")));
+        if let Err(error) = &result {
+            assert_ne!(error.code, ErrorCode::Internal, "node {index} reported a defect: {error}");
+            tracing::debug!(index, %error, "a client request failed");
+            self.count_event(format!("error {:?}", error.code));
+        }
+        result
+    }
+}

@@ -1,0 +1,25 @@
+//! Runs real nodes on one thread in virtual time, under faults, and checks every answer against a model.
+//!
+//! [`run_seed`] runs a random workload. [`run_scenario`] runs a scripted one. `docs/testing.md` is the manual.
+
+mod bucket;
+mod faults;
+mod fleet;
+mod jobs;
+mod model;
+mod object_store;
+mod random;
+mod reads;
+mod runner;
+mod simulation;
+mod table;
+mod workload;
+mod writes;
+
+pub use bucket::{Access, Interception, StoreFaults};
+pub use fleet::Topology;
+pub use reads::Query;
+pub use runner::{Report, run_scenario};
+pub use simulation::Simulation;
+pub use table::{Row, Shape, Write};
+pub use workload::run_seed;

@@ -1,0 +1,234 @@
+//! The expected content of every version, and the invariants of the bucket.
+//!
+//! The model observes each head that the bucket accepts. From the stored data it takes only which requests a
+//! version committed, and in which order. It computes the rows from the requests as the clients sent them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagevec_catalog::{
+    ArtifactId, LogEntry, Receipts, format_part_key, get_epoch, parse_artifact_id, parse_head_key,
+};
+use pagevec_index::LogIndex;
+use pagevec_node::state::{Head, Manifest, get_log_index_extent};
+use pagevec_storage::unseal;
+
+use crate::table::{Shape, Table, Write, get_integer_id};
+
+/// Ids from here on are markers of requests, and never ids of rows.
+const FIRST_MARKER_ID: u64 = 1 << 40;
+const REQUIRED_RECALL: f32 = 0.95;
+
+/// What is known about a write.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fate {
+    Undecided,
+    /// The client was told that it took no effect.
+    Refused,
+    Committed {
+        version: u64,
+        matched_ids: Vec<u64>,
+    },
+}
+
+/// One version. `shape` is `None` while the namespace does not exist.
+#[derive(Clone, Default)]
+pub struct Version {
+    pub shape: Option<Shape>,
+    pub table: Arc<Table>,
+}
+
+#[derive(Default)]
+pub struct NamespaceModel {
+    pub head: Head,
+    /// Starts at version 1.
+    versions: Vec<Version>,
+    /// The artifacts that `head` references.
+    pub referenced_ids: BTreeSet<ArtifactId>,
+    /// The artifacts of which an object was deleted.
+    collected_ids: BTreeSet<ArtifactId>,
+    /// The rows that clients have sent, by job id.
+    pub imports: BTreeMap<u64, Table>,
+    /// The ids that each log entry upserts or deletes, by version.
+    logged_ids: BTreeMap<u64, Vec<u64>>,
+    /// Namespace deletions that were requested, and neither refused nor applied.
+    pub pending_deletion_count: i64,
+}
+
+impl NamespaceModel {
+    pub fn get_version(&self, version: u64) -> Version {
+        assert!(
+            version <= self.head.version,
+            "version {version} is newer than the head {}",
+            self.head.version
+        );
+        version.checked_sub(1).map_or_else(Version::default, |index| self.versions[index as usize].clone())
+    }
+
+    /// Returns whether some version from `first_version` on satisfies `predicate`.
+    pub fn has_version(&self, first_version: u64, predicate: impl Fn(&Version) -> bool) -> bool {
+        (first_version..=self.head.version).any(|version| predicate(&self.get_version(version)))
+    }
+}
+
+#[derive(Default)]
+pub struct Model {
+    pub namespaces: BTreeMap<String, NamespaceModel>,
+    /// Indexed by marker id, less `FIRST_MARKER_ID`.
+    writes: Vec<(Write, Fate)>,
+    /// How often each kind of event has happened.
+    pub event_counts: BTreeMap<String, u64>,
+}
+
+pub type Objects = BTreeMap<String, Bytes>;
+
+/// Returns the namespace and the artifact of a data object.
+pub fn parse_part_key(key: &str) -> Option<(&str, ArtifactId)> {
+    Some((key.split('/').nth(1)?.strip_prefix("n-")?, parse_artifact_id(key)?))
+}
+
+fn read_artifact<'a>(objects: &'a Objects, name: &str, id: ArtifactId) -> (String, &'a Bytes) {
+    let key = format_part_key(name, id, 0);
+    let bytes = objects.get(&key).unwrap_or_else(|| panic!("a new head references the missing object {key}"));
+    (key, bytes)
+}
+
+impl Model {
+    pub fn open_namespace(&mut self, name: &str) -> &mut NamespaceModel {
+        self.namespaces.entry(name.to_owned()).or_default()
+    }
+
+    pub fn count_event(&mut self, event: impl Into<String>) {
+        *self.event_counts.entry(event.into()).or_default() += 1;
+    }
+
+    /// Returns the marker id of the write.
+    pub fn register_write(&mut self, write: Write) -> u64 {
+        self.writes.push((write, Fate::Undecided));
+        FIRST_MARKER_ID + self.writes.len() as u64 - 1
+    }
+
+    pub fn get_fate(&mut self, marker_id: u64) -> &mut Fate {
+        &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize].1
+    }
+
+    /// Checks a PUT that is about to be applied to `objects`.
+    pub fn observe_put(&mut self, objects: &Objects, key: &str, bytes: &Bytes) {
+        if let Some(name) = parse_head_key(key) {
+            let (head, _): (Head, Receipts) = unseal(key, bytes).expect("a stored head is valid");
+            self.observe_head(objects, name, head);
+        } else if parse_part_key(key).is_some() {
+            assert!(
+                objects.get(key).is_none_or(|stored| stored == bytes),
+                "{key} was rewritten with other bytes"
+            );
+        }
+    }
+
+    /// Checks the deletion of an existing object.
+    pub fn observe_delete(&mut self, key: &str) {
+        assert!(parse_head_key(key).is_none(), "the head {key} was deleted");
+        if let Some((name, id)) = parse_part_key(key) {
+            let namespace = self.open_namespace(name);
+            let version = namespace.head.version;
+            assert!(
+                !namespace.referenced_ids.contains(&id),
+                "{key} was deleted, but version {version} needs it"
+            );
+            namespace.collected_ids.insert(id);
+            self.count_event("collected object");
+        }
+    }
+
+    fn observe_head(&mut self, objects: &Objects, name: &str, head: Head) {
+        let mut namespace = std::mem::take(self.open_namespace(name));
+        let version = head.version;
+        assert_eq!(version, namespace.head.version + 1, "the versions of {name} are not consecutive");
+        let mut next = namespace.get_version(version - 1);
+        let shape =
+            head.schema.as_ref().map(|schema| Shape { dimension: schema.dimension, metric: schema.metric });
+        match (std::mem::replace(&mut next.shape, shape), shape) {
+            (Some(_), None) => {
+                namespace.pending_deletion_count -= 1;
+                assert!(
+                    namespace.pending_deletion_count >= 0,
+                    "{name} was deleted at {version} without a request"
+                );
+                next.table = Arc::default();
+                self.count_event("namespace deletion");
+            }
+            (previous, _) => assert!(previous.is_none() || previous == shape, "the shape of {name} changed"),
+        }
+        if let Some(entry) = head.log.last().filter(|entry| get_epoch(entry.id) == version) {
+            let ids = self.apply_log_entry(objects, name, entry, Arc::make_mut(&mut next.table));
+            namespace.logged_ids.insert(version, ids);
+        }
+        if let Some((job_id, _)) = head.finished_imports.back().filter(|(_, end)| *end == version) {
+            // A write that follows the import's commit wins if it is still in the log, and otherwise loses.
+            let mut rows = namespace.imports.remove(job_id).expect("an import is published once");
+            for id in head.log.iter().flat_map(|entry| &namespace.logged_ids[&get_epoch(entry.id)]) {
+                rows.remove(id);
+            }
+            Arc::make_mut(&mut next.table).extend(rows);
+        }
+        if let Some(publication) =
+            head.publications.back().filter(|publication| publication.version == version)
+        {
+            assert!(publication.recall >= REQUIRED_RECALL, "{name} published {publication:?}");
+            self.count_event(format!("{:?} publication", publication.kind).to_lowercase());
+        }
+        namespace.referenced_ids = self.list_referenced_ids(objects, name, &head);
+        if let Some(id) = namespace.referenced_ids.intersection(&namespace.collected_ids).next() {
+            panic!("version {version} of {name} references the collected artifact {id:032x}");
+        }
+        tracing::debug!(name, version, row_count = next.table.len(), log = head.log.len(), jobs = ?head.jobs, "head");
+        namespace.versions.push(next);
+        namespace.head = head;
+        *self.open_namespace(name) = namespace;
+    }
+
+    /// Applies the writes whose markers are in `entry`, and returns the ids that they affect.
+    fn apply_log_entry(
+        &mut self,
+        objects: &Objects,
+        name: &str,
+        entry: &LogEntry,
+        table: &mut Table,
+    ) -> Vec<u64> {
+        let version = get_epoch(entry.id);
+        let section = read_artifact(objects, name, entry.id).1.slice(..entry.index_length as usize);
+        let index = LogIndex::decode(&get_log_index_extent(entry), section).expect("a stored log is valid");
+        let mut affected_ids = Vec::new();
+        // A log object lists the deletes of its last request first.
+        for marker_id in index.deletes().iter().rev().map(get_integer_id).filter(|id| *id >= FIRST_MARKER_ID)
+        {
+            let (write, fate) = &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize];
+            assert_eq!(*fate, Fate::Undecided, "version {version} of {name} committed a decided write");
+            let matched_ids = write.apply(table);
+            affected_ids.extend(write.upserts.keys().chain(&write.deletes).chain(&matched_ids));
+            *fate = Fate::Committed { version, matched_ids };
+        }
+        affected_ids
+    }
+
+    fn list_referenced_ids(&mut self, objects: &Objects, name: &str, head: &Head) -> BTreeSet<ArtifactId> {
+        let mut ids: BTreeSet<_> = head.log.iter().map(|entry| entry.id).collect();
+        if let Some(index) = head.index {
+            let (key, bytes) = read_artifact(objects, name, index.manifest_id);
+            let manifest: Manifest = unseal(&key, bytes).expect("a stored manifest is valid");
+            ids.extend([index.manifest_id, index.probes_id]);
+            for run in &manifest.runs {
+                ids.extend([run.id].into_iter().chain(run.deletes.stored));
+            }
+            ids.extend(manifest.regions.values().filter_map(|region| region.splitter_id));
+            if !manifest.regions.is_empty() {
+                self.count_event("version with regions");
+            }
+            if manifest.runs.iter().any(|run| run.deletes.stored.is_some()) {
+                self.count_event("version with a delete bitmap");
+            }
+        }
+        ids
+    }
+}

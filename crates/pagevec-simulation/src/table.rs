@@ -1,0 +1,120 @@
+//! Rows and writes as the model sees them, and their conversion to requests.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use pagevec_index::{
+    AttributeSchema, AttributeType, Attributes, Filter, IdType, Metric, Operator, RowBatch, RowId,
+    ScalarType, SchemaUpdate, Value, WriteRequest,
+};
+
+/// The live rows of one version, by id.
+pub type Table = BTreeMap<u64, Row>;
+
+/// The part of a schema that differs between the incarnations of a namespace.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shape {
+    /// Length of each vector.
+    pub dimension: usize,
+    /// The distance.
+    pub metric: Metric,
+}
+
+impl Shape {
+    pub(crate) fn declare_schema(self) -> SchemaUpdate {
+        let (metric, dimension) = (Some(self.metric), Some(self.dimension));
+        let attribute_type = AttributeType { scalar: ScalarType::Int, is_array: false };
+        let attributes = [("group".to_owned(), AttributeSchema { attribute_type, filterable: true })].into();
+        SchemaUpdate { metric, dimension, id_type: Some(IdType::Integer), attributes }
+    }
+
+    /// Computes the distance without the product's kernels. Coordinates are small integers, so a squared
+    /// Euclidean distance is exact.
+    pub(crate) fn compute_distance(self, left: &[f32], right: &[f32]) -> f64 {
+        let dot = |left: &[f32], right: &[f32]| -> f64 {
+            left.iter().zip(right).map(|(left, right)| f64::from(left * right)).sum()
+        };
+        match self.metric {
+            Metric::Cosine => 1.0 - dot(left, right) / (dot(left, left) * dot(right, right)).sqrt(),
+            Metric::EuclideanSquared => dot(left, left) + dot(right, right) - 2.0 * dot(left, right),
+        }
+    }
+}
+
+/// The content of a row.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Row {
+    /// Small nonzero integers.
+    pub vector: Arc<[f32]>,
+    /// The attribute that filters compare.
+    pub group: u64,
+    /// Unique in a simulation, so that a stale copy never equals the current row.
+    pub serial: u64,
+}
+
+impl Row {
+    pub(crate) fn create_attributes(&self) -> Attributes {
+        let mut attributes = Attributes::default();
+        attributes.insert("group", Value::Int(self.group as i64));
+        attributes.insert("serial", Value::Int(self.serial as i64));
+        attributes
+    }
+
+    pub(crate) fn is_in_group(&self, group: Option<u64>) -> bool {
+        group.is_none_or(|group| group == self.group)
+    }
+}
+
+pub fn create_group_filter(group: Option<u64>) -> Option<Filter> {
+    group.map(|group| Filter::compare("group", Operator::Eq, Value::Int(group as i64)))
+}
+
+pub fn create_batch(shape: Shape, rows: &Table) -> RowBatch {
+    let mut batch = RowBatch::new(shape.dimension);
+    rows.iter().for_each(|(id, row)| batch.push(RowId::Integer(*id), &row.vector, row.create_attributes()));
+    batch
+}
+
+pub fn get_integer_id(id: &RowId) -> u64 {
+    match id {
+        RowId::Integer(id) => *id,
+        other => panic!("id {other:?} was never written"),
+    }
+}
+
+/// One atomic write.
+#[derive(Clone, Debug, Default)]
+pub struct Write {
+    /// Rows to insert or replace.
+    pub upserts: Table,
+    /// Ids to delete, disjoint from `upserts`.
+    pub deletes: Vec<u64>,
+    /// Deletes the rows of this group before the upserts.
+    pub deleted_group: Option<u64>,
+}
+
+impl Write {
+    /// Returns a write that only deletes `ids`.
+    pub fn from_deletes(ids: impl IntoIterator<Item = u64>) -> Self {
+        Self { deletes: ids.into_iter().collect(), ..Self::default() }
+    }
+
+    /// The request also deletes `marker_id`, which no row has. That identifies it in a log object.
+    pub(crate) fn create_request(&self, shape: Shape, marker_id: u64) -> WriteRequest {
+        WriteRequest {
+            upserts: create_batch(shape, &self.upserts),
+            deletes: self.deletes.iter().copied().chain([marker_id]).map(RowId::Integer).collect(),
+            delete_filter: create_group_filter(self.deleted_group),
+            schema: shape.declare_schema(),
+        }
+    }
+
+    /// Returns the ids that `deleted_group` matched.
+    pub(crate) fn apply(&self, table: &mut Table) -> Vec<u64> {
+        let matches = table.extract_if(.., |_, row| Some(row.group) == self.deleted_group);
+        let matched_ids = matches.map(|(id, _)| id).collect();
+        table.retain(|id, _| !self.deletes.contains(id));
+        table.extend(self.upserts.clone());
+        matched_ids
+    }
+}

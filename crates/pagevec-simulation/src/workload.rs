@@ -1,0 +1,158 @@
+//! The random workload of one seed: clients under faults, then recovery, then idleness.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_index::Strategy;
+use pagevec_node::{ErrorCode, Result, Role};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::random::Random;
+use crate::runner::run_in_virtual_time;
+use crate::simulation::GROUP_COUNT;
+use crate::{Query, Report, Simulation, StoreFaults, Topology, Write};
+
+const NAMES: [&str; 2] = ["first", "second"];
+const CLIENT_COUNT: usize = 4;
+/// Longer than any request in flight can take to have its effect.
+const DRAIN_DURATION: Duration = Duration::from_secs(35);
+const IDLE_DURATION: Duration = Duration::from_secs(30);
+
+/// Runs the workload of `seed`, and returns the first violation if there is one.
+pub fn run_seed(seed: u64) -> Result<Report, String> {
+    run_in_virtual_time(seed, draw_topology, async |simulation| {
+        let random = &simulation.random;
+        let end = Instant::now() + Duration::from_secs(random.draw_integer(10..=40));
+        let max_id = random.choose(&[8, 60, 150]);
+        simulation.set_store_faults(simulation.draw_store_faults());
+        let mut tasks = JoinSet::new();
+        for _ in 0..random.draw_integer(0..=3) {
+            tasks.spawn(simulation.clone().inject_faults(end));
+        }
+        for _ in 0..CLIENT_COUNT {
+            tasks.spawn(simulation.clone().run_client(end, max_id));
+        }
+        tasks.join_all().await;
+        simulation.set_store_faults(StoreFaults::default());
+        simulation.check_recovery().await;
+    })
+}
+
+fn draw_topology(random: &Random) -> Topology {
+    use Role::{All, Indexer, Query};
+    let mut topology = Topology {
+        roles: random
+            .choose::<&[Role]>(&[
+                &[All],
+                &[All, All, All],
+                &[Query, Query, Indexer],
+                &[Query, Query, Query, Indexer, Indexer],
+            ])
+            .to_vec(),
+        page_cache_bytes: random.choose(&[20 << 10, 64 << 20, 64 << 20]),
+        block_cache_bytes: random.choose(&[0, 1 << 20]),
+        replica_count: random.choose(&[1, 2]),
+        ..Topology::default()
+    };
+    topology.indexer.code_bits = random.choose(&[1, 2]);
+    topology.indexer.max_run_row_count = random.choose(&[32, 64, 1000]);
+    topology.indexer.flush_interval = random.draw_duration(200..=4000);
+    topology.indexer.gc_grace = Duration::from_secs(random.choose(&[0, 0, 0, 3]));
+    topology.limits.retained_receipt_count = random.choose(&[1, 3, 1024]);
+    topology.limits.max_log_entry_count = random.choose(&[9, 768]);
+    topology
+}
+
+impl Simulation {
+    async fn run_client(self: Arc<Self>, end: Instant, max_id: u64) {
+        while Instant::now() < end {
+            // Each operation checks its own result, so an error that it returns is a permitted one.
+            let _ = self.run_operation(NAMES[usize::from(self.random.draw_bool(0.1))], max_id).await;
+            sleep(self.random.draw_duration(10..=2000)).await;
+        }
+    }
+
+    async fn run_operation(&self, name: &'static str, max_id: u64) -> Result<()> {
+        let (random, index, shape) = (&self.random, self.choose_node(), self.choose_shape(name));
+        let draw_ids =
+            |max_count| (0..random.draw_integer(1..=max_count)).map(|_| random.draw_integer(0..=max_id));
+        let draw_group =
+            |probability| random.draw_bool(probability).then(|| random.draw_integer(0..=GROUP_COUNT - 1));
+        match random.draw_integer(0..=199) {
+            0..=79 => {
+                let mut write = self.generate_upserts(shape, draw_ids(random.choose(&[1, 4, 20])));
+                write.deletes = draw_ids(3).filter(|id| !write.upserts.contains_key(id)).collect();
+                write.deletes.sort_unstable();
+                write.deletes.dedup();
+                write.deleted_group = draw_group(0.05);
+                self.write(index, name, shape, write).await.map(drop)
+            }
+            80..=159 => {
+                let query = Query {
+                    vector_index: random.draw_index(2),
+                    top_k: random.choose(&[3, 200]),
+                    group: draw_group(0.2),
+                    strategy: random.choose(&[Strategy::LookAhead, Strategy::Exhaustive, Strategy::Beam]),
+                };
+                // Two nodes answer at about the same time, and so often at the same version.
+                let other = self.query(self.choose_node(), name, query.clone());
+                let (result, _) = futures::join!(self.query(index, name, query), other);
+                result.map(drop)
+            }
+            160..=174 => self.look_up(index, name, draw_group(0.5), random.choose(&[5, 200])).await.map(drop),
+            175..=186 => self.count_rows(index, name, draw_group(0.5)).await.map(drop),
+            187..=192 => {
+                let job_id = self.begin_import(index, name, shape).await?;
+                let part_count = random.draw_integer(1..=3) as u32;
+                for part_index in 0..part_count {
+                    let rows = self.generate_upserts(shape, draw_ids(30)).upserts;
+                    let put = |index| self.put_import_part(index, name, (job_id, part_index), shape, &rows);
+                    self.retry_on_random_nodes(put).await?;
+                }
+                self.retry_on_random_nodes(|index| self.commit_import(index, name, job_id, part_count))
+                    .await?;
+                if random.draw_bool(0.2) {
+                    sleep(random.draw_duration(10..=2000)).await;
+                    self.cancel_job(index, name, job_id).await?;
+                }
+                Ok(())
+            }
+            193..=196 => {
+                let export = self.begin_export(index, name).await?;
+                sleep(random.draw_duration(100..=8000)).await;
+                let result = self.read_export(name, &export).await;
+                self.cancel_job(self.choose_node(), name, export.job_id).await.and(result)
+            }
+            197 => self.write(index, name, shape, Write::from_deletes(0..=max_id)).await.map(drop),
+            _ => self.delete_namespace(index, name).await.map(drop),
+        }
+    }
+
+    async fn check_recovery(&self) {
+        sleep(DRAIN_DURATION).await;
+        self.wait_until_ready().await;
+        for name in NAMES {
+            // No request prompts this: the indexers must find the remaining work themselves.
+            self.wait_until_settled(name).await;
+            if self.get_head(name).schema.is_some() {
+                self.assert_readable(name).await;
+            }
+            for job in self.get_head(name).jobs {
+                let result = self.cancel_job(self.choose_node(), name, job.id).await;
+                assert!(
+                    result.as_ref().err().is_none_or(|error| error.code == ErrorCode::JobNotFound),
+                    "{result:?}"
+                );
+            }
+            // An upload that arrives after the last collection stays until the next write.
+            self.write(self.choose_node(), name, self.choose_shape(name), Write::default()).await.unwrap();
+            self.wait_until_settled(name).await;
+            self.assert_no_garbage(name);
+        }
+        sleep(Duration::from_secs(5)).await;
+        let request_count = self.count_data_requests();
+        sleep(IDLE_DURATION).await;
+        assert_eq!(self.count_data_requests(), request_count, "idle namespaces caused store requests");
+    }
+}

@@ -1,0 +1,83 @@
+//! Checked writes.
+
+use pagevec_node::{ErrorCode, Result};
+
+use crate::Simulation;
+use crate::model::Fate;
+use crate::table::{Shape, Write, get_integer_id};
+
+impl Simulation {
+    /// Sends `write` to node `index`, and returns the version that committed it.
+    pub async fn write(&self, index: usize, name: &'static str, shape: Shape, write: Write) -> Result<u64> {
+        let first_version = self.with_namespace(name, |namespace| namespace.head.version);
+        let marker_id = self.with_model(|model| model.register_write(write.clone()));
+        let request = write.create_request(shape, marker_id);
+        let result = self.call_node(index, async move |node| node.write(name, request).await).await;
+        let fate = self.with_model(|model| model.get_fate(marker_id).clone());
+        match (&result, fate) {
+            (Ok(outcome), Fate::Committed { version, matched_ids }) => {
+                assert_eq!(outcome.version, version, "a write to {name} reported the wrong version");
+                assert_eq!(outcome.deleted_count as usize, write.deletes.len() + 1 + matched_ids.len());
+                if let Some(reported_ids) = &outcome.matched_ids {
+                    assert_eq!(reported_ids.iter().map(get_integer_id).collect::<Vec<_>>(), matched_ids);
+                }
+                self.count_event("acknowledged write");
+            }
+            (Ok(outcome), _) => panic!("{name} acknowledged a write that is not in the bucket: {outcome:?}"),
+            (Err(error), _) if error.code == ErrorCode::OutcomeUnknown => {}
+            (Err(error), fate) => {
+                assert_eq!(fate, Fate::Undecided, "{name} refused a committed write: {error}");
+                self.with_model(|model| *model.get_fate(marker_id) = Fate::Refused);
+                self.check_refusal(name, first_version, Some(shape), error);
+            }
+        }
+        result.map(|outcome| outcome.version)
+    }
+
+    /// Deletes the namespace through node `index`, and returns the version that did it.
+    pub async fn delete_namespace(&self, index: usize, name: &'static str) -> Result<u64> {
+        let first_version = self.with_namespace(name, |namespace| {
+            namespace.pending_deletion_count += 1;
+            namespace.head.version
+        });
+        let result = self.call_node(index, async move |node| node.delete_namespace(name).await).await;
+        match &result {
+            Ok(version) => self.with_namespace(name, |namespace| {
+                let exists = |version| namespace.get_version(version).shape.is_some();
+                assert!(*version > first_version && exists(version - 1) && !exists(*version));
+            }),
+            Err(error) if error.code == ErrorCode::OutcomeUnknown => {}
+            Err(error) => {
+                self.check_refusal(name, first_version, None, error);
+                self.with_namespace(name, |namespace| {
+                    namespace.pending_deletion_count -= 1;
+                    assert!(
+                        namespace.pending_deletion_count >= 0,
+                        "{name} refused an applied deletion: {error}"
+                    );
+                });
+            }
+        }
+        result
+    }
+
+    /// Checks that an error which describes the namespace was true at some version during the request.
+    pub(crate) fn check_refusal(
+        &self,
+        name: &str,
+        first_version: u64,
+        shape: Option<Shape>,
+        error: &pagevec_node::Error,
+    ) {
+        let is_justified = self.with_namespace(name, |namespace| match error.code {
+            ErrorCode::NamespaceNotFound => {
+                namespace.has_version(first_version, |version| version.shape.is_none())
+            }
+            ErrorCode::InvalidInput => namespace.has_version(first_version, |version| {
+                version.shape.zip(shape).is_some_and(|(current, requested)| current != requested)
+            }),
+            _ => true,
+        });
+        assert!(is_justified, "no version of {name} from {first_version} on justifies the error: {error}");
+    }
+}
