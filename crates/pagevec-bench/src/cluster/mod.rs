@@ -7,6 +7,7 @@ mod options;
 mod process;
 mod proxy;
 
+use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -173,7 +174,10 @@ impl Cluster {
         if role == Role::Query {
             command.args(["--block-cache", &options.block_cache]).args(&options.query_arguments);
         }
-        command.args(&options.serve_arguments);
+        // A later `--name=value` replaces an earlier one.
+        let named_arguments =
+            options.serve_arguments.iter().map(|argument| (argument.split('=').next(), argument));
+        command.args(named_arguments.collect::<BTreeMap<_, _>>().into_values());
         command
             .env("AWS_ACCESS_KEY_ID", access_key)
             .env("AWS_SECRET_ACCESS_KEY", "dummy")

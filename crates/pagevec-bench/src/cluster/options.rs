@@ -34,7 +34,7 @@ pub struct ClusterOptions {
     /// Directory with the pagevec and pagevec-store binaries [default: that of this program]
     #[arg(long)]
     pub binary_directory: Option<PathBuf>,
-    /// A further argument of `pagevec serve`, such as --serve-arg=--copies=0; repeatable
+    /// A further `--name=value` of `pagevec serve`, such as --serve-arg=--copies=0; repeatable
     #[arg(long = "serve-arg", allow_hyphen_values = true)]
     pub serve_arguments: Vec<String>,
     /// Like --serve-arg, for query nodes only

@@ -16,6 +16,8 @@ pub const SMALL_ARGUMENTS: &str = "--rows 12000 --dimension 64 --budget-rows 300
     --query-nodes 3 --rate 60 --write-rate 100 --write-request-rate 5 --seconds 2 --warm-up-seconds 0.5 \
     --repeat-fraction 0.2 --serve-arg=--flush-interval=2s";
 
+const FAST_ERASURE: &str = "--serve-arg=--erasure-deadline=4s --serve-arg=--gc-grace=1s";
+
 /// A named script and the arguments that it needs.
 pub struct Scenario {
     pub name: &'static str,
@@ -41,7 +43,7 @@ impl Scenario {
 pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("steady", "queries and writes without a fault", |run| Box::pin(workloads::hold_steady_load(run))),
     Scenario::new("replace-run", "the largest run is replaced, and the old one collected", |run| Box::pin(workloads::replace_largest_run(run)))
-        .with_arguments("--serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=10s", "--serve-arg=--erasure-deadline=4s --serve-arg=--gc-grace=1s"),
+        .with_arguments("--serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=10s", FAST_ERASURE),
     Scenario::new("kill-node", "one node is killed, then the committer", |run| Box::pin(node_faults::lose_one_node(run, Fault::Kill))),
     Scenario::new("pause-node", "one node is paused, then the committer", |run| Box::pin(node_faults::lose_one_node(run, Fault::Pause))),
     Scenario::new("cut-off-node", "one node is cut off, then the committer", |run| Box::pin(node_faults::lose_one_node(run, Fault::CutOff)))
@@ -76,8 +78,12 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("small-indexer", "an indexer builds and compacts ten times its memory", |run| Box::pin(workloads::compact_with_small_indexer(run)))
         .with_arguments(
             "--indexer-memory-mib 290 --rate 200 --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=10s",
-            "--serve-arg=--erasure-deadline=4s --serve-arg=--gc-grace=1s",
+            FAST_ERASURE,
         ),
     Scenario::new("sequential-hops", "remedy off: beam search instead of the look-ahead", |run| Box::pin(workloads::hop_sequentially(run)))
         .with_arguments("--strategy beam --rate 200", ""),
+    Scenario::new("cold-publication", "remedy off: replace-run without warming before a publication", |run| Box::pin(workloads::measure_replacement(run)))
+        .with_arguments("--serve-arg=--disable-warming --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=10s", FAST_ERASURE),
+    Scenario::new("no-gc-grace", "remedy off: replace-run that deletes objects under running queries", |run| Box::pin(workloads::measure_replacement(run)))
+        .with_arguments("--profile tail --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=0s", "--serve-arg=--erasure-deadline=4s"),
 ];

@@ -46,7 +46,7 @@ pub async fn hold_steady_load(run: &mut Run) -> Result<()> {
 }
 
 /// Waits until compaction and garbage collection have removed 90% of the bytes that are stored now.
-pub async fn wait_until_replaced(run: &mut Run) -> Result<()> {
+async fn wait_until_replaced(run: &mut Run) -> Result<()> {
     let files = list_files(&run.get_cluster()?.store_directory);
     let total_bytes: u64 = files.iter().map(|(_, bytes)| bytes).sum();
     wait_until("the initial objects are replaced and collected", COMPACTION_TIMEOUT, async || {
@@ -70,6 +70,16 @@ pub async fn replace_largest_run(run: &mut Run) -> Result<()> {
         run.measure(&whole).throttled_requests_per_second,
         0.0,
     );
+    Ok(())
+}
+
+/// Like [`replace_largest_run`] with a remedy switched off, so it requires only correct answers.
+pub async fn measure_replacement(run: &mut Run) -> Result<()> {
+    wait_until_replaced(run).await?;
+    run.run_phases(0.5).await;
+    let whole = run.stop_load().await?;
+    run.add_measurement("highest p99 ms of any 10 s", run.measure_worst_p99(&whole));
+    run.add_measurement("failed queries", run.measure(&whole).failed_query_count);
     Ok(())
 }
 
