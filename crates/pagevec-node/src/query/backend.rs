@@ -67,8 +67,11 @@ impl SearchBackend for Backend<'_> {
     type Error = Error;
 
     async fn scan(&self, query: Arc<ScanQuery>, mut tasks: Vec<SegmentTask>) -> Result<Vec<ScanReply>> {
-        tasks.retain(|task| task.run_index >= self.first_run_index);
-        self.segments.scan(self.run_set, query, tasks).await
+        let skipped =
+            ScanReply::without_rows(tasks.extract_if(.., |task| task.run_index < self.first_run_index));
+        let mut replies = self.segments.scan(self.run_set, query, tasks).await?;
+        replies.push(skipped);
+        Ok(replies)
     }
 
     async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
