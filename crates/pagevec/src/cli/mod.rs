@@ -24,6 +24,10 @@ pub enum Command {
     Dev(dev::DevArguments),
     /// Run one node
     Serve(Box<serve_arguments::ServeArguments>),
+    /// Load .npy, .fvecs, .fbin, Parquet or JSON Lines files into a namespace
+    Import(Box<crate::bulk::ImportArguments>),
+    /// Write the rows of one version as Parquet
+    Export(crate::bulk::ExportArguments),
     /// Show nodes, namespaces, versions, recall and backlog
     Status(status::StatusArguments),
     /// The store process of `dev` and `demo`, which therefore need no second executable
@@ -46,6 +50,8 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Serve(arguments) => {
             run_future(Some(arguments.get_io_thread_count()), serve::run_serve(*arguments))
         }
+        Command::Import(arguments) => run_future(None, crate::bulk::run_import(*arguments)),
+        Command::Export(arguments) => run_future(None, crate::bulk::run_export(arguments)),
         Command::Status(arguments) => run_future(Some(NonZeroUsize::MIN), status::run_status(arguments)),
         Command::TestStore { options, exit_with_stdin } => {
             let store = TestStore::start(options)?;

@@ -31,6 +31,7 @@ pub fn create_router(state: ApiState) -> Router {
         .route("/healthz", get(operations::check_health))
         .route("/readyz", get(operations::check_readiness))
         .route("/metrics", get(operations::render_metrics))
+        .merge(crate::bulk::create_routes())
         .fallback(refuse_route)
         .method_not_allowed_fallback(refuse_method)
         .layer(middleware::from_fn(observe_request))

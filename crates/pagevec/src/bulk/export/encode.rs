@@ -1,0 +1,160 @@
+//! Rows as Parquet. Each part becomes one row group, so parts are encoded in parallel.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use anyhow::Context;
+use arrow_array::{
+    ArrayRef, BooleanArray, FixedSizeListArray, Float32Array, Float64Array, Int64Array, ListArray,
+    StringArray, TimestampMillisecondArray, UInt64Array,
+};
+use arrow_buffer::{NullBuffer, OffsetBuffer};
+use arrow_schema::{Field, SchemaRef};
+use pagevec_index::{AttributeType, ID_FIELD, IdType, RowBatch, ScalarType, Schema, VECTOR_FIELD, Value};
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_writer::{
+    ArrowColumnChunk, ArrowRowGroupWriterFactory, ArrowWriterOptions, compute_leaves,
+};
+use parquet::basic::Compression;
+use parquet::file::metadata::KeyValue;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
+use parquet::file::writer::SerializedFileWriter;
+use parquet::schema::types::ColumnPath;
+
+use crate::bulk::protocol::{ExportResponse, PARQUET_SCHEMA_KEY};
+
+/// Encodes row groups for one [`ParquetFile`].
+pub struct RowGroupEncoder {
+    schema: Schema,
+    table: SchemaRef,
+    factory: ArrowRowGroupWriterFactory,
+}
+
+/// A Parquet file being written.
+pub struct ParquetFile<W: Write>(SerializedFileWriter<W>);
+
+/// Starts a file with the columns `id`, `vector` and one per attribute. Its metadata records what the column
+/// types cannot: the metric, the version, which strings are UUIDs, and which attributes are filterable.
+pub fn create_parquet_file<W: Write + Send>(
+    output: W,
+    export: &ExportResponse,
+) -> anyhow::Result<(ParquetFile<W>, RowGroupEncoder)> {
+    let schema = export.schema.parse_schema()?;
+    let names = [ID_FIELD, VECTOR_FIELD].into_iter().chain(schema.attributes.keys().map(String::as_str));
+    let fields = names.zip(convert_rows(&schema, RowBatch::default())?).map(|(name, column)| {
+        Field::new(name, column.data_type().clone(), schema.attributes.contains_key(name))
+    });
+    let table = Arc::new(arrow_schema::Schema::new(fields.collect::<Vec<_>>()));
+    // Embeddings neither repeat nor compress, and their minimum and maximum help no reader.
+    let vector_path = ColumnPath::new([VECTOR_FIELD, "list", "element"].map(String::from).to_vec());
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::SNAPPY)
+        .set_column_compression(vector_path.clone(), Compression::UNCOMPRESSED)
+        .set_column_dictionary_enabled(vector_path.clone(), false)
+        .set_column_statistics_enabled(vector_path, EnabledStatistics::None)
+        .set_key_value_metadata(Some(vec![
+            KeyValue::new(PARQUET_SCHEMA_KEY.to_owned(), serde_json::to_string(&export.schema)?),
+            KeyValue::new("pagevec.index_version".to_owned(), export.index_version.to_string()),
+        ]));
+    let options = ArrowWriterOptions::new().with_properties(properties.build());
+    let (writer, factory) =
+        ArrowWriter::try_new_with_options(output, table.clone(), options)?.into_serialized_writer()?;
+    Ok((ParquetFile(writer), RowGroupEncoder { schema, table, factory }))
+}
+
+impl RowGroupEncoder {
+    pub fn encode_rows(&self, rows: RowBatch) -> anyhow::Result<Vec<ArrowColumnChunk>> {
+        let columns = self.table.fields().iter().zip(convert_rows(&self.schema, rows)?);
+        // The row group's index matters only to encryption. Every column has exactly one leaf.
+        let chunks = self.factory.create_column_writers(0)?.into_iter().zip(columns).map(
+            |(mut writer, (field, column))| {
+                compute_leaves(field, &column)?.iter().try_for_each(|leaf| writer.write(leaf))?;
+                Ok(writer.close()?)
+            },
+        );
+        chunks.collect()
+    }
+}
+
+impl<W: Write + Send> ParquetFile<W> {
+    pub fn append_row_group(&mut self, chunks: Vec<ArrowColumnChunk>) -> anyhow::Result<()> {
+        let mut row_group = self.0.next_row_group()?;
+        chunks.into_iter().try_for_each(|chunk| chunk.append_to_row_group(&mut row_group))?;
+        row_group.close()?;
+        Ok(())
+    }
+
+    /// Writes the footer and returns the output.
+    pub fn finish_file(self) -> anyhow::Result<W> {
+        Ok(self.0.into_inner()?)
+    }
+}
+
+fn convert_rows(schema: &Schema, rows: RowBatch) -> anyhow::Result<Vec<ArrayRef>> {
+    let id_type = if schema.id_type == IdType::Integer { ScalarType::Uint } else { ScalarType::Text };
+    let ids: Vec<Value> = rows.ids.into_iter().map(Value::from).collect();
+    let components = Arc::new(Float32Array::from(rows.vectors));
+    let vectors = FixedSizeListArray::try_new(
+        create_element_field(components.as_ref()),
+        schema.dimension.try_into()?,
+        components,
+        None,
+    )?;
+    let mut columns = vec![convert_scalars(id_type, ids.iter().map(Some))?, Arc::new(vectors) as ArrayRef];
+    for (name, attribute) in &schema.attributes {
+        let values: Vec<_> = rows.attributes.iter().map(|attributes| attributes.get(name)).collect();
+        columns.push(
+            convert_values(attribute.attribute_type, &values)
+                .with_context(|| format!("attribute {name:?}"))?,
+        );
+    }
+    Ok(columns)
+}
+
+fn create_element_field(elements: &dyn arrow_array::Array) -> Arc<Field> {
+    Arc::new(Field::new("element", elements.data_type().clone(), false))
+}
+
+fn convert_values(attribute_type: AttributeType, values: &[Option<&Value>]) -> anyhow::Result<ArrayRef> {
+    if !attribute_type.is_array {
+        return convert_scalars(attribute_type.scalar, values.iter().copied());
+    }
+    let elements = convert_scalars(
+        attribute_type.scalar,
+        values.iter().flatten().flat_map(|value| value.elements()).map(Some),
+    )?;
+    let offsets = OffsetBuffer::from_lengths(
+        values.iter().map(|value| value.map_or(0, |value| value.elements().len())),
+    );
+    let nulls = NullBuffer::from_iter(values.iter().map(Option::is_some));
+    Ok(Arc::new(ListArray::try_new(create_element_field(&elements), offsets, elements, Some(nulls))?))
+}
+
+fn convert_scalars<'a>(
+    scalar: ScalarType,
+    values: impl Iterator<Item = Option<&'a Value>>,
+) -> anyhow::Result<ArrayRef> {
+    macro_rules! collect_array {
+        ($array:ty, $($pattern:pat => $element:expr),+) => {
+            values
+                .map(|value| match value {
+                    None => Ok(None),
+                    $(Some($pattern) => Ok(Some($element)),)+
+                    Some(other) => Err(anyhow::anyhow!("expected {scalar}, got {other}")),
+                })
+                .collect::<anyhow::Result<$array>>()?
+        };
+    }
+    Ok(match scalar {
+        ScalarType::Bool => Arc::new(collect_array!(BooleanArray, Value::Bool(value) => *value)),
+        ScalarType::Int => Arc::new(collect_array!(Int64Array, Value::Int(value) => *value)),
+        ScalarType::Uint => Arc::new(collect_array!(UInt64Array, Value::Uint(value) => *value)),
+        ScalarType::Float => Arc::new(collect_array!(Float64Array, Value::Float(value) => *value)),
+        ScalarType::Text | ScalarType::Uuid => Arc::new(
+            collect_array!(StringArray, Value::Text(text) => text.clone(), Value::Uuid(uuid) => uuid.to_string()),
+        ),
+        ScalarType::Datetime => Arc::new(
+            collect_array!(TimestampMillisecondArray, Value::Datetime(ms) => *ms).with_timezone("UTC"),
+        ),
+    })
+}

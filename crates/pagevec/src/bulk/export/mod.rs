@@ -1,0 +1,180 @@
+//! `pagevec export`.
+
+mod directory;
+mod encode;
+
+use std::collections::BTreeSet;
+use std::io::Write;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use indicatif::ProgressBar;
+use pagevec_index::RowBatch;
+use reqwest::Method;
+
+use self::directory::{OutputDirectory, create_hidden_file, publish_file};
+use self::encode::create_parquet_file;
+use super::bucket::split_bucket_url;
+use super::node_pool::{NodePool, TransferArguments, is_not_found};
+use super::progress::{PARTS_TEMPLATE, start_progress_bar};
+use super::protocol::ExportResponse;
+use super::run_blocking;
+use crate::cli::ConnectionArguments;
+
+/// A file of a directory is assembled in memory from this many parts, which have at most about 32 MB each.
+const PARTS_PER_FILE: u32 = 8;
+/// Files of a directory in progress at a time, so that downloads continue while one is being stored.
+const PARALLEL_FILE_COUNT: usize = 2;
+
+#[derive(Debug, clap::Args)]
+pub struct ExportArguments {
+    /// A local file ending in .parquet, or an empty directory, which may be s3://BUCKET/PREFIX
+    output: String,
+    #[command(flatten)]
+    transfer: TransferArguments,
+    #[command(flatten, next_help_heading = "Output in a bucket")]
+    connection: ConnectionArguments,
+}
+
+/// Writes the rows of the namespace's current version as Parquet.
+pub async fn run_export(arguments: ExportArguments) -> anyhow::Result<()> {
+    let ExportArguments { output, transfer, connection } = arguments;
+    let start_time = Instant::now();
+    let pool = NodePool::connect(&transfer).await?;
+    let (job, row_count) = if output.to_ascii_lowercase().ends_with(".parquet") {
+        ensure!(split_bucket_url(&output).is_none(), "{output}: the output in a bucket must be a directory");
+        export_to_file(pool, &transfer, output.clone().into()).await?
+    } else {
+        let directory = OutputDirectory::open(&output, &connection)
+            .await
+            .with_context(|| format!("cannot open {output}"))?;
+        export_to_directory(pool, &transfer, &directory).await.context(output.clone())?
+    };
+    job.progress.finish_and_clear();
+    job.pool.release_job(&job.path).await;
+    let (version, seconds) = (job.export.index_version, start_time.elapsed().as_secs_f64());
+    println!("wrote {row_count} rows of version {version} to {output} in {seconds:.1} s");
+    Ok(())
+}
+
+async fn export_to_file(
+    pool: NodePool,
+    transfer: &TransferArguments,
+    path: PathBuf,
+) -> anyhow::Result<(ExportJob, usize)> {
+    let file = create_hidden_file(&path)?;
+    let job = ExportJob::open(pool, transfer, None).await?;
+    let outcome = job.write_parts(0..job.export.part_count, file).await;
+    if outcome.is_err() {
+        job.pool.release_job(&job.path).await;
+    }
+    let (file, row_count) = outcome?;
+    run_blocking(move || publish_file(file, &path)).await?;
+    Ok((job, row_count))
+}
+
+/// The file names carry the job's id, so the files that exist are all the state that a resumed export needs.
+async fn export_to_directory(
+    pool: NodePool,
+    transfer: &TransferArguments,
+    directory: &OutputDirectory,
+) -> anyhow::Result<(ExportJob, usize)> {
+    const NOT_RESUMABLE: &str = "the directory is not empty, and its files are not from an unfinished export";
+    let existing_names = directory.list_names().await?;
+    let name_prefix = format!("{}-", transfer.namespace.trim_start_matches(['.', '_']));
+    let parse_job_id = |name: &String| name.strip_prefix(&name_prefix)?.split('-').next()?.parse().ok();
+    let job_id = existing_names.first().map(|name| parse_job_id(name).context(NOT_RESUMABLE)).transpose()?;
+    let job = match ExportJob::open(pool, transfer, job_id).await {
+        Err(error) if job_id.is_some() && is_not_found(&error) => return Err(error.context(NOT_RESUMABLE)),
+        job => job?,
+    };
+    let ExportResponse { export_id, part_count, .. } = job.export;
+    let file_count = part_count.div_ceil(PARTS_PER_FILE).max(1);
+    let names: Vec<String> = (1..=file_count)
+        .map(|number| format!("{name_prefix}{export_id}-{number:06}-of-{file_count:06}.parquet"))
+        .collect();
+    ensure!(existing_names.is_subset(&names.iter().cloned().collect::<BTreeSet<_>>()), NOT_RESUMABLE);
+    if !existing_names.is_empty() {
+        eprintln!("resuming: {} of {file_count} files are already written", existing_names.len());
+    }
+    let writes =
+        futures::stream::iter(names.iter().zip(0..)).map(async |(name, file_index): (&String, u32)| {
+            let parts = file_index * PARTS_PER_FILE..part_count.min((file_index + 1) * PARTS_PER_FILE);
+            if existing_names.contains(name) {
+                job.progress.inc(parts.len() as u64);
+                return Ok(0);
+            }
+            let (content, row_count) = job.write_parts(parts, Vec::new()).await?;
+            directory.write_file(name, content).await.map(|()| row_count)
+        });
+    let row_counts: anyhow::Result<Vec<usize>> =
+        writes.buffer_unordered(PARALLEL_FILE_COUNT).try_collect().await;
+    let row_count =
+        row_counts.context("the export was interrupted; repeat the command to resume it")?.iter().sum();
+    Ok((job, row_count))
+}
+
+/// A version that the cluster keeps readable until the job is released.
+struct ExportJob {
+    pool: NodePool,
+    path: String,
+    export: ExportResponse,
+    concurrency: usize,
+    progress: ProgressBar,
+}
+
+impl ExportJob {
+    /// Resumes the job `job_id`, or begins a new one.
+    async fn open(pool: NodePool, transfer: &TransferArguments, job_id: Option<u64>) -> anyhow::Result<Self> {
+        let path = format!("/v1/namespaces/{}/exports", transfer.namespace);
+        let export: ExportResponse = match job_id {
+            Some(job_id) => pool.get_json(&format!("{path}/{job_id}")).await?,
+            None => pool.post_json(&path, &serde_json::json!({})).await?,
+        };
+        let progress = start_progress_bar("exporting", PARTS_TEMPLATE, export.part_count.into());
+        Ok(Self {
+            pool,
+            path: format!("{path}/{}", export.export_id),
+            export,
+            concurrency: transfer.concurrency.get(),
+            progress,
+        })
+    }
+
+    /// Writes `parts` to `output` as one Parquet file. Returns the output and the number of rows.
+    async fn write_parts<W: Write + Send + 'static>(
+        &self,
+        parts: Range<u32>,
+        output: W,
+    ) -> anyhow::Result<(W, usize)> {
+        let (mut file, encoder) = create_parquet_file(output, &self.export)?;
+        let encoder = Arc::new(encoder);
+        let row_groups = futures::stream::iter(parts).map(async |part_index| {
+            let path = format!("{}/parts/{part_index}", self.path);
+            let body = self
+                .pool
+                .send_request(async |client| client.send_bytes(Method::GET, &path, Bytes::new()).await)
+                .await?;
+            let encoder = encoder.clone();
+            run_blocking(move || {
+                let rows = RowBatch::decode(&body)?;
+                Ok((rows.len(), encoder.encode_rows(rows)?))
+            })
+            .await
+        });
+        let (mut row_groups, mut total_row_count) = (row_groups.buffered(self.concurrency), 0);
+        while let Some((row_count, chunks)) = row_groups.try_next().await? {
+            if row_count > 0 {
+                file = run_blocking(move || file.append_row_group(chunks).map(|()| file)).await?;
+            }
+            total_row_count += row_count;
+            self.progress.inc(1);
+        }
+        Ok((file.finish_file()?, total_row_count))
+    }
+}

@@ -1,0 +1,144 @@
+//! Conversion of the Arrow arrays that the Parquet reader produces into vectors and attribute values.
+
+use anyhow::{Context, bail, ensure};
+use arrow_array::cast::AsArray;
+use arrow_array::types::*;
+use arrow_array::{Array, ArrowPrimitiveType, ListArray};
+use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
+use arrow_schema::{DataType, Field, TimeUnit};
+use pagevec_index::{AttributeType, ScalarType, Uuid, Value};
+
+const MS_PER_DAY: i64 = 86_400_000;
+
+/// Reads the element of an array at an index where it is not null.
+type ScalarReader = fn(&dyn Array, usize) -> Value;
+
+/// Converts the values of one column.
+#[derive(Clone, Copy)]
+pub struct ValueReader {
+    pub attribute_type: AttributeType,
+    read_scalar: ScalarReader,
+}
+
+fn get_native<T: ArrowPrimitiveType>(array: &dyn Array, index: usize) -> T::Native {
+    array.as_primitive::<T>().value(index)
+}
+
+fn read_int<T: ArrowPrimitiveType<Native: Into<i64>>>(array: &dyn Array, index: usize) -> Value {
+    Value::Int(get_native::<T>(array, index).into())
+}
+
+fn read_uint<T: ArrowPrimitiveType<Native: Into<u64>>>(array: &dyn Array, index: usize) -> Value {
+    Value::Uint(get_native::<T>(array, index).into())
+}
+
+fn read_float<T: ArrowPrimitiveType<Native: Into<f64>>>(array: &dyn Array, index: usize) -> Value {
+    Value::Float(get_native::<T>(array, index).into())
+}
+
+fn read_timestamp<T: ArrowTimestampType, const UNITS_PER_MS: i64>(array: &dyn Array, index: usize) -> Value {
+    Value::Datetime(get_native::<T>(array, index).div_euclid(UNITS_PER_MS))
+}
+
+/// Goes through the decimal text, which rounds once and so equals the same number in a JSON filter.
+fn read_decimal(array: &dyn Array, index: usize) -> Value {
+    Value::Float(
+        array.as_primitive::<Decimal128Type>().value_as_string(index).parse().unwrap_or(f64::INFINITY),
+    )
+}
+
+fn read_whole_decimal(array: &dyn Array, index: usize) -> Value {
+    i64::try_from(get_native::<Decimal128Type>(array, index))
+        .map_or_else(|_| read_decimal(array, index), Value::Int)
+}
+
+impl ValueReader {
+    /// Returns `None` for a column that has no type because it has no values.
+    pub fn new(field: &Field) -> anyhow::Result<Option<Self>> {
+        let (element, is_array) = match field.data_type() {
+            DataType::List(element) => (element.as_ref(), true),
+            _ => (field, false),
+        };
+        let is_uuid =
+            element.metadata().get(EXTENSION_TYPE_NAME_KEY).is_some_and(|name| name == "arrow.uuid");
+        let (scalar, read_scalar): (ScalarType, ScalarReader) = match element.data_type() {
+            DataType::Null if !is_array => return Ok(None),
+            // Every list is empty, so no element is ever read.
+            DataType::Null | DataType::Utf8 => {
+                (ScalarType::Text, |array, index| array.as_string::<i32>().value(index).into())
+            }
+            DataType::Boolean => {
+                (ScalarType::Bool, |array, index| Value::Bool(array.as_boolean().value(index)))
+            }
+            DataType::Int8 => (ScalarType::Int, read_int::<Int8Type>),
+            DataType::Int16 => (ScalarType::Int, read_int::<Int16Type>),
+            DataType::Int32 => (ScalarType::Int, read_int::<Int32Type>),
+            DataType::Int64 => (ScalarType::Int, read_int::<Int64Type>),
+            DataType::UInt8 => (ScalarType::Uint, read_uint::<UInt8Type>),
+            DataType::UInt16 => (ScalarType::Uint, read_uint::<UInt16Type>),
+            DataType::UInt32 => (ScalarType::Uint, read_uint::<UInt32Type>),
+            DataType::UInt64 => (ScalarType::Uint, read_uint::<UInt64Type>),
+            DataType::Float16 => (ScalarType::Float, read_float::<Float16Type>),
+            DataType::Float32 => (ScalarType::Float, read_float::<Float32Type>),
+            DataType::Float64 => (ScalarType::Float, read_float::<Float64Type>),
+            DataType::Decimal128(_, 0) => (ScalarType::Int, read_whole_decimal),
+            DataType::Decimal128(..) => (ScalarType::Float, read_decimal),
+            DataType::Date32 => (ScalarType::Datetime, |array, index| {
+                Value::Datetime(i64::from(get_native::<Date32Type>(array, index)) * MS_PER_DAY)
+            }),
+            DataType::Timestamp(TimeUnit::Millisecond, _) => {
+                (ScalarType::Datetime, read_timestamp::<TimestampMillisecondType, 1>)
+            }
+            DataType::Timestamp(TimeUnit::Microsecond, _) => {
+                (ScalarType::Datetime, read_timestamp::<TimestampMicrosecondType, 1_000>)
+            }
+            DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+                (ScalarType::Datetime, read_timestamp::<TimestampNanosecondType, 1_000_000>)
+            }
+            DataType::FixedSizeBinary(16) if is_uuid => (ScalarType::Uuid, |array, index| {
+                Value::Uuid(Uuid::from_slice(array.as_fixed_size_binary().value(index)).unwrap_or_default())
+            }),
+            other => bail!("type {other} is not supported; leave the column out with --exclude-column"),
+        };
+        Ok(Some(Self { attribute_type: AttributeType { scalar, is_array }, read_scalar }))
+    }
+
+    /// Null is a missing value, and so is NaN, which pandas uses for one.
+    pub fn read_value(&self, column: &dyn Array, row: usize) -> anyhow::Result<Option<Value>> {
+        if column.is_null(row) {
+            return Ok(None);
+        }
+        let Some(lists) = column.as_list_opt::<i32>() else {
+            let value = (self.read_scalar)(column, row);
+            return Ok((!matches!(value, Value::Float(number) if number.is_nan())).then_some(value));
+        };
+        let elements = lists.value(row);
+        ensure!(elements.logical_null_count() == 0, "the list has a null element");
+        Ok(Some(Value::Array(
+            (0..elements.len()).map(|index| (self.read_scalar)(&elements, index)).collect(),
+        )))
+    }
+}
+
+pub fn check_vector_type(data_type: &DataType) -> anyhow::Result<()> {
+    let is_valid = matches!(data_type, DataType::List(element) if element.data_type().is_floating());
+    ensure!(is_valid, "expected a list of float16, float32 or float64, got {data_type}");
+    Ok(())
+}
+
+/// Replaces `vector` with one row of a column that passed [`check_vector_type`].
+pub fn read_vector(column: &ListArray, row: usize, vector: &mut Vec<f32>) -> anyhow::Result<()> {
+    let elements = column.is_valid(row).then(|| column.value(row)).context("the vector is null")?;
+    ensure!(elements.null_count() == 0, "the vector has a null component, which is how pandas writes NaN");
+    vector.clear();
+    match elements.data_type() {
+        DataType::Float16 => {
+            vector.extend(elements.as_primitive::<Float16Type>().values().iter().map(|x| x.to_f32_const()))
+        }
+        DataType::Float64 => {
+            vector.extend(elements.as_primitive::<Float64Type>().values().iter().map(|&x| x as f32))
+        }
+        _ => vector.extend_from_slice(elements.as_primitive::<Float32Type>().values()),
+    }
+    Ok(())
+}

@@ -1,0 +1,25 @@
+//! Bulk import and export: the HTTP routes, and the `import` and `export` commands that use them.
+//!
+//! The commands convert between files and parts, which are encoded row batches. Nodes never open a user's file.
+
+mod bucket;
+mod export;
+mod formats;
+mod import;
+mod input;
+mod node_pool;
+mod progress;
+mod protocol;
+mod routes;
+
+pub use export::{ExportArguments, run_export};
+pub use import::{ImportArguments, run_import};
+pub use routes::create_routes;
+
+/// Runs blocking or CPU-heavy work off the I/O threads. It starts at once, before the future is polled.
+fn run_blocking<T: Send + 'static>(
+    function: impl FnOnce() -> anyhow::Result<T> + Send + 'static,
+) -> impl Future<Output = anyhow::Result<T>> {
+    let task = tokio::task::spawn_blocking(function);
+    async move { task.await? }
+}

@@ -1,0 +1,84 @@
+//! The JSON bodies of the import and export routes, shared by the server and the commands.
+
+use pagevec_index::{InvalidInput, Schema, SchemaUpdate, format_metric, parse_metric};
+use serde::{Deserialize, Serialize};
+use serde_json::Value as Json;
+
+/// The limit on one uploaded part.
+pub const MAX_PART_BYTES: usize = 64 << 20;
+/// The key of the Parquet metadata entry in which an export records its [`WireSchema`].
+pub const PARQUET_SCHEMA_KEY: &str = "pagevec.schema";
+
+/// A metric and a schema, under the field names of a write request and of namespace metadata.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct WireSchema {
+    pub distance_metric: Option<String>,
+    pub schema: Option<Json>,
+}
+
+impl WireSchema {
+    pub fn new(schema: &Schema) -> Self {
+        Self {
+            distance_metric: Some(format_metric(schema.metric).to_owned()),
+            schema: Some(schema.to_json()),
+        }
+    }
+
+    pub fn parse_update(&self) -> Result<SchemaUpdate, InvalidInput> {
+        let metric = self.distance_metric.as_deref().map(parse_metric).transpose()?;
+        Ok(SchemaUpdate {
+            metric,
+            ..self.schema.as_ref().map(SchemaUpdate::from_json).transpose()?.unwrap_or_default()
+        })
+    }
+
+    /// Parses a schema that a node has reported, which is complete.
+    pub fn parse_schema(&self) -> Result<Schema, InvalidInput> {
+        match self.parse_update()? {
+            SchemaUpdate {
+                metric: Some(metric),
+                dimension: Some(dimension),
+                id_type: Some(id_type),
+                attributes,
+            } => Ok(Schema { dimension, metric, id_type, attributes }),
+            _ => Err(InvalidInput::new("the schema lacks the metric, the vector type or the id type")),
+        }
+    }
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct BeginImportRequest {
+    pub distance_metric: Option<String>,
+    pub schema: Option<Json>,
+    /// If an unfinished import has the same key, it is returned instead of a new one.
+    pub resume_key: Option<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BeginImportResponse {
+    pub import_id: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommitImportRequest {
+    pub part_count: u32,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(tag = "state", rename_all = "snake_case")]
+pub enum ImportState {
+    Uploading { parts: Vec<u32> },
+    Building,
+    Done { index_version: u64 },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExportResponse {
+    pub export_id: u64,
+    pub index_version: u64,
+    pub part_count: u32,
+    #[serde(flatten)]
+    pub schema: WireSchema,
+}

@@ -1,0 +1,183 @@
+//! The import and export routes. Any node serves any request of any job.
+
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, Request, State};
+use axum::routing::{get, post, put};
+use axum::{Json, Router};
+use bytes::Bytes;
+use pagevec_index::RowBatch;
+use pagevec_node::{ExportDescription, ImportStatus};
+use serde::Deserialize;
+use serde_json::{Value as JsonValue, json};
+
+use super::formats::Matrix;
+use super::input::InputFile;
+use super::protocol::*;
+use crate::http::{ApiError, ApiState, Code, ReadAccess, WriteAccess};
+use crate::wire::parse_json;
+
+pub fn create_routes() -> Router<ApiState> {
+    Router::new()
+        .route("/v1/namespaces/{namespace}/imports", post(begin_import))
+        .route("/v1/namespaces/{namespace}/imports/{job_id}", get(get_import).delete(cancel_import))
+        .route("/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}", put(put_import_part))
+        .route("/v1/namespaces/{namespace}/imports/{job_id}/commit", post(commit_import))
+        .route("/v1/namespaces/{namespace}/exports", post(begin_export))
+        .route("/v1/namespaces/{namespace}/exports/{job_id}", get(get_export).delete(finish_export))
+        .route("/v1/namespaces/{namespace}/exports/{job_id}/parts/{part_index}", get(get_export_part))
+}
+
+#[derive(Deserialize)]
+struct JobParameters {
+    job_id: u64,
+    #[serde(default)]
+    part_index: u32,
+}
+
+type JobPath = Result<Path<JobParameters>, PathRejection>;
+
+fn parse_job_path(path: JobPath) -> Result<JobParameters, ApiError> {
+    path.map(|path| path.0).map_err(|rejection| ApiError::invalid(rejection.body_text()))
+}
+
+async fn begin_import(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+    request: Request,
+) -> Result<Json<BeginImportResponse>, ApiError> {
+    let (BeginImportRequest { distance_metric, schema, resume_key }, _) =
+        state.read_body(request).await?.parse(parse_json).await?;
+    let update = WireSchema { distance_metric, schema }.parse_update()?;
+    let resume_key = resume_key.map(|key| xxhash_rust::xxh3::xxh3_128(key.as_bytes()));
+    Ok(Json(BeginImportResponse {
+        import_id: state.node.begin_import(&namespace, update, resume_key).await?,
+    }))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PartParameters {
+    /// Marks the body as an `.npy` file and gives the id of its first row.
+    first_id: Option<u64>,
+}
+
+async fn put_import_part(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+    path: JobPath,
+    parameters: Result<Query<PartParameters>, QueryRejection>,
+    request: Request,
+) -> Result<Json<JsonValue>, ApiError> {
+    let JobParameters { job_id, part_index } = parse_job_path(path)?;
+    let first_id = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?.first_id;
+    let (rows, _reservation) =
+        state.read_body(request).await?.parse(move |bytes| decode_part(bytes, first_id)).await?;
+    let row_count = rows.len();
+    state.node.put_import_part(&namespace, job_id, part_index, rows).await?;
+    Ok(Json(json!({"status": "OK", "row_count": row_count})))
+}
+
+fn decode_part(bytes: &[u8], first_id: Option<u64>) -> Result<RowBatch, ApiError> {
+    let check_size = |description: &str, actual: u64, limit: usize| match actual <= limit as u64 {
+        true => Ok(()),
+        false => Err(ApiError::new(
+            Code::BodyTooLarge,
+            format!("{description} has {actual} bytes, the limit is {limit}"),
+        )),
+    };
+    check_size("the part", bytes.len() as u64, MAX_PART_BYTES)?;
+    let Some(first_id) = first_id else {
+        return Ok(RowBatch::decode(bytes)
+            .map_err(|error| error.with_context("without ?first_id= for an .npy body"))?);
+    };
+    let describe_error = |error: anyhow::Error| ApiError::invalid(format!(".npy body: {error:#}"));
+    let matrix = Matrix::open_npy(InputFile::from_bytes("body", Bytes::copy_from_slice(bytes)))
+        .map_err(describe_error)?;
+    let row_count = matrix.row_count;
+    check_size("the decoded part", row_count * matrix.get_decoded_row_bytes() as u64, 4 * MAX_PART_BYTES)?;
+    if first_id.checked_add(row_count.saturating_sub(1)).is_none() {
+        return Err(ApiError::invalid(format!(
+            "the ids of {row_count} rows from first_id {first_id} overflow"
+        )));
+    }
+    matrix.read_rows(0..row_count, first_id).map_err(describe_error)
+}
+
+async fn commit_import(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+    path: JobPath,
+    request: Request,
+) -> Result<Json<JsonValue>, ApiError> {
+    let (CommitImportRequest { part_count }, _) = state.read_body(request).await?.parse(parse_json).await?;
+    state.node.commit_import(&namespace, parse_job_path(path)?.job_id, part_count).await?;
+    Ok(Json(json!({"status": "OK"})))
+}
+
+async fn get_import(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+    path: JobPath,
+) -> Result<Json<ImportState>, ApiError> {
+    Ok(Json(match state.node.get_import(&namespace, parse_job_path(path)?.job_id).await? {
+        ImportStatus::Uploading { part_indexes } => ImportState::Uploading { parts: part_indexes },
+        ImportStatus::Building => ImportState::Building,
+        ImportStatus::Done { version } => ImportState::Done { index_version: version },
+    }))
+}
+
+async fn cancel_import(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+    path: JobPath,
+) -> Result<Json<JsonValue>, ApiError> {
+    state.node.cancel_job(&namespace, parse_job_path(path)?.job_id).await?;
+    Ok(Json(json!({"status": "OK"})))
+}
+
+fn describe_export(export: ExportDescription) -> Json<ExportResponse> {
+    let ExportDescription { job_id, version, part_count, schema } = export;
+    Json(ExportResponse {
+        export_id: job_id,
+        index_version: version,
+        part_count,
+        schema: WireSchema::new(&schema),
+    })
+}
+
+async fn begin_export(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+) -> Result<Json<ExportResponse>, ApiError> {
+    Ok(describe_export(state.node.begin_export(&namespace).await?))
+}
+
+async fn get_export(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+    path: JobPath,
+) -> Result<Json<ExportResponse>, ApiError> {
+    Ok(describe_export(state.node.get_export(&namespace, parse_job_path(path)?.job_id).await?))
+}
+
+async fn get_export_part(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+    path: JobPath,
+) -> Result<Vec<u8>, ApiError> {
+    let JobParameters { job_id, part_index } = parse_job_path(path)?;
+    let rows = state.node.get_export_part(&namespace, job_id, part_index).await?;
+    state.codec_pool.run_function(move || Ok(rows.encode())).await
+}
+
+async fn finish_export(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+    path: JobPath,
+) -> Result<Json<JsonValue>, ApiError> {
+    let job_id = parse_job_path(path)?.job_id;
+    // This fails unless the job is an export, so a read-only key cannot cancel an import.
+    state.node.get_export(&namespace, job_id).await?;
+    state.node.cancel_job(&namespace, job_id).await?;
+    Ok(Json(json!({"status": "OK"})))
+}

@@ -1,0 +1,93 @@
+"""Writes the files in this directory with NumPy, pandas, polars and pyarrow, for the import tests.
+
+Every file holds the same six vectors. Run it after `pip install numpy pandas polars pyarrow`.
+"""
+
+import datetime
+import decimal
+import os
+import pathlib
+import uuid
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+ROW_COUNT = 6
+# These components are exact in float16.
+VECTORS = np.array([[row + 1, 0.5, -0.25, 2] for row in range(ROW_COUNT)], dtype=np.float32)
+IDS = [10 + 2 * row for row in range(ROW_COUNT)]
+COLUMNS = {
+    "matter": ["m1", "m2", None, "m1", "Müller", ""],
+    "pages": [1, None, 3, 4, 5, 6],
+    "sent": [datetime.datetime(2020, 1, row + 1, 3, 4, 5, 678000) for row in range(5)] + [None],
+    "to": [["a", "b"], [], None, ["c"], ["a"], ["b"]],
+}
+
+
+def write_matrices():
+    for name, dtype in {"f16": "<f2", "f32": "<f4", "f64": "<f8"}.items():
+        np.save(f"matrix_{name}.npy", VECTORS.astype(dtype))
+        swapped = VECTORS.astype(np.dtype(dtype).newbyteorder())
+        np.save(f"matrix_{name}_fortran_big_endian.npy", np.asfortranarray(swapped))
+    with open("matrix_version_3.npy", "wb") as file:
+        np.lib.format.write_array(file, VECTORS, version=(3, 0))
+    np.hstack([np.full((ROW_COUNT, 1), 4, np.int32), VECTORS.view(np.int32)]).tofile("matrix.fvecs")
+    np.concatenate([np.array(VECTORS.shape, np.int32), VECTORS.view(np.int32).ravel()]).tofile("matrix.fbin")
+    for codec in ["none", "snappy", "gzip", "brotli", "lz4", "zstd"]:
+        pq.write_table(pa.table({"vector": list(VECTORS)}), f"matrix_{codec}.parquet", compression=codec)
+    pd.DataFrame({"vector": list(VECTORS)}, index=[5, 1, 4, 9, 2, 3]).to_parquet("matrix_unnamed_index.parquet")
+
+
+def write_tables():
+    frame = pd.DataFrame({"id": IDS, "vector": list(VECTORS), **COLUMNS})
+    frame.to_parquet("table_pandas.parquet")
+    frame.to_json("table_pandas.jsonl", orient="records", lines=True, date_format="iso")
+    compression = {"method": "gzip", "mtime": 0}
+    frame.to_json("table_pandas.jsonl.gz", orient="records", lines=True, date_format="iso", compression=compression)
+    frame["matter"] = frame["matter"].astype("category")
+    frame["sent"] = frame["sent"].dt.as_unit("ns").dt.tz_localize("UTC").dt.tz_convert("Asia/Tokyo")
+    frame.drop(columns="id").set_index(pd.RangeIndex(10, 21, 2, name="id")).to_parquet("table_pandas_index.parquet")
+
+    frame = pl.DataFrame({"id": IDS, "vector": VECTORS, **COLUMNS})
+    frame.with_columns(pl.col("matter").cast(pl.Categorical)).write_parquet("table_polars.parquet")
+    frame.write_ndjson("table_polars.jsonl")
+
+    for name, vector_type, dtype, options in [
+        ("fixed_f16", pa.list_(pa.float16(), 4), np.float16, {"row_group_size": 4, "data_page_version": "2.0"}),
+        ("large_f64", pa.large_list(pa.float64()), np.float64, {"use_deprecated_int96_timestamps": True}),
+    ]:
+        vectors = pa.array(list(VECTORS.astype(dtype))).cast(vector_type)
+        columns = {**COLUMNS, "pages": pa.array([1, float("nan"), 3, 4, 5, 6], pa.float32())}
+        table = pa.table({"id": pa.array(IDS, pa.uint8()), "vector": vectors, **columns})
+        pq.write_table(table, f"table_pyarrow_{name}.parquet", **options)
+
+
+def write_other_files():
+    columns = {
+        "key": pa.array([uuid.UUID(int=1).bytes], pa.uuid()),
+        "embedding": [VECTORS[0]],
+        "amount": [decimal.Decimal("0.10")],
+        "day": [datetime.date(1969, 12, 31)],
+        "empty": [None],
+        "flag": [True],
+        "nested": [{"a": 1}],
+        "size": pa.array([2**64 - 1], pa.uint64()),
+    }
+    pq.write_table(pa.table(columns), "types.parquet")
+    with_nan = VECTORS.copy()
+    with_nan[4, 1] = np.nan
+    np.save("invalid_nan.npy", with_nan)
+    np.save("invalid_integers.npy", VECTORS.astype(np.int32))
+    pd.DataFrame({"vector": list(with_nan)}).to_parquet("invalid_nan.parquet")
+    pd.DataFrame({"vector": [*VECTORS[:3], VECTORS[3, :3]]}).to_parquet("invalid_dimension.parquet")
+    pq.write_table(pa.table({"id": [1, None], "vector": list(VECTORS[:2])}), "invalid_id.parquet")
+
+
+if __name__ == "__main__":
+    os.chdir(pathlib.Path(__file__).parent)
+    write_matrices()
+    write_tables()
+    write_other_files()
