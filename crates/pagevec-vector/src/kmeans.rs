@@ -65,12 +65,13 @@ impl KMeans {
                 }
                 _ => model.prepare(matrix.dimension()).assign(matrix),
             };
-            if std::mem::replace(&mut labels, new_labels) == labels {
+            if std::mem::replace(&mut labels, new_labels) == labels || iteration == options.iteration_count {
                 break;
             }
             members.iter_mut().for_each(Vec::clear);
             labels.iter().zip(0..).for_each(|(&label, row)| members[label as usize].push(row));
-            if iteration < options.iteration_count {
+            // The last iterations may isolate outliers, which would distort the centroid of a large cluster.
+            if iteration + 2 < options.iteration_count {
                 model.reseed_small_clusters(&mut members, row_count);
             }
         }

@@ -61,6 +61,19 @@ impl<T: Copy + Default + Send + Sync> Adjacency<T> {
         Self { offsets, values }
     }
 
+    /// Returns the lists at `indexes`, in that order.
+    pub(super) fn select_lists(&self, indexes: &[u32]) -> Self {
+        let task_length = (MIN_TASK_VALUE_COUNT * self.len() / (self.values.len() + 1)).max(1);
+        Self::from_fn(
+            indexes.len(),
+            task_length,
+            || (),
+            |(), index, list| {
+                list.extend_from_slice(self.get(indexes[index as usize]));
+            },
+        )
+    }
+
     /// Returns the list at `index`.
     #[inline]
     pub fn get(&self, index: u32) -> &[T] {
@@ -143,6 +156,27 @@ impl Adjacency {
         groups
     }
 
+    /// Renumbers the vertices of a graph: `order` maps new numbers to old ones, and `inverse` back.
+    pub(super) fn renumber_vertices(&self, order: &[u32], inverse: &[u32]) -> Self {
+        Self::from_fn(
+            self.len(),
+            MIN_TASK_VALUE_COUNT / 8,
+            || (),
+            |(), vertex, list| {
+                list.extend(self.get(order[vertex as usize]).iter().map(|&target| inverse[target as usize]));
+            },
+        )
+    }
+
+    /// Returns the index of the list that contains each value. The values must be a permutation.
+    pub(super) fn label_values(&self) -> Vec<u32> {
+        let mut labels = vec![0; self.values.len()];
+        for (list, label) in self.iter().zip(0..) {
+            list.iter().for_each(|&value| labels[value as usize] = label);
+        }
+        labels
+    }
+
     /// Returns, for each value in `0..value_count`, the indexes of the lists that contain it.
     pub(super) fn invert(&self, value_count: usize) -> Self {
         Self::group_pairs(value_count, self.len(), |index| {
@@ -154,4 +188,11 @@ impl Adjacency {
 /// Returns `0..count`.
 pub(super) fn list_indexes(count: usize) -> Vec<u32> {
     (0..count as u32).collect()
+}
+
+/// Returns the index of each value in `permutation`.
+pub(super) fn invert_permutation(permutation: &[u32]) -> Vec<u32> {
+    let mut indexes = vec![0; permutation.len()];
+    permutation.iter().zip(0..).for_each(|(&value, index)| indexes[value as usize] = index);
+    indexes
 }

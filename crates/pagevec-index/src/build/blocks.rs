@@ -1,114 +1,171 @@
-//! Scan blocks: hierarchical k-means, then Lloyd passes over all blocks at once.
+//! Scan blocks: hierarchical k-means, then Lloyd passes that move rows across the borders of the hierarchy.
+//!
+//! See `journal/scan-blocks.md`.
+
+use std::cmp::Reverse;
 
 use pagevec_vector::{PackedMatrix, QuantizedMatrix, find_nearest_rows};
 use rayon::prelude::*;
 
 use super::LayoutOptions;
 use super::adjacency::{Adjacency, list_indexes};
+use super::centroids::Centroids;
 use super::frame::{Frame, Vectors};
+use super::neighbors::NeighborGraph;
 use super::partition::Partitioner;
+use super::votes::Votes;
 
-/// Blocks whose nearest blocks are found by one matrix product.
-const TASK_BLOCK_COUNT: usize = 64;
-/// Lloyd passes over all blocks.
-const PASS_COUNT: usize = 4;
-/// Nearest blocks that the rows of a block may move to in one pass.
-const NEIGHBORHOOD_BLOCK_COUNT: usize = 256;
+/// Lloyd passes before the neighbor graph exists.
+const CENTROID_PASS_COUNT: usize = 2;
+/// Blocks that the rows of a block may move to in such a pass.
+const CENTROID_CANDIDATE_COUNT: usize = 256;
+/// Lloyd passes on smoothed rows.
+const NEIGHBOR_PASS_COUNT: usize = 5;
+/// Blocks that the rows of a block may move to in such a pass.
+const NEIGHBOR_CANDIDATE_COUNT: usize = 64;
+/// Leading entries of a neighbor list that its row attracts in smoothing.
+const SMOOTHING_RANK_COUNT: usize = 24;
+/// The share of a smoothed row that comes from its queries, if it has many.
+const SMOOTHING_SHARE: f32 = 0.8;
 
-/// Returns the input rows of each scan block, and the row-major block centroids in `frame`.
-pub fn build_blocks(vectors: Vectors, frame: &Frame, options: &LayoutOptions) -> (Adjacency, Vec<f32>) {
-    let partitioner = Partitioner {
-        vectors,
-        weights: None,
-        target_weight: options.block_row_count,
-        max_weight: 2 * options.block_row_count,
-        max_load: None,
-        iteration_count: 4,
-        seed: options.seed,
-    };
-    let mut blocks = partitioner.partition_rows(&list_indexes(vectors.row_count()));
-    if blocks.len() == 1 {
-        return (blocks, vec![0.0; vectors.dimension]);
+/// The quantized rows of a run and their scan blocks. A row is named by its index in `matrix`.
+pub struct ScanBlocks<'a> {
+    /// The rows in the order of the first partition, so that near rows are near in memory.
+    pub matrix: QuantizedMatrix,
+    /// The input row of each row.
+    pub input_rows: Vec<u32>,
+    /// The rows of each block, in increasing order.
+    pub blocks: Adjacency,
+    partitioner: Partitioner<'a>,
+}
+
+impl<'a> ScanBlocks<'a> {
+    /// Clusters `vectors` into blocks of at most twice `options.block_row_count` rows.
+    pub fn new(vectors: Vectors<'a>, options: &LayoutOptions) -> Self {
+        let partitioner = Partitioner {
+            vectors,
+            vector_rows: None,
+            weights: None,
+            target_weight: options.block_row_count,
+            max_weight: options.block_row_count.saturating_mul(2),
+            max_load: None,
+            iteration_count: 4,
+            seed: options.seed,
+        };
+        let all_rows = list_indexes(vectors.row_count());
+        let mut blocks = partitioner.partition_rows(&all_rows);
+        let input_rows = blocks.values().to_vec();
+        blocks.values_mut().copy_from_slice(&all_rows);
+        let matrix = Frame::fit(vectors, &all_rows).quantize_rows(vectors, &input_rows);
+        let mut scan_blocks = Self { matrix, input_rows, blocks, partitioner };
+        (0..CENTROID_PASS_COUNT).for_each(|_| scan_blocks.reassign_by_centroids());
+        scan_blocks
     }
-    // The passes name rows by their index in this matrix, in which near rows are adjacent.
-    let input_rows = blocks.values().to_vec();
-    let matrix = frame.quantize_rows(vectors, &input_rows);
-    let mut matrix_rows = vec![0; input_rows.len()];
-    input_rows.iter().zip(0..).for_each(|(&input_row, row)| matrix_rows[input_row as usize] = row);
-    for _ in 0..PASS_COUNT {
-        blocks.values_mut().iter_mut().for_each(|row| *row = matrix_rows[*row as usize]);
-        let labels = reassign_rows(&matrix, &blocks, options.block_row_count / 3);
-        let members = blocks.values();
-        let reassigned = Adjacency::group_pairs(blocks.len(), members.len(), |index| {
-            [(labels[index as usize], input_rows[members[index as usize] as usize])]
+
+    /// Moves each row to the block that its queries rank first, and leaves the smoothed rows in `matrix`.
+    ///
+    /// The rows that list a row as a neighbor stand for the queries that need it. The centroid with the least
+    /// total squared distance to them is the one nearest to their mean.
+    pub fn refine_for_queries(&mut self, graph: &NeighborGraph) {
+        if self.blocks.len() == 1 {
+            return;
+        }
+        let row_count = self.input_rows.len();
+        let queries = Adjacency::group_pairs(row_count, row_count, |query| {
+            let rows = graph.lists.get(query).iter().take(SMOOTHING_RANK_COUNT).skip(1);
+            // An outlier would drag its nearest rows far away from their other queries.
+            let min_squared_radius = graph.squared_radii[query as usize] / 8.0;
+            rows.filter(move |&&row| graph.squared_radii[row as usize] >= min_squared_radius)
+                .map(move |&row| (row, query))
         });
-        let parts = (0..blocks.len() as u32).into_par_iter().with_min_len(16);
-        blocks = Adjacency::concatenate(
-            parts.map(|block| partitioner.partition_rows(reassigned.get(block))).collect(),
-        );
-    }
-    let mut centroids = vec![0.0; blocks.len() * vectors.dimension];
-    centroids.par_chunks_mut(vectors.dimension).enumerate().with_min_len(16).for_each(|(block, centroid)| {
-        let rows: Vec<u32> = blocks.get(block as u32).iter().map(|&row| matrix_rows[row as usize]).collect();
-        matrix.compute_mean(&rows, centroid);
-    });
-    (blocks, centroids)
-}
-
-/// Returns the quantized mean of each list of `blocks`.
-pub fn compute_centroids(matrix: &QuantizedMatrix, blocks: &Adjacency) -> QuantizedMatrix {
-    QuantizedMatrix::from_fn(blocks.len(), matrix.dimension(), |block, centroid| {
-        matrix.compute_mean(blocks.get(block as u32), centroid);
-    })
-}
-
-/// Calls `process_block` in parallel with each block and its `count` nearest `targets`, nearest first.
-/// Returns the concatenation of its outputs.
-pub fn map_block_neighborhoods(
-    centroids: &QuantizedMatrix,
-    targets: &[u32],
-    count: usize,
-    process_block: impl Fn(u32, &[u32]) -> Vec<u32> + Sync,
-) -> Vec<u32> {
-    let count = count.min(targets.len());
-    let blocks = list_indexes(centroids.row_count());
-    let outputs = blocks.par_chunks(TASK_BLOCK_COUNT).flat_map(|blocks| {
-        // Blocks that are near in the hierarchy come first, which tightens the selection early.
-        let mut targets = targets.to_vec();
-        let first_index = targets.partition_point(|&target| target < blocks[0]).saturating_sub(count / 2);
-        targets.rotate_left(first_index);
-        let nearest = find_nearest_rows(&PackedMatrix::new(centroids, blocks), centroids, &targets, count);
-        let neighborhoods = blocks.par_iter().zip(nearest.par_chunks(count)).with_min_len(4);
-        let outputs = neighborhoods.map(|(&block, nearest)| {
-            let neighborhood: Vec<u32> =
-                nearest.iter().map(|target| targets[target.index() as usize]).collect();
-            process_block(block, &neighborhood)
+        self.matrix = QuantizedMatrix::from_fn(row_count, self.matrix.dimension(), |row, values| {
+            let queries = queries.get(row as u32);
+            let weight = SMOOTHING_SHARE / (queries.len() + 1) as f32;
+            values.fill(0.0);
+            self.matrix.add_rows(queries, weight, values);
+            self.matrix.add_rows(&[row as u32], 1.0 - weight * queries.len() as f32, values);
         });
-        outputs.collect::<Vec<_>>()
-    });
-    outputs.collect::<Vec<_>>().concat()
-}
-
-/// Returns the nearest block of each entry of `blocks.values()`, ignoring blocks below `min_row_count`.
-fn reassign_rows(matrix: &QuantizedMatrix, blocks: &Adjacency, min_row_count: usize) -> Vec<u32> {
-    let centroids = compute_centroids(matrix, blocks);
-    let mut targets = list_indexes(blocks.len());
-    targets.retain(|&block| blocks.get(block).len() >= min_row_count);
-    if targets.is_empty() {
-        targets = list_indexes(blocks.len());
+        drop(queries);
+        (0..NEIGHBOR_PASS_COUNT).for_each(|_| self.reassign_by_neighbors(&graph.lists));
     }
-    map_block_neighborhoods(&centroids, &targets, NEIGHBORHOOD_BLOCK_COUNT, |block, neighborhood| {
-        let rows = blocks.get(block);
-        let nearest = find_nearest_rows(&PackedMatrix::new(matrix, rows), &centroids, neighborhood, 1);
+
+    /// Moves each row to the nearest centroid among those near the centroid of its block.
+    fn reassign_by_centroids(&mut self) {
+        let mut targets = list_indexes(self.blocks.len());
+        targets.retain(|&block| self.is_large_enough(block));
+        if targets.len() > 1 {
+            let centroids = Centroids::new(&self.matrix, &self.blocks);
+            let labels =
+                centroids.map_neighborhoods(&targets, CENTROID_CANDIDATE_COUNT, |block, candidates| {
+                    self.choose_blocks(&centroids, block, candidates)
+                });
+            self.apply_labels(&labels);
+        }
+    }
+
+    /// Moves each row to the nearest centroid among the blocks that hold most `neighbors` of its block's rows.
+    fn reassign_by_neighbors(&mut self, neighbors: &Adjacency) {
+        let centroids = Centroids::new(&self.matrix, &self.blocks);
+        let old_labels = self.blocks.label_values();
+        let create_scratch = || (Votes::new(self.blocks.len()), Vec::new());
+        let labels =
+            Adjacency::from_fn(self.blocks.len(), 8, create_scratch, |(votes, ranking), block, labels| {
+                for &row in self.blocks.get(block) {
+                    for (&neighbor, weight) in neighbors.get(row).iter().zip((4..=20u32).rev()) {
+                        votes.add(old_labels[neighbor as usize], weight);
+                    }
+                }
+                ranking.clear();
+                votes.drain(|other, count| {
+                    ranking.extend(self.is_large_enough(other).then_some((Reverse(count), other)))
+                });
+                if ranking.len() > NEIGHBOR_CANDIDATE_COUNT {
+                    ranking.select_nth_unstable(NEIGHBOR_CANDIDATE_COUNT);
+                }
+                let mut candidates: Vec<u32> =
+                    ranking.iter().take(NEIGHBOR_CANDIDATE_COUNT).map(|entry| entry.1).collect();
+                if candidates.is_empty() || (self.is_large_enough(block) && !candidates.contains(&block)) {
+                    candidates.push(block);
+                }
+                labels.extend(self.choose_blocks(&centroids, block, &candidates));
+            });
+        self.apply_labels(labels.values());
+    }
+
+    /// Smaller blocks are dissolved: they cost as much memory and ranking time as full ones.
+    fn is_large_enough(&self, block: u32) -> bool {
+        self.blocks.get(block).len() >= self.partitioner.target_weight / 3
+    }
+
+    /// Returns the new block of each row of `block`: normally the nearest of the `candidates`.
+    fn choose_blocks(&self, centroids: &Centroids, block: u32, candidates: &[u32]) -> Vec<u32> {
+        let rows = self.blocks.get(block);
+        let nearest =
+            find_nearest_rows(&PackedMatrix::new(&self.matrix, rows), &centroids.matrix, candidates, 1);
         let labels = rows.iter().zip(nearest).map(|(&row, nearest)| {
-            // The hierarchy quantizes each node in its own frame, so it resolves what this matrix cannot.
-            let is_unresolved = nearest.distance() <= 64.0 * matrix.estimate_squared_error(row);
-            if is_unresolved && rows.len() >= min_row_count {
-                block
+            let target = candidates[nearest.index() as usize];
+            let must_stay = if self.is_large_enough(block) {
+                // The partitioner quantizes each node in its own frame, so it resolves what this matrix cannot.
+                nearest.distance() <= 64.0 * self.matrix.estimate_squared_error(row)
             } else {
-                neighborhood[nearest.index() as usize]
-            }
+                // An outlier would move the target's centroid away from all its other rows.
+                nearest.distance() > 64.0 * centroids.squared_radii[target as usize]
+            };
+            if must_stay { block } else { target }
         });
         labels.collect()
-    })
+    }
+
+    /// Moves each entry of `blocks.values()` to the block in `labels`, and splits blocks that became too large.
+    fn apply_labels(&mut self, labels: &[u32]) {
+        let rows = self.blocks.values();
+        let blocks = Adjacency::group_pairs(self.blocks.len(), rows.len(), |index| {
+            [(labels[index as usize], rows[index as usize])]
+        });
+        let partitioner = Partitioner { vector_rows: Some(&self.input_rows), ..self.partitioner };
+        let parts = (0..blocks.len() as u32).into_par_iter().with_min_len(16);
+        self.blocks = Adjacency::concatenate(
+            parts.map(|block| partitioner.partition_rows(blocks.get(block))).collect(),
+        );
+    }
 }

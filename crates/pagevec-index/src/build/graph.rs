@@ -6,11 +6,10 @@ use pagevec_vector::{Neighbor, PackedMatrix, QuantizedMatrix};
 use rayon::prelude::*;
 
 use super::adjacency::Adjacency;
-use super::neighbors::NeighborGraph;
 
 /// Rows that pruning compares with each other, the pruned row included. Two SIMD panels.
 const CANDIDATE_COUNT: usize = 32;
-/// Candidates that are taken from distant positions instead of the neighbor list.
+/// Candidates that are taken from distant rows instead of the neighbor list.
 const FAR_CANDIDATE_COUNT: usize = 4;
 /// A candidate is dropped if its squared distance to a selected one is smaller by this factor.
 const ALPHA: f32 = 1.2;
@@ -18,7 +17,7 @@ const ALPHA: f32 = 1.2;
 const TASK_ROW_COUNT: usize = 512;
 
 /// Returns the edges of each row of `matrix`, nearest first. The graph is strongly connected.
-pub fn build_graph(matrix: &QuantizedMatrix, neighbors: &NeighborGraph, degree: usize) -> Adjacency {
+pub fn build_graph(matrix: &QuantizedMatrix, neighbors: &Adjacency, degree: usize) -> Adjacency {
     let row_count = matrix.row_count();
     // A third of the degree is left for reverse edges.
     let forward_degree = degree - degree / 3;
@@ -56,10 +55,10 @@ pub fn build_graph(matrix: &QuantizedMatrix, neighbors: &NeighborGraph, degree: 
 
 /// Replaces `candidates` with `row`, its nearest neighbors and a few distant rows.
 ///
-/// Positions follow the cluster hierarchy, so offsets of geometrically growing size stand in for the far rows
+/// Row numbers follow the cluster hierarchy, so offsets of geometrically growing size stand in for the far rows
 /// that a Vamana search would have visited. They give a row among thousands of duplicates edges that lead out.
-fn list_candidates(neighbors: &NeighborGraph, row: u32, candidates: &mut Vec<u32>) {
-    let row_count = neighbors.row_count() as u32;
+fn list_candidates(neighbors: &Adjacency, row: u32, candidates: &mut Vec<u32>) {
+    let row_count = neighbors.len() as u32;
     candidates.clear();
     candidates.extend(neighbors.get(row).iter().take(CANDIDATE_COUNT - FAR_CANDIDATE_COUNT));
     let bit_count = row_count.ilog2() + 1;
@@ -95,7 +94,7 @@ fn prune_candidates(matrix: &QuantizedMatrix, candidates: &[u32], degree: usize,
     edges.truncate(degree);
 }
 
-/// Appends edges between adjacent positions, at most two per row, until the graph is strongly connected.
+/// Appends edges between consecutive rows, at most two per row, until the graph is strongly connected.
 ///
 /// If every row but the first has an edge from an earlier row and an edge to an earlier row, then by induction
 /// every row is reachable from the first and reaches it. That needs no traversal, and few rows lack either.

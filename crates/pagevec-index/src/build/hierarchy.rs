@@ -1,6 +1,6 @@
 //! Gathers scan blocks into groups and segments, and orders siblings so that neighbors are adjacent.
 
-use pagevec_vector::{Metric, compute_squared_distance};
+use pagevec_vector::{Metric, QuantizedMatrix, compute_squared_distance};
 use rayon::prelude::*;
 
 use super::LayoutOptions;
@@ -15,14 +15,20 @@ pub struct Hierarchy {
     pub segment_offsets: Vec<u32>,
 }
 
-/// Clusters the blocks by their row-major `centroids`, weighted by `block_sizes`.
-pub fn build_hierarchy(centroids: &[f32], block_sizes: &[u32], options: &LayoutOptions) -> Hierarchy {
-    let dimension = centroids.len() / block_sizes.len();
-    let vectors = Vectors { values: centroids, dimension, metric: Metric::EuclideanSquared };
+/// Clusters `blocks` of the rows of `matrix` by their centroids, weighted by their sizes.
+pub fn build_hierarchy(matrix: &QuantizedMatrix, blocks: &Adjacency, options: &LayoutOptions) -> Hierarchy {
+    let dimension = matrix.dimension();
+    let mut centroids = vec![0.0; blocks.len() * dimension];
+    centroids.par_chunks_mut(dimension).enumerate().with_min_len(16).for_each(|(block, centroid)| {
+        matrix.compute_mean(blocks.get(block as u32), centroid);
+    });
+    let block_sizes: Vec<u32> = blocks.iter().map(|rows| rows.len() as u32).collect();
+    let vectors = Vectors { values: &centroids, dimension, metric: Metric::EuclideanSquared };
     let partition_blocks = |blocks: &[u32], target_weight: usize, max_load: f32| {
         let partitioner = Partitioner {
             vectors,
-            weights: Some(block_sizes),
+            vector_rows: None,
+            weights: Some(&block_sizes),
             target_weight,
             max_weight: target_weight.saturating_add(target_weight / 2),
             max_load: Some(max_load),
@@ -60,9 +66,7 @@ fn order_parts(vectors: Vectors, parts: &Adjacency) -> Adjacency {
     }
     let mut order = list_indexes(parts.len());
     order_by_proximity(&mut order, |part| &means[part as usize * dimension..][..dimension]);
-    let mut ordered_parts = Adjacency::default();
-    order.iter().for_each(|&part| ordered_parts.push(parts.get(part)));
-    ordered_parts
+    parts.select_lists(&order)
 }
 
 /// Reorders `items` into a path on which each is followed by the nearest remaining one.

@@ -2,6 +2,7 @@
 
 mod adjacency;
 mod blocks;
+mod centroids;
 mod frame;
 mod graph;
 mod hierarchy;
@@ -9,17 +10,22 @@ mod neighbors;
 mod partition;
 mod splitter;
 mod storage;
+mod votes;
 
 pub use adjacency::Adjacency;
 use pagevec_vector::Metric;
 use serde::{Deserialize, Serialize};
 pub use splitter::Splitter;
 
-use self::adjacency::list_indexes;
-use self::frame::{Frame, Vectors};
+use self::adjacency::invert_permutation;
+use self::blocks::ScanBlocks;
+use self::frame::Vectors;
 
 /// Upper bound on the number of records of one row, the primary record included.
 pub const MAX_RECORDS_PER_ROW: usize = 16;
+
+/// Upper bound on the rows of one layout, whose lists have 32-bit offsets.
+const MAX_RUN_ROW_COUNT: usize = 1 << 26;
 
 /// Parameters of [`build_layout`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,24 +81,27 @@ pub struct Layout {
 /// Runs on the current rayon pool. The result does not depend on the thread count or the instruction set.
 pub fn build_layout(vectors: &[f32], dimension: usize, metric: Metric, options: &LayoutOptions) -> Layout {
     let vectors = Vectors { values: vectors, dimension, metric };
-    let frame = Frame::fit(vectors, &list_indexes(vectors.row_count()));
-    let (blocks, centroids) = blocks::build_blocks(vectors, &frame, options);
-    let block_sizes: Vec<u32> = blocks.iter().map(|rows| rows.len() as u32).collect();
-    let hierarchy = hierarchy::build_hierarchy(&centroids, &block_sizes, options);
-    drop(centroids);
+    assert!(
+        (1..=MAX_RUN_ROW_COUNT).contains(&vectors.row_count()),
+        "row count {} is outside 1..={MAX_RUN_ROW_COUNT}",
+        vectors.row_count()
+    );
+    let mut scan = ScanBlocks::new(vectors, options);
+    let graph = neighbors::find_neighbors(&scan.matrix, &scan.blocks);
+    let edges = graph::build_graph(&scan.matrix, &graph.lists, options.degree);
+    scan.refine_for_queries(&graph);
+    let hierarchy = hierarchy::build_hierarchy(&scan.matrix, &scan.blocks, options);
 
     // From here on, rows are named by their positions.
-    let mut ordered_blocks = Adjacency::default();
-    hierarchy.block_order.iter().for_each(|&block| ordered_blocks.push(blocks.get(block)));
-    let mut blocks = ordered_blocks;
-    let order = blocks.values().to_vec();
+    let mut blocks = scan.blocks.select_lists(&hierarchy.block_order);
+    let order = blocks.values().iter().map(|&row| scan.input_rows[row as usize]).collect();
+    drop(scan);
+    let positions = invert_permutation(blocks.values());
+    let [edges, neighbors] =
+        [edges, graph.lists].map(|lists| lists.renumber_vertices(blocks.values(), &positions));
     blocks.values_mut().iter_mut().zip(0..).for_each(|(row, position)| *row = position);
-    let matrix = frame.quantize_rows(vectors, &order);
-    let neighbors = neighbors::find_neighbors(&matrix, &blocks);
-    let edges = graph::build_graph(&matrix, &neighbors, options.degree);
-    drop(matrix);
     let (record_block_offsets, records) =
-        storage::build_storage_blocks(&neighbors, &blocks, options).into_parts();
+        storage::build_storage_blocks(&neighbors, &blocks, options.copy_count).into_parts();
     Layout {
         order,
         block_offsets: blocks.into_parts().0,
@@ -106,7 +115,7 @@ pub fn build_layout(vectors: &[f32], dimension: usize, metric: Metric, options: 
 
 /// Returns an upper bound on the peak memory of a build per row, the `f32` input included.
 pub fn estimate_build_bytes_per_row(dimension: usize) -> usize {
-    5 * dimension + 1_024
+    6 * dimension + 1_024
 }
 
 #[cfg(test)]

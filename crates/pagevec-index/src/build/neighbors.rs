@@ -1,138 +1,210 @@
 //! The approximate k-nearest-neighbor graph, from matrix products between blocks and the rows near them.
+//!
+//! See `journal/graph-build.md`.
 
+use std::cmp::Reverse;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use pagevec_vector::{
-    Neighbor, PackedMatrix, QuantizedMatrix, find_nearest_rows, list_indexes_within_limits,
+    Cpu, Neighbor, PackedMatrix, QuantizedMatrix, find_nearest_rows, list_indexes_within_limits, prefetch,
 };
 use rayon::prelude::*;
 
-use super::adjacency::{Adjacency, list_indexes};
-use super::blocks::{compute_centroids, map_block_neighborhoods};
+use super::adjacency::{Adjacency, invert_permutation, list_indexes};
+use super::centroids::Centroids;
+use super::votes::Votes;
 
 /// Entries in the list of a row, the row itself included.
-const LIST_LENGTH: usize = 32;
-/// Other blocks that each row is compared with.
-const PROBE_COUNT: usize = 32;
-/// Probes that are processed before the others.
-const NEAR_PROBE_COUNT: usize = 4;
-/// Nearest blocks of a block, among which its rows choose their probes.
-const NEIGHBORHOOD_BLOCK_COUNT: usize = 1_024;
+pub const LIST_LENGTH: usize = 32;
+/// Blocks that a row probes in each round.
+const PROBE_COUNT: usize = 12;
+/// Nearest blocks of a block, among which its rows choose their first probes.
+const NEIGHBORHOOD_BLOCK_COUNT: usize = 512;
+/// Each of these block counts that a run exceeds adds a round. Smaller runs gain nothing from them.
+const ROUND_BLOCK_COUNTS: [usize; 2] = [512, 2_048];
+/// Leading entries of a list that vote for probes.
+const VOTER_COUNT: usize = 16;
+/// Rows per task of the thread pool.
+const TASK_ROW_COUNT: usize = 1_024;
 
 /// The nearest rows of every row.
 pub struct NeighborGraph {
-    list_length: usize,
-    lists: Vec<u32>,
-}
-
-impl NeighborGraph {
-    pub fn row_count(&self) -> usize {
-        self.lists.len() / self.list_length
-    }
-
-    /// Returns `row` itself and then its neighbors, nearest first.
-    #[inline]
-    pub fn get(&self, row: u32) -> &[u32] {
-        let list = &self.lists[row as usize * self.list_length..][..self.list_length];
-        if list[list.len() - 1] == u32::MAX {
-            &list[..list.partition_point(|&row| row != u32::MAX)]
-        } else {
-            list
-        }
-    }
+    /// For each row: the row itself and then its neighbors, nearest first.
+    pub lists: Adjacency,
+    /// For each row: the squared distance to the last entry of a full list, or `f32::MAX`.
+    pub squared_radii: Vec<f32>,
 }
 
 /// Finds the neighbors of the rows of `matrix`, which `blocks` partitions.
 ///
-/// Each row probes its nearest blocks. The distances to their rows update the lists at both ends.
+/// A row probes a block by being multiplied with its rows; the distances update the lists at both ends. The
+/// first probes are the blocks with the nearest centroids. Later ones hold the neighbors of its neighbors.
 pub fn find_neighbors(matrix: &QuantizedMatrix, blocks: &Adjacency) -> NeighborGraph {
     let row_count = matrix.row_count();
-    let list_length = LIST_LENGTH.min(row_count);
-    let probing_rows = list_probing_rows(matrix, blocks);
-    let mut entries = vec![Neighbor::NONE; row_count * list_length];
-    let lists = NeighborLists {
-        lists: entries.chunks_mut(list_length).map(Mutex::new).collect(),
-        limits: (0..row_count).map(|_| AtomicU32::new(f32::MAX.to_bits())).collect(),
-    };
-    // Nearer blocks come first, so that the limits reject most of the distances from the others.
-    for probing_rows in [blocks].into_iter().chain(&probing_rows) {
-        (0..blocks.len() as u32).into_par_iter().with_min_len(4).for_each(|block| {
-            lists.compare_rows(matrix, blocks.get(block), probing_rows.get(block));
-        });
-    }
-    drop((lists, probing_rows));
-    let mut lists = vec![u32::MAX; entries.len()];
-    let pairs = lists.par_chunks_mut(list_length).zip(entries.par_chunks(list_length)).enumerate();
-    pairs.with_min_len(1_024).for_each(|(row, (list, entries))| {
-        for (neighbor, entry) in list.iter_mut().zip(entries).filter(|(_, entry)| **entry != Neighbor::NONE) {
-            *neighbor = entry.index() ^ row as u32;
+    let lists = NeighborLists::new(matrix);
+    lists.probe_blocks(blocks, blocks);
+    if blocks.len() > 1 {
+        let (labels, mut rounds) = (blocks.label_values(), Vec::new());
+        for _ in 0..=ROUND_BLOCK_COUNTS.partition_point(|&count| count < blocks.len()) {
+            let probes = match rounds.is_empty() {
+                true => choose_probes_by_centroid(matrix, blocks),
+                false => choose_probes_by_votes(&lists, &labels, blocks.len(), &rounds),
+            };
+            lists.probe_blocks(blocks, &probes.invert(blocks.len()));
+            rounds.push(probes);
         }
-    });
-    NeighborGraph { list_length, lists }
+    }
+    NeighborGraph {
+        lists: Adjacency::from_fn(
+            row_count,
+            TASK_ROW_COUNT,
+            || (),
+            |(), row, list| {
+                lists.visit_rows(row, LIST_LENGTH, |_, neighbor| list.push(neighbor));
+            },
+        ),
+        squared_radii: (0..row_count as u32).map(|row| lists.get_limit(row)).collect(),
+    }
 }
 
-/// Returns, for the near and for the far probes, the rows of other blocks that probe each block.
-fn list_probing_rows(matrix: &QuantizedMatrix, blocks: &Adjacency) -> Vec<Adjacency> {
-    if blocks.len() == 1 {
-        return Vec::new();
-    }
+/// Returns, for each row, the other blocks with the nearest centroids.
+fn choose_probes_by_centroid(matrix: &QuantizedMatrix, blocks: &Adjacency) -> Adjacency {
     let probe_count = PROBE_COUNT.min(blocks.len() - 1);
-    let centroids = compute_centroids(matrix, blocks);
+    let centroids = Centroids::new(matrix, blocks);
     let targets = list_indexes(blocks.len());
-    let probes =
-        map_block_neighborhoods(&centroids, &targets, NEIGHBORHOOD_BLOCK_COUNT, |block, neighborhood| {
-            let others: Vec<u32> = neighborhood.iter().copied().filter(|&other| other != block).collect();
-            let nearest = find_nearest_rows(
-                &PackedMatrix::new(matrix, blocks.get(block)),
-                &centroids,
-                &others,
-                probe_count,
-            );
-            nearest.iter().map(|nearest| others[nearest.index() as usize]).collect()
-        });
-    let near_count = probe_count.min(NEAR_PROBE_COUNT);
-    let phases = [0..near_count, near_count..probe_count].into_iter().filter(|ranks| !ranks.is_empty());
-    let group_rows = |ranks: std::ops::Range<usize>| {
-        Adjacency::group_pairs(blocks.len(), matrix.row_count(), |row| {
-            probes[row as usize * probe_count..][ranks.clone()].iter().map(move |&block| (block, row))
+    let probes = centroids.map_neighborhoods(&targets, NEIGHBORHOOD_BLOCK_COUNT, |block, neighborhood| {
+        let others: Vec<u32> = neighborhood.iter().copied().filter(|&other| other != block).collect();
+        let nearest = find_nearest_rows(
+            &PackedMatrix::new(matrix, blocks.get(block)),
+            &centroids.matrix,
+            &others,
+            probe_count,
+        );
+        nearest.iter().map(|nearest| others[nearest.index() as usize]).collect()
+    });
+    let indexes = invert_permutation(blocks.values());
+    Adjacency::from_fn(
+        indexes.len(),
+        8 * TASK_ROW_COUNT,
+        || (),
+        |(), row, list| {
+            list.extend_from_slice(&probes[indexes[row as usize] as usize * probe_count..][..probe_count]);
+        },
+    )
+}
+
+/// Returns, for each row, the blocks that hold most neighbors of its neighbors, except those of `earlier_rounds`.
+fn choose_probes_by_votes(
+    lists: &NeighborLists,
+    labels: &[u32],
+    block_count: usize,
+    earlier_rounds: &[Adjacency],
+) -> Adjacency {
+    let row_count = labels.len();
+    let neighbor_blocks: Vec<[u32; VOTER_COUNT]> = (0..row_count as u32)
+        .into_par_iter()
+        .with_min_len(TASK_ROW_COUNT)
+        .map(|row| {
+            let mut blocks = [labels[row as usize]; VOTER_COUNT];
+            lists.visit_rows(row, VOTER_COUNT, |rank, neighbor| blocks[rank] = labels[neighbor as usize]);
+            blocks
         })
-    };
-    phases.map(group_rows).collect()
+        .collect();
+    let create_scratch = || (Votes::new(block_count), Vec::new());
+    Adjacency::from_fn(row_count, TASK_ROW_COUNT, create_scratch, |(votes, ranking), row, probes| {
+        lists.visit_rows(row, VOTER_COUNT, |_, neighbor| prefetch(&neighbor_blocks[neighbor as usize]));
+        lists.visit_rows(row, VOTER_COUNT, |rank, neighbor| {
+            let weight = 1_024 / (4 + rank as u32);
+            neighbor_blocks[neighbor as usize].iter().for_each(|&block| votes.add(block, weight));
+        });
+        votes.remove(labels[row as usize]);
+        earlier_rounds.iter().flat_map(|probes| probes.get(row)).for_each(|&block| votes.remove(block));
+        ranking.clear();
+        votes.drain(|block, count| ranking.push(Reverse(u64::from(count) << 32 | u64::from(block))));
+        if ranking.len() > PROBE_COUNT {
+            ranking.select_nth_unstable(PROBE_COUNT);
+        }
+        probes.extend(ranking.iter().take(PROBE_COUNT).map(|entry| entry.0 as u32));
+    })
 }
 
 /// Sorted lists that all threads insert into. A list ends as the least entries of a fixed set under a total
 /// order, so it does not depend on the order of insertion.
 struct NeighborLists<'a> {
+    matrix: &'a QuantizedMatrix,
     /// The index of an entry is the XOR of both rows. A row therefore comes first in its own list, and
     /// identical vectors choose adjacent rows instead of all choosing the same ones.
-    lists: Vec<Mutex<&'a mut [Neighbor]>>,
+    lists: Vec<Mutex<[Neighbor; LIST_LENGTH]>>,
     /// The bits of the last distance of each list.
     limits: Vec<AtomicU32>,
 }
 
-impl NeighborLists<'_> {
-    fn compare_rows(&self, matrix: &QuantizedMatrix, columns: &[u32], rows: &[u32]) {
-        let packed = PackedMatrix::new(matrix, columns);
-        let mut column_limits: Vec<f32> = columns.iter().map(|&column| self.get_limit(column)).collect();
+impl<'a> NeighborLists<'a> {
+    fn new(matrix: &'a QuantizedMatrix) -> Self {
+        let rows = (0..matrix.row_count()).into_par_iter().with_min_len(TASK_ROW_COUNT);
+        let create_entry =
+            |_| (Mutex::new([Neighbor::NONE; LIST_LENGTH]), AtomicU32::new(f32::MAX.to_bits()));
+        let (lists, limits) = rows.map(create_entry).unzip();
+        Self { matrix, lists, limits }
+    }
+
+    /// Calls `visit` with the rank and the row of each of the first `count` entries in the list of `row`.
+    fn visit_rows(&self, row: u32, count: usize, mut visit: impl FnMut(usize, u32)) {
+        let list = self.lock_list(row);
+        let entries = list[..count].iter().take_while(|&&entry| entry != Neighbor::NONE);
+        entries.enumerate().for_each(|(rank, entry)| visit(rank, entry.index() ^ row));
+    }
+
+    /// Compares the rows of each block with its `probing_rows`.
+    fn probe_blocks(&self, blocks: &Adjacency, probing_rows: &Adjacency) {
+        (0..blocks.len() as u32).into_par_iter().with_min_len(4).for_each(|block| {
+            if !probing_rows.get(block).is_empty() {
+                self.compare_rows(blocks.get(block), probing_rows.get(block));
+            }
+        });
+    }
+
+    fn compare_rows(&self, columns: &[u32], rows: &[u32]) {
+        let packed = PackedMatrix::new(self.matrix, columns);
+        // Within a block each pair occurs twice, so updating one end is enough.
+        let is_own_block = rows[0] == columns[0];
+        let get_column_limit = |&column: &u32| if is_own_block { -1.0 } else { self.get_limit(column) };
+        let mut column_limits: Vec<f32> = columns.iter().map(get_column_limit).collect();
         column_limits.resize(packed.lane_count(), 0.0);
-        let mut accepted = Vec::new();
+        let (mut lanes, mut updates) = (Vec::new(), Vec::new());
         packed.visit_distances(
-            matrix,
+            self.matrix,
             rows,
             #[inline(always)]
             |index, distances| {
-                let row = rows[index];
-                let mut row_limit = self.get_limit(row);
-                list_indexes_within_limits(distances, &column_limits, row_limit, &mut accepted);
-                for &lane in &accepted {
+                if let Some(&later_row) = rows.get(index + 12) {
+                    prefetch(&self.limits[later_row as usize..][..1]);
+                }
+                let (row, row_limit) = (rows[index], self.get_limit(rows[index]));
+                list_indexes_within_limits(distances, &column_limits, row_limit, &mut lanes);
+                for &lane in &lanes {
                     let entry = Neighbor::new(distances[lane], row ^ columns[lane]);
                     if entry.distance() <= column_limits[lane] {
-                        column_limits[lane] = self.insert_entry(columns[lane], entry);
+                        column_limits[lane] = self.insert_entries(columns[lane], [entry]);
                     }
                     if entry.distance() <= row_limit {
-                        row_limit = self.insert_entry(row, entry);
+                        updates.push((row, entry));
                     }
+                }
+            },
+        );
+        // The lists of the probing rows are not in cache, so their updates wait until they can be prefetched.
+        Cpu::detect().vectorize(
+            #[inline(always)]
+            || {
+                let mut runs = updates.chunk_by(|left, right| left.0 == right.0);
+                let mut later_runs = runs.clone().skip(4);
+                for run in &mut runs {
+                    if let Some(later_run) = later_runs.next() {
+                        prefetch(&self.lists[later_run[0].0 as usize..][..1]);
+                    }
+                    self.insert_entries(run[0].0, run.iter().map(|update| update.1));
                 }
             },
         );
@@ -143,17 +215,20 @@ impl NeighborLists<'_> {
         f32::from_bits(self.limits[row as usize].load(Ordering::Relaxed))
     }
 
-    /// Inserts `entry` into the list of `row`, unless it is present or too far. Returns the new limit.
     #[inline(always)]
-    fn insert_entry(&self, row: u32, entry: Neighbor) -> f32 {
-        let mut list = self.lists[row as usize].lock().expect("list updates do not panic");
-        let last_index = list.len() - 1;
-        let index = list.iter().filter(|&&other| other < entry).count();
-        if index <= last_index && list[index] != entry {
-            list.copy_within(index..last_index, index + 1);
-            list[index] = entry;
-            self.limits[row as usize].store(list[last_index].distance().to_bits(), Ordering::Relaxed);
+    fn lock_list(&self, row: u32) -> std::sync::MutexGuard<'_, [Neighbor; LIST_LENGTH]> {
+        self.lists[row as usize].lock().expect("list updates do not panic")
+    }
+
+    /// Inserts `entries` into the list of `row`, and returns its new limit.
+    #[inline(always)]
+    fn insert_entries(&self, row: u32, entries: impl IntoIterator<Item = Neighbor>) -> f32 {
+        let mut list = self.lock_list(row);
+        for entry in entries {
+            entry.insert_into(&mut list);
         }
-        list[last_index].distance()
+        let limit = list[LIST_LENGTH - 1].distance();
+        self.limits[row as usize].store(limit.to_bits(), Ordering::Relaxed);
+        limit
     }
 }

@@ -18,6 +18,8 @@ const SAMPLE_ROWS_PER_CHILD: usize = 128;
 #[derive(Clone, Copy, Debug)]
 pub struct Partitioner<'a> {
     pub vectors: Vectors<'a>,
+    /// The row of `vectors` that each row stands for; the same if `None`.
+    pub vector_rows: Option<&'a [u32]>,
     /// The weight of each row; 1 if `None`.
     pub weights: Option<&'a [u32]>,
     /// The mean weight of the parts of a split.
@@ -63,13 +65,19 @@ impl Partitioner<'_> {
         self.weights.map_or(1, |weights| weights[row as usize])
     }
 
+    fn map_rows(&self, rows: &[u32]) -> Vec<u32> {
+        rows.iter()
+            .map(|&row| self.vector_rows.map_or(row, |vector_rows| vector_rows[row as usize]))
+            .collect()
+    }
+
     fn split_rows(&self, rows: &[u32], child_count: usize) -> Vec<u32> {
         let seed = self.seed ^ (u64::from(rows[0]) << 32 | rows.len() as u64);
         let (iteration_count, max_load) = (self.iteration_count, self.max_load);
         let options = KMeansOptions { cluster_count: child_count, iteration_count, max_load, seed };
         let train = |rows: &[u32]| {
             let weights: Vec<u32> = rows.iter().map(|&row| self.get_weight(row)).collect();
-            Splitter::train_on_rows(self.vectors, rows, &weights, &options)
+            Splitter::train_on_rows(self.vectors, &self.map_rows(rows), &weights, &options)
         };
         let sample_count = SAMPLE_ROWS_PER_CHILD * child_count;
         // Balance must be exact, not a sampled estimate.
@@ -79,7 +87,7 @@ impl Partitioner<'_> {
         let indexes =
             rand::seq::index::sample(&mut Xoshiro256PlusPlus::seed_from_u64(seed), rows.len(), sample_count);
         let sample: Vec<u32> = indexes.iter().map(|index| rows[index]).collect();
-        train(&sample).0.assign_rows(self.vectors, rows)
+        train(&sample).0.assign_rows(self.vectors, &self.map_rows(rows))
     }
 }
 

@@ -1,6 +1,7 @@
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
+use super::adjacency::list_indexes;
 use super::*;
 
 /// Returns rows that are random combinations of a few directions, so that neighbors are meaningful.

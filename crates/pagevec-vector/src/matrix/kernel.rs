@@ -109,19 +109,6 @@ pub fn compare_lanes(values: &[f32; LANE_COUNT], limits: &[f32; LANE_COUNT], com
     (0..LANE_COUNT).map(|lane| u32::from(values[lane] <= limits[lane].max(common_limit)) << lane).sum()
 }
 
-/// Hints that the cache line of `value` is about to be read.
-#[inline(always)]
-pub fn prefetch<T>(value: &T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: SSE is part of the x86-64 baseline, and a prefetch has no observable effect.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(std::ptr::from_ref(value).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
-}
-
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use std::arch::x86_64::*;
@@ -182,7 +169,11 @@ mod x86 {
                 }
             }
         }
-        products.copy_from_slice(bytemuck::cast_slice(&sums));
+        for (products, sums) in products[..PANEL_COUNT].iter_mut().zip(sums) {
+            for (products, sum) in products.iter_mut().zip(sums) {
+                *products = cast(sum);
+            }
+        }
     }
 
     /// `vpmaddubsw` saturates on offset codes, so this removes the offset and multiplies magnitudes.

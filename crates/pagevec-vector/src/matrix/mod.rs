@@ -8,7 +8,7 @@ pub use nearest::{Neighbor, find_nearest_rows};
 pub use packed::{PackedMatrix, list_indexes_within_limits};
 use rayon::prelude::*;
 
-use crate::{Cpu, quantize_vector};
+use crate::{Cpu, prefetch, quantize_vector};
 
 /// Values that one multiply-add instruction combines. Rows are padded with zeros to a multiple of it.
 const QUAD_LENGTH: usize = 4;
@@ -71,6 +71,11 @@ impl QuantizedMatrix {
         self.dimension
     }
 
+    /// Returns the squared norm of `row`.
+    pub fn get_squared_norm(&self, row: u32) -> f32 {
+        self.factors[row as usize].squared_norm
+    }
+
     /// Returns the expected squared distance between `row` and the values that it was quantized from.
     pub fn estimate_squared_error(&self, row: u32) -> f32 {
         let scale = self.factors[row as usize].scale;
@@ -80,7 +85,12 @@ impl QuantizedMatrix {
     /// Overwrites `mean` with the mean of `rows`, or with zeros if there are none.
     pub fn compute_mean(&self, rows: &[u32], mean: &mut [f32]) {
         mean.fill(0.0);
-        let weight = 1.0 / rows.len() as f32;
+        self.add_rows(rows, 1.0 / rows.len() as f32, mean);
+    }
+
+    /// Adds each of `rows`, times `weight`, to `sums`.
+    pub fn add_rows(&self, rows: &[u32], weight: f32, sums: &mut [f32]) {
+        rows.iter().take(4).for_each(|&row| self.prefetch_row(row));
         self.cpu.vectorize(
             #[inline(always)]
             || {
@@ -89,7 +99,7 @@ impl QuantizedMatrix {
                         self.prefetch_row(later_row);
                     }
                     let scale = self.factors[row as usize].scale * weight;
-                    for (sum, &code) in mean.iter_mut().zip(self.get_codes(row)) {
+                    for (sum, &code) in sums.iter_mut().zip(self.get_codes(row)) {
                         *sum += scale * f32::from(code);
                     }
                 }
@@ -104,8 +114,8 @@ impl QuantizedMatrix {
 
     #[inline(always)]
     fn prefetch_row(&self, row: u32) {
-        kernel::prefetch(&self.factors[row as usize]);
-        self.get_codes(row).iter().step_by(64).for_each(kernel::prefetch);
+        prefetch(&self.factors[row as usize..][..1]);
+        prefetch(self.get_codes(row));
     }
 }
 

@@ -28,6 +28,20 @@ impl Neighbor {
         self.0 as u32
     }
 
+    /// Inserts this neighbor into the sorted `list` and drops the last entry, unless it is already present.
+    #[inline(always)]
+    pub fn insert_into<const LENGTH: usize>(self, list: &mut [Self; LENGTH]) {
+        if list.iter().fold(false, |is_present, entry| is_present | (entry.0 == self.0)) {
+            return;
+        }
+        // Each entry becomes the median of itself, its predecessor and the new one, which vectorizes.
+        let previous = *list;
+        list[0].0 = previous[0].0.min(self.0);
+        for index in 1..LENGTH {
+            list[index].0 = previous[index].0.min(previous[index - 1].0.max(self.0));
+        }
+    }
+
     /// Returns the least of `neighbors` that is greater than `previous`, without branches.
     #[inline(always)]
     pub(crate) fn find_successor(neighbors: impl Iterator<Item = Self>, previous: Option<Self>) -> Self {

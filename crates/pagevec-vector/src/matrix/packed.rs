@@ -115,11 +115,15 @@ pub fn list_indexes_within_limits(
     indexes: &mut Vec<usize>,
 ) {
     indexes.clear();
-    let panels = distances.as_chunks::<LANE_COUNT>().0.iter().zip(limits.as_chunks::<LANE_COUNT>().0);
-    for (panel, (distances, limits)) in panels.enumerate() {
-        let mut mask = kernel::compare_lanes(distances, limits, common_limit);
-        while mask != 0 {
-            indexes.push(panel * LANE_COUNT + mask.trailing_zeros() as usize);
+    let (distances, limits) = (distances.as_chunks::<LANE_COUNT>().0, limits.as_chunks::<LANE_COUNT>().0);
+    // One mask for up to eight panels, because the end of each loop over a mask is a mispredicted branch.
+    for (word, (distances, limits)) in distances.chunks(8).zip(limits.chunks(8)).enumerate() {
+        let mut mask = 0u128;
+        for (distances, limits) in distances.iter().zip(limits).rev() {
+            mask = mask << LANE_COUNT | u128::from(kernel::compare_lanes(distances, limits, common_limit));
+        }
+        for _ in 0..mask.count_ones() {
+            indexes.push(word * 128 + mask.trailing_zeros() as usize);
             mask &= mask - 1;
         }
     }
