@@ -1,5 +1,6 @@
 //! Single attempts against the `object_store` client, and the classification of their errors.
 
+use std::collections::BTreeSet;
 use std::error::Error as _;
 use std::ops::Range;
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryError, UpdateVersion};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
@@ -55,7 +57,9 @@ impl Backend {
     pub async fn get(&self, key: &str) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
         let response = match self.client.get(&self.resolve_key(key)?).await {
             Ok(response) => response,
-            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            Err(error @ object_store::Error::NotFound { .. }) if !is_bucket_missing(&error) => {
+                return Ok(None);
+            }
             Err(error) => return Err(classify_error(key, &error)),
         };
         let version =
@@ -65,7 +69,7 @@ impl Backend {
 
     pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
         let result = self.client.put(&self.resolve_key(key)?, bytes.into()).await;
-        result.map(drop).map_err(|error| classify_write_error(key, &error))
+        result.map(drop).map_err(|error| classify_error(key, &error))
     }
 
     /// Returns `None` if the object does not have the `expected` version.
@@ -81,10 +85,10 @@ impl Backend {
         });
         match self.client.put_opts(&self.resolve_key(key)?, bytes.into(), mode.into()).await {
             Ok(result) => Ok(Some(ObjectVersion { e_tag: result.e_tag, generation: result.version })),
-            Err(Precondition { .. }) => Ok(None),
+            Err(error @ Precondition { .. }) if !is_bucket_missing(&error) => Ok(None),
             // The crate also reports 409 as AlreadyExists, although a 409 says nothing about the object.
             Err(error @ AlreadyExists { .. }) if find_status(&error) != Some(409) => Ok(None),
-            Err(error) => Err(classify_write_error(key, &error)),
+            Err(error) => Err(classify_error(key, &error)),
         }
     }
 
@@ -100,7 +104,7 @@ impl Backend {
             None => self.client.list(Some(&path)),
         };
         let entries = objects.take(limit).map_ok(|object| ObjectEntry {
-            key: object.location.as_ref().get(self.prefix.len()..).unwrap_or_default().to_owned(),
+            key: self.strip_prefix(&object.location).to_owned(),
             size: object.size,
             last_modified_ms: object.last_modified.timestamp_millis().max(0) as u64,
             version: ObjectVersion { e_tag: object.e_tag, generation: object.version },
@@ -108,17 +112,27 @@ impl Backend {
         entries.try_collect().await.map_err(|error| classify_error(directory, &error))
     }
 
-    /// Deletes `keys`, of which there is at least one.
-    pub async fn delete(&self, keys: &[String]) -> Result<(), StoreError> {
-        let paths = keys.iter().map(|key| self.resolve_key(key)).collect::<Result<Vec<_>, _>>()?;
+    /// Deletes the objects of `remaining_keys`, and removes each deleted one from it. A bulk delete reports
+    /// errors per key, so a repetition of the whole batch might never succeed.
+    pub async fn delete(&self, remaining_keys: &Mutex<BTreeSet<String>>) -> Result<(), StoreError> {
+        let paths =
+            remaining_keys.lock().iter().map(|key| self.resolve_key(key)).collect::<Result<Vec<_>, _>>()?;
         let mut results = self.client.delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+        let mut outcome = Ok(());
         while let Some(result) = results.next().await {
             match result {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(classify_error(&keys[0], &error)),
+                Ok(path) => drop(remaining_keys.lock().remove(self.strip_prefix(&path))),
+                Err(error) => match classify_error("bulk delete", &error) {
+                    StoreError::NotFound { .. } => {}
+                    error => outcome = Err(error),
+                },
             }
         }
-        Ok(())
+        outcome
+    }
+
+    fn strip_prefix<'a>(&self, path: &'a Path) -> &'a str {
+        path.as_ref().get(self.prefix.len()..).unwrap_or_default()
     }
 
     fn resolve_key(&self, key: &str) -> Result<Path, StoreError> {
@@ -133,30 +147,36 @@ fn find_status(error: &object_store::Error) -> Option<u16> {
         .map(|status| status.as_u16())
 }
 
+/// Returns true if the response has one of the S3 error `codes`. The crate exposes them only in its message.
+fn has_code(error: &object_store::Error, codes: &[&str]) -> bool {
+    let message = error.to_string();
+    codes.iter().any(|code| {
+        message.contains(&format!("<Code>{code}<")) || message.contains(&format!("(code: {code})"))
+    })
+}
+
+fn is_bucket_missing(error: &object_store::Error) -> bool {
+    has_code(error, &["NoSuchBucket"])
+}
+
 fn classify_error(key: &str, error: &object_store::Error) -> StoreError {
     use object_store::Error::{Generic, NotFound, NotImplemented, NotSupported};
+    const TRANSIENT_CODES: [&str; 4] = ["BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout"];
     let message = format!("{key}: {error}");
     match (error, find_status(error)) {
-        (NotFound { .. }, _) => StoreError::NotFound { key: key.to_owned() },
+        (NotFound { .. }, _) if !is_bucket_missing(error) => StoreError::NotFound { key: key.to_owned() },
         // An in-process backend has no HTTP status, and names the class of its error directly.
         (Generic { source, .. }, None) if let Some(error) = source.downcast_ref::<StoreError>() => {
             error.clone()
         }
         (_, Some(429 | 503)) => StoreError::Throttled { message },
+        (_, None) if has_code(error, &["SlowDown"]) => StoreError::Throttled { message },
+        (_, None) if has_code(error, &["AccessDenied"]) => StoreError::Configuration { message },
         (_, Some(416)) => StoreError::Corrupt { key: key.to_owned(), message: error.to_string() },
-        (NotImplemented { .. } | NotSupported { .. }, _) | (_, Some(301 | 401 | 403..=405 | 501)) => {
+        (_, Some(400)) if has_code(error, &TRANSIENT_CODES) => StoreError::Unavailable { message },
+        (NotImplemented { .. } | NotSupported { .. }, _) | (_, Some(301 | 400 | 401 | 403..=405 | 501)) => {
             StoreError::Configuration { message }
         }
         _ => StoreError::Unavailable { message },
-    }
-}
-
-/// A write gets 404 only if the bucket is missing.
-fn classify_write_error(key: &str, error: &object_store::Error) -> StoreError {
-    match classify_error(key, error) {
-        StoreError::NotFound { .. } => {
-            StoreError::Configuration { message: format!("the bucket does not exist: {error}") }
-        }
-        other => other,
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::client::{HttpClient, HttpConnector};
 use object_store::gcp::GoogleCloudStorageBuilder;
@@ -109,10 +109,17 @@ impl StoreConfig {
             }
             Credentials::Ambient => AmazonS3Builder::from_env(),
         };
-        let builder = self.endpoint.iter().fold(builder, AmazonS3Builder::with_endpoint);
+        // This key takes precedence over both ambient endpoint variables.
+        let builder = self
+            .endpoint
+            .iter()
+            .fold(builder, |builder, url| builder.with_config(AmazonS3ConfigKey::S3Endpoint, url));
+        // Without TLS, only a checksum makes the store refuse a body that was damaged in transit.
+        let builder =
+            if self.is_plaintext() { builder.with_checksum_algorithm(Checksum::CRC64NVME) } else { builder };
         let builder = (self.region.iter().fold(builder, AmazonS3Builder::with_region))
             .with_bucket_name(bucket)
-            // Every object has its own checksum, so a SHA-256 of the body would only cost CPU time.
+            // A SHA-256 of each body would triple the CPU time of an upload.
             .with_unsigned_payload(true)
             .with_retry(create_retry_config())
             .with_client_options(self.create_client_options());
@@ -153,8 +160,12 @@ impl StoreConfig {
         Ok(Arc::new(builder.with_http_connector(connector).build()?))
     }
 
+    fn is_plaintext(&self) -> bool {
+        self.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://"))
+    }
+
     fn create_client_options(&self) -> ClientOptions {
-        let is_plaintext = self.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://"));
+        let is_plaintext = self.is_plaintext();
         ClientOptions::new()
             .with_allow_http(is_plaintext)
             .with_no_system_certificates(

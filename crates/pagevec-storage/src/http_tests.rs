@@ -119,17 +119,20 @@ async fn swap_is_sent_once_and_only_412_is_a_conflict() {
 
 #[tokio::test(start_paused = true)]
 async fn only_transient_statuses_are_retried() {
-    for (status, expected) in [
-        (403, "Configuration"),
-        (404, "NotFound"),
-        (416, "Corrupt"),
-        (500, "Unavailable"),
-        (503, "Throttled"),
+    for (status, body, expected) in [
+        (400, "<Code>AuthorizationHeaderMalformed</Code>", "Configuration"),
+        (400, "<Code>RequestTimeout</Code>", "Unavailable"),
+        (403, "", "Configuration"),
+        (404, "<Code>NoSuchBucket</Code>", "Configuration"),
+        (404, "<Code>NoSuchKey</Code>", "NotFound"),
+        (416, "", "Corrupt"),
+        (500, "", "Unavailable"),
+        (503, "", "Throttled"),
     ] {
-        let (store, connector) = open_store(status, "", 0);
+        let (store, connector) = open_store(status, body, 0);
         let error = store.get_range("part", 0..4, Priority::Background).await.unwrap_err();
         assert!(format!("{error:?}").starts_with(expected), "{error:?}");
-        assert_eq!(connector.take_request_count(), if status < 500 { 1 } else { 10 });
+        assert_eq!(connector.take_request_count(), if error.is_transient() { 10 } else { 1 });
     }
 }
 
@@ -190,4 +193,19 @@ async fn signature_of_a_range_read_is_per_object_and_excludes_the_range() {
     );
     assert_eq!(signatures[0], signatures[1]);
     assert_ne!(Some(&signatures[0]), signatures.last());
+}
+
+#[tokio::test(start_paused = true)]
+async fn missing_bucket_is_not_a_missing_object() {
+    let (store, _) = open_store(404, "<Code>NoSuchBucket</Code>", 0);
+    assert!(matches!(store.get("head", Priority::Head).await, Err(StoreError::Configuration { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn denied_key_of_a_bulk_delete_is_not_retried() {
+    let body = "<DeleteResult><Error><Key>a/b/c</Key><Code>AccessDenied</Code><Message>no</Message></Error>\
+                </DeleteResult>";
+    let (store, connector) = open_store(200, body, 0);
+    assert!(matches!(store.delete(vec!["c".to_owned()]).await, Err(StoreError::Configuration { .. })));
+    assert_eq!(connector.take_request_count(), 1);
 }

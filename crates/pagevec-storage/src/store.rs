@@ -7,6 +7,7 @@ use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStore;
 use object_store::client::ReqwestConnector;
+use parking_lot::Mutex;
 
 use crate::backend::Backend;
 use crate::range_cache::{RangeCache, RangeRequest};
@@ -180,7 +181,8 @@ impl Store {
         for batch in keys.chunks(KEYS_PER_REQUEST) {
             let priority = Priority::Background;
             let request = Request { operation: Operation::Delete, key: &batch[0], byte_count: 0, priority };
-            self.0.scheduler.execute(request, || self.0.backend.delete(batch)).await?;
+            let remaining_keys = Mutex::new(batch.iter().cloned().collect());
+            self.0.scheduler.execute(request, || self.0.backend.delete(&remaining_keys)).await?;
         }
         Ok(())
     }

@@ -7,7 +7,8 @@ use futures::future::{join_all, try_join_all};
 use object_store::memory::InMemory;
 use pagevec_storage::Priority::{Background, Head, Query};
 use pagevec_storage::{
-    Credentials, Environment, Store, StoreConfig, StoreError, SwapOutcome, retry_on_corruption, seal, unseal,
+    Credentials, Environment, ObjectVersion, Store, StoreConfig, StoreError, SwapOutcome,
+    retry_on_corruption, seal, unseal,
 };
 use pagevec_store::{ShardOptions, StoreOptions, TestStore};
 
@@ -60,19 +61,22 @@ async fn check_reads(store: &Store) {
     assert!(matches!(store.get("reads/../other", Head).await, Err(StoreError::Configuration { .. })));
 }
 
+/// Repeats a swap whose outcome is unknown. Some stores close the connection after a 412, before the next request.
+async fn swap_head(store: &Store, body: &'static str, expected: Option<&ObjectVersion>) -> SwapOutcome {
+    match store.swap("head", body.into(), expected).await {
+        SwapOutcome::Unknown(_) => store.swap("head", body.into(), expected).await,
+        outcome => outcome,
+    }
+}
+
+/// Heads are never deleted, so the contract says nothing about an update of a missing object.
 async fn check_swaps(store: &Store) {
-    let SwapOutcome::Applied(first) = store.swap("head", "1".into(), None).await else {
-        panic!("create failed")
-    };
+    let SwapOutcome::Applied(first) = swap_head(store, "1", None).await else { panic!("create failed") };
     assert_eq!(store.get("head", Head).await, Ok(Some(("1".into(), first.clone()))));
-    assert_eq!(store.swap("head", "2".into(), None).await, SwapOutcome::Conflict);
-    assert!(
-        matches!(store.swap("head", "3".into(), Some(&first)).await, SwapOutcome::Applied(next) if next != first)
-    );
-    assert_eq!(store.swap("head", "4".into(), Some(&first)).await, SwapOutcome::Conflict);
+    assert_eq!(swap_head(store, "2", None).await, SwapOutcome::Conflict);
+    assert!(matches!(swap_head(store, "3", Some(&first)).await, SwapOutcome::Applied(next) if next != first));
+    assert_eq!(swap_head(store, "4", Some(&first)).await, SwapOutcome::Conflict);
     assert_eq!(store.get("head", Head).await.unwrap().unwrap().0, "3");
-    assert_eq!(store.swap("missing", "5".into(), Some(&first)).await, SwapOutcome::Conflict);
-    assert_eq!(store.get("missing", Head).await, Ok(None));
 }
 
 /// Each writer appends its id to a list until it finds the id there. A lost update would drop an id.
@@ -160,6 +164,7 @@ async fn injected_faults_never_reach_a_reader() {
     });
     store.put("part", sealed.clone(), Background).await.unwrap();
     check_concurrent_increments(&store).await;
+    store.delete((0..1000).map(|index| format!("missing/{index}")).collect()).await.unwrap();
     server.configure(|settings| (settings.cut_body_rate, settings.corrupt_rate) = (0.1, 0.01));
     for _ in 0..500 {
         let read = || async {
