@@ -55,11 +55,11 @@ struct Performance {
 }
 
 pub async fn run_demo(arguments: DemoArguments) -> anyhow::Result<()> {
-    let stop = listen_for_stop(false)?;
+    let stop = listen_for_stop()?;
     let directory = tempfile::Builder::new().prefix("pagevec-demo-").tempdir()?;
     let LocalClusterArguments { query_nodes, profile } = &arguments.cluster;
     println!("Starting an object store ({profile} profile), {query_nodes} query nodes and an indexer");
-    let cluster = LocalCluster::start(&arguments.cluster, 0, &directory.path().join("store")).await?;
+    let cluster = LocalCluster::start(&arguments.cluster, 0, None).await?;
     let result = tokio::select! {
         result = run_workload(&arguments, &cluster, directory.path()) => result,
         () = stop => Err(anyhow::anyhow!("interrupted")),

@@ -18,23 +18,18 @@ pub struct DevArguments {
 }
 
 pub async fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
-    let mut stop = std::pin::pin!(listen_for_stop(false)?);
-    let temporary_directory;
-    let data_directory = match &arguments.data_dir {
-        Some(path) => path.as_path(),
-        None => {
-            temporary_directory = tempfile::Builder::new().prefix("pagevec-dev-").tempdir()?;
-            temporary_directory.path()
-        }
-    };
+    let mut stop = std::pin::pin!(listen_for_stop()?);
     let mut cluster = tokio::select! {
-        cluster = LocalCluster::start(&arguments.cluster, arguments.port, data_directory) => cluster?,
+        cluster = LocalCluster::start(&arguments.cluster, arguments.port, arguments.data_dir.as_deref()) => cluster?,
         () = &mut stop => return Ok(()),
     };
     for process in cluster.nodes.iter().chain([&cluster.store]) {
         println!("{:<14}{:<24}pid {}", process.name, process.url.origin().ascii_serialization(), process.id);
     }
-    println!("ready; data is in {}; press Ctrl-C to stop", data_directory.display());
+    match &arguments.data_dir {
+        Some(path) => println!("ready; data is in {}; press Ctrl-C to stop", path.display()),
+        None => println!("ready; without --data-dir, data is discarded on exit; press Ctrl-C to stop"),
+    }
     let result = tokio::select! {
         status = cluster.supervise_processes() => Err(anyhow::anyhow!("the store exited ({})", status?)),
         () = stop => Ok(()),

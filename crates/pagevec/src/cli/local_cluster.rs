@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::future::{join_all, select_all, try_join_all};
 use reqwest::Url;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::{Child, ChildStdin, Command};
 
@@ -47,7 +48,7 @@ pub struct Process {
     pub id: u32,
     child: Child,
     /// The child exits when this pipe closes, which also happens when this process is killed.
-    stdin: Option<ChildStdin>,
+    _stdin: Option<ChildStdin>,
 }
 
 impl Process {
@@ -60,7 +61,7 @@ impl Process {
         let mut lines = BufReader::new(child.stdout.take().context("the child has no stdout")?).lines();
         while let Some(line) = lines.next_line().await? {
             if let Some(url) = line.strip_prefix(LISTENING_PREFIX) {
-                return Ok(Self { name, url: url.parse()?, id, child, stdin });
+                return Ok(Self { name, url: url.parse()?, id, child, _stdin: stdin });
             }
         }
         bail!("the {name} failed to start ({})", child.wait().await?)
@@ -80,7 +81,10 @@ impl Process {
     }
 
     async fn stop(mut self) {
-        self.stdin = None;
+        if let Some(id) = self.child.id().and_then(|id| Pid::from_raw(id.cast_signed())) {
+            // If the signal fails, the timeout below ends the child.
+            let _ = kill_process(id, Signal::TERM);
+        }
         if tokio::time::timeout(STOP_TIMEOUT, self.child.wait()).await.is_err() {
             eprintln!("killing the {}, which did not stop within {STOP_TIMEOUT:?}", self.name);
         }
@@ -96,11 +100,11 @@ pub struct LocalCluster {
 
 impl LocalCluster {
     /// Starts the processes and waits until every node is ready. The query nodes listen on consecutive
-    /// ports from `first_port`, or on free ports if it is 0.
+    /// ports from `first_port`, or on free ports if it is 0. Without `data_directory`, the store is temporary.
     pub async fn start(
         arguments: &LocalClusterArguments,
         first_port: u16,
-        data_directory: &Path,
+        data_directory: Option<&Path>,
     ) -> anyhow::Result<Self> {
         let query_node_count = arguments.query_nodes;
         anyhow::ensure!(
@@ -110,7 +114,9 @@ impl LocalCluster {
         let executable = std::env::current_exe().context("cannot find the path of this executable")?;
         let mut command = Command::new(&executable);
         command.args(["test-store", "--listen", "127.0.0.1:0", "--profile", &arguments.profile]);
-        command.arg("--data-dir").arg(data_directory);
+        if let Some(path) = data_directory {
+            command.arg("--data-dir").arg(path);
+        }
         let store = Process::start("store".to_owned(), command).await?;
 
         // The indexer gets a quarter of the machine's memory, and the query nodes share another.

@@ -47,20 +47,22 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Demo(arguments) => run_future(None, demo::run_demo(arguments)),
         Command::Dev(arguments) => run_future(Some(NonZeroUsize::MIN), dev::run_dev(arguments)),
-        Command::Serve(arguments) => {
-            run_future(Some(arguments.get_io_thread_count()), serve::run_serve(*arguments))
-        }
+        Command::Serve(arguments) => run_future(
+            Some(arguments.get_io_thread_count()),
+            process::run_while_parent_lives(arguments.exit_with_stdin, serve::run_serve(*arguments)),
+        ),
         Command::Import(arguments) => run_future(None, crate::bulk::run_import(*arguments)),
         Command::Export(arguments) => run_future(None, crate::bulk::run_export(arguments)),
         Command::Status(arguments) => run_future(Some(NonZeroUsize::MIN), status::run_status(arguments)),
         Command::TestStore { options, exit_with_stdin } => {
             let store = TestStore::start(options)?;
-            run_future(Some(NonZeroUsize::MIN), async {
-                let stop = process::listen_for_stop(exit_with_stdin)?;
+            let serve = async {
+                let stop = process::listen_for_stop()?;
                 process::announce_url(&store.endpoint());
                 stop.await;
                 Ok(())
-            })
+            };
+            run_future(Some(NonZeroUsize::MIN), process::run_while_parent_lives(exit_with_stdin, serve))
         }
     }
 }

@@ -55,23 +55,28 @@ pub fn get_available_memory_bytes() -> u64 {
     system.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory).min(system.total_memory())
 }
 
-/// Returns a future that completes on SIGTERM, on SIGINT and, if `watch_stdin` is set, at the end of stdin.
-/// The handlers are installed at once, so a signal before the first poll is not lost.
-pub fn listen_for_stop(watch_stdin: bool) -> std::io::Result<impl Future<Output = ()>> {
+/// Returns a future that completes on SIGTERM or SIGINT. The handlers are installed at once, so a signal
+/// before the first poll is not lost.
+pub fn listen_for_stop() -> std::io::Result<impl Future<Output = ()>> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
-    if watch_stdin {
-        std::thread::spawn(move || {
-            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            drop(sender);
-        });
-    }
     Ok(async move {
         tokio::select! {
             _ = terminate.recv() => {}
             _ = interrupt.recv() => {}
-            _ = receiver, if watch_stdin => {}
         }
     })
+}
+
+/// Runs `future`, or abandons it at the end of stdin if `exits_with_stdin` is set. A pipe from the parent
+/// ends however the parent exits, so the child cannot outlive it.
+pub async fn run_while_parent_lives(
+    exits_with_stdin: bool,
+    future: impl Future<Output = anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let read_stdin = async { tokio::io::copy(&mut tokio::io::stdin(), &mut tokio::io::sink()).await };
+    tokio::select! {
+        result = future => result,
+        _ = read_stdin, if exits_with_stdin => Ok(()),
+    }
 }

@@ -21,7 +21,7 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
     let tls = network.tls_certificate.as_deref().zip(network.tls_key.as_deref());
     let tls = tls.map(|(certificate, key)| http::load_tls_acceptor(certificate, key)).transpose()?;
     let metrics = http::install_metrics_recorder()?;
-    let mut stop = std::pin::pin!(listen_for_stop(arguments.exit_with_stdin)?);
+    let mut stop = std::pin::pin!(listen_for_stop()?);
 
     let listener = http::bind_listener(network.listen)
         .with_context(|| format!("cannot listen on {}", network.listen))?;

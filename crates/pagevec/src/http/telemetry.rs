@@ -11,7 +11,7 @@ use axum::response::Response;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use tracing::Instrument;
 
-use super::ApiError;
+use super::{ApiError, Code};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 const MAX_REQUEST_ID_LENGTH: usize = 128;
@@ -68,7 +68,8 @@ pub async fn observe_request(request: Request, next: Next) -> Response {
     let status = response.status().as_u16();
     let error = response.extensions_mut().remove::<ApiError>();
     let code = error.as_ref().map_or("ok", |error| error.code.get_name());
-    match error {
+    // A failing readiness probe is part of every start and stop.
+    match error.filter(|error| error.code != Code::NotReady) {
         Some(ApiError { message: error, .. }) if status == 500 || acquire_failure_log_slot() => {
             if status >= 500 {
                 tracing::warn!(parent: &span, status, code, error, duration_ms, "request failed");

@@ -1,0 +1,113 @@
+//! Size limits, compression and overload.
+
+use std::io::{Read, Write};
+
+use pagevec_store::Outage;
+use reqwest::Method;
+use serde_json::{Value as Json, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use crate::support::{Api, Node, Reply, start_store};
+
+fn compress_bytes(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+async fn post_encoded_body(api: &Api, encoding: &str, body: Vec<u8>) -> Reply {
+    let request = api.create_request(Method::POST, "/v2/namespaces/docs");
+    Reply::receive(request.header("content-encoding", encoding).body(body)).await
+}
+
+#[tokio::test]
+async fn oversized_requests_are_refused() {
+    let store = start_store();
+    let node = Node::start(&store, &["--max-body-size", "2MiB"]).await;
+    let api = &node.api;
+    api.upsert_row("docs", 1).await.expect_success();
+
+    let padded = format!(r#"{{"deletes": [1]}}{}"#, " ".repeat(32 << 20));
+    api.post_body("docs", &padded).await.expect_error(413, "body_too_large", "2097152");
+    let compressed = compress_bytes(padded.as_bytes());
+    post_encoded_body(api, "gzip", compressed).await.expect_error(413, "body_too_large", "inflated");
+
+    // The refusal must not wait for a body that is declared but never sent.
+    let mut stream = tokio::net::TcpStream::connect(api.url.strip_prefix("http://").unwrap()).await.unwrap();
+    let head =
+        "POST /v2/namespaces/docs HTTP/1.1\r\nhost: localhost\r\ncontent-length: 1000000000000\r\n\r\n";
+    stream.write_all(head.as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    stream.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 413");
+
+    let deep_filter = (0..40).fold(json!(["id", "Eq", 1]), |filter, _| json!(["Not", filter]));
+    for (body, cause) in [
+        (json!({"rank_by": ["vector", "ANN", [1, 1]], "top_k": 10_001}), "top_k must be between 1 and 10000"),
+        (json!({"rank_by": ["vector", "ANN", [1, 1]], "top_k": 0}), "top_k"),
+        (json!({"limit": 10_000, "offset": 1}), "offset"),
+        (json!({"limit": 1, "filters": deep_filter}), "depth"),
+    ] {
+        api.post_body("docs/query", body).await.expect_error(400, "invalid_input", cause);
+    }
+    let body = json!({"upsert_rows": [{"id": 2, "vector": [1, 1], "text": "x".repeat(5000)}]});
+    api.post_body("docs", body).await.expect_error(400, "invalid_input", "4096");
+    assert_eq!(api.count_rows("docs").await.expect_success()["aggregations"]["count"], 1);
+}
+
+#[tokio::test]
+async fn gzip_works_in_both_directions() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    let api = &node.api;
+    let rows: Vec<_> = (0..8000).map(|id| json!({"id": id, "vector": [0.7, f64::from(id)]})).collect();
+    let compressed = compress_bytes(json!({"upsert_rows": rows}).to_string().as_bytes());
+    let cut = compressed[..compressed.len() - 4].to_vec();
+    post_encoded_body(api, "gzip", cut).await.expect_error(400, "invalid_input", "gzip");
+    post_encoded_body(api, "br", compressed.clone()).await.expect_error(400, "unsupported", "br");
+    assert_eq!(post_encoded_body(api, "gzip", compressed).await.expect_success()["rows_upserted"], 8000);
+
+    for (limit, accepted, is_compressed) in
+        [(8000, "br, gzip", true), (1, "gzip", false), (8000, "gzip;q=0", false)]
+    {
+        let request =
+            api.create_request(Method::POST, "/v2/namespaces/docs/query").header("accept-encoding", accepted);
+        let response =
+            request.json(&json!({"limit": limit, "include_attributes": true})).send().await.unwrap();
+        assert_eq!(response.headers().contains_key("content-encoding"), is_compressed);
+        let mut bytes = response.bytes().await.unwrap().to_vec();
+        if is_compressed {
+            flate2::read::GzDecoder::new(std::mem::take(&mut bytes).as_slice())
+                .read_to_end(&mut bytes)
+                .unwrap();
+        }
+        assert!(
+            serde_json::from_slice::<Json>(&bytes).unwrap()["rows"].as_array().unwrap() == &rows[..limit]
+        );
+    }
+}
+
+#[tokio::test]
+async fn overload_and_store_outages_are_explicit() {
+    let store = start_store();
+    let node =
+        Node::start(&store, &["--max-queries", "1", "--query-timeout", "3s", "--write-timeout", "3s"]).await;
+    let api = &node.api;
+    api.upsert_row("docs", 1).await.expect_success();
+
+    store.configure(|settings| settings.outage = Outage::Hang);
+    let mut replies = futures::future::join_all((0..4).map(|_| api.count_rows("docs"))).await;
+    replies.sort_by_key(|reply| reply.status);
+    replies[0].expect_error(429, "overloaded", "");
+    assert_eq!(replies[3].status, 503, "{:?}", replies[3]);
+    assert!(replies.iter().all(|reply| reply.headers.contains_key("retry-after")));
+
+    // A failed write either invites a retry, or is of unknown outcome and forbids one.
+    let reply = api.upsert_row("docs", 2).await;
+    assert!(reply.status >= 500, "{reply:?}");
+    assert_eq!(
+        reply.headers.contains_key("retry-after"),
+        reply.body["code"] != "outcome_unknown",
+        "{reply:?}"
+    );
+}

@@ -1,0 +1,9 @@
+//! Tests that run the `pagevec` executable and talk to it over loopback.
+
+mod access;
+mod commands;
+mod invalid_input;
+mod lifecycle;
+mod limits;
+mod openapi;
+mod support;

@@ -1,0 +1,64 @@
+//! `docs/openapi.yaml` against the route table, and against the access that each route requires.
+
+use std::collections::BTreeSet;
+
+use reqwest::Method;
+use serde_json::{Value as Json, json};
+
+use crate::access::ADMIN_KEY;
+use crate::support::{Node, Reply, start_store};
+
+const READER_KEY: &str = "dummy-reader-key-0000";
+/// axum cannot list a router's paths, so they are read from the source.
+const ROUTE_SOURCES: [&str; 2] =
+    [include_str!("../../src/http/routes/mod.rs"), include_str!("../../src/bulk/routes.rs")];
+
+fn load_paths() -> serde_json::Map<String, Json> {
+    let document: Json = serde_norway::from_str(include_str!("../../../../docs/openapi.yaml")).unwrap();
+    document["paths"].as_object().unwrap().clone()
+}
+
+#[test]
+fn the_document_lists_exactly_the_routed_paths() {
+    let routed: BTreeSet<_> = ROUTE_SOURCES
+        .iter()
+        .flat_map(|source| source.split(".route(").skip(1))
+        .map(|call| call.split('"').nth(1).unwrap().to_owned())
+        .collect();
+    assert_eq!(routed, load_paths().keys().cloned().collect());
+}
+
+#[tokio::test]
+async fn each_route_has_the_documented_methods_and_access() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let keys_path = directory.path().join("keys.json");
+    std::fs::write(
+        &keys_path,
+        json!([{"name": "reader", "key": READER_KEY, "access": "read-only"}]).to_string(),
+    )
+    .unwrap();
+    let node =
+        Node::start(&store, &["--api-key", ADMIN_KEY, "--api-keys-file", keys_path.to_str().unwrap()]).await;
+    for (template, operations) in load_paths() {
+        let segments: Vec<_> =
+            template.split('/').map(|part| if part.starts_with('{') { "1" } else { part }).collect();
+        let path = segments.join("/");
+        for method in [Method::GET, Method::POST, Method::PUT, Method::PATCH, Method::DELETE] {
+            let mut statuses = Vec::new();
+            for api in [node.api.clone(), node.api.with_key(READER_KEY), node.api.with_key(ADMIN_KEY)] {
+                statuses.push(Reply::receive(api.create_request(method.clone(), &path)).await.status);
+            }
+            let actual = match statuses[..] {
+                [405, 405, 405] => None,
+                [401, 403, _] => Some("read-write"),
+                [401, _, _] => Some("read-only"),
+                _ => Some("public"),
+            };
+            assert_eq!(
+                actual,
+                operations[method.as_str().to_lowercase()]["x-access"].as_str(),
+                "{method} {template}"
+            );
+        }
+    }
+}

@@ -1,0 +1,596 @@
+openapi: 3.1.0
+info:
+  title: pagevec
+  version: 0.1.0
+  description: >-
+    Nearest-neighbor search over object storage, with a subset of turbopuffer's v2 API. docs/api.md is the manual.
+    `x-access` is the least access that an operation needs on a node with API keys.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers: [{url: "http://127.0.0.1:7700"}]
+security: [{bearer: []}]
+
+paths:
+  /v2/namespaces/{namespace}:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    post:
+      operationId: writeRows
+      summary: Upsert and delete rows atomically
+      x-access: read-write
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/WriteRequest"}}}
+      responses:
+        "200":
+          description: The write is durable and visible
+          content: {application/json: {schema: {$ref: "#/components/schemas/WriteResponse"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteNamespace
+      summary: Delete the namespace
+      x-access: read-write
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v2/namespaces/{namespace}/query:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    post:
+      operationId: queryNamespace
+      summary: Search, look up, page or count rows
+      x-access: read-only
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/QueryRequest"}}}
+      responses:
+        "200":
+          description: The complete answer at one version
+          content: {application/json: {schema: {$ref: "#/components/schemas/QueryResponse"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v2/namespaces/{namespace}/metadata:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    get:
+      operationId: getMetadata
+      summary: Describe the namespace
+      x-access: read-only
+      responses:
+        "200": {$ref: "#/components/responses/Metadata"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces:
+    get:
+      operationId: listNamespaces
+      summary: List the namespaces that the key covers
+      x-access: read-only
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: One page of names
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [namespaces]
+                properties:
+                  namespaces: {type: array, items: {type: object, properties: {id: {type: string}}}}
+                  next_cursor: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/metadata:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    get:
+      operationId: getMetadataV1
+      summary: Describe the namespace, for SDKs before version 2
+      x-access: read-only
+      responses:
+        "200": {$ref: "#/components/responses/Metadata"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateMetadata
+      summary: Not supported; always answers 400
+      x-access: read-write
+      responses:
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/schema:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    get:
+      operationId: getSchema
+      summary: Read the schema
+      x-access: read-only
+      responses:
+        "200": {$ref: "#/components/responses/Schema"}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: updateSchema
+      summary: Add attributes or make them unfilterable
+      x-access: read-write
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Schema"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/versions:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    get:
+      operationId: listVersions
+      summary: List recent index publications with their measured recall
+      x-access: read-only
+      responses:
+        "200":
+          description: The current version, and the publications, oldest first
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [index_version, versions]
+                properties:
+                  index_version: {type: integer}
+                  versions: {type: array, items: {$ref: "#/components/schemas/Publication"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/hint_cache_warm:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    get:
+      operationId: warmNamespace
+      summary: Start loading the namespace into memory
+      x-access: read-only
+      responses:
+        "202": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/_debug/recall:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    post:
+      operationId: measureRecall
+      summary: Compare the search with exact search
+      x-access: read-only
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                num: {type: integer, minimum: 1, maximum: 200, default: 25}
+                top_k: {type: integer, minimum: 1, maximum: 1000, default: 10}
+                filters: {$ref: "#/components/schemas/Filter"}
+                rank_by: {$ref: "#/components/schemas/RankByVector"}
+                include_ground_truth: {type: boolean}
+      responses:
+        "200":
+          description: Means over the queries
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [avg_recall, avg_ann_count, avg_exhaustive_count]
+                properties:
+                  avg_recall: {type: number}
+                  avg_ann_count: {type: number}
+                  avg_exhaustive_count: {type: number}
+                  ground_truth:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        query_vector: {$ref: "#/components/schemas/Vector"}
+                        nearest_neighbors: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/imports:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    post:
+      operationId: beginImport
+      summary: Start a bulk import
+      x-access: read-write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                distance_metric: {$ref: "#/components/schemas/Metric"}
+                schema: {$ref: "#/components/schemas/Schema"}
+                resume_key: {type: string, description: Selects the unfinished import with the same key}
+      responses:
+        "200":
+          description: The job
+          content: {application/json: {schema: {type: object, properties: {import_id: {type: integer}}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/imports/{job_id}:
+    parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
+    get:
+      operationId: getImport
+      summary: Read the progress of an import
+      x-access: read-only
+      responses:
+        "200":
+          description: The stored parts while uploading; the published version when done
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [state]
+                properties:
+                  state: {enum: [uploading, building, done]}
+                  parts: {type: array, items: {type: integer}}
+                  index_version: {type: integer}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: cancelImport
+      summary: Cancel an import
+      x-access: read-write
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}:
+    parameters:
+      - $ref: "#/components/parameters/Namespace"
+      - $ref: "#/components/parameters/JobId"
+      - $ref: "#/components/parameters/PartIndex"
+    put:
+      operationId: putImportPart
+      summary: Upload one part of at most 64 MiB
+      x-access: read-write
+      parameters:
+        - name: first_id
+          in: query
+          description: Marks the body as an .npy file and gives its first id. Otherwise the body is an encoded row batch
+          schema: {type: integer, minimum: 0}
+      requestBody: {required: true, content: {application/octet-stream: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/imports/{job_id}/commit:
+    parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
+    post:
+      operationId: commitImport
+      summary: Index and publish parts 0 to part_count - 1
+      x-access: read-write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [part_count], properties: {part_count: {type: integer, minimum: 0}}}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/exports:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    post:
+      operationId: beginExport
+      summary: Pin the current version for export
+      x-access: read-only
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/exports/{job_id}:
+    parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
+    get:
+      operationId: getExport
+      summary: Describe an export
+      x-access: read-only
+      responses:
+        "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: finishExport
+      summary: Release the pinned version
+      x-access: read-only
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/exports/{job_id}/parts/{part_index}:
+    parameters:
+      - $ref: "#/components/parameters/Namespace"
+      - $ref: "#/components/parameters/JobId"
+      - $ref: "#/components/parameters/PartIndex"
+    get:
+      operationId: getExportPart
+      summary: Download one part
+      x-access: read-only
+      responses:
+        "200": {description: An encoded row batch, content: {application/octet-stream: {}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Describe the nodes and one page of namespaces; needs a key without prefixes
+      x-access: read-only
+      parameters:
+        - $ref: "#/components/parameters/Prefix"
+        - $ref: "#/components/parameters/Cursor"
+        - $ref: "#/components/parameters/PageSize"
+      responses:
+        "200":
+          description: The cluster as this node sees it
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /healthz:
+    get:
+      operationId: checkHealth
+      summary: Succeed while the process serves requests
+      x-access: public
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+  /readyz:
+    get:
+      operationId: checkReadiness
+      summary: Succeed once the node has loaded its share of the index, until it starts to stop
+      x-access: public
+      security: []
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        "503": {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Read this node's metrics; needs a key without prefixes
+      x-access: read-only
+      responses:
+        "200":
+          description: Prometheus text format
+          content: {text/plain: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearer: {type: http, scheme: bearer}
+
+  parameters:
+    Namespace: {name: namespace, in: path, required: true, schema: {type: string, pattern: "^[A-Za-z0-9_.-]{1,128}$"}}
+    JobId: {name: job_id, in: path, required: true, schema: {type: integer, minimum: 0}}
+    PartIndex: {name: part_index, in: path, required: true, schema: {type: integer, minimum: 0}}
+    Prefix: {name: prefix, in: query, schema: {type: string}}
+    Cursor: {name: cursor, in: query, description: The previous page's next_cursor, schema: {type: string}}
+    PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+
+  responses:
+    Status:
+      description: Success
+      content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string}}}}}
+    Schema:
+      description: The current schema
+      content: {application/json: {schema: {$ref: "#/components/schemas/Schema"}}}
+    Metadata:
+      description: The namespace at its current version
+      content: {application/json: {schema: {$ref: "#/components/schemas/Metadata"}}}
+    Export:
+      description: The pinned version
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              export_id: {type: integer}
+              index_version: {type: integer}
+              part_count: {type: integer}
+              distance_metric: {$ref: "#/components/schemas/Metric"}
+              schema: {$ref: "#/components/schemas/Schema"}
+    Error:
+      description: A failure. After any code but outcome_unknown, a write has had no effect
+      headers:
+        Retry-After: {description: Seconds to wait; sent with 429 and 503, schema: {type: integer}}
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [status, code, error]
+            properties:
+              status: {const: error}
+              error: {type: string}
+              code:
+                enum: [
+                  invalid_input, malformed_json, wrong_json_type, unsupported, unauthorized, forbidden,
+                  namespace_not_found, job_not_found, route_not_found, method_not_allowed, request_timeout,
+                  body_too_large, overloaded, write_backlog, store_throttled, store_unavailable, node_unreachable,
+                  deadline_exceeded, version_retired, not_ready, outcome_unknown, corrupt_data, internal,
+                ]
+
+  schemas:
+    Id:
+      oneOf: [{type: integer, minimum: 0}, {type: string, maxLength: 64}]
+    Ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
+    Metric: {enum: [cosine_distance, euclidean_squared]}
+    Vector:
+      oneOf:
+        - {type: array, items: {type: number}, minItems: 1, maxItems: 4096}
+        - {type: string, contentEncoding: base64, description: Little-endian f32 values}
+    Value:
+      oneOf:
+        - {type: [string, number, boolean, "null"]}
+        - {type: array, items: {type: [string, number, boolean]}}
+    Row:
+      type: object
+      required: [id]
+      properties:
+        id: {$ref: "#/components/schemas/Id"}
+        vector: {$ref: "#/components/schemas/Vector"}
+        $dist: {type: number, readOnly: true}
+      additionalProperties: {$ref: "#/components/schemas/Value"}
+    Schema:
+      type: object
+      description: >-
+        Types by field name. `id` is uint, uuid or string; `vector` is [D]f32; an attribute is string, int, uint, float,
+        bool, uuid or datetime, with the prefix [] for an array.
+      additionalProperties:
+        oneOf:
+          - type: string
+          - type: object
+            required: [type]
+            properties: {type: {type: string}, filterable: {type: boolean}, ann: {const: true}}
+    Filter:
+      oneOf:
+        - type: array
+          prefixItems:
+            - type: string
+            - enum: [Eq, NotEq, In, NotIn, Lt, Lte, Gt, Gte, Contains, NotContains, ContainsAny, NotContainsAny]
+            - $ref: "#/components/schemas/Value"
+          minItems: 3
+          maxItems: 3
+        - type: array
+          prefixItems: [{enum: [And, Or]}, {type: array, items: {$ref: "#/components/schemas/Filter"}}]
+          minItems: 2
+          maxItems: 2
+        - type: array
+          prefixItems: [{const: Not}, {$ref: "#/components/schemas/Filter"}]
+          minItems: 2
+          maxItems: 2
+    RankByVector:
+      type: array
+      prefixItems: [{const: vector}, {enum: [ANN, kNN]}, {$ref: "#/components/schemas/Vector"}]
+      minItems: 3
+      maxItems: 3
+    RowCount: {type: integer, minimum: 1, maximum: 10000}
+    WriteRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        upsert_rows: {type: array, items: {allOf: [{$ref: "#/components/schemas/Row"}, {required: [vector]}]}}
+        upsert_columns:
+          type: object
+          required: [id, vector]
+          properties:
+            id: {$ref: "#/components/schemas/Ids"}
+            vector: {type: array, items: {$ref: "#/components/schemas/Vector"}}
+          additionalProperties: {type: array, items: {$ref: "#/components/schemas/Value"}}
+        deletes: {$ref: "#/components/schemas/Ids"}
+        delete_by_filter: {$ref: "#/components/schemas/Filter"}
+        delete_by_filter_allow_partial: {type: boolean}
+        distance_metric: {$ref: "#/components/schemas/Metric"}
+        schema: {$ref: "#/components/schemas/Schema"}
+        return_affected_ids: {type: boolean}
+        create_namespace: {type: boolean}
+        disable_backpressure: {type: boolean}
+    WriteResponse:
+      type: object
+      required: [status, message, index_version, rows_affected, billing]
+      properties:
+        status: {const: OK}
+        message: {type: string}
+        index_version: {type: integer}
+        rows_affected: {type: integer}
+        rows_upserted: {type: integer}
+        rows_deleted: {type: integer}
+        upserted_ids: {$ref: "#/components/schemas/Ids"}
+        deleted_ids: {$ref: "#/components/schemas/Ids"}
+        billing: {type: object, properties: {billable_logical_bytes_written: {type: integer}}}
+        performance: {type: object, properties: {server_total_ms: {type: integer}}}
+    QueryRequest:
+      type: object
+      additionalProperties: false
+      properties:
+        rank_by:
+          oneOf:
+            - $ref: "#/components/schemas/RankByVector"
+            - {type: array, prefixItems: [{const: id}, {enum: [asc, desc]}], minItems: 2, maxItems: 2}
+        top_k: {$ref: "#/components/schemas/RowCount"}
+        limit:
+          oneOf:
+            - $ref: "#/components/schemas/RowCount"
+            - type: object
+              required: [total]
+              additionalProperties: false
+              properties: {total: {$ref: "#/components/schemas/RowCount"}}
+        offset: {type: integer, minimum: 0}
+        filters: {$ref: "#/components/schemas/Filter"}
+        include_attributes: {oneOf: [{type: boolean}, {type: array, items: {type: string}}]}
+        exclude_attributes: {type: array, items: {type: string}}
+        vector_encoding: {enum: [float, base64]}
+        aggregate_by: {type: object, additionalProperties: {const: [Count]}}
+        consistency:
+          type: object
+          additionalProperties: false
+          properties: {level: {enum: [strong, eventual]}, max_staleness_seconds: {type: integer, minimum: 0}}
+        distance_metric: {$ref: "#/components/schemas/Metric"}
+        recall_target: {type: number, exclusiveMinimum: 0, maximum: 1}
+        strategy: {enum: [look_ahead, beam, exhaustive]}
+    QueryResponse:
+      type: object
+      required: [index_version, performance, billing]
+      properties:
+        rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
+        aggregations: {type: object, additionalProperties: {type: integer}}
+        index_version: {type: integer}
+        performance:
+          type: object
+          properties:
+            approx_namespace_size: {type: integer}
+            cache_hit_ratio: {type: number}
+            cache_temperature: {enum: [hot, cold]}
+            exhaustive_search_count: {type: integer}
+            query_execution_ms: {type: integer}
+            server_total_ms: {type: integer}
+            store_reads: {type: integer}
+            store_read_bytes: {type: integer}
+            read_rounds: {type: integer}
+            scanned_code_count: {type: integer}
+        billing:
+          type: object
+          properties:
+            billable_logical_bytes_queried: {type: integer}
+            billable_logical_bytes_returned: {type: integer}
+    Metadata:
+      type: object
+      properties:
+        approx_logical_bytes: {type: integer}
+        approx_row_count: {type: integer}
+        created_at: {type: string, format: date-time}
+        updated_at: {type: string, format: date-time}
+        schema: {$ref: "#/components/schemas/Schema"}
+        distance_metric: {$ref: "#/components/schemas/Metric"}
+        encryption: {const: {mode: default}}
+        index:
+          type: object
+          required: [status]
+          properties:
+            status: {enum: [up-to-date, updating]}
+            unindexed_bytes: {type: integer}
+            unindexed_rows: {type: integer}
+        index_version: {type: integer}
+        run_count: {type: integer}
+        is_settled: {type: boolean, description: "Indexing, compaction and garbage collection have nothing to do now"}
+    Publication:
+      type: object
+      properties:
+        index_version: {type: integer}
+        published_at: {type: string, format: date-time}
+        kind: {enum: [flush, compaction, import]}
+        recall: {type: number, description: Recall@10 measured before the publication}
+        probe_count: {type: integer, description: Queries behind that measurement}
+        effort: {type: integer, description: Search width level that the measurement selected}
+        run_count: {type: integer}
+        row_count: {type: integer}
+    ClusterStatus:
+      type: object
+      properties:
+        version: {type: string, description: Release of the answering node}
+        index_memory_bytes: {type: integer, description: Index data in the memory of the answering node}
+        members:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              role: {enum: [query, indexer, all]}
+              state: {enum: [joining, active, leaving]}
+              http_address: {type: string}
+              rpc_address: {type: string}
+              memory_bytes: {type: integer}
+        namespaces:
+          type: array
+          items:
+            type: object
+            properties:
+              id: {type: string}
+              index_version: {type: integer}
+              dimension: {type: integer}
+              approx_row_count: {type: integer}
+              unindexed_rows: {type: integer}
+              unindexed_bytes: {type: integer}
+              run_count: {type: integer}
+              is_settled: {type: boolean}
+              recall: {type: [number, "null"]}
+              committer: {type: string, description: HTTP address of the node that commits writes}
+        next_cursor: {type: string}
