@@ -42,6 +42,8 @@ pub struct Version {
 #[derive(Default)]
 pub struct NamespaceModel {
     pub head: Head,
+    /// The length of the head object.
+    pub head_length: usize,
     /// Starts at version 1.
     versions: Vec<Version>,
     /// The artifacts that `head` references.
@@ -118,6 +120,7 @@ impl Model {
         if let Some(name) = parse_head_key(key) {
             let (head, _): (Head, Receipts) = unseal(key, bytes).expect("a stored head is valid");
             self.observe_head(objects, name, head);
+            self.open_namespace(name).head_length = bytes.len();
         } else if parse_part_key(key).is_some() {
             assert!(
                 objects.get(key).is_none_or(|stored| stored == bytes),

@@ -72,6 +72,11 @@ impl Simulation {
         self.with_namespace(name, |namespace| namespace.head.clone())
     }
 
+    /// Returns the length of the head object.
+    pub fn get_head_length(&self, name: &str) -> usize {
+        self.with_namespace(name, |namespace| namespace.head_length)
+    }
+
     /// Returns the shape of the namespace, or a random one if it does not exist.
     pub fn choose_shape(&self, name: &str) -> Shape {
         let shape =

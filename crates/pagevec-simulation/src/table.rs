@@ -99,11 +99,11 @@ impl Write {
         Self { deletes: ids.into_iter().collect(), ..Self::default() }
     }
 
-    /// The request also deletes `marker_id`, which no row has. That identifies it in a log object.
-    pub(crate) fn create_request(&self, shape: Shape, marker_id: u64) -> WriteRequest {
+    /// Returns the request for a namespace of `shape`.
+    pub fn create_request(&self, shape: Shape) -> WriteRequest {
         WriteRequest {
             upserts: create_batch(shape, &self.upserts),
-            deletes: self.deletes.iter().copied().chain([marker_id]).map(RowId::Integer).collect(),
+            deletes: self.deletes.iter().copied().map(RowId::Integer).collect(),
             delete_filter: create_group_filter(self.deleted_group),
             schema: shape.declare_schema(),
         }

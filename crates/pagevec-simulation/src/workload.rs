@@ -23,7 +23,7 @@ const IDLE_DURATION: Duration = Duration::from_secs(30);
 pub fn run_seed(seed: u64) -> Result<Report, String> {
     run_in_virtual_time(seed, draw_topology, async |simulation| {
         let random = &simulation.random;
-        let end = Instant::now() + Duration::from_secs(random.draw_integer(10..=40));
+        let end = Instant::now() + random.draw_duration(4000..=40_000);
         let max_id = random.choose(&[8, 60, 150]);
         simulation.set_store_faults(simulation.draw_store_faults());
         let mut tasks = JoinSet::new();

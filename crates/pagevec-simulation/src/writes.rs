@@ -1,5 +1,6 @@
 //! Checked writes.
 
+use pagevec_index::RowId;
 use pagevec_node::{ErrorCode, Result};
 
 use crate::Simulation;
@@ -11,7 +12,9 @@ impl Simulation {
     pub async fn write(&self, index: usize, name: &'static str, shape: Shape, write: Write) -> Result<u64> {
         let first_version = self.with_namespace(name, |namespace| namespace.head.version);
         let marker_id = self.with_model(|model| model.register_write(write.clone()));
-        let request = write.create_request(shape, marker_id);
+        let mut request = write.create_request(shape);
+        // No row has this id. Its delete identifies the request in a log object.
+        request.deletes.push(RowId::Integer(marker_id));
         let result = self.call_node(index, async move |node| node.write(name, request).await).await;
         let fate = self.with_model(|model| model.get_fate(marker_id).clone());
         match (&result, fate) {

@@ -1,0 +1,72 @@
+//! Random seeds, and scripted scenarios for known failures of similar systems.
+//!
+//! Every operation of a [`Simulation`] checks its result against the model, so a scenario only has to reach
+//! the state in question.
+
+mod collection;
+mod commits;
+mod queries;
+mod seeds;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use pagevec_index::Metric;
+use pagevec_node::PublicationKind;
+use pagevec_simulation::{Access, Interception, Shape, Simulation, Write};
+
+const NAME: &str = "documents";
+const SHAPE: Shape = Shape { dimension: 4, metric: Metric::EuclideanSquared };
+/// The indexes of the nodes of the default topology, by role.
+const QUERY_NODES: Range<usize> = 0..3;
+const INDEXERS: Range<usize> = 3..5;
+
+async fn upsert_rows(simulation: &Simulation, index: usize, ids: Range<u64>) -> u64 {
+    simulation.write(index, NAME, SHAPE, simulation.generate_upserts(SHAPE, ids)).await.unwrap()
+}
+
+async fn delete_rows(simulation: &Simulation, ids: Range<u64>) -> u64 {
+    simulation.write(0, NAME, SHAPE, Write::from_deletes(ids)).await.unwrap()
+}
+
+/// Upserts `ids`, and waits until they are indexed and every object that they replace is collected.
+async fn index_rows(simulation: &Simulation, index: usize, ids: Range<u64>) {
+    upsert_rows(simulation, index, ids).await;
+    simulation.wait_until_settled(NAME).await;
+}
+
+fn is_data_key(key: &str) -> bool {
+    key.contains(&format!("/n-{NAME}/"))
+}
+
+fn count_publications(simulation: &Simulation, kind: PublicationKind) -> usize {
+    simulation.get_head(NAME).publications.iter().filter(|publication| publication.kind == kind).count()
+}
+
+async fn find_committer(simulation: &Simulation) -> usize {
+    let swap = simulation.intercept(|_, access, _| access == Access::Swap);
+    futures::join!(async { swap.await.node }, upsert_rows(simulation, 0, 0..1)).0
+}
+
+fn choose_other_query_node(index: usize) -> usize {
+    (index + 1) % QUERY_NODES.end
+}
+
+/// Indexes the ids `0..40` as two runs, and stops the first upload of the compaction that merges them.
+async fn start_compaction(simulation: &Arc<Simulation>) -> Interception {
+    index_rows(simulation, 0, 0..20).await;
+    let observer = simulation.clone();
+    let upload = simulation.intercept(move |node, access, key| {
+        INDEXERS.contains(&node)
+            && access == Access::Put
+            && is_data_key(key)
+            && observer.get_head(NAME).log.is_empty()
+    });
+    upsert_rows(simulation, 0, 20..40).await;
+    upload.await
+}
+
+async fn restart_all_nodes(simulation: &Arc<Simulation>) {
+    simulation.list_nodes().for_each(|index| simulation.restart_node(index));
+    simulation.wait_until_ready().await;
+}

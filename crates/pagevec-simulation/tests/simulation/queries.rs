@@ -1,0 +1,204 @@
+//! Freshness, completeness and reproducibility of answers.
+
+use std::time::Duration;
+
+use pagevec_index::{RowId, Strategy};
+use pagevec_simulation::{Query, StoreFaults, Topology, run_scenario};
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+/// Runs of up to 5,000 rows, so that the default search is approximate.
+fn create_large_topology() -> Topology {
+    let mut topology = Topology::default();
+    (topology.indexer.max_run_row_count, topology.indexer.min_segment_row_count) = (5000, 500);
+    topology.indexer.max_probe_count = 64;
+    topology
+}
+
+/// Returns the recall@10 of the default search over the five query vectors.
+async fn measure_recall(simulation: &Simulation, group: Option<u64>) -> f64 {
+    let (mut found_count, mut expected_count) = (0, 0);
+    for vector_index in 0..5 {
+        let exact = Query { vector_index, group, ..Query::exact(10) };
+        let expected = simulation.query(0, NAME, exact.clone()).await.unwrap().hits;
+        let hits =
+            simulation.query(1, NAME, Query { strategy: Strategy::LookAhead, ..exact }).await.unwrap().hits;
+        found_count += hits.iter().filter(|hit| hit.distance <= expected.last().unwrap().distance).count();
+        expected_count += expected.len();
+    }
+    found_count as f64 / expected_count as f64
+}
+
+/// SlateDB RFC 32: a lagging reader took a stale state for the current one.
+#[test]
+fn node_that_cannot_confirm_its_version_refuses_queries() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        let reader = choose_other_query_node(committer);
+        simulation.assert_readable(NAME).await;
+        simulation.isolate_node(reader);
+        simulation
+            .set_store_faults(StoreFaults { disconnected_node: Some(reader), ..StoreFaults::default() });
+        simulation.write(committer, NAME, SHAPE, Write::from_deletes([0])).await.unwrap();
+        simulation.count_rows(reader, NAME, None).await.unwrap_err();
+        simulation.query(reader, NAME, Query::exact(10)).await.unwrap_err();
+        simulation.set_store_faults(StoreFaults::default());
+        assert_eq!(simulation.count_rows(reader, NAME, None).await, Ok(0));
+    });
+}
+
+/// LanceDB 3626: a re-created table was served from its predecessor's cache.
+#[test]
+fn recreated_namespace_shows_nothing_of_its_predecessor() {
+    run_scenario(Topology { block_cache_bytes: 1 << 20, ..Topology::default() }, async |simulation| {
+        for shape in [SHAPE, SHAPE, Shape { dimension: 7, metric: Metric::Cosine }] {
+            simulation.write(0, NAME, shape, simulation.generate_upserts(shape, 0..30)).await.unwrap();
+            simulation.assert_readable(NAME).await;
+            simulation.wait_until_settled(NAME).await;
+            simulation.assert_readable(NAME).await;
+            simulation.delete_namespace(0, NAME).await.unwrap();
+        }
+    });
+}
+
+/// Milvus 38947: old copies of an id survived, and count and search disagreed.
+#[test]
+fn repeatedly_overwritten_id_exists_once() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..150).await;
+        for _ in 0..15 {
+            upsert_rows(&simulation, 0, 7..8).await;
+            simulation.assert_readable(NAME).await;
+        }
+        assert_eq!(simulation.count_rows(0, NAME, None).await, Ok(150));
+    });
+}
+
+/// Milvus 20841: answers were empty while a node recovered.
+#[test]
+fn answers_are_complete_while_nodes_are_replaced() {
+    run_scenario(Topology { replica_count: 1, ..Topology::default() }, async |simulation| {
+        index_rows(&simulation, 0, 0..150).await;
+        for index in QUERY_NODES {
+            simulation.restart_node(index);
+            for _ in 0..10 {
+                simulation.query(choose_other_query_node(index), NAME, Query::exact(150)).await.unwrap();
+            }
+            simulation.wait_until_ready().await;
+        }
+    });
+}
+
+/// Qdrant 3834: ties changed their order between requests.
+#[test]
+fn ties_have_one_order_on_every_node_warm_or_cold() {
+    run_scenario(create_large_topology(), async |simulation| {
+        index_rows(&simulation, 0, 0..2000).await;
+        let version = simulation.get_head(NAME).version;
+        for _ in 0..2 {
+            for index in simulation.list_nodes() {
+                let query = Query { strategy: Strategy::LookAhead, ..Query::exact(50) };
+                assert_eq!(simulation.query(index, NAME, query).await.unwrap().version, version);
+            }
+            restart_all_nodes(&simulation).await;
+        }
+    });
+}
+
+/// Milvus 1944: deleted rows occupied the slots of the result.
+#[test]
+fn recall_holds_after_the_nearest_thousand_rows_are_deleted() {
+    run_scenario(create_large_topology(), async |simulation| {
+        index_rows(&simulation, 0, 0..6000).await;
+        let hits = simulation.query(0, NAME, Query::exact(1000)).await.unwrap().hits;
+        let ids = hits.iter().filter_map(|hit| if let RowId::Integer(id) = hit.id { Some(id) } else { None });
+        simulation.write(0, NAME, SHAPE, Write::from_deletes(ids)).await.unwrap();
+        assert!(measure_recall(&simulation, None).await >= 0.95);
+        simulation.wait_until_settled(NAME).await;
+        assert!(measure_recall(&simulation, None).await >= 0.95);
+    });
+}
+
+/// Qdrant 1788 and Milvus 44854: identical vectors trapped the graph, and rows became unreachable.
+#[test]
+fn duplicates_hide_no_other_row() {
+    run_scenario(create_large_topology(), async |simulation| {
+        let mut write = simulation.generate_upserts(SHAPE, 0..4000);
+        write.upserts.values_mut().take(3000).for_each(|row| row.vector = [1.0; SHAPE.dimension].into());
+        simulation.write(0, NAME, SHAPE, write).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        assert!(measure_recall(&simulation, None).await >= 0.95);
+        simulation
+            .query(0, NAME, Query { strategy: Strategy::LookAhead, ..Query::exact(4000) })
+            .await
+            .unwrap();
+    });
+}
+
+/// OpenSearch k-NN 928: a selective filter returned too few rows.
+#[test]
+fn filters_keep_recall_from_one_row_to_half_of_the_rows() {
+    run_scenario(create_large_topology(), async |simulation| {
+        let mut write = simulation.generate_upserts(SHAPE, 0..4095);
+        // Group g has 2^g rows.
+        write.upserts.iter_mut().for_each(|(id, row)| row.group = (id + 1).ilog2().into());
+        simulation.write(0, NAME, SHAPE, write).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        for group in 0..12 {
+            assert!(measure_recall(&simulation, Some(group)).await >= 0.95, "group {group}");
+        }
+    });
+}
+
+/// Lance 6235: throttled workers retried without bound.
+#[test]
+fn throttling_gives_explicit_errors_and_bounded_retries() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..40).await;
+        simulation.assert_readable(NAME).await;
+        simulation.set_store_faults(StoreFaults { throttle_rate: 1.0, ..StoreFaults::default() });
+        let request_count = simulation.count_data_requests();
+        let error = simulation.query(0, NAME, Query::exact(10)).await.unwrap_err();
+        assert_eq!(error.code, pagevec_node::ErrorCode::StoreThrottled);
+        sleep(Duration::from_secs(10)).await;
+        assert!(simulation.count_data_requests() - request_count < 50);
+        simulation.set_store_faults(StoreFaults::default());
+        simulation.assert_readable(NAME).await;
+    });
+}
+
+/// LanceDB 1088 and 1729: unindexed rows and cold opens took minutes.
+#[test]
+fn first_query_of_a_cold_cluster_takes_few_sequential_reads() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..500).await;
+        simulation.list_nodes().for_each(|index| simulation.restart_node(index));
+        // A request to a starting node is refused at once.
+        let mut start = Instant::now();
+        while simulation.query(0, NAME, Query::exact(10)).await.is_err() {
+            sleep(Duration::from_millis(10)).await;
+            start = Instant::now();
+        }
+        // A store request takes at most 80 ms.
+        assert!(start.elapsed() < 10 * Duration::from_millis(80), "{:?}", start.elapsed());
+    });
+}
+
+/// LanceDB 2468: memory grew with the data.
+#[test]
+fn page_cache_stays_within_its_budget() {
+    const BUDGET_BYTES: u64 = 24 << 10;
+    run_scenario(
+        Topology { page_cache_bytes: BUDGET_BYTES, ..create_large_topology() },
+        async |simulation| {
+            index_rows(&simulation, 0, 0..4000).await;
+            for index in QUERY_NODES {
+                simulation.query(index, NAME, Query::exact(4000)).await.unwrap();
+                let byte_count =
+                    simulation.call_node(index, async |node| Ok(node.get_index_memory_bytes())).await;
+                assert!(byte_count.clone().unwrap() <= BUDGET_BYTES, "{byte_count:?}");
+            }
+        },
+    );
+}

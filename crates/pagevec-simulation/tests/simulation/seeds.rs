@@ -1,0 +1,51 @@
+//! The random workload.
+
+use std::collections::BTreeSet;
+
+use pagevec_simulation::run_seed;
+
+const SEED_COUNT: u64 = 300;
+
+/// Runs the seeds `0..seed_count` on all cores.
+fn map_seeds<T: Send>(seed_count: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {
+    let (thread_count, run) = (std::thread::available_parallelism().unwrap().get(), &run);
+    let run_share =
+        move |first| (first as u64..seed_count).step_by(thread_count).map(run).collect::<Vec<_>>();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..thread_count).map(|first| scope.spawn(move || run_share(first))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    })
+}
+
+#[test]
+fn random_seeds_keep_every_invariant_and_cover_every_feature() {
+    let reports = map_seeds(SEED_COUNT, |seed| {
+        run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
+    });
+    for event in [
+        "compaction publication",
+        "complete export",
+        "error OutcomeUnknown",
+        "error WriteBacklog",
+        "fault: crash",
+        "fault: pause",
+        "import publication",
+        "namespace deletion",
+        "repeated answer",
+        "version with a delete bitmap",
+        "version with regions",
+    ] {
+        let seed_count = reports.iter().filter(|report| report.event_counts.contains_key(event)).count();
+        assert!(seed_count * 10 >= reports.len(), "only {seed_count} seeds reach {event:?}");
+    }
+}
+
+#[test]
+fn seed_replays_exactly() {
+    let trace_hashes = map_seeds(20, |seed| {
+        let report = run_seed(seed).unwrap();
+        assert_eq!(run_seed(seed).unwrap(), report, "seed {seed}");
+        report.trace_hash
+    });
+    assert_eq!(BTreeSet::from_iter(trace_hashes).len(), 20);
+}
