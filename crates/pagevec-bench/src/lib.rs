@@ -10,6 +10,7 @@ mod client;
 mod cluster;
 mod dataset;
 mod filter;
+pub mod filter_sweep;
 pub mod generate;
 mod history;
 mod load;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use clap::Parser;
-use pagevec_bench::{benchmark, generate, remote, scenario};
+use pagevec_bench::{benchmark, filter_sweep, generate, remote, scenario};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -16,6 +16,13 @@ enum Command {
     Benchmark(Box<benchmark::BenchmarkOptions>),
     /// Runs named fault and growth scenarios on local clusters
     Scenario(scenario::ScenarioOptions),
+    /// Measures filtered queries over matters, custodians and dates on a local cluster
+    #[command(
+        mut_arg("rate", |argument| argument.default_value("100")),
+        mut_arg("seconds", |argument| argument.default_value("5")),
+        mut_arg("recall_queries", |argument| argument.default_value("200"))
+    )]
+    Filters(Box<filter_sweep::FilterSweepOptions>),
     /// Writes generated rows and queries as .npy files
     Generate(generate::GenerateOptions),
     /// Imports a dataset into a running cluster, from one machine or many
@@ -32,6 +39,7 @@ async fn run_command(command: Command) -> Result<()> {
     match command {
         Command::Benchmark(options) => benchmark::run_benchmark(&options).await,
         Command::Scenario(options) => scenario::run_scenarios(&options).await,
+        Command::Filters(options) => filter_sweep::run_filter_sweep(&options).await,
         Command::Generate(options) => {
             tokio::task::spawn_blocking(move || generate::run_generate(&options)).await?
         }

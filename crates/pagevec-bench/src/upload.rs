@@ -32,7 +32,12 @@ pub struct Import<'a> {
 impl<'a> Import<'a> {
     /// Starts an import.
     pub async fn begin(target: &'a Target) -> Result<Self> {
-        let body = json!({"distance_metric": METRIC_NAME});
+        Self::begin_with_schema(target, Value::Null).await
+    }
+
+    /// Starts an import that declares attribute types.
+    pub async fn begin_with_schema(target: &'a Target, schema: Value) -> Result<Self> {
+        let body = json!({"distance_metric": METRIC_NAME, "schema": schema});
         let response = send_import_request(target, Method::POST, "", Some(&body)).await?;
         let id = match &response["import_id"] {
             Value::String(id) => id.clone(),
@@ -68,19 +73,32 @@ impl<'a> Import<'a> {
         row_count: u64,
         get_source_row: impl Fn(u64) -> u64 + Send + Sync + 'static,
     ) -> Result<()> {
-        let get_source_row = Arc::new(get_source_row);
+        let dataset = self.target.dataset.clone();
+        let encode_part = move |ids: Range<u64>| {
+            let query_string = format!("?first_id={}", ids.start);
+            Ok((
+                query_string,
+                npy::encode_rows(&dataset.read_rows(ids.map(&get_source_row))?, dataset.dimension()),
+            ))
+        };
+        self.upload_encoded_parts(parts, row_count, encode_part).await
+    }
+
+    /// Uploads `parts` of the ids `0..row_count`. `encode_part` maps ids to a query string and a body.
+    pub async fn upload_encoded_parts(
+        &self,
+        parts: Range<u64>,
+        row_count: u64,
+        encode_part: impl Fn(Range<u64>) -> Result<(String, Vec<u8>)> + Send + Sync + 'static,
+    ) -> Result<()> {
+        let encode_part = Arc::new(encode_part);
         let upload_part = async |part_index: u64| {
             let first_id = part_index * self.get_part_row_count();
             let ids = first_id..row_count.min(first_id + self.get_part_row_count());
-            let (dataset, get_source_row) = (self.target.dataset.clone(), get_source_row.clone());
-            let body: Bytes = tokio::task::spawn_blocking(move || {
-                anyhow::Ok(
-                    npy::encode_rows(&dataset.read_rows(ids.map(&*get_source_row))?, dataset.dimension())
-                        .into(),
-                )
-            })
-            .await??;
-            let suffix = format!("/imports/{}/parts/{part_index}?first_id={first_id}", self.id);
+            let encode_part = encode_part.clone();
+            let (query_string, body) = tokio::task::spawn_blocking(move || encode_part(ids)).await??;
+            let body = Bytes::from(body);
+            let suffix = format!("/imports/{}/parts/{part_index}{query_string}", self.id);
             let send_part = || {
                 let request =
                     self.target.client.build_request(Method::PUT, &self.target.pick_node().url, 1, &suffix);

@@ -70,7 +70,10 @@ define_figures! {
 }
 
 /// Returns the nearest-rank percentiles of `values`; NaN if there are none.
-fn compute_percentiles<const N: usize>(values: impl Iterator<Item = f64>, fractions: [f64; N]) -> [f64; N] {
+pub fn compute_percentiles<const N: usize>(
+    values: impl Iterator<Item = f64>,
+    fractions: [f64; N],
+) -> [f64; N] {
     let mut values: Vec<f64> = values.collect();
     values.sort_unstable_by(f64::total_cmp);
     fractions.map(|fraction| {

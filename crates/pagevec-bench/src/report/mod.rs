@@ -13,7 +13,7 @@ use serde::Serialize;
 use crate::check::{CheckReport, Model, RecallFigures, RecallOptions, RecallReport, measure_recall};
 use crate::dataset::Dataset;
 use crate::history::{History, QueryClass, Window};
-pub use figures::{Figures, compute_figures};
+pub use figures::{Figures, compute_figures, compute_percentiles};
 pub use timeline::compute_timeline;
 
 /// A mean over fewer answers has a standard error above 0.006, too much to compare with 0.95.

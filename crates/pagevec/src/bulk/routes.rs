@@ -14,7 +14,7 @@ use super::formats::Matrix;
 use super::input::InputFile;
 use super::protocol::*;
 use crate::http::{ApiError, ApiState, Code, ReadAccess, WriteAccess};
-use crate::wire::parse_json;
+use crate::wire::{UpsertRows, parse_json};
 
 pub fn create_routes() -> Router<ApiState> {
     Router::new()
@@ -77,6 +77,13 @@ async fn put_import_part(
     Ok(Json(json!({"status": "OK", "row_count": row_count})))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct JsonPart {
+    upsert_rows: UpsertRows,
+}
+
+/// A part is an `.npy` file, a JSON object, or the encoded batch that `pagevec import` sends.
 fn decode_part(bytes: &[u8], first_id: Option<u64>) -> Result<RowBatch, ApiError> {
     let check_size = |description: &str, actual: u64, limit: usize| match actual <= limit as u64 {
         true => Ok(()),
@@ -87,8 +94,12 @@ fn decode_part(bytes: &[u8], first_id: Option<u64>) -> Result<RowBatch, ApiError
     };
     check_size("the part", bytes.len() as u64, MAX_PART_BYTES)?;
     let Some(first_id) = first_id else {
-        return Ok(RowBatch::decode(bytes)
-            .map_err(|error| error.with_context("without ?first_id= for an .npy body"))?);
+        if bytes.trim_ascii_start().starts_with(b"{") {
+            return Ok(parse_json::<JsonPart>(bytes)?.upsert_rows.0);
+        }
+        return Ok(RowBatch::decode(bytes).map_err(|error| {
+            error.with_context("the part is not JSON, and an .npy body needs ?first_id=")
+        })?);
     };
     let describe_error = |error: anyhow::Error| ApiError::invalid(format!(".npy body: {error:#}"));
     let matrix = Matrix::open_npy(InputFile::from_bytes("body", Bytes::copy_from_slice(bytes)))

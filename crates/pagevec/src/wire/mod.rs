@@ -16,5 +16,6 @@ pub use query::{Operation, ParsedQuery, Projection, check_row_count, parse_filte
 pub use recall::{ParsedRecall, parse_recall};
 pub use response::{QueryResponse, QueryResult, ResultRow, WireRows};
 pub use status::{MemberStatus, NamespaceStatus, Status};
+pub use upserts::UpsertRows;
 pub use vector::WireVector;
 pub use write::{ParsedWrite, parse_write};
