@@ -13,6 +13,7 @@ use serde_json::{Value, json};
 
 use crate::dataset::{Dataset, METRIC_NAME, RowAttributes};
 use crate::history::{Answer, Change, Failure, Hit, Performance, StoreCounters};
+use crate::retry::retry_request;
 
 /// Longer than the nodes' own query and write timeouts, so that their errors are the ones recorded.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
@@ -150,7 +151,7 @@ impl Client {
 
     /// Returns the namespace's entry in `/v1/status`.
     pub async fn get_namespace_status(&self, url: &str) -> Result<Value> {
-        let status: Value = send_request(self.http.get(format!("{url}/v1/status"))).await?;
+        let status: Value = retry_request(|| send_request(self.http.get(format!("{url}/v1/status")))).await?;
         let mut namespaces = status["namespaces"].as_array().into_iter().flatten();
         let entry = namespaces.find(|entry| entry["id"] == self.namespace).cloned();
         entry.with_context(|| format!("the status of {url} does not list namespace {}", self.namespace))

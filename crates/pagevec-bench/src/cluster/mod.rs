@@ -99,7 +99,13 @@ impl Cluster {
 
     async fn start_store(&mut self) -> Result<()> {
         let program = self.binary_directory.join("pagevec-store");
-        let mut command = build_pinned_command(&program, self.options.store_cpus.as_deref());
+        let cpu_list = self.options.store_cpus.as_deref();
+        let mut command = build_pinned_command(&program, cpu_list);
+        if !program.exists() {
+            // `cargo test -p pagevec` builds only this binary, which contains the same store.
+            command = build_pinned_command(&self.binary_directory.join("pagevec"), cpu_list);
+            command.arg("test-store");
+        }
         command.args(["--listen", &format!("{}:{STORE_PORT}", self.host), "--profile", "instant"]);
         command.arg("--data-dir").arg(&self.store_directory);
         let log_path = self.log_directory.join("store.log");

@@ -94,14 +94,16 @@ pub struct Process {
 }
 
 impl Process {
-    /// Starts `command`, appending its output to `log_path`.
+    /// Starts `command`, with its output in `log_path`. A restarted process appends to its log.
     pub fn spawn(
         mut command: Command,
         role: Role,
         log_path: PathBuf,
         monitor: &Arc<Monitor>,
     ) -> Result<Self> {
-        let log = File::options().create(true).append(true).open(&log_path)?;
+        let is_restart = monitor.0.lock().iter().any(|entry| entry.log_path == log_path);
+        let log =
+            if is_restart { File::options().append(true).open(&log_path)? } else { File::create(&log_path)? };
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let child =
             command.spawn().with_context(|| format!("cannot start {}", command.get_program().display()))?;

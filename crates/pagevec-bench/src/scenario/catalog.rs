@@ -12,9 +12,9 @@ pub const COMMON_ARGUMENTS: &str =
     "--query-nodes 10 --rate 2000 --write-rate 350 --seconds 20 --repeat-fraction 0.02";
 
 /// The conditions of the small versions, which take seconds on two cores.
-pub const SMALL_ARGUMENTS: &str = "--rows 12000 --dimension 64 --budget-rows 300000 --indexer-memory-mib 1024 \
+pub const SMALL_ARGUMENTS: &str = "--rows 12000 --dimension 256 --budget-rows 200000 --indexer-memory-mib 1024 \
     --query-nodes 3 --rate 60 --write-rate 100 --write-request-rate 5 --seconds 2 --warm-up-seconds 0.5 \
-    --repeat-fraction 0.2 --serve-arg=--flush-interval=2s";
+    --repeat-fraction 0.2 --serve-arg=--flush-interval=2s --serve-arg=--threads=2";
 
 const FAST_ERASURE: &str = "--serve-arg=--erasure-deadline=4s --serve-arg=--gc-grace=1s";
 

@@ -13,7 +13,7 @@ use crate::dataset::QueryVector;
 use crate::history::{QueryClass, QueryRequest, Window, get_time};
 use crate::load::{Load, LoadOptions, sleep_window};
 use crate::report::compute_figures;
-use crate::retry::wait_until;
+use crate::retry::{retry_request, wait_until};
 use crate::target::Target;
 use crate::testbed::Testbed;
 use crate::upload::import_rows;
@@ -201,7 +201,7 @@ pub async fn delete_neighborhoods(run: &mut Run) -> Result<()> {
         recorder.record_query(QueryRequest { vector, class: QueryClass::DeletedNeighborhood }, get_time())
     };
     for (index, neighbors) in (0..).zip(&ground_truth.neighbors) {
-        recorder.record_deletes(neighbors.iter().map(|neighbor| neighbor.id)).await?;
+        retry_request(|| recorder.record_deletes(neighbors.iter().map(|neighbor| neighbor.id))).await?;
         send_query(index).await;
     }
     for _ in 0..10 {
