@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::fleet::format_address;
 use crate::{Access, Simulation, StoreFaults};
@@ -23,6 +23,18 @@ impl Simulation {
         }
     }
 
+    /// Loses a node for good during the last requests, if another node has its role. A restart would hide a lost
+    /// notification, because an indexer looks for work when it starts.
+    pub(crate) async fn lose_node_near(self: Arc<Self>, end: Instant) {
+        sleep_until(end - self.random.draw_duration(100..=3000)).await;
+        let Ok(index) = timeout_at(end, self.choose_victim()).await else { return };
+        let roles = &self.topology.roles;
+        if roles.iter().filter(|role| **role == roles[index]).count() > 1 {
+            self.count_event("fault: permanent loss");
+            self.lose_node(index);
+        }
+    }
+
     async fn choose_victim(&self) -> usize {
         if self.random.draw_bool(0.5) {
             return self.choose_node();
@@ -33,7 +45,7 @@ impl Simulation {
     }
 
     async fn inject_fault(self: &Arc<Self>, index: usize, duration: Duration) {
-        match self.random.draw_integer(0..=9) {
+        match self.random.draw_integer(0..=10) {
             0 | 1 => {
                 self.count_event("fault: crash");
                 self.kill_node(index);
@@ -73,6 +85,15 @@ impl Simulation {
                 self.bucket.faults.lock().disconnected_node = Some(index);
                 sleep(duration).await;
                 self.bucket.faults.lock().disconnected_node = None;
+            }
+            9 => {
+                self.count_event("fault: graceful restart");
+                let drain = self.call_node(index, async |node| {
+                    node.drain().await;
+                    Ok(())
+                });
+                let _ = tokio::time::timeout(duration, drain).await;
+                self.restart_node(index);
             }
             _ => {
                 self.count_event("fault: late swap");

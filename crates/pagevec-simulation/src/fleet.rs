@@ -6,12 +6,14 @@ use std::time::Duration;
 use pagevec_node::{Error, ErrorCode, IndexerConfig, Limits, Node, NodeConfig, Result, Role};
 use pagevec_storage::{Environment, ProcessState, Store};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::Simulation;
 use crate::object_store::BucketClient;
 
 const MEMORY_BYTES: u64 = 64 << 20;
+/// Longer than a pause plus any deadline of a request.
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(150);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// The nodes of a simulation and their settings.
@@ -107,6 +109,13 @@ impl Simulation {
         process.node.inspect(|node| node.stop());
     }
 
+    /// Stops node `index` forever without closing its connections, as the loss of its machine does.
+    pub fn lose_node(&self, index: usize) {
+        self.pause_node(index);
+        let process = self.processes.lock().remove(&index);
+        process.and_then(|process| process.node).inspect(|node| node.stop());
+    }
+
     /// Stops the tasks of node `index` while time passes, as SIGSTOP does.
     pub fn pause_node(&self, index: usize) {
         self.set_process_state(index, ProcessState::Paused);
@@ -154,12 +163,18 @@ impl Simulation {
         let node =
             self.get_node(index).ok_or(Error::new(ErrorCode::NodeUnreachable, "connection refused"))?;
         let (sender, receiver) = oneshot::channel();
-        let operation = operation(node);
+        let operation = operation(node.clone());
         let task = self.processes.lock()[&index].environment.bind_task(async move {
             let _ = sender.send(operation.await);
         });
         tokio::spawn(task);
-        let result = receiver.await.unwrap_or(Err(Error::new(ErrorCode::OutcomeUnknown, "connection reset")));
+        let reply = timeout(CLIENT_TIMEOUT, receiver).await;
+        let is_current = self.get_node(index).is_some_and(|current| Arc::ptr_eq(&current, &node));
+        assert!(reply.is_ok() || !is_current, "node {index} did not answer within {CLIENT_TIMEOUT:?}");
+        let result = reply
+            .ok()
+            .and_then(Result::ok)
+            .unwrap_or(Err(Error::new(ErrorCode::OutcomeUnknown, "connection lost")));
         if let Err(error) = &result {
             assert_ne!(error.code, ErrorCode::Internal, "node {index} reported a defect: {error}");
             tracing::debug!(index, %error, "a client request failed");

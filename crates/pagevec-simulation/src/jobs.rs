@@ -104,6 +104,6 @@ impl Simulation {
     }
 
     pub(crate) fn choose_node(&self) -> usize {
-        self.random.draw_index(self.list_nodes().len())
+        self.random.draw_index(self.topology.roles.len())
     }
 }

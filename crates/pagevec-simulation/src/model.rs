@@ -37,6 +37,7 @@ pub enum Fate {
 pub struct Version {
     pub shape: Option<Shape>,
     pub table: Arc<Table>,
+    pub log_entry_count: usize,
 }
 
 #[derive(Default)]
@@ -186,7 +187,7 @@ impl Model {
             panic!("version {version} of {name} references the collected artifact {id:032x}");
         }
         tracing::debug!(name, version, row_count = next.table.len(), log = head.log.len(), jobs = ?head.jobs, "head");
-        namespace.versions.push(next);
+        namespace.versions.push(Version { log_entry_count: head.log.len(), ..next });
         namespace.head = head;
         *self.open_namespace(name) = namespace;
     }

@@ -1,7 +1,7 @@
 //! The state of one simulation, and its checks of convergence.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -45,14 +45,14 @@ impl Simulation {
             answers: Mutex::default(),
             next_serial: AtomicU64::new(0),
         });
-        simulation.list_nodes().for_each(|index| simulation.restart_node(index));
+        (0..simulation.topology.roles.len()).for_each(|index| simulation.restart_node(index));
         simulation.wait_until_ready().await;
         simulation
     }
 
-    /// Returns the indexes of the nodes.
-    pub fn list_nodes(&self) -> Range<usize> {
-        0..self.topology.roles.len()
+    /// Returns the indexes of the nodes that have a process.
+    pub fn list_nodes(&self) -> std::vec::IntoIter<usize> {
+        Vec::from_iter(self.processes.lock().keys().copied()).into_iter()
     }
 
     pub(crate) fn with_model<T>(&self, access: impl FnOnce(&mut Model) -> T) -> T {
@@ -124,6 +124,16 @@ impl Simulation {
         let objects =
             content.objects.iter().filter(|(key, _)| parse_part_key(key).is_some_and(|part| part.0 == name));
         objects.map(|(key, bytes)| (key.clone(), bytes.len())).collect()
+    }
+
+    /// Returns whether any object of the bucket contains `needle`.
+    pub fn contains_bytes(&self, needle: &[u8]) -> bool {
+        self.bucket
+            .content
+            .lock()
+            .objects
+            .values()
+            .any(|bytes| bytes.windows(needle.len()).any(|window| window == needle))
     }
 
     /// Waits for `condition`, and panics if it does not hold within two minutes.

@@ -30,6 +30,9 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
         for _ in 0..random.draw_integer(0..=3) {
             tasks.spawn(simulation.clone().inject_faults(end));
         }
+        if random.draw_bool(0.3) {
+            tasks.spawn(simulation.clone().lose_node_near(end));
+        }
         for _ in 0..CLIENT_COUNT {
             tasks.spawn(simulation.clone().run_client(end, max_id));
         }
@@ -133,20 +136,21 @@ impl Simulation {
         sleep(DRAIN_DURATION).await;
         self.wait_until_ready().await;
         for name in NAMES {
+            let index = self.random.choose(self.list_nodes().as_slice());
             // No request prompts this: the indexers must find the remaining work themselves.
             self.wait_until_settled(name).await;
             if self.get_head(name).schema.is_some() {
                 self.assert_readable(name).await;
             }
             for job in self.get_head(name).jobs {
-                let result = self.cancel_job(self.choose_node(), name, job.id).await;
+                let result = self.cancel_job(index, name, job.id).await;
                 assert!(
                     result.as_ref().err().is_none_or(|error| error.code == ErrorCode::JobNotFound),
                     "{result:?}"
                 );
             }
             // An upload that arrives after the last collection stays until the next write.
-            self.write(self.choose_node(), name, self.choose_shape(name), Write::default()).await.unwrap();
+            self.write(index, name, self.choose_shape(name), Write::default()).await.unwrap();
             self.wait_until_settled(name).await;
             self.assert_no_garbage(name);
         }

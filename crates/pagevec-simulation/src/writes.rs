@@ -79,6 +79,9 @@ impl Simulation {
             ErrorCode::InvalidInput => namespace.has_version(first_version, |version| {
                 version.shape.zip(shape).is_some_and(|(current, requested)| current != requested)
             }),
+            ErrorCode::WriteBacklog => namespace.has_version(first_version, |version| {
+                version.log_entry_count >= self.topology.limits.max_log_entry_count
+            }),
             _ => true,
         });
         assert!(is_justified, "no version of {name} from {first_version} on justifies the error: {error}");

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::join;
 use pagevec_node::ErrorCode;
 use pagevec_simulation::{Query, Topology, run_scenario};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::*;
 
@@ -208,5 +208,29 @@ fn collection_deletes_in_bulk() {
             simulation.count_data_requests() - request_count < 100
                 && start.elapsed() < Duration::from_secs(5)
         );
+    });
+}
+
+#[test]
+fn deleted_row_leaves_an_idle_bucket_by_the_erasure_deadline() {
+    let mut topology = Topology::default();
+    topology.indexer.erasure_deadline = Duration::from_secs(120);
+    topology.indexer.max_probe_count = 1024;
+    run_scenario(topology.clone(), async |simulation| {
+        let vector = [1234.5f32, -2345.25, 3456.75, 4567.125];
+        let needle = vector.map(f32::to_le_bytes).concat();
+        // The outlier is among the probes, and is a cluster by itself.
+        let mut write = simulation.generate_upserts(SHAPE, 0..30);
+        write.upserts.get_mut(&7).unwrap().vector = vector.into();
+        simulation.write(0, NAME, SHAPE, write).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        index_rows(&simulation, 0, 30..200).await;
+        assert!(simulation.contains_bytes(&needle));
+        delete_rows(&simulation, 7..8).await;
+        let deadline = Instant::now() + topology.indexer.erasure_deadline;
+        simulation.wait_until_settled(NAME).await;
+        restart_all_nodes(&simulation).await;
+        sleep_until(deadline).await;
+        assert!(!simulation.contains_bytes(&needle));
     });
 }

@@ -177,3 +177,29 @@ fn invalid_vector_is_refused_and_indexing_continues() {
         assert_eq!(simulation.count_rows(1, NAME, None).await, Ok(10));
     });
 }
+
+#[test]
+fn committer_refuses_nothing_on_the_basis_of_a_stale_head() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        simulation.delete_namespace(committer, NAME).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        simulation.isolate_node(committer);
+        upsert_rows(&simulation, choose_other_query_node(committer), 0..1).await;
+        simulation.delete_namespace(committer, NAME).await.unwrap();
+    });
+}
+
+#[test]
+fn write_is_indexed_although_its_committer_is_lost_before_it_notifies_an_indexer() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        simulation.wait_until_settled(NAME).await;
+        let swap = simulation.intercept(|_, access, _| access == Access::Swap);
+        let write = simulation.write(committer, NAME, SHAPE, simulation.generate_upserts(SHAPE, [1]));
+        let (result, ()) = join!(write, async { simulation.lose_node(swap.await.node) });
+        assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+        simulation.wait_until_settled(NAME).await;
+        assert_eq!(simulation.count_rows(choose_other_query_node(committer), NAME, None).await, Ok(2));
+    });
+}
