@@ -44,7 +44,7 @@ def index_directory(namespace: Namespace, model: SentenceTransformer, directory:
                 "path": name,
                 "text": chunk,
             }
-            for index, (chunk, vector) in enumerate(zip(chunks, model.encode(chunks)))
+            for index, (chunk, vector) in enumerate(zip(chunks, model.encode(chunks), strict=True))
         ]
         # One atomic write removes the file's old chunks and adds its new ones.
         namespace.write(

@@ -68,7 +68,7 @@ def test_filters_agree_across_operations(namespace, filters, matches):
 
     found_count = 0
     for query in QUERIES:
-        expected_ids, expected_distances = zip(*search_exactly(query, ids, 10))
+        expected_ids, expected_distances = zip(*search_exactly(query, ids, 10), strict=True)
         rows = namespace.query(rank_by=("vector", "kNN", query.tolist()), filters=filters, top_k=10).rows
         assert tuple(row.id for row in rows) == expected_ids
         assert [row["$dist"] for row in rows] == pytest.approx(expected_distances, rel=1e-6)
