@@ -1,1 +1,240 @@
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock, Mutex};
 
+use bytes::Bytes;
+use futures::executor::block_on;
+use proptest::prelude::*;
+
+use super::frame::{HEADER_BYTES, seal_frame};
+use super::*;
+use crate::build::LayoutOptions;
+use crate::{Strategy, *};
+
+const DIMENSION: usize = 6;
+const RUN_ID: u128 = 7 << 100;
+
+fn create_rows(ids: std::ops::Range<u64>, text_bytes: usize) -> RowBatch {
+    let mut rows = RowBatch::new(DIMENSION);
+    for id in ids {
+        let mut attributes = Attributes::default();
+        attributes.insert("parity", Value::from(id as i64 % 2));
+        attributes.insert("text", Value::from(format!("{id:0text_bytes$}").as_str()));
+        let vector: [f32; DIMENSION] =
+            std::array::from_fn(|index| ((id + 1) as f32 * (index as f32 + 1.3)).sin());
+        rows.push(format!("row-{id}").as_str().into(), &vector, attributes);
+    }
+    rows
+}
+
+struct StoredRun {
+    info: RunInfo,
+    parts: BTreeMap<u32, Bytes>,
+}
+
+impl StoredRun {
+    fn write(rows: &RowBatch, segment_row_count: usize) -> Self {
+        let layout = LayoutOptions { segment_row_count, group_row_count: 128, ..Default::default() };
+        let parts = Mutex::new(BTreeMap::new());
+        let emit =
+            |part, bytes: Vec<u8>| assert!(parts.lock().unwrap().insert(part, Bytes::from(bytes)).is_none());
+        let info = write_run(RUN_ID, rows, Metric::Cosine, &RunOptions { code_bits: 2, layout }, &emit);
+        Self { info, parts: parts.into_inner().unwrap() }
+    }
+
+    fn get_bytes(&self, extent: &Extent) -> Bytes {
+        self.parts[&extent.part].slice(extent.offset as usize..extent.end() as usize)
+    }
+
+    fn decode_top(&self) -> RunTop {
+        RunTop::decode(&self.info.top, self.get_bytes(&self.info.top)).unwrap()
+    }
+}
+
+fn sort_rows(rows: &RowBatch) -> BTreeMap<&RowId, (&[f32], &Attributes)> {
+    (0..rows.len()).map(|index| (&rows.ids[index], (rows.vector(index), &rows.attributes[index]))).collect()
+}
+
+#[test]
+fn a_run_of_several_parts_round_trips() {
+    let rows = create_rows(0..9_000, 4_000);
+    let run = StoredRun::write(&rows, 512);
+    let top = run.decode_top();
+    assert!(top.record_parts().len() > 1 && top.segments().len() > 1);
+    assert!(run.parts.keys().copied().eq(0..=run.info.top.part));
+    assert_eq!(run.info.stored_bytes, run.parts.values().map(|part| part.len() as u64).sum::<u64>());
+    let mut decoded = RowBatch::new(DIMENSION);
+    for part in top.record_parts() {
+        decoded.append(decode_primary_rows(&part, &run.get_bytes(&part), DIMENSION).unwrap().1);
+    }
+    assert!(decoded.len() == rows.len() && sort_rows(&decoded) == sort_rows(&rows));
+    for info in top.segments() {
+        let segment = Arc::new(Segment::decode(&info.page, run.get_bytes(&info.page)).unwrap());
+        assert!(segment.memory_bytes().abs_diff(info.memory_bytes as usize) < 200);
+        for row in 0..info.row_count {
+            let record = segment.get_record(row as usize);
+            let (positions, rows) = decode_rows(&record, &run.get_bytes(&record), DIMENSION).unwrap();
+            assert_eq!(
+                (positions, &rows.ids[0]),
+                (vec![info.first_position + row], &segment.ids().get(row as usize))
+            );
+        }
+        let filter = Filter::compare("text", Operator::Eq, "absent");
+        assert!(SegmentData::new(segment.clone()).resolve_filter(&filter).is_err());
+        let page = segment.large_columns(&filter)[0];
+        assert_eq!(AttributeColumn::decode(&page, run.get_bytes(&page)).unwrap().name(), "text");
+    }
+}
+
+#[test]
+fn a_small_run_is_one_part_and_does_not_depend_on_the_thread_count() {
+    let rows = create_rows(0..2_000, 4);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
+    let (parallel, serial) = (StoredRun::write(&rows, 512), pool.install(|| StoredRun::write(&rows, 512)));
+    assert!(parallel.parts.len() == 1 && parallel.parts == serial.parts);
+}
+
+fn create_log(id: u128, rows: &RowBatch, deletes: &[RowId]) -> (Arc<LogIndex>, Bytes) {
+    let (bytes, length) = write_log(id, rows, deletes, Metric::EuclideanSquared);
+    let (extent, bytes) = (Extent { artifact_id: id, part: 0, offset: 0, length }, Bytes::from(bytes));
+    (Arc::new(LogIndex::decode(&extent, bytes.slice(..length as usize)).unwrap()), bytes)
+}
+
+#[test]
+fn log_objects_round_trip() {
+    for row_count in [0, 1, 700] {
+        let (rows, deletes) = (create_rows(0..row_count, 100), [RowId::from("gone")]);
+        let (index, bytes) = create_log(1, &rows, &deletes);
+        let records = index.records();
+        let decoded =
+            decode_rows(&records, &bytes[records.offset as usize..records.end() as usize], DIMENSION)
+                .unwrap();
+        assert!(decoded.0.into_iter().eq(0..row_count as u32) && sort_rows(&decoded.1) == sort_rows(&rows));
+        assert_eq!(index.deletes(), deletes);
+    }
+}
+
+proptest! {
+    #[test]
+    fn every_log_view_matches_a_replay(changes in prop::collection::vec((0..40u64, 0..12u64, 0..6u64), 1..30)) {
+        let (mut view, mut newest, mut snapshots) = (LogView::default(), BTreeMap::new(), Vec::new());
+        for (entry, (first, upsert_count, delete_count)) in changes.into_iter().enumerate() {
+            let rows = create_rows(first..first + upsert_count, 1);
+            let deletes = create_rows(first + upsert_count..first + upsert_count + delete_count, 1).ids;
+            newest.extend((0..).zip(&rows.ids).map(|(position, id)| (id.clone(), Some((entry, position)))));
+            newest.extend(deletes.iter().map(|id| (id.clone(), None)));
+            view.push(create_log(entry as u128, &rows, &deletes).0);
+            snapshots.push((view.clone(), newest.clone()));
+        }
+        for (view, newest) in snapshots {
+            prop_assert!(view.masked_ids().iter().eq(newest.keys()) && newest.keys().all(|id| view.masks(id)));
+            prop_assert_eq!(view.live_row_count() as usize, newest.values().flatten().count());
+            for (entry_index, entry) in view.entries().iter().enumerate() {
+                for position in 0..entry.index.segment().row_count() {
+                    let is_newest = newest[&entry.index.segment().ids().get(position as usize)] == Some((entry_index, position));
+                    prop_assert_eq!(entry.superseded.contains(position), !is_newest);
+                }
+            }
+        }
+    }
+}
+
+/// A run of one part and one segment.
+static SMALL_RUN: LazyLock<StoredRun> = LazyLock::new(|| StoredRun::write(&create_rows(0..150, 200), 4_096));
+
+/// Serves a run whose only part has been replaced.
+struct AlteredRun(Bytes);
+
+impl AlteredRun {
+    fn get_bytes(&self, extent: &Extent) -> Bytes {
+        let length = self.0.len() as u64;
+        self.0.slice(extent.offset.min(length) as usize..extent.end().min(length) as usize)
+    }
+
+    /// Decodes every page and record, by a filtered search for all rows.
+    fn search(&self, strategy: Strategy) -> Result<SearchOutput, FormatError> {
+        let top = RunTop::decode(&SMALL_RUN.info.top, self.get_bytes(&SMALL_RUN.info.top))?;
+        for part in top.record_parts() {
+            decode_rows(&part, &self.get_bytes(&part), DIMENSION)?;
+        }
+        let index = Arc::new(IndexView::new(Metric::Cosine, DIMENSION, vec![Arc::new(top)]));
+        let filter = Some(Filter::compare("text", Operator::NotEq, "absent"));
+        let request = SearchRequest {
+            vector: vec![1.0; DIMENSION],
+            filter,
+            strategy,
+            include_attributes: true,
+            ..Default::default()
+        };
+        let parameters =
+            SearchParameters { max_exact_bytes: 0, ..SearchParameters::new(&request, DEFAULT_EFFORT) };
+        block_on(Search::with_parameters(index, request, parameters).run(&LogView::default(), self))
+    }
+}
+
+impl SearchBackend for AlteredRun {
+    type Error = FormatError;
+
+    async fn scan(
+        &self,
+        query: Arc<ScanQuery>,
+        tasks: Vec<SegmentTask>,
+    ) -> Result<Vec<ScanReply>, FormatError> {
+        let page = SMALL_RUN.decode_top().segments()[0].page;
+        let mut data = SegmentData::new(Arc::new(Segment::decode(&page, self.get_bytes(&page))?));
+        data.columns = self.load_columns(data.segment.large_columns(query.filter().unwrap())).await?;
+        Ok(vec![execute_scan(
+            &query,
+            &tasks.into_iter().map(|task| (task, data.clone())).collect::<Vec<_>>(),
+        )?])
+    }
+
+    async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>, FormatError> {
+        Ok(extents.iter().map(|extent| self.get_bytes(extent)).collect())
+    }
+}
+
+#[test]
+fn valid_bytes_from_another_location_are_refused() {
+    assert_eq!(AlteredRun(SMALL_RUN.parts[&0].clone()).search(Strategy::LookAhead).unwrap().hits.len(), 10);
+    let top = SMALL_RUN.info.top;
+    for moved in
+        [Extent { artifact_id: RUN_ID + 1, ..top }, Extent { part: 1, ..top }, Extent { offset: 0, ..top }]
+    {
+        assert!(RunTop::decode(&moved, SMALL_RUN.get_bytes(&top)).unwrap_err().message.contains("checksum"));
+    }
+    assert!(Segment::decode(&top, SMALL_RUN.get_bytes(&top)).unwrap_err().message.contains("kind"));
+    let mut future = SMALL_RUN.get_bytes(&top).to_vec();
+    future[HEADER_BYTES - 2] = FORMAT_VERSION + 1;
+    seal_frame(&top, &mut future);
+    assert!(RunTop::decode(&top, future.into()).unwrap_err().message.contains("format version 2"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(2_000))]
+
+    #[test]
+    fn a_changed_or_cut_part_gives_an_error(index in any::<prop::sample::Index>(), change in 0..=255u8) {
+        let mut bytes = SMALL_RUN.parts[&0].to_vec();
+        let offset = index.index(bytes.len());
+        if change == 0 { bytes.truncate(offset) } else { bytes[offset] ^= change }
+        prop_assert!(AlteredRun(bytes.into()).search(Strategy::LookAhead).is_err());
+    }
+
+    #[test]
+    fn a_changed_page_with_a_valid_checksum_never_panics(
+        page_index in 0..3usize,
+        changes in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>(), any::<bool>()), 1..4),
+        strategy in prop::sample::select(vec![crate::Strategy::LookAhead, crate::Strategy::Beam, crate::Strategy::Exhaustive]),
+    ) {
+        let segment_page = SMALL_RUN.decode_top().segments()[0].page;
+        let record = Segment::decode(&segment_page, SMALL_RUN.get_bytes(&segment_page)).unwrap().get_record(0);
+        let page = [SMALL_RUN.info.top, segment_page, record][page_index];
+        let mut bytes = SMALL_RUN.parts[&0].to_vec();
+        let frame = &mut bytes[page.offset as usize..page.end() as usize];
+        for (index, value, is_near_start) in changes {
+            frame[index.index(if is_near_start { frame.len().min(500) } else { frame.len() })] = value;
+        }
+        seal_frame(&page, frame);
+        _ = AlteredRun(bytes.into()).search(strategy);
+    }
+}

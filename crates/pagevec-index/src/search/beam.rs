@@ -24,9 +24,9 @@ pub(super) async fn search_beam<B: SearchBackend>(
     let (query, list_size) = (reranker.query, reranker.request.top_k);
     let mut router = Router::new(reranker.index, &query.rotated)?;
     let entry_count = ENTRY_SEGMENT_COUNT.min(reranker.index.runs().len());
-    let mut tasks = router.choose_segments(entry_count, f32::INFINITY, &query.parameters);
-    tasks.iter_mut().for_each(|task| task.work = Work::Enter);
     let entry_query = ScanQuery { bound: DistanceBound::new(list_size, f32::INFINITY, 0.0), ..query.clone() };
+    let mut tasks = router.choose_segments(entry_count, &entry_query.bound, &query.parameters);
+    tasks.iter_mut().for_each(|task| task.work = Work::Enter);
     let mut frontier = reranker.collect_candidates(entry_query, tasks).await?;
     frontier.extend_from_slice(log_candidates);
     let mut seen: FxHashSet<_> = frontier.iter().map(Candidate::get_key).collect();

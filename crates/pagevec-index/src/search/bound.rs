@@ -1,10 +1,25 @@
-//! The running bound on the distance of the k-th nearest row.
+//! The nearest rows found so far, which bound the distance of the k-th nearest row.
 
-use std::collections::BinaryHeap;
-
+use bytemuck::{Pod, Zeroable};
+use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
 
-/// Tracks the `width` smallest squared distances seen so far.
+use super::model::CellShape;
+
+/// The bound remembers this many rows beyond its width, to rank voters and to steady the anchor.
+const EXTRA_ROW_COUNT: usize = 30;
+
+/// A near row, as the walk remembers it.
+#[derive(Clone, Copy, Debug, Pod, Zeroable)]
+#[repr(C)]
+pub(super) struct NearRow {
+    /// The padded estimate of the squared distance.
+    pub distance: f32,
+    /// The block in which the row was found.
+    pub block: CellShape,
+}
+
+/// Tracks the smallest squared distances seen so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DistanceBound {
     width: usize,
@@ -12,13 +27,13 @@ pub(super) struct DistanceBound {
     limit: f32,
     /// A row counts with its estimate plus this many standard errors.
     error_multiple: f32,
-    /// The bits of non-negative floats, which order like the floats.
-    nearest: BinaryHeap<u32>,
+    /// In ascending order of distance.
+    nearest: PodVec<NearRow>,
 }
 
 impl DistanceBound {
     pub fn new(width: usize, limit: f32, error_multiple: f32) -> Self {
-        Self { width, limit, error_multiple, nearest: BinaryHeap::new() }
+        Self { width: width.max(1), limit, error_multiple, nearest: PodVec::default() }
     }
 
     /// Returns the number of nearest rows that the bound encloses once it is full.
@@ -34,7 +49,22 @@ impl DistanceBound {
     /// Returns the bound, which is the limit until it is full.
     #[inline]
     pub fn get(&self) -> f32 {
-        self.nearest.peek().filter(|_| self.is_full()).map_or(self.limit, |&bits| f32::from_bits(bits))
+        self.get_distance(self.width)
+    }
+
+    /// Returns the distance beyond which a row is not remembered.
+    #[inline]
+    pub fn get_horizon(&self) -> f32 {
+        self.get_distance(self.width.saturating_add(EXTRA_ROW_COUNT))
+    }
+
+    #[inline]
+    fn get_distance(&self, rank: usize) -> f32 {
+        self.nearest.get(rank.wrapping_sub(1)).map_or(self.limit, |row| row.distance)
+    }
+
+    pub fn get_nearest_rows(&self) -> &[NearRow] {
+        &self.nearest
     }
 
     /// Returns the distance with which a row counts.
@@ -43,16 +73,20 @@ impl DistanceBound {
         (estimate + self.error_multiple * error).max(0.0).abs()
     }
 
-    #[inline]
-    pub fn insert(&mut self, estimate: f32, error: f32) {
-        let distance = self.pad_estimate(estimate, error);
-        if distance > self.get() {
-            return;
+    /// Inserts rows given as their estimate, its standard error and their block.
+    pub fn insert_rows(&mut self, rows: impl Iterator<Item = (f32, f32, CellShape)>) {
+        let (horizon, old_count) = (self.get_horizon(), self.nearest.len());
+        for (estimate, error, block) in rows {
+            let distance = self.pad_estimate(estimate, error);
+            if distance <= horizon {
+                self.nearest.push(NearRow { distance, block });
+            }
         }
-        if !self.is_full() {
-            self.nearest.push(distance.to_bits());
-        } else if let Some(mut farthest) = self.nearest.peek_mut() {
-            *farthest = distance.to_bits();
+        if self.nearest.len() > old_count {
+            // Non-negative floats order like their bits. The stable sort merges the two sorted halves.
+            self.nearest[old_count..].sort_by_key(|row| row.distance.to_bits());
+            self.nearest.sort_by_key(|row| row.distance.to_bits());
+            self.nearest.truncate(self.width.saturating_add(EXTRA_ROW_COUNT));
         }
     }
 }

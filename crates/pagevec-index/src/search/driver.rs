@@ -14,10 +14,8 @@ use super::walk::{Candidates, walk_runs};
 use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
 use crate::{Filter, FormatError, LogView};
 
-/// A namespace with at most this many bytes of vectors is always searched exactly.
-const MAX_EXACT_VECTOR_BYTES: u64 = 4 << 20;
 /// The walk bounds at least this many rows, because the bound of fewer is too erratic to steer by.
-const MIN_WALK_WIDTH: usize = 5;
+const MIN_WALK_WIDTH: usize = 10;
 /// When the log masks too many candidates, the walk repeats for this many times as many rows.
 const WIDENING_FACTOR: usize = 4;
 /// The walk is not repeated if this share of `top_k` is within its bound and not masked.
@@ -55,7 +53,7 @@ pub struct Search {
 impl Search {
     /// Prepares `request` at `effort`, a level from 0 to [`MAX_EFFORT`](super::MAX_EFFORT).
     pub fn new(index: Arc<IndexView>, request: SearchRequest, effort: u8) -> Self {
-        let parameters = SearchParameters::new(&request, effort, index.row_count());
+        let parameters = SearchParameters::new(&request, effort);
         Self::with_parameters(index, request, parameters)
     }
 
@@ -91,7 +89,7 @@ impl Search {
                 format!("the query has dimension {}, the index {dimension}", self.request.vector.len());
             return Err(FormatError::new(&Default::default(), message).into());
         }
-        let is_small = row_count * 4 * dimension as u64 <= MAX_EXACT_VECTOR_BYTES;
+        let is_small = row_count * 4 * dimension as u64 <= self.parameters.max_exact_bytes;
         let mut parameters = if is_small { self.parameters.make_exhaustive() } else { self.parameters };
         if parameters.is_beam {
             let output = self.run_beam(log, backend).await?;

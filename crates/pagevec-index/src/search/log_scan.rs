@@ -58,7 +58,7 @@ impl LogScan {
             if data.segment.row_count() > 0 {
                 let mut scan = SegmentScan::new(query, &data, self.found.bound.clone(), &mut scanners)?;
                 scan.scan_all_blocks();
-                positions.extend(scan.pool.iter().map(|row| row.row));
+                positions.extend(scan.pool.iter().map(|(row, _)| row.row));
                 let mut candidates = scan.collect_candidates();
                 candidates.iter_mut().for_each(|row| row.source = (run_count + self.objects.len()) as u32);
                 self.found.rows.append(&mut candidates);

@@ -1,60 +1,134 @@
-//! The odds that a row of a cell is among the nearest rows, from geometry and from the graph's votes.
+//! How promising a cell is, from geometry and from the graph's votes. See `journal/in-memory-walk.md`.
+//!
+//! The *margin* of a cell is the cosine that a member's residual would need with the direction of the
+//! query, to be within the bound. No fixed margin separates useful cells from useless ones. The *anchor*,
+//! the mean margin of the blocks in which the nearest rows were found, does: the density of neighbors
+//! falls exponentially with the margin's excess over it. A *score* is the logarithm of that density.
 
+use bytemuck::{Pod, Zeroable};
 use pagevec_vector::CellDistance;
+use serde::{Deserialize, Serialize};
 
+use super::SearchParameters;
+use super::bound::DistanceBound;
 use super::math::{compute_exponential, compute_logarithm};
 
+/// The anchor starts from this margin, with the weight of this many rows.
+const PRIOR_MARGIN: f32 = 0.4;
+const PRIOR_ROW_COUNT: f32 = 4.0;
+/// A block with a smaller margin lies within the bound as a whole, which says nothing about other blocks.
+const MIN_INFORMATIVE_MARGIN: f32 = 0.05;
+/// The anchor moves this share of the way from the mean margin to that of typical text embeddings.
+const ANCHOR_SHRINKAGE: f32 = 0.2;
+const TYPICAL_MARGIN: f32 = 0.35;
+/// The fall of the score per unit of margin, for a block and for a larger cell.
+const BLOCK_SLOPE: f32 = 22.0;
+const GROUP_SLOPE: f32 = 18.0;
+/// A larger cell has a larger margin than its blocks, by about this much.
+const GROUP_MARGIN_OFFSET: f32 = 0.03;
+/// Votes add `ln(1 + VOTE_SCALE * votes)` to a score, times the vote weight.
+const VOTE_SCALE: f32 = 20.0;
+/// The lowest score to visit rises by `ln(1 + rows scanned per neighbor / this)`, times the slope. That
+/// shifts work from queries with a flat profile, which gain least from it, to the others.
+const TYPICAL_ROWS_PER_NEIGHBOR: f32 = 200.0;
+const SCANNED_ROWS_SLOPE: f32 = 0.5;
+/// Each further exit block of a row gets this share of the vote for the one before.
+pub(super) const EXIT_DECAY: f32 = 0.7;
+
 /// The position of a cell's rows relative to the query.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(C)]
 pub(super) struct CellShape {
     mean_distance: f32,
     inverse_spread: f32,
-    pub row_count: u32,
 }
 
 impl CellShape {
     #[inline]
     pub fn new(cell: CellDistance) -> Self {
-        let spread = 2.0 * (cell.squared_distance + cell.squared_radius).sqrt() * cell.squared_radius.sqrt();
+        // The share of the radius stands for its variation, which matters for a query near the centroid.
+        let spread =
+            2.0 * (cell.squared_distance + 0.1 * cell.squared_radius).sqrt() * cell.squared_radius.sqrt();
         Self {
             mean_distance: cell.squared_distance + cell.squared_radius - cell.error,
             inverse_spread: 1.0 / (spread + 8.0 * cell.error).max(f32::MIN_POSITIVE),
-            row_count: cell.row_count,
         }
     }
 
-    /// Returns the log-odds that one row of a block is within `bound`.
     #[inline]
-    pub fn compute_block_log_odds(&self, bound: f32) -> f32 {
-        -3.0 - 30.0 * (self.mean_distance - bound) * self.inverse_spread
-    }
-
-    /// Returns the log-odds that one row of a group is within `bound`.
-    #[inline]
-    pub fn compute_group_log_odds(&self, bound: f32) -> f32 {
-        -3.0 - 22.0 * (self.mean_distance - bound) * self.inverse_spread
-    }
-
-    /// Returns a key that is smallest for the cell to visit first.
-    #[inline]
-    pub fn get_rank(&self, bound: f32, log_odds: f32) -> f32 {
-        if bound.is_finite() { -log_odds } else { self.mean_distance }
+    fn compute_margin(&self, bound: f32) -> f32 {
+        (self.mean_distance - bound) * self.inverse_spread
     }
 }
 
-/// Returns what `votes` add to the log-odds of a block.
+/// Scores cells against the nearest rows found so far.
+#[derive(Clone, Copy)]
+pub(super) struct Scorer {
+    bound: f32,
+    anchor: f32,
+    vote_weight: f32,
+    /// Cells that score below this are not visited.
+    pub min_score: f32,
+}
+
+impl Scorer {
+    /// Creates the scorer for a walk that has scanned `matching_row_count` rows of its segment.
+    pub fn new(bound: &DistanceBound, parameters: &SearchParameters, matching_row_count: u64) -> Self {
+        let (mut sum, mut count) = (PRIOR_MARGIN * PRIOR_ROW_COUNT, PRIOR_ROW_COUNT);
+        // Duplicates count once.
+        for rows in bound.get_nearest_rows().chunk_by(|left, right| left.distance == right.distance) {
+            let margin = rows[0].block.compute_margin(bound.get());
+            if margin > MIN_INFORMATIVE_MARGIN {
+                (sum, count) = (sum + margin.min(1.0), count + 1.0);
+            }
+        }
+        let rows_per_neighbor = matching_row_count as f32 / bound.width() as f32;
+        let penalty =
+            SCANNED_ROWS_SLOPE * compute_logarithm(1.0 + rows_per_neighbor / TYPICAL_ROWS_PER_NEIGHBOR);
+        Self {
+            bound: bound.get(),
+            anchor: (1.0 - ANCHOR_SHRINKAGE) * (sum / count) + ANCHOR_SHRINKAGE * TYPICAL_MARGIN,
+            vote_weight: parameters.vote_weight,
+            min_score: if bound.is_full() { parameters.min_score + penalty } else { f32::NEG_INFINITY },
+        }
+    }
+
+    /// Without a bound there are no margins, and scores only order cells by distance.
+    #[inline]
+    fn score_cell(&self, cell: &CellShape, slope: f32, anchor: f32) -> f32 {
+        if self.bound.is_finite() {
+            slope * (anchor - cell.compute_margin(self.bound))
+        } else {
+            -cell.mean_distance
+        }
+    }
+
+    #[inline]
+    pub fn score_block(&self, block: &CellShape, votes: f32) -> f32 {
+        let bonus = self.vote_weight * compute_logarithm(1.0 + VOTE_SCALE * votes);
+        self.score_cell(block, BLOCK_SLOPE, self.anchor) + bonus
+    }
+
+    /// Scores a group, a segment or a run.
+    #[inline]
+    pub fn score_group(&self, group: &CellShape) -> f32 {
+        self.score_cell(group, GROUP_SLOPE, self.anchor + GROUP_MARGIN_OFFSET)
+    }
+
+    /// Returns what walking a segment gains over scanning as many rows at the lowest score, in rows.
+    /// `groups` are its groups with their row counts, and `votes` is the sum of the votes for its blocks.
+    pub fn estimate_segment_gain(&self, groups: &[(CellShape, u32)], votes: f32) -> f32 {
+        let compute_group_gain = |(group, row_count): &(CellShape, u32)| {
+            *row_count as f32 * (compute_exponential(self.score_group(group) - self.min_score) - 1.0).max(0.0)
+        };
+        let vote_gain = self.vote_weight * VOTE_SCALE * votes * compute_exponential(-self.min_score);
+        vote_gain + groups.iter().map(compute_group_gain).sum::<f32>()
+    }
+}
+
+/// Returns the weight of the first vote of a row that has `rank` nearer rows. It is 1 at the bound.
 #[inline]
-pub(super) fn compute_vote_log_odds(votes: f32) -> f32 {
-    if votes > 0.0 { compute_logarithm(1.0 + 20.0 * votes) } else { 0.0 }
-}
-
-/// Returns the weight of the votes of a row with this `estimate`.
-#[inline]
-pub(super) fn compute_voter_weight(estimate: f32, bound: f32) -> f32 {
-    if estimate <= bound { 1.0 } else { compute_exponential(10.0 * (1.0 - estimate / bound)) }
-}
-
-/// Returns the number of neighbors that `votes` for a segment promise.
-pub(super) fn estimate_voted_neighbors(votes: f32) -> f32 {
-    0.01 * votes
+pub(super) fn compute_voter_weight(rank: usize, width: usize) -> f32 {
+    let weight = 3.0 / (2.0 + rank as f32 / width as f32);
+    weight * weight
 }

@@ -22,13 +22,16 @@ const EXHAUSTIVE_ERROR_MULTIPLE: f32 = 5.0;
 pub struct SearchParameters {
     /// Scans every code and reads every row that the error bounds do not rule out.
     pub is_exhaustive: bool,
+    /// A namespace with at most this many bytes of vectors is always searched exhaustively.
+    pub max_exact_bytes: u64,
     /// Candidates carry whole storage blocks in place of their records.
     pub is_beam: bool,
     /// A row is a candidate if its estimate is at most this many standard errors above the bound.
     pub candidate_error_multiple: f32,
-    /// A block is scanned if the log-odds that one of its rows is a neighbor reach this.
-    pub min_log_odds: f32,
-    /// The weight of the graph's votes in those log-odds. At 0 the walk uses centroids alone.
+    /// A block is scanned if the logarithm of its density of neighbors, relative to the blocks in which the
+    /// nearest rows were found, reaches this.
+    pub min_score: f32,
+    /// The weight of the graph's votes in that score. At 0 the walk uses centroids alone.
     pub vote_weight: f32,
     /// The cost of a task on one more segment, in scanned codes.
     pub segment_cost: f32,
@@ -45,24 +48,24 @@ pub struct SearchParameters {
 }
 
 impl SearchParameters {
-    /// Returns the thresholds for `request` at `effort`, on runs of `row_count` rows in all.
-    pub fn new(request: &SearchRequest, effort: u8, row_count: u64) -> Self {
+    /// Returns the thresholds for `request` at `effort`.
+    pub fn new(request: &SearchRequest, effort: u8) -> Self {
         let miss_share = request.recall_target.map_or(CALIBRATED_MISS_SHARE, |target| 1.0 - target);
         let extra_levels =
             LEVELS_PER_LOG_MISS * compute_logarithm(CALIBRATED_MISS_SHARE / miss_share.max(1e-9));
         let effort = effort.saturating_add(extra_levels.round() as u8);
         let level = f32::from(effort) - f32::from(DEFAULT_EFFORT);
-        let size = compute_logarithm(row_count.max(1) as f32 / 1e6);
         let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
         let parameters = Self {
             is_exhaustive: false,
+            max_exact_bytes: 4 << 20,
             is_beam: request.strategy == Strategy::Beam,
             candidate_error_multiple: 2.3 + 0.05 * level.max(0.0),
-            min_log_odds: -11.5 - 0.4 * level - 0.5 * size,
-            vote_weight: 1.0,
-            segment_cost: 1_000.0,
-            read_cost: (0.08 * tolerance).min(0.2),
-            bytes_per_read: 500e3,
+            min_score: -2.3 - 0.2 * level,
+            vote_weight: 1.9,
+            segment_cost: 500.0,
+            read_cost: (0.2 * tolerance).min(0.3),
+            bytes_per_read: 1e6,
             max_range_bytes: 600_000,
             max_miss_share: (0.05 * tolerance).min(0.1),
             min_hop_share: (0.2 * tolerance).min(0.3),

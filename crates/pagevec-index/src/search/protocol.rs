@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SearchParameters;
 use super::bound::DistanceBound;
+use super::model::CellShape;
 use crate::format::Addresses;
 use crate::{Filter, RowId};
 
@@ -78,6 +79,8 @@ pub(super) struct Candidate {
     /// The estimated squared distance between the rotated vectors, and its standard error.
     pub estimate: f32,
     pub error: f32,
+    /// The block in which the row was found.
+    pub block: CellShape,
     /// A read of `unit_count` units from any of `addresses` yields the row.
     pub unit_count: u32,
     pub addresses: Addresses,

@@ -191,11 +191,13 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     /// knows, so one stage confirms all such rows that are nearer than the k-th known row.
     async fn admit_rows(&mut self, mut rows: Vec<ScoredRow>) -> Result<(), B::Error> {
         rows.sort_unstable_by_key(|row| get_sort_key(row.distance));
-        let mut bound = DistanceBound::new(self.request.top_k, f32::INFINITY, 0.0);
-        self.nearest.iter().for_each(|(row, _)| bound.insert(row.distance, 0.0));
-        let mut unconfirmed = Vec::new();
+        let (old_count, mut unconfirmed) = (self.nearest.len(), Vec::new());
         for row in rows {
-            if row.distance > bound.get() {
+            let (old, new) = self.nearest.split_at(old_count);
+            let count_nearer = |rows: &[(ScoredRow, RowId)]| {
+                rows.partition_point(|(other, _)| other.distance < row.distance)
+            };
+            if count_nearer(old) + count_nearer(new) >= self.request.top_k {
                 break;
             }
             let id = self.get_record(&row)?.decode_id()?;
@@ -205,7 +207,6 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             if self.candidate_keys.contains(&row.key)
                 || (self.query.filter.is_none() && !self.backend.may_have_deletes(row.key.0))
             {
-                bound.insert(row.distance, 0.0);
                 self.nearest.push((row, id));
             } else {
                 unconfirmed.push((row, id));

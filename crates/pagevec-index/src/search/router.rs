@@ -6,8 +6,9 @@ use std::sync::Arc;
 use pagevec_vector::{CentroidTable, Cpu, Metric, QuantizedQuery};
 use rustc_hash::FxHashMap;
 
-use super::math::{compute_exponential, get_sort_key, keep_smallest};
-use super::model::{CellShape, estimate_voted_neighbors};
+use super::bound::DistanceBound;
+use super::math::{get_sort_key, keep_smallest};
+use super::model::{CellShape, Scorer};
 use super::protocol::{Vote, Work};
 use super::segment_walk::take_best;
 use super::{SearchParameters, SegmentTask};
@@ -67,8 +68,8 @@ pub(super) struct Router<'a> {
     runs: Vec<(u32, CellShape)>,
     /// The segments of expanded runs that are not expanded themselves.
     segments: Vec<(SegmentKey, CellShape)>,
-    /// The expanded segments that are not chosen, with their groups.
-    frontier: Vec<(SegmentKey, Vec<CellShape>)>,
+    /// The expanded segments that are not chosen, with the shape and the row count of each group.
+    frontier: Vec<(SegmentKey, Vec<(CellShape, u32)>)>,
     votes: FxHashMap<SegmentKey, Vec<Vote>>,
     expanded_segment_count: usize,
     chosen_count: usize,
@@ -93,18 +94,23 @@ impl<'a> Router<'a> {
                 &run.page,
                 "the run has a wrong dimension",
             )?;
-            let shape = router.measure_cells(run, &run.cells, 0..1)[0];
+            let shape = router.measure_cells(run, &run.cells, 0..1)[0].0;
             router.runs.push((run_index, shape));
         }
         Ok(router)
     }
 
-    fn measure_cells(&self, run: &RunTop, table: &CentroidTable, cells: Range<usize>) -> Vec<CellShape> {
+    fn measure_cells(
+        &self,
+        run: &RunTop,
+        table: &CentroidTable,
+        cells: Range<usize>,
+    ) -> Vec<(CellShape, u32)> {
         let centered =
             (!run.origin.is_empty()).then(|| QuantizedQuery::new(self.rotated, &run.origin, Cpu::detect()));
         let mut shapes = Vec::with_capacity(cells.len());
         let query = centered.as_ref().unwrap_or(&self.shared_query);
-        table.measure_cells(query, cells, |_, cell| shapes.push(CellShape::new(cell)));
+        table.measure_cells(query, cells, |_, cell| shapes.push((CellShape::new(cell), cell.row_count)));
         shapes
     }
 
@@ -117,28 +123,26 @@ impl<'a> Router<'a> {
         }
     }
 
-    /// Returns tasks for up to `count` further segments that are worth walking, given `bound` on the k-th distance.
+    /// Returns tasks for up to `count` further segments that are worth walking.
     pub fn choose_segments(
         &mut self,
         count: usize,
-        bound: f32,
+        bound: &DistanceBound,
         parameters: &SearchParameters,
     ) -> Vec<SegmentTask> {
-        self.expand_cells(self.chosen_count + count, bound);
-        let code_value = compute_exponential(parameters.min_log_odds);
+        let scorer = Scorer::new(bound, parameters, 0);
+        self.expand_cells(self.chosen_count + count, &scorer);
         let mut ranks = Vec::new();
         for (index, (key, groups)) in self.frontier.iter().enumerate() {
-            let votes = self.votes.get(key).into_iter().flatten().map(|vote| vote.weight).sum();
-            let mut gain = parameters.vote_weight * estimate_voted_neighbors(votes);
-            let mut nearest = f32::INFINITY;
-            for group in groups {
-                let log_odds = group.compute_group_log_odds(bound);
-                gain += group.row_count as f32 * (compute_exponential(log_odds) - code_value).max(0.0);
-                nearest = nearest.min(group.get_rank(bound, log_odds));
+            if !bound.is_full() || parameters.is_exhaustive {
+                let best_score =
+                    groups.iter().map(|(group, _)| scorer.score_group(group)).fold(f32::MIN, f32::max);
+                ranks.push((get_sort_key(-best_score), index));
+                continue;
             }
-            if bound.is_infinite() {
-                ranks.push((get_sort_key(nearest), index));
-            } else if parameters.is_exhaustive || gain >= parameters.segment_cost * code_value {
+            let votes: f32 = self.votes.get(key).into_iter().flatten().map(|vote| vote.weight).sum();
+            let gain = scorer.estimate_segment_gain(groups, votes);
+            if gain >= parameters.segment_cost {
                 ranks.push((get_sort_key(-gain), index));
             }
         }
@@ -154,25 +158,28 @@ impl<'a> Router<'a> {
     }
 
     /// Expands the best runs and segments, enough to choose `choice_count` segments in all.
-    fn expand_cells(&mut self, choice_count: usize, bound: f32) {
+    fn expand_cells(&mut self, choice_count: usize, scorer: &Scorer) {
         let runs = &self.index.runs;
         let run_count =
             (MIN_EXPANDED_RUN_COUNT + 2 * choice_count).saturating_sub(runs.len() - self.runs.len());
-        let lowest = f32::NEG_INFINITY;
-        for run_index in
-            take_best(&mut self.runs, run_count, bound, lowest, |_, run| run.compute_group_log_odds(bound))
+        for (run_index, _) in
+            take_best(&mut self.runs, run_count, f32::NEG_INFINITY, |_, run| scorer.score_group(run))
         {
             let run = &runs[run_index as usize];
             let shapes = self.measure_cells(run, &run.cells, 1..run.cells.len());
-            self.segments.extend((0..).map(|segment_index| (run_index, segment_index)).zip(shapes));
+            self.segments.extend(
+                (0..)
+                    .map(|segment_index| (run_index, segment_index))
+                    .zip(shapes.into_iter().map(|(shape, _)| shape)),
+            );
         }
         let total = MIN_EXPANDED_SEGMENT_COUNT + EXPANDED_SEGMENTS_PER_CHOICE * choice_count;
         let count = total.saturating_sub(self.expanded_segment_count);
-        let compute_log_odds = |key: SegmentKey, segment: &CellShape| match self.votes.contains_key(&key) {
+        let score_segment = |key: SegmentKey, segment: &CellShape| match self.votes.contains_key(&key) {
             true => f32::INFINITY,
-            false => segment.compute_group_log_odds(bound),
+            false => scorer.score_group(segment),
         };
-        for key in take_best(&mut self.segments, count, bound, lowest, compute_log_odds) {
+        for (key, _) in take_best(&mut self.segments, count, f32::NEG_INFINITY, score_segment) {
             let run = &runs[key.0 as usize];
             let groups =
                 self.measure_cells(run, &run.groups, get_offset_range(&run.segment_offsets, key.1 as usize));

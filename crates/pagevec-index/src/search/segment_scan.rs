@@ -4,6 +4,7 @@ use pagevec_vector::{Cpu, Estimate, ScanLimit, Scanner};
 
 use super::bound::DistanceBound;
 use super::math::{get_sort_key, keep_smallest};
+use super::model::CellShape;
 use super::protocol::{Candidate, TaskReply, Work};
 use super::segment_walk::SegmentWalk;
 use super::{ScanQuery, ScanReply, SearchParameters, SegmentTask};
@@ -68,9 +69,13 @@ pub(super) struct SegmentScan<'a> {
     data: &'a SegmentData,
     filter: Option<ResolvedFilter<'a>>,
     pub bound: DistanceBound,
-    /// Live rows that match the filter and were near the bound when they were scanned.
-    pub pool: Vec<Estimate>,
+    /// Live rows that match the filter and were near the bound when they were scanned, with their blocks.
+    pub pool: Vec<(Estimate, CellShape)>,
+    /// The output of the scanner, kept for its allocation.
+    estimates: Vec<Estimate>,
     pub scanned_code_count: u64,
+    /// The number of scanned rows that match the filter.
+    pub matching_row_count: u64,
 }
 
 impl<'a> SegmentScan<'a> {
@@ -83,7 +88,18 @@ impl<'a> SegmentScan<'a> {
         let filter = query.filter().map(|filter| data.resolve_filter(filter)).transpose()?;
         let filter = filter.filter(|filter| !filter.matches_everything());
         let (segment, scanner) = (&*data.segment, scanners.prepare_scanner(&data.segment)?);
-        Ok(Self { query, segment, scanner, data, filter, bound, pool: Vec::new(), scanned_code_count: 0 })
+        Ok(Self {
+            query,
+            segment,
+            scanner,
+            data,
+            filter,
+            bound,
+            pool: Vec::new(),
+            estimates: Vec::new(),
+            scanned_code_count: 0,
+            matching_row_count: 0,
+        })
     }
 
     pub fn matches_nothing(&self) -> bool {
@@ -94,28 +110,42 @@ impl<'a> SegmentScan<'a> {
         self.query.get_candidate_limit(self.bound.get())
     }
 
-    /// Adds the near rows of `blocks` to the pool and to the bound.
-    pub fn scan_blocks(&mut self, blocks: &[u32]) {
-        self.scan_selected_rows(blocks, |_, _| u64::MAX);
+    /// Adds the near rows of `blocks`, which have these `shapes`, to the pool and to the bound.
+    pub fn scan_blocks(&mut self, blocks: &[u32], shapes: &[CellShape]) {
+        self.scan_selected_rows(blocks, shapes, |_, _| u64::MAX);
     }
 
-    fn scan_selected_rows(&mut self, blocks: &[u32], select_rows: impl Fn(u32, u32) -> u64) {
+    /// A scan that no walk follows passes no `shapes`.
+    fn scan_selected_rows(
+        &mut self,
+        blocks: &[u32],
+        shapes: &[CellShape],
+        select_rows: impl Fn(u32, u32) -> u64,
+    ) {
         let (start, limit) = (self.pool.len(), self.get_limit());
         let select_matching_rows = |first_row: u32, row_count: u32| {
             let evaluate =
                 |filter: &ResolvedFilter| filter.evaluate_word(first_row as usize, row_count as usize);
-            select_rows(first_row, row_count) & self.filter.as_ref().map_or(u64::MAX, evaluate)
+            let mask = self.filter.as_ref().map_or(u64::MAX >> (64 - row_count), evaluate);
+            self.matching_row_count += u64::from(mask.count_ones());
+            mask & select_rows(first_row, row_count)
         };
         self.scanned_code_count += self.scanner.scan_blocks(
             &self.segment.codes,
             blocks,
             limit,
             select_matching_rows,
-            &mut self.pool,
+            &mut self.estimates,
         );
         let first_position = self.segment.first_position();
-        self.pool.extract_if(start.., |row| self.data.is_deleted(first_position + row.row)).for_each(drop);
-        self.pool[start..].iter().for_each(|row| self.bound.insert(row.squared_distance, row.error));
+        let live_rows =
+            self.estimates.drain(..).filter(|row| !self.data.is_deleted(first_position + row.row));
+        self.pool.extend(
+            live_rows.map(|row| (row, shapes.get(row.block_index as usize).copied().unwrap_or_default())),
+        );
+        self.bound.insert_rows(
+            self.pool[start..].iter().map(|&(row, block)| (row.squared_distance, row.error, block)),
+        );
     }
 
     /// Scans every block, in batches that start small so that the bound tightens early.
@@ -124,7 +154,7 @@ impl<'a> SegmentScan<'a> {
         let (mut remaining, mut batch_size) = (blocks.as_slice(), 1);
         while !remaining.is_empty() {
             let (batch, rest) = remaining.split_at(batch_size.min(remaining.len()));
-            self.scan_blocks(batch);
+            self.scan_blocks(batch, &[]);
             (remaining, batch_size) = (rest, MAX_BATCH_BLOCK_COUNT.min(2 * batch_size));
         }
     }
@@ -143,7 +173,7 @@ impl<'a> SegmentScan<'a> {
         let mut blocks: Vec<u32> =
             rows.iter().map(|&row| self.segment.codes.find_block(row) as u32).collect();
         blocks.dedup();
-        self.scan_selected_rows(&blocks, |first_row, row_count| {
+        self.scan_selected_rows(&blocks, &[], |first_row, row_count| {
             let offsets = rows[rows.partition_point(|&row| row < first_row)..]
                 .iter()
                 .map(|row| row.wrapping_sub(first_row));
@@ -163,13 +193,13 @@ impl<'a> SegmentScan<'a> {
     /// Returns the rows of the pool that are within the limit, with their ids and locations.
     pub fn collect_candidates(&mut self) -> Vec<Candidate> {
         let (segment, limit, parameters) = (self.segment, self.get_limit(), &self.query.parameters);
-        self.pool.retain(|row| limit.admits(row.squared_distance, row.error));
+        self.pool.retain(|(row, _)| limit.admits(row.squared_distance, row.error));
         let max_count = parameters.get_max_candidate_count(self.bound.width());
-        keep_smallest(&mut self.pool, max_count, |row| {
+        keep_smallest(&mut self.pool, max_count, |(row, _)| {
             (get_sort_key(row.squared_distance - row.error), row.row)
         });
-        self.pool.iter().for_each(|row| segment.locations.prefetch_row(row.row as usize));
-        let create_candidate = |row: &Estimate| {
+        self.pool.iter().for_each(|(row, _)| segment.locations.prefetch_row(row.row as usize));
+        let create_candidate = |&(row, block): &(Estimate, CellShape)| {
             let (mut unit_count, mut addresses) = segment.locations.get(row.row as usize);
             let storage_block =
                 parameters.is_beam.then(|| segment.find_storage_block(addresses[0])).flatten();
@@ -182,6 +212,7 @@ impl<'a> SegmentScan<'a> {
                 id: segment.ids().get(row.row as usize),
                 estimate: row.squared_distance,
                 error: row.error,
+                block,
                 unit_count,
                 addresses: addresses.into(),
             }

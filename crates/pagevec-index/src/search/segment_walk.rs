@@ -3,7 +3,7 @@
 use pagevec_vector::prefetch;
 
 use super::math::{get_sort_key, keep_smallest};
-use super::model::{CellShape, compute_vote_log_odds, compute_voter_weight};
+use super::model::{CellShape, EXIT_DECAY, Scorer, compute_voter_weight};
 use super::protocol::Vote;
 use super::segment_scan::SegmentScan;
 use crate::format::get_offset_range;
@@ -11,9 +11,7 @@ use crate::format::get_offset_range;
 /// The number of blocks in the first batch. Each batch doubles it.
 const FIRST_BATCH_BLOCK_COUNT: usize = 4;
 /// One group is expanded per this many blocks of a batch.
-const BLOCKS_PER_EXPANDED_GROUP: usize = 2;
-/// Rows whose votes weigh less than this leave the pool.
-const MIN_VOTER_WEIGHT: f32 = 0.05;
+const BLOCKS_PER_EXPANDED_GROUP: usize = 4;
 /// The most votes that a reply carries for other segments.
 const MAX_OUTWARD_VOTE_COUNT: usize = 96;
 
@@ -45,31 +43,29 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     pub fn run(mut self) -> Vec<Vote> {
         let mut batch_size = FIRST_BATCH_BLOCK_COUNT;
         loop {
-            let has_expanded = self.expand_groups(batch_size / BLOCKS_PER_EXPANDED_GROUP);
+            let scorer =
+                Scorer::new(&self.scan.bound, &self.scan.query.parameters, self.scan.matching_row_count);
+            let has_expanded = self.expand_groups(batch_size / BLOCKS_PER_EXPANDED_GROUP, &scorer);
             self.count_votes();
-            let blocks = self.take_blocks(batch_size);
-            if blocks.is_empty() && !has_expanded {
+            if !self.scan_best_blocks(batch_size, &scorer) && !has_expanded {
                 return self.collect_outward_votes();
             }
-            self.scan.scan_blocks(&blocks);
             batch_size = batch_size.saturating_mul(2);
         }
     }
 
     /// Scans only the nearest block.
     pub fn enter(mut self) {
-        self.expand_groups(FIRST_BATCH_BLOCK_COUNT);
-        let blocks = self.take_blocks(1);
-        self.scan.scan_blocks(&blocks);
+        let scorer = Scorer::new(&self.scan.bound, &self.scan.query.parameters, self.scan.matching_row_count);
+        self.expand_groups(FIRST_BATCH_BLOCK_COUNT, &scorer);
+        self.scan_best_blocks(1, &scorer);
     }
 
-    /// Measures the blocks of up to `count` groups, and returns whether any group was likely enough.
-    fn expand_groups(&mut self, count: usize) -> bool {
-        let (bound, min_log_odds) = (self.scan.bound.get(), self.scan.query.parameters.min_log_odds);
-        let groups = take_best(&mut self.groups, count, bound, min_log_odds, |_, shape| {
-            shape.compute_group_log_odds(bound)
-        });
-        for &group in &groups {
+    /// Measures the blocks of up to `count` groups, and returns whether any group scored high enough.
+    fn expand_groups(&mut self, count: usize, scorer: &Scorer) -> bool {
+        let groups =
+            take_best(&mut self.groups, count, scorer.min_score, |_, group| scorer.score_group(group));
+        for &(group, _) in &groups {
             self.measure_blocks(get_offset_range(&self.scan.segment.group_offsets, group as usize));
         }
         !groups.is_empty()
@@ -89,21 +85,26 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
 
     /// Calls `visit` with every vote of the pool's rows. Their weights depend on the current bound.
     fn visit_votes(scan: &SegmentScan, mut visit: impl FnMut(Vote)) {
-        let (bound, exits) = (scan.bound.get(), &scan.segment.exits);
+        let (nearest, exits) = (scan.bound.get_nearest_rows(), &scan.segment.exits);
         if scan.query.parameters.vote_weight > 0.0 && scan.bound.is_full() {
-            scan.pool.iter().for_each(|row| prefetch(exits.get_entries(row.row)));
-            for row in &scan.pool {
-                let weight = compute_voter_weight(row.squared_distance, bound);
-                exits.get_blocks(row.row).for_each(|block| visit(Vote { block, weight }));
+            let horizon = scan.bound.get_horizon();
+            let voters = scan.pool.iter().map(|(row, _)| row).filter(|row| row.squared_distance <= horizon);
+            voters.clone().for_each(|row| prefetch(exits.get_entries(row.row)));
+            for row in voters {
+                let rank = nearest.partition_point(|other| other.distance < row.squared_distance);
+                let mut weight = compute_voter_weight(rank, scan.bound.width());
+                for block in exits.get_blocks(row.row) {
+                    visit(Vote { block, weight });
+                    weight *= EXIT_DECAY;
+                }
             }
         }
     }
 
     fn count_votes(&mut self) {
-        let limit = self.scan.get_limit();
-        self.scan.pool.retain(|row| {
-            limit.admits(row.squared_distance, row.error)
-                || compute_voter_weight(row.squared_distance, limit.squared_distance) >= MIN_VOTER_WEIGHT
+        let (limit, horizon) = (self.scan.get_limit(), self.scan.bound.get_horizon());
+        self.scan.pool.retain(|(row, _)| {
+            row.squared_distance <= horizon || limit.admits(row.squared_distance, row.error)
         });
         self.votes.fill(0.0);
         let (first_block, mut unmeasured) = (self.scan.segment.first_block, Vec::new());
@@ -121,12 +122,14 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         unmeasured.into_iter().for_each(|block| self.measure_blocks(block..block + 1));
     }
 
-    fn take_blocks(&mut self, count: usize) -> Vec<u32> {
-        let (bound, parameters) = (self.scan.bound.get(), &self.scan.query.parameters);
-        take_best(&mut self.frontier, count, bound, parameters.min_log_odds, |block, shape| {
-            let vote_log_odds = parameters.vote_weight * compute_vote_log_odds(self.votes[block as usize]);
-            shape.compute_block_log_odds(bound) + vote_log_odds
-        })
+    /// Scans up to `count` blocks, and returns whether any block scored high enough.
+    fn scan_best_blocks(&mut self, count: usize, scorer: &Scorer) -> bool {
+        let score_block =
+            |block: u32, shape: &CellShape| scorer.score_block(shape, self.votes[block as usize]);
+        let (blocks, shapes): (Vec<_>, Vec<_>) =
+            take_best(&mut self.frontier, count, scorer.min_score, score_block).into_iter().unzip();
+        self.scan.scan_blocks(&blocks, &shapes);
+        !blocks.is_empty()
     }
 
     fn collect_outward_votes(&self) -> Vec<Vote> {
@@ -147,24 +150,23 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     }
 }
 
-/// Removes from `cells` up to `count` of those whose log-odds reach `min_log_odds`, and returns them best first.
+/// Removes from `cells` up to `count` of those that do not score below `min_score`, and returns them best first.
 pub(super) fn take_best<T: Copy>(
     cells: &mut Vec<(T, CellShape)>,
     count: usize,
-    bound: f32,
-    min_log_odds: f32,
-    compute_log_odds: impl Fn(T, &CellShape) -> f32,
-) -> Vec<T> {
+    min_score: f32,
+    score_cell: impl Fn(T, &CellShape) -> f32,
+) -> Vec<(T, CellShape)> {
     let mut ranks = Vec::new();
     for (index, (cell, shape)) in cells.iter().enumerate() {
-        let log_odds = compute_log_odds(*cell, shape);
-        if log_odds >= min_log_odds || bound.is_infinite() {
-            ranks.push((i64::from(get_sort_key(shape.get_rank(bound, log_odds))) << 32) | index as i64);
+        let score = score_cell(*cell, shape).max(f32::MIN);
+        if score >= min_score {
+            ranks.push((i64::from(get_sort_key(-score)) << 32) | index as i64);
         }
     }
     keep_smallest(&mut ranks, count, |&rank| rank);
     let mut indexes: Vec<usize> = ranks.into_iter().map(|rank| rank as u32 as usize).collect();
-    let best = indexes.iter().map(|&index| cells[index].0).collect();
+    let best = indexes.iter().map(|&index| cells[index]).collect();
     indexes.sort_unstable();
     indexes.into_iter().rev().for_each(|index| _ = cells.swap_remove(index));
     best

@@ -19,6 +19,8 @@ const ROUNDING_ERROR: f32 = 4e-7;
 pub struct Estimate {
     /// The index of the row in its [`BlockCodes`].
     pub row: u32,
+    /// The index of the row's block in the list of blocks that was scanned.
+    pub block_index: u32,
     /// The unbiased estimate.
     pub squared_distance: f32,
     /// Its standard error; conservative for rows that are nearer than their centroid.
@@ -44,6 +46,7 @@ impl ScanLimit {
 
 /// The rows of one tile that a scan considers.
 struct TileTask {
+    block_index: u32,
     block: u32,
     first_row: u32,
     row_count: u32,
@@ -52,6 +55,7 @@ struct TileTask {
 
 /// A row that passed the first plane, with what the second plane needs.
 struct Survivor {
+    block_index: u32,
     row: u32,
     block: u32,
     sign_dot: i32,
@@ -103,13 +107,13 @@ impl Scanner {
         let mut tiles = std::mem::take(&mut self.tiles);
         tiles.clear();
         blocks.iter().for_each(|&block| prefetch(&codes.blocks[block as usize..][..1]));
-        for &block in blocks {
+        for (block_index, &block) in (0..).zip(blocks) {
             let rows = codes.get_block_rows(block as usize);
             for first_row in rows.clone().step_by(TILE_ROW_COUNT) {
                 let row_count = (rows.end - first_row).min(TILE_ROW_COUNT as u32);
                 let mask = select_rows(first_row, row_count) & (u64::MAX >> (64 - row_count));
                 if mask != 0 {
-                    tiles.push(TileTask { block, first_row, row_count, mask });
+                    tiles.push(TileTask { block_index, block, first_row, row_count, mask });
                 }
             }
         }
@@ -210,12 +214,13 @@ impl Scanner {
             let index = mask.trailing_zeros() as usize;
             mask &= mask - 1;
             let (row, block, sign_dot) = (task.first_row + index as u32, task.block, sign_dots[index]);
+            let block_index = task.block_index;
             if codes.has_second_plane {
                 prefetch(&codes.second_plane[row as usize * words_per_row..][..words_per_row]);
-                self.survivors.push(Survivor { row, block, sign_dot, centroid_distance });
+                self.survivors.push(Survivor { block_index, row, block, sign_dot, centroid_distance });
             } else {
                 let (squared_distance, error) = compute_estimate(scalars[index], sign_dot);
-                output.push(Estimate { row, squared_distance, error });
+                output.push(Estimate { row, block_index, squared_distance, error });
             }
         }
     }
@@ -226,14 +231,14 @@ impl Scanner {
             let (block, centroid_distance) = (survivors[0].block, survivors[0].centroid_distance);
             let header = &codes.blocks[block as usize];
             let (error_slope, error_floor) = self.compute_error_terms(header, 1, centroid_distance);
-            for &Survivor { row, sign_dot, .. } in survivors {
+            for &Survivor { block_index, row, sign_dot, .. } in survivors {
                 let words = &codes.second_plane[row as usize * words_per_row..][..words_per_row];
                 let selected_sum = sum_selected_values(query.cpu, &words[..words_per_row - 1], &query.values);
                 let dot = 2 * sign_dot + 2 * selected_sum - query.value_sum;
                 let (offset, factor) = header.scales[1].decode(words[words_per_row - 1]);
                 let squared_distance = centroid_distance + offset - factor * (dot as f32 * query.step);
                 let error = factor * error_slope + error_floor;
-                output.push(Estimate { row, squared_distance, error });
+                output.push(Estimate { row, block_index, squared_distance, error });
             }
         }
         self.survivors.clear();

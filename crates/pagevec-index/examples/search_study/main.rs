@@ -1,0 +1,152 @@
+//! Measures recall and work per query on an in-memory index, for the tables in `docs/search.md`.
+//!
+//! Builds the index once, then prints one table row per line of standard input. A line holds `name=value`
+//! settings: the fields of `Variant` or of `SearchParameters`.
+//!
+//! ```text
+//! printf 'effort=10\neffort=12 vote_weight=0\n' | cargo run --release --example search_study -- --row-count 250000
+//! ```
+
+mod measure;
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use clap::Parser;
+use pagevec_dataset::Generator;
+use pagevec_dataset::npy::NpyFile;
+use pagevec_index::build::{LayoutOptions, Splitter};
+use pagevec_index::{Attributes, MemoryIndex, Metric, RowBatch, RunOptions, Value};
+
+/// Each row has this attribute, with the value `id % RESIDUE_COUNT`.
+const RESIDUE_ATTRIBUTE: &str = "residue";
+const RESIDUE_COUNT: u64 = 10_000;
+
+#[derive(Parser)]
+struct Arguments {
+    /// Rows as `.npy`. Without it, rows and queries are generated.
+    #[arg(long, requires = "queries")]
+    base: Option<PathBuf>,
+    /// Queries as `.npy`. A variant selects one of several files with `query_set`.
+    #[arg(long, requires = "base")]
+    queries: Vec<PathBuf>,
+    #[arg(long, default_value_t = 1_000_000)]
+    row_count: u64,
+    #[arg(long, default_value_t = 2_000)]
+    query_count: u64,
+    /// Splits the rows in input order into overlapping runs of these shares. The rest goes to the log.
+    #[arg(long, value_delimiter = ',', default_value = "1")]
+    run_shares: Vec<f64>,
+    /// Splits the first run into this many runs that partition space.
+    #[arg(long, default_value_t = 1)]
+    region_count: usize,
+    #[arg(long, default_value_t = 35)]
+    log_object_row_count: usize,
+    #[arg(long, default_value_t = RunOptions::default().code_bits)]
+    code_bits: u8,
+    #[arg(long, default_value_t = LayoutOptions::default().copy_count)]
+    copy_count: usize,
+    #[arg(long, default_value_t = LayoutOptions::default().segment_row_count)]
+    segment_row_count: usize,
+    #[arg(long, default_value_t = LayoutOptions::default().group_row_count)]
+    group_row_count: usize,
+    #[arg(long, default_value_t = LayoutOptions::default().block_row_count)]
+    block_row_count: usize,
+}
+
+/// Row-major vectors. The id of a row is its index.
+struct Dataset {
+    dimension: usize,
+    rows: Vec<f32>,
+    query_sets: Vec<Vec<f32>>,
+}
+
+impl Dataset {
+    fn load(arguments: &Arguments) -> Result<Self> {
+        let (rows, queries) = (0..arguments.row_count, 0..arguments.query_count);
+        let Some(base) = &arguments.base else {
+            let generator = Generator::new(0);
+            let query_sets = vec![generator.generate_queries(queries)];
+            return Ok(Self {
+                dimension: generator.dimension(),
+                rows: generator.generate_rows(rows),
+                query_sets,
+            });
+        };
+        let base = NpyFile::open(base)?;
+        let query_sets = arguments.queries.iter().map(|path| NpyFile::open(path)?.read_rows(queries.clone()));
+        Ok(Self {
+            dimension: base.dimension(),
+            rows: base.read_rows(rows)?,
+            query_sets: query_sets.collect::<Result<_, _>>()?,
+        })
+    }
+
+    fn collect_rows(&self, ids: impl Iterator<Item = usize>) -> RowBatch {
+        let mut batch = RowBatch::new(self.dimension);
+        for id in ids {
+            let mut attributes = Attributes::default();
+            attributes.insert(RESIDUE_ATTRIBUTE, Value::from((id as u64 % RESIDUE_COUNT) as i64));
+            batch.push((id as u64).into(), &self.rows[id * self.dimension..][..self.dimension], attributes);
+        }
+        batch
+    }
+}
+
+fn build_index(arguments: &Arguments, dataset: &Dataset) -> Result<MemoryIndex> {
+    const SPLITTER_SAMPLE_ROW_COUNT: usize = 200_000;
+    let Arguments { copy_count, segment_row_count, group_row_count, block_row_count, .. } = *arguments;
+    let layout = LayoutOptions {
+        copy_count,
+        segment_row_count,
+        group_row_count,
+        block_row_count,
+        ..Default::default()
+    };
+    let options = RunOptions { code_bits: arguments.code_bits, layout };
+    let (dimension, row_count) = (dataset.dimension, arguments.row_count as usize);
+    let mut index = MemoryIndex::new(Metric::Cosine, dimension);
+    let (mut start, mut memory_bytes, mut stored_bytes) = (0, 0, 0);
+    for share in &arguments.run_shares {
+        let end = row_count.min(start + (share * row_count as f64).ceil() as usize);
+        let vectors = &dataset.rows[start * dimension..end * dimension];
+        let region_count = if start == 0 { arguments.region_count } else { 1 };
+        let sample = &vectors[..vectors.len().min(SPLITTER_SAMPLE_ROW_COUNT * dimension)];
+        let regions = Splitter::train(sample, dimension, Metric::Cosine, region_count, 0).assign(vectors);
+        for region in 0..region_count as u32 {
+            let rows = dataset.collect_rows((start..end).filter(|id| regions[id - start] == region));
+            let info = index.add_run(&rows, &options)?;
+            (memory_bytes, stored_bytes) =
+                (memory_bytes + info.memory_bytes, stored_bytes + info.stored_bytes);
+        }
+        start = end;
+    }
+    let runs = index.view().runs();
+    println!(
+        "{} runs, {} segments, {} log rows; bytes per row: {:.1} in segments, {:.2} in tops, {:.0} stored",
+        runs.len(),
+        runs.iter().map(|run| run.segments().len()).sum::<usize>(),
+        row_count - start,
+        memory_bytes as f64 / start as f64,
+        runs.iter().map(|run| run.memory_bytes()).sum::<usize>() as f64 / start as f64,
+        stored_bytes as f64 / start as f64,
+    );
+    for first in (start..row_count).step_by(arguments.log_object_row_count) {
+        index.add_log(
+            &dataset.collect_rows(first..row_count.min(first + arguments.log_object_row_count)),
+            &[],
+        )?;
+    }
+    Ok(index)
+}
+
+fn main() -> Result<()> {
+    let arguments = Arguments::parse();
+    let dataset = Dataset::load(&arguments)?;
+    let mut study = measure::Study::new(build_index(&arguments, &dataset)?, dataset);
+    println!("{}", measure::TABLE_HEADER);
+    for line in std::io::stdin().lines() {
+        println!("{}", study.measure_variant(&line?)?);
+    }
+    Ok(())
+}

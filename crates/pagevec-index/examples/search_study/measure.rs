@@ -1,0 +1,215 @@
+//! Runs the queries of one variant and summarizes them.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use futures::executor::block_on;
+use pagevec_dataset::{ExactSearch, Neighbor, compute_recall};
+use pagevec_index::{
+    DEFAULT_EFFORT, Extent, Filter, FormatError, MemoryIndex, Operator, ScanQuery, ScanReply, Search,
+    SearchBackend, SearchOutput, SearchParameters, SearchRequest, SegmentTask, Strategy,
+};
+use rayon::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
+use serde::Deserialize;
+use serde_json::{Map, Value};
+
+use crate::{Dataset, RESIDUE_ATTRIBUTE, RESIDUE_COUNT};
+
+pub const TABLE_HEADER: &str = "| Variant | Recall | Share <= 0.7 | Reads | p99 | KB | Rounds | Share > 1 | Codes | p99 \
+    | Segments | Stages | Reply KB | Owner µs | Coordinator µs |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
+
+/// The settings of a line that are not `SearchParameters`.
+#[derive(Deserialize)]
+#[serde(default, deny_unknown_fields)]
+struct Variant {
+    effort: u8,
+    top_k: usize,
+    strategy: Strategy,
+    recall_target: Option<f32>,
+    /// Filters on an attribute that is independent of the vectors.
+    selectivity: Option<f64>,
+    query_set: usize,
+    /// Uses only the first queries.
+    query_count: usize,
+}
+
+impl Default for Variant {
+    fn default() -> Self {
+        let (effort, strategy) = (DEFAULT_EFFORT, Strategy::default());
+        Self {
+            effort,
+            top_k: 10,
+            strategy,
+            recall_target: None,
+            selectivity: None,
+            query_set: 0,
+            query_count: usize::MAX,
+        }
+    }
+}
+
+/// The query set, the query count, `top_k` and the exclusive limit of the residue.
+type TruthKey = (usize, usize, usize, u64);
+
+pub struct Study {
+    index: MemoryIndex,
+    dataset: Dataset,
+    truths: HashMap<TruthKey, Vec<Vec<Neighbor>>>,
+}
+
+/// What one query cost.
+struct Sample {
+    output: SearchOutput,
+    recall: f64,
+    reply_bytes: u64,
+    owner_ns: u64,
+    coordinator_ns: u64,
+}
+
+impl Study {
+    pub fn new(index: MemoryIndex, dataset: Dataset) -> Self {
+        Self { index, dataset, truths: HashMap::new() }
+    }
+
+    /// Returns the table row for a line of settings.
+    pub fn measure_variant(&mut self, line: &str) -> Result<String> {
+        let mut settings = Map::new();
+        for setting in line.split_whitespace() {
+            let (name, value) =
+                setting.split_once('=').with_context(|| format!("{setting:?} is not name=value"))?;
+            settings.insert(name.to_owned(), serde_json::from_str(value).unwrap_or_else(|_| value.into()));
+        }
+        let names = serde_json::to_value(SearchParameters::new(&SearchRequest::default(), 0))?;
+        let (overrides, settings): (Map<_, _>, _) =
+            settings.into_iter().partition(|(name, _)| names.get(name).is_some());
+        let variant: Variant = serde_json::from_value(Value::Object(settings))?;
+        let residue_limit = (variant.selectivity.unwrap_or(1.0) * RESIDUE_COUNT as f64).round() as u64;
+        let Variant { top_k, strategy, recall_target, .. } = variant;
+        let filter = variant
+            .selectivity
+            .map(|_| Filter::compare(RESIDUE_ATTRIBUTE, Operator::Lt, residue_limit as i64));
+        let template = SearchRequest { top_k, strategy, recall_target, filter, ..Default::default() };
+        let mut parameters = serde_json::to_value(SearchParameters::new(&template, variant.effort))?;
+        overrides.into_iter().for_each(|(name, value)| parameters[name] = value);
+        let parameters: SearchParameters = serde_json::from_value(parameters)?;
+
+        let (dimension, queries) = (self.dataset.dimension, &self.dataset.query_sets[variant.query_set]);
+        let queries = &queries[..queries.len().min(variant.query_count.saturating_mul(dimension))];
+        let truths = self
+            .truths
+            .entry((variant.query_set, queries.len(), top_k, residue_limit))
+            .or_insert_with(|| {
+                let search = ExactSearch::new(queries, dimension, pagevec_dataset::Metric::Cosine, top_k);
+                search.add_filtered_rows(0, &self.dataset.rows, |_, id| id % RESIDUE_COUNT < residue_limit);
+                search.into_neighbors()
+            });
+        let run_query = |(query, truth): (&[f32], &Vec<Neighbor>)| {
+            let request = SearchRequest { vector: query.to_vec(), ..template.clone() };
+            measure_query(&self.index, request, parameters, truth)
+        };
+        let samples: Vec<Sample> =
+            queries.par_chunks(dimension).zip(&*truths).map(run_query).collect::<Result<_>>()?;
+        Ok(format_table_row(line, &samples))
+    }
+}
+
+fn measure_query(
+    index: &MemoryIndex,
+    request: SearchRequest,
+    parameters: SearchParameters,
+    truth: &[Neighbor],
+) -> Result<Sample> {
+    let backend = MeteredBackend { index, counters: Default::default() };
+    let start_ns = read_cpu_ns();
+    let output = block_on(
+        Search::with_parameters(index.view().clone(), request, parameters).run(index.log(), &backend),
+    )?;
+    let total_ns = read_cpu_ns() - start_ns;
+    let Counters { owner_ns, transfer_ns, reply_bytes } = backend.counters;
+    let owner_ns = owner_ns.into_inner();
+    Ok(Sample {
+        recall: compute_recall(truth, output.hits.iter().map(|hit| hit.distance.into())),
+        output,
+        reply_bytes: reply_bytes.into_inner(),
+        owner_ns,
+        coordinator_ns: total_ns - owner_ns - transfer_ns.into_inner(),
+    })
+}
+
+fn format_table_row(line: &str, samples: &[Sample]) -> String {
+    let mean = |get: fn(&Sample) -> f64| samples.iter().map(get).sum::<f64>() / samples.len() as f64;
+    let p99 = |get: fn(&Sample) -> u64| {
+        let mut values: Vec<u64> = samples.iter().map(get).collect();
+        *values.select_nth_unstable(samples.len() * 99 / 100).1
+    };
+    let cells = [
+        line.to_owned(),
+        format!("{:.4}", mean(|sample| sample.recall)),
+        format!("{:.1}%", mean(|sample| 100.0 * f64::from(sample.recall < 0.71))),
+        format!("{:.2}", mean(|sample| sample.output.read_count.into())),
+        p99(|sample| sample.output.read_count.into()).to_string(),
+        format!("{:.0}", mean(|sample| sample.output.read_bytes as f64 / 1e3)),
+        format!("{:.2}", mean(|sample| sample.output.read_rounds.into())),
+        format!("{:.2}%", mean(|sample| 100.0 * f64::from(sample.output.read_rounds > 1))),
+        format!("{:.0}", mean(|sample| sample.output.scanned_code_count as f64)),
+        p99(|sample| sample.output.scanned_code_count).to_string(),
+        format!("{:.1}", mean(|sample| sample.output.segment_task_count.into())),
+        format!("{:.2}", mean(|sample| sample.output.scan_stages.into())),
+        format!("{:.1}", mean(|sample| sample.reply_bytes as f64 / 1e3)),
+        format!("{:.0}", mean(|sample| sample.owner_ns as f64 / 1e3)),
+        format!("{:.0}", mean(|sample| sample.coordinator_ns as f64 / 1e3)),
+    ];
+    format!("| {} |", cells.join(" | "))
+}
+
+fn read_cpu_ns() -> u64 {
+    let time = clock_gettime(ClockId::ThreadCPUTime);
+    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
+}
+
+#[derive(Default)]
+struct Counters {
+    owner_ns: AtomicU64,
+    /// Time that belongs to the network and the store client, and not to the search.
+    transfer_ns: AtomicU64,
+    reply_bytes: AtomicU64,
+}
+
+struct MeteredBackend<'a> {
+    index: &'a MemoryIndex,
+    counters: Counters,
+}
+
+impl SearchBackend for MeteredBackend<'_> {
+    type Error = FormatError;
+
+    async fn scan(
+        &self,
+        query: Arc<ScanQuery>,
+        tasks: Vec<SegmentTask>,
+    ) -> Result<Vec<ScanReply>, FormatError> {
+        let start_ns = read_cpu_ns();
+        let replies = self.index.scan(query, tasks).await?;
+        self.counters.owner_ns.fetch_add(read_cpu_ns() - start_ns, Ordering::Relaxed);
+        let reply_bytes = postcard::experimental::serialized_size(&replies).unwrap_or_default();
+        self.counters.reply_bytes.fetch_add(reply_bytes as u64, Ordering::Relaxed);
+        Ok(replies)
+    }
+
+    /// Copies the bytes, so that they are as warm in the CPU's caches as bytes from a socket.
+    async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>, FormatError> {
+        let start_ns = read_cpu_ns();
+        let ranges =
+            self.index.read(extents).await?.iter().map(|bytes| Bytes::copy_from_slice(bytes)).collect();
+        self.counters.transfer_ns.fetch_add(read_cpu_ns() - start_ns, Ordering::Relaxed);
+        Ok(ranges)
+    }
+
+    fn may_have_deletes(&self, run_index: u32) -> bool {
+        self.index.may_have_deletes(run_index)
+    }
+}
