@@ -43,7 +43,8 @@ At 2,000 reads/s, where almost every response wakes an idle thread:
   response in the calling task, with `httparse`, directly into the final buffer. hyper needs a connection task, two channels and a
   second copy of the body. The price is about 250 lines of HTTP/1.1 of our own, limited to range GETs. A proxy, S3 Express or requester-pays
   selects the stock client.
-- **Unsigned PUT payloads** cut a 32 MiB upload from 1.08-1.27 ms per MiB to 0.33-0.53. Objects carry their own checksums.
+- **Unsigned PUT payloads** cut a 32 MiB upload from 1.08-1.27 ms per MiB to 0.33-0.53. The first version sent no checksum at all. A review
+  showed that a body damaged on a plaintext connection would then be acknowledged and lost, so `http://` uploads now carry a CRC-64 (not timed).
 - **Allocator:** disabling mimalloc's purging changed 161 and 315 µs (3 KB, 500 KB) to 145 and 278 in one run, which is within the noise. Not adopted.
 
 The contract suite passes with these settings against SeaweedFS 4.18, which verifies signatures, over HTTP and over TLS.

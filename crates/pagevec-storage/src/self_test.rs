@@ -7,7 +7,7 @@ use futures::future::join_all;
 
 use crate::{ObjectVersion, Priority, Store, StoreError, SwapOutcome};
 
-const DIRECTORY: &str = "probes";
+const DIRECTORY: &str = "self-test";
 const WRITER_COUNT: usize = 4;
 /// A race is repeated if transient errors leave it without a winner.
 const MAX_RACE_COUNT: usize = 8;

@@ -77,9 +77,9 @@ pub(crate) struct Request<'a> {
 }
 
 impl Request<'_> {
-    /// Returns the directory of the key, which is the unit of rate limiting.
+    /// Returns the first segment of the key. S3 partitions by leading characters, so namespaces share its limit.
     pub(super) fn get_prefix(&self) -> &str {
-        self.key.rsplit_once('/').map_or("", |(directory, _)| directory)
+        self.key.split_once('/').map_or(self.key, |(prefix, _)| prefix)
     }
 
     pub(super) fn is_hedged(&self) -> bool {
@@ -90,7 +90,11 @@ impl Request<'_> {
 
     /// Returns the number of in-flight bytes that the request holds.
     pub(super) fn compute_charge(&self) -> u32 {
-        self.byte_count.clamp(MIN_CHARGE_BYTES, self.priority.max_in_flight_bytes().into()) as u32
+        match self.priority {
+            // Large commits must not delay head reads and heartbeats. The write queues bound their bytes.
+            Priority::Head => MIN_CHARGE_BYTES as u32,
+            priority => self.byte_count.clamp(MIN_CHARGE_BYTES, priority.max_in_flight_bytes().into()) as u32,
+        }
     }
 
     /// Returns the time after which no further attempt starts.

@@ -219,23 +219,31 @@ async fn throttled_prefix_serves_head_first_and_background_last() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn background_transfers_are_bounded_and_do_not_delay_queries() {
-    let fleet = Fleet::new(1, Model::default());
-    let started_count = Mutex::new(0);
-    let transfers = join_all((0..100).map(|_| {
-        let priority = Priority::Background;
-        let request = Request { operation: Operation::Put, key: "0/part", byte_count: 32 << 20, priority };
-        fleet.nodes[0].execute(request, || {
-            *started_count.lock() += 1;
-            std::future::pending::<Result<(), StoreError>>()
-        })
-    }));
-    tokio::select! {
-        biased;
-        _ = transfers => unreachable!("the transfers never finish"),
-        result = fleet.read(0, 0, Priority::Query) => result.unwrap(),
+async fn large_transfers_do_not_delay_urgent_reads() {
+    for (priority, read_priority, expected_count) in
+        [(Priority::Background, Priority::Query, 8), (Priority::Head, Priority::Head, 100)]
+    {
+        let fleet = Fleet::new(1, Model::default());
+        let started_count = Mutex::new(0);
+        let transfers = join_all((0..100).map(|_| {
+            let request =
+                Request { operation: Operation::Put, key: "0/part", byte_count: 32 << 20, priority };
+            fleet.nodes[0].execute(request, || {
+                *started_count.lock() += 1;
+                std::future::pending::<Result<(), StoreError>>()
+            })
+        }));
+        let read = async {
+            sleep(Duration::from_millis(1)).await;
+            timeout(Duration::from_millis(100), fleet.read(0, 0, read_priority)).await
+        };
+        tokio::select! {
+            biased;
+            _ = transfers => unreachable!("the transfers never finish"),
+            result = read => result.unwrap().unwrap(),
+        }
+        assert_eq!(*started_count.lock(), expected_count);
     }
-    assert_eq!(*started_count.lock(), 8);
 }
 
 #[tokio::test(start_paused = true)]
