@@ -22,8 +22,6 @@ const REQUIRED_RECALL: f64 = 0.95;
 const GATE_RECALL: f64 = 0.962;
 /// Calibration takes the lowest effort that reaches this recall on the tuning probes.
 const TUNING_RECALL: f64 = 0.975;
-/// Probes are stored rows and are easier than foreign queries, so they may lower the effort only this far.
-const MIN_EFFORT: u8 = DEFAULT_EFFORT.saturating_sub(2);
 const SEARCH_CONCURRENCY: usize = 48;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
@@ -103,10 +101,12 @@ impl Gate<'_> {
         }
     }
 
+    /// Probes are stored rows, which are easier than foreign queries, so they never lower the effort below
+    /// the default.
     async fn calibrate(&self, probes: &[&Probe], start: u8) -> Result<u8> {
         let mut effort = self.raise_effort(probes, start).await?;
         while effort <= start
-            && effort > MIN_EFFORT
+            && effort > DEFAULT_EFFORT
             && self.measure_recall(probes, effort - 1).await? >= TUNING_RECALL
         {
             effort -= 1;
