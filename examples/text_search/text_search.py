@@ -5,14 +5,21 @@ import hashlib
 import os
 import pathlib
 import sys
+from typing import Any
 
 import turbopuffer
 from sentence_transformers import SentenceTransformer
 from turbopuffer.lib.namespace import Namespace
+from turbopuffer.types import AttributeSchemaParam
 
 # The default model reads at most 256 tokens of a chunk.
 MAX_CHUNK_WORD_COUNT = 150
-SCHEMA = {"matter": "string", "path": "string", "text": {"type": "string", "filterable": False}}
+SCHEMA: dict[str, AttributeSchemaParam] = {
+    "id": "string",
+    "matter": "string",
+    "path": "string",
+    "text": {"type": "string", "filterable": False},
+}
 
 
 def split_chunks(text: str) -> list[str]:
@@ -30,13 +37,14 @@ def index_directory(namespace: Namespace, model: SentenceTransformer, directory:
     paths = sorted(directory.rglob("*.txt"))
     if not paths:
         sys.exit(f"error: {directory} contains no .txt file")
+    schema = {**SCHEMA, "vector": f"[{model.encode('').size}]f32"}
     for path in paths:
         relative_path = path.relative_to(directory)
         name = relative_path.as_posix()
         matter = relative_path.parts[0] if len(relative_path.parts) > 1 else None
         chunks = split_chunks(path.read_text(encoding="utf-8", errors="replace"))
         path_hash = hashlib.sha256(name.encode()).hexdigest()[:32]
-        rows = [
+        rows: list[Any] = [
             {
                 "id": f"{path_hash}-{index}",
                 "vector": vector.tolist(),
@@ -50,7 +58,7 @@ def index_directory(namespace: Namespace, model: SentenceTransformer, directory:
         namespace.write(
             delete_by_filter=("path", "Eq", name),
             upsert_rows=rows,
-            schema={**SCHEMA, "id": "string", "vector": f"[{model.encode('').size}]f32"},
+            schema=schema,
             distance_metric="cosine_distance",
         )
         print(f"{name}: {len(rows)} chunks")
@@ -65,9 +73,9 @@ def search_sentence(
         top_k=top_k,
         include_attributes=["path", "text"],
     )
-    for row in answer.rows:
+    for row in answer.rows or []:
         print(f"{row['$dist']:.3f}  {row['path']}\n       {row['text']}")
-    print(f"{len(answer.rows)} results at index version {answer.index_version}")
+    print(f"index version {answer.to_dict()['index_version']}")
 
 
 def parse_arguments() -> argparse.Namespace:

@@ -93,7 +93,8 @@ async fn invalid_requests_name_their_cause_and_change_nothing() {
         api.get_path("/v1/namespaces").await.expect_success(),
         json!({"namespaces": [{"id": "docs"}]})
     );
-    api.count_rows("absent").await.expect_error(404, "namespace_not_found", "absent");
+    api.post_body("absent", json!({"deletes": [1]})).await.expect_error(404, "namespace_not_found", "absent");
+api.count_rows("absent").await.expect_error(404, "namespace_not_found", "absent");
 }
 
 #[tokio::test]

@@ -29,17 +29,23 @@ pub async fn write_rows(
     if write.requires_existing_namespace {
         state.node.describe_namespace(&namespace).await?;
     }
-    let WriteRequest { upserts, deletes, .. } = &write.request;
+    let WriteRequest { upserts, deletes, schema, .. } = &write.request;
+ let has_only_deletes = upserts.is_empty() && schema.dimension.is_none() && schema.id_type.is_none();
     let written_bytes = size_of_val(upserts.vectors.as_slice())
         + (upserts.len() + deletes.len()) * size_of::<u64>()
         + upserts.attributes.iter().map(|attributes| attributes.logical_bytes()).sum::<usize>();
     let listed_ids = write.returns_affected_ids.then(|| (upserts.ids.clone(), deletes.clone()));
 
-    let outcome = if write.waits_for_backlog {
-        write_after_backlog(&state.node, &namespace, write.request).await?
+    let result = if write.waits_for_backlog {
+        write_after_backlog(&state.node, &namespace, write.request).await
     } else {
-        state.node.write(&namespace, write.request).await?
+        state.node.write(&namespace, write.request).await
     };
+    // Deletes alone cannot create a namespace. If it is missing, 404 says so better than a schema error.
+    if has_only_deletes && result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidInput) {
+        state.node.describe_namespace(&namespace).await?;
+    }
+    let outcome = result?;
 
     let mut body = json!({
         "status": "OK",
