@@ -4,7 +4,7 @@
 
 use std::cmp::Reverse;
 
-use pagevec_vector::{PackedMatrix, QuantizedMatrix, find_nearest_rows};
+use pagevec_vector::{PackedMatrix, QuantizedMatrix, find_nearest_rows, prefetch};
 use rayon::prelude::*;
 
 use super::LayoutOptions;
@@ -110,8 +110,9 @@ impl<'a> ScanBlocks<'a> {
         let create_scratch = || (Votes::new(self.blocks.len()), Vec::new());
         let labels =
             Adjacency::from_fn(self.blocks.len(), 8, create_scratch, |(votes, ranking), block, labels| {
+                self.blocks.get(block).iter().for_each(|&row| prefetch(neighbors.get(row)));
                 for &row in self.blocks.get(block) {
-                    for (&neighbor, weight) in neighbors.get(row).iter().zip((4..=20u32).rev()) {
+                    for (&neighbor, weight) in neighbors.get(row).iter().zip((4..20u32).rev()) {
                         votes.add(old_labels[neighbor as usize], weight);
                     }
                 }

@@ -61,11 +61,11 @@ fn list_candidates(neighbors: &Adjacency, row: u32, candidates: &mut Vec<u32>) {
     let row_count = neighbors.len() as u32;
     candidates.clear();
     candidates.extend(neighbors.get(row).iter().take(CANDIDATE_COUNT - FAR_CANDIDATE_COUNT));
-    let bit_count = row_count.ilog2() + 1;
+    let hash = row.wrapping_mul(0x9E37_79B9) >> 8;
     for index in 0..FAR_CANDIDATE_COUNT as u32 {
-        // Successive rows use different bits, so that a few adjacent rows cover every scale.
-        let Some(bit) = (bit_count - 1).checked_sub(index * 4 + row % 4) else { break };
-        let candidate = (row + (1 << bit)) % row_count;
+        // The first offset is a quarter to three quarters of the run. Rows differ in the smaller scales.
+        let scale = if index == 0 { row_count / 4 } else { row_count >> (3 * index + row % 3) };
+        let candidate = (row + scale + hash % (2 * scale + 1)) % row_count;
         if !candidates.contains(&candidate) {
             candidates.push(candidate);
         }
@@ -84,14 +84,20 @@ fn prune_candidates(matrix: &QuantizedMatrix, candidates: &[u32], degree: usize,
     let mut occlusions = [f32::INFINITY; CANDIDATE_COUNT];
     edges.retain_mut(|edge| {
         let index = edge.index() as usize;
-        let is_selected = ALPHA * occlusions[index] > edge.distance();
+        // Duplicates of the row occlude each other, but a search for them needs edges between them.
+        let is_duplicate_edge =
+            edge.distance() == 0.0 && (index % 8 == 1 || index >= CANDIDATE_COUNT - FAR_CANDIDATE_COUNT);
+        let is_selected = is_duplicate_edge || ALPHA * occlusions[index] > edge.distance();
         if is_selected {
             occlusions = std::array::from_fn(|other| occlusions[other].min(distances[index][other]));
             *edge = Neighbor::new(edge.distance(), candidates[index]);
         }
         is_selected
     });
-    edges.truncate(degree);
+    // The longest edge stays, or a dense cluster would have no edge that leaves it.
+    if edges.len() > degree {
+        edges.drain(degree.saturating_sub(1)..edges.len() - 1);
+    }
 }
 
 /// Appends edges between consecutive rows, at most two per row, until the graph is strongly connected.

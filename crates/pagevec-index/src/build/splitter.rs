@@ -16,9 +16,9 @@ pub struct Splitter {
     metric: Metric,
     frame: Frame,
     model: KMeans,
-    /// The children of each cluster: one, except where geometry cannot separate the rows. Such a cluster
-    /// takes over the children of empty clusters.
+    /// The children of each cluster: one, except for a heavy cluster that geometry cannot separate.
     children: Vec<Vec<u32>>,
+    child_count: usize,
 }
 
 impl Splitter {
@@ -41,22 +41,36 @@ impl Splitter {
         options: &KMeansOptions,
     ) -> (Self, Vec<u32>) {
         let frame = Frame::fit(vectors, rows);
-        let (model, mut labels) = KMeans::train(&frame.quantize_rows(vectors, rows), weights, options);
-        let mut sizes = vec![0; options.cluster_count];
-        labels.iter().for_each(|&label| sizes[label as usize] += 1);
-        let mut children: Vec<Vec<u32>> = (0..sizes.len() as u32).map(|cluster| vec![cluster]).collect();
-        for empty_cluster in (0..sizes.len()).filter(|&cluster| sizes[cluster] == 0) {
-            let largest = (0..sizes.len()).max_by_key(|&cluster| sizes[cluster] / children[cluster].len());
-            children[largest.unwrap_or(0)].push(empty_cluster as u32);
+        let matrix = frame.quantize_rows(vectors, rows);
+        let child_count = options.cluster_count;
+        let (mut model, mut labels) = KMeans::train(&matrix, weights, options);
+        let mut loads = sum_weights(&labels, weights, child_count);
+        // Balancing fails only on duplicates. Such a cluster gets several children, so the others need fewer.
+        let total_weight = loads.iter().sum::<usize>();
+        let shares: Vec<usize> =
+            loads.iter().map(|load| (load * child_count + total_weight / 2) / total_weight).collect();
+        let spare_count: usize = shares.iter().map(|share| share.saturating_sub(1)).sum();
+        if options.max_load.is_some() && spare_count > 0 {
+            let is_counted = |index: usize| index.is_multiple_of(shares[labels[index] as usize].max(1));
+            let reduced_weights: Vec<u32> =
+                (0..rows.len()).map(|index| weights[index] * u32::from(is_counted(index))).collect();
+            let options = KMeansOptions { cluster_count: (child_count - spare_count).max(1), ..*options };
+            (model, labels) = KMeans::train(&matrix, &reduced_weights, &options);
+            loads = sum_weights(&labels, weights, options.cluster_count);
         }
-        let splitter = Self { metric: vectors.metric, frame, model, children };
+        let mut children: Vec<Vec<u32>> = (0..loads.len() as u32).map(|cluster| vec![cluster]).collect();
+        for spare_child in (0..child_count).filter(|&child| loads.get(child).is_none_or(|&load| load == 0)) {
+            let heaviest = (0..loads.len()).max_by_key(|&cluster| loads[cluster] / children[cluster].len());
+            children[heaviest.unwrap_or(0)].push(spare_child as u32);
+        }
+        let splitter = Self { metric: vectors.metric, frame, model, children, child_count };
         splitter.replace_clusters_with_children(&mut labels);
         (splitter, labels)
     }
 
     /// Returns the number of children.
     pub fn child_count(&self) -> usize {
-        self.children.len()
+        self.child_count
     }
 
     /// Returns the child of each of the row-major `vectors`.
@@ -87,4 +101,11 @@ impl Splitter {
             labels.iter_mut().for_each(|label| *label = *cycles[*label as usize].next().unwrap_or(label));
         }
     }
+}
+
+/// Returns the total of `weights` for each of the `labels`.
+fn sum_weights(labels: &[u32], weights: &[u32], label_count: usize) -> Vec<usize> {
+    let mut sums = vec![0; label_count];
+    labels.iter().zip(weights).for_each(|(&label, &weight)| sums[label as usize] += weight as usize);
+    sums
 }

@@ -1,3 +1,7 @@
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use pagevec_vector::ExactScorer;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
@@ -38,7 +42,7 @@ fn count_reachable_rows(edges: &Adjacency) -> usize {
 }
 
 fn has_distinct_values(values: &[u32]) -> bool {
-    values.iter().collect::<std::collections::BTreeSet<_>>().len() == values.len()
+    values.iter().collect::<BTreeSet<_>>().len() == values.len()
 }
 
 /// Builds a layout and asserts everything that [`Layout`] documents.
@@ -126,4 +130,199 @@ fn layout_is_independent_of_the_thread_count() {
 fn identical_rows_are_balanced_and_connected() {
     let layout = build_checked_layout(&[0.5; 6_000 * 4], 4, Metric::Cosine, &create_options());
     assert!(layout.segment_offsets.len() > 3 && layout.block_offsets.len() < 2 * 6_000 / 64);
+}
+
+/// Work counts of a layout for held-out queries.
+#[derive(Debug)]
+struct Quality {
+    /// The share of the true top 10 that is in the 16 scan blocks with the nearest means.
+    scan_coverage: f64,
+    /// The mean number of storage blocks that a greedy cover of the true top 10 takes.
+    read_count: f64,
+    /// The share of the true top 10 that a best-first graph search from position 0 finds.
+    graph_recall: f64,
+}
+
+fn measure_quality(
+    layout: &Layout,
+    rows: &[f32],
+    queries: &[f32],
+    dimension: usize,
+    metric: Metric,
+) -> Quality {
+    let get_row = |position: u32| &rows[layout.order[position as usize] as usize * dimension..][..dimension];
+    let blocks: Vec<_> = layout.block_offsets.windows(2).map(|pair| pair[0]..pair[1]).collect();
+    let compute_mean = |block: &Range<u32>| -> Vec<f32> {
+        let sum = |axis: usize| block.clone().map(|position| f64::from(get_row(position)[axis])).sum::<f64>();
+        (0..dimension).map(|axis| (sum(axis) / block.len() as f64) as f32).collect()
+    };
+    let means: Vec<_> = blocks.iter().map(compute_mean).collect();
+    let (mut covered_count, mut read_count, mut found_count) = (0, 0, 0);
+    for query in queries.chunks(dimension) {
+        let scorer = ExactScorer::new(metric, query);
+        let score = |vector: &[f32]| scorer.compute_distance(bytemuck::cast_slice(vector)).to_bits();
+        let mut top = list_indexes(layout.order.len());
+        top.sort_by_cached_key(|&position| score(get_row(position)));
+        top.truncate(10);
+
+        let mut ranking: Vec<_> = blocks.iter().zip(&means).collect();
+        ranking.sort_by_cached_key(|(_, mean)| score(mean));
+        covered_count +=
+            top.iter().filter(|row| ranking[..16].iter().any(|(block, _)| block.contains(row))).count();
+
+        let mut pool = BTreeSet::from([(score(get_row(0)), 0)]);
+        let mut expanded = BTreeSet::new();
+        while let Some(&(_, position)) = pool.iter().take(40).find(|entry| !expanded.contains(&entry.1)) {
+            expanded.insert(position);
+            pool.extend(layout.edges.get(position).iter().map(|&target| (score(get_row(target)), target)));
+        }
+        found_count += top.iter().filter(|position| expanded.contains(position)).count();
+
+        while !top.is_empty() {
+            let ranges = layout.record_block_offsets.windows(2);
+            let blocks = ranges.map(|range| &layout.records[range[0] as usize..range[1] as usize]);
+            let best =
+                blocks.max_by_key(|block| top.iter().filter(|row| block.contains(row)).count()).unwrap();
+            top.retain(|position| !best.contains(position));
+            read_count += 1;
+        }
+    }
+    let query_count = (queries.len() / dimension) as f64;
+    Quality {
+        scan_coverage: covered_count as f64 / query_count / 10.0,
+        read_count: f64::from(read_count) / query_count,
+        graph_recall: found_count as f64 / query_count / 10.0,
+    }
+}
+
+/// Builds 8,000 rows of dimension 32 and measures 200 queries. `transform` sees the queries first.
+fn measure_transformed_rows(
+    metric: Metric,
+    copy_count: usize,
+    transform: impl FnOnce(&mut Vec<f32>),
+) -> Quality {
+    let mut values = generate_rows(8_200, 32, 4);
+    transform(&mut values);
+    let (queries, rows) = values.split_at(200 * 32);
+    let layout = build_checked_layout(rows, 32, metric, &LayoutOptions { copy_count, ..create_options() });
+    let quality = measure_quality(&layout, rows, queries, 32, metric);
+    println!("{quality:?}");
+    quality
+}
+
+fn assert_default_quality(quality: Quality) {
+    assert!(
+        quality.scan_coverage >= 0.96 && quality.read_count <= 2.4 && quality.graph_recall >= 0.99,
+        "{quality:?}"
+    );
+}
+
+#[test]
+fn each_copy_saves_reads() {
+    for (copy_count, max_read_count) in [(0, 5.6), (1, 3.7), (3, 2.4)] {
+        let quality = measure_transformed_rows(Metric::EuclideanSquared, copy_count, |_| ());
+        assert!(quality.read_count <= max_read_count, "copy_count {copy_count}: {quality:?}");
+    }
+}
+
+#[test]
+fn quality_is_independent_of_offset_and_scale() {
+    for (offset, scale) in [(0.0, 1.0), (1e4, 1.0), (0.0, 1e-18), (1e16, 1e14)] {
+        assert_default_quality(measure_transformed_rows(Metric::EuclideanSquared, 3, |values| {
+            values.iter_mut().for_each(|value| *value = offset + scale * *value);
+        }));
+    }
+}
+
+#[test]
+fn cosine_layout_ignores_the_norms() {
+    let rows = generate_rows(3_000, 32, 5);
+    let scale_row = |(row, index): (&[f32], i32)| {
+        row.iter().map(|value| value * 2f32.powi(index % 160 - 100)).collect::<Vec<_>>()
+    };
+    let scaled_rows: Vec<f32> = rows.chunks(32).zip(0..).flat_map(scale_row).collect();
+    let [layout, scaled_layout] =
+        [rows, scaled_rows].map(|rows| build_layout(&rows, 32, Metric::Cosine, &create_options()));
+    assert!(layout == scaled_layout);
+}
+
+#[test]
+fn outliers_do_not_harm_other_rows() {
+    assert_default_quality(measure_transformed_rows(Metric::EuclideanSquared, 3, |values| {
+        for (row, exponent) in values.chunks_mut(32).skip(200).step_by(200).zip((2..16).cycle()) {
+            row.iter_mut().for_each(|value| *value *= 10f32.powi(exponent));
+        }
+    }));
+}
+
+#[test]
+fn duplicates_do_not_harm_other_rows() {
+    for noise in [0.0, 1e-6] {
+        assert_default_quality(measure_transformed_rows(Metric::EuclideanSquared, 3, |values| {
+            let offsets = generate_rows(6_000, 32, 6);
+            values.extend(
+                offsets.iter().zip(0..).map(|(offset, index)| (index % 32) as f32 / 8.0 + noise * offset),
+            );
+        }));
+    }
+}
+
+#[test]
+fn every_duplicate_is_two_edges_from_another_vector() {
+    for noise in [0.0, 0.01] {
+        let duplicates = generate_rows(3_000, 16, 6).iter().map(|offset| 0.25 + noise * offset).collect();
+        let rows = [generate_rows(6_000, 16, 7), duplicates].concat();
+        let layout = build_checked_layout(&rows, 16, Metric::Cosine, &create_options());
+        let is_distinct = |position: &u32| layout.order[*position as usize] < 6_000;
+        let has_exit = |position: &u32| layout.edges.get(*position).iter().any(is_distinct);
+        for position in (0..9_000).filter(|position| !is_distinct(position)) {
+            let edges = layout.edges.get(position);
+            assert!(has_exit(&position) || edges.iter().any(has_exit), "position {position}, noise {noise}");
+        }
+    }
+}
+
+/// The recorded hash also holds the layout equal across the instruction sets of the machines that run this.
+#[test]
+fn layout_matches_the_recorded_hash() {
+    let layout = build_layout(&generate_rows(40_000, 68, 8), 68, Metric::Cosine, &create_options());
+    let values = [&layout.order, &layout.block_offsets, layout.edges.values(), &layout.records].concat();
+    assert_eq!(xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(&values)), 7_968_315_294_195_091_871);
+}
+
+fn count_rows_per_child(splitter: &Splitter, rows: &[f32]) -> Vec<usize> {
+    let mut row_counts = vec![0; splitter.child_count()];
+    splitter.assign(rows).iter().for_each(|&child| row_counts[child as usize] += 1);
+    row_counts
+}
+
+#[test]
+fn splitter_balances_rows_outside_its_sample() {
+    // Cubing concentrates the rows near the origin, where plain k-means leaves one huge cluster.
+    let rows: Vec<f32> = generate_rows(60_000, 16, 9).iter().map(|value| value.powi(3)).collect();
+    for child_count in [1, 2, 7, 40] {
+        let splitter = Splitter::train(&rows[..20_000 * 16], 16, Metric::EuclideanSquared, child_count, 0);
+        let splitter = postcard::from_bytes(&postcard::to_stdvec(&splitter).unwrap()).unwrap();
+        let row_counts = count_rows_per_child(&splitter, &rows);
+        assert!(row_counts.iter().all(|count| count * child_count <= 75_000), "row counts {row_counts:?}");
+    }
+}
+
+#[test]
+fn splitter_spreads_identical_rows_over_children() {
+    for distinct_count in [0, 1_000, 4_000, 6_000] {
+        let rows = [generate_rows(distinct_count, 8, 10), vec![0.5; (8_000 - distinct_count) * 8]].concat();
+        let row_counts = count_rows_per_child(&Splitter::train(&rows, 8, Metric::Cosine, 16, 0), &rows);
+        assert!(
+            row_counts.iter().all(|&count| count <= 750),
+            "{distinct_count} distinct rows: {row_counts:?}"
+        );
+    }
+}
+
+#[test]
+fn splitter_accepts_more_children_than_sample_rows() {
+    let splitter = Splitter::train(&[1.0, 2.0], 1, Metric::EuclideanSquared, 5, 0);
+    assert_eq!(count_rows_per_child(&splitter, &[1.0, 2.0, 9.0]).iter().sum::<usize>(), 3);
+    assert!(splitter.assign(&[]).is_empty());
 }

@@ -71,8 +71,10 @@ impl PackedMatrix {
             || {
                 for (tile_index, tile_rows) in rows.chunks(TILE_ROW_COUNT).enumerate() {
                     let first_index = tile_index * TILE_ROW_COUNT;
-                    let next_rows = rows.iter().skip(first_index + TILE_ROW_COUNT).take(TILE_ROW_COUNT);
-                    next_rows.for_each(|&row| matrix.prefetch_row(row));
+                    let next_rows = rows.get(first_index + TILE_ROW_COUNT..).unwrap_or_default();
+                    for &row in &next_rows[..next_rows.len().min(TILE_ROW_COUNT)] {
+                        matrix.prefetch_row(row);
+                    }
                     let last_index = tile_rows.len() - 1;
                     let codes =
                         std::array::from_fn(|index| matrix.get_codes(tile_rows[index.min(last_index)]));
@@ -89,12 +91,13 @@ impl PackedMatrix {
                         for (((output, products), scales), norms) in
                             outputs.iter_mut().zip(&products).zip(scales).zip(norms)
                         {
-                            *output = std::array::from_fn(|lane| {
-                                let dot =
-                                    scales[lane] * factors.scale * (products[index][lane] - offset) as f32;
+                            let (products, mut values) = (products[index], [0.0; LANE_COUNT]);
+                            for lane in 0..LANE_COUNT {
+                                let dot = scales[lane] * factors.scale * (products[lane] - offset) as f32;
                                 let distance = (norms[lane] + factors.squared_norm) - (dot + dot);
-                                if distance > 0.0 { distance } else { 0.0 }
-                            });
+                                values[lane] = if distance > 0.0 { distance } else { 0.0 };
+                            }
+                            *output = values;
                         }
                         visit(first_index + index, &distances);
                     }

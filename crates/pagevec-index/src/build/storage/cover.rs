@@ -85,7 +85,7 @@ impl<'a> PseudoQueries<'a> {
         let row_count = holders.len();
         let plans = self.plan_reads(holders);
         let discounts = self.compute_discounts(holders);
-        let max_choice_count = (1 + 2 * copy_count).min(MAX_RECORDS_PER_ROW);
+        let max_choice_count = (1 + 3 * copy_count).min(MAX_RECORDS_PER_ROW);
         let create_chooser = || HolderChooser::new(self.block_count);
         let choices =
             Adjacency::from_fn(row_count, TASK_ROW_COUNT, create_chooser, |chooser, row, choices| {
@@ -97,7 +97,11 @@ impl<'a> PseudoQueries<'a> {
                     #[inline(always)]
                     || {
                         chooser.load_demands(self.demands.get(row), &plans, &discounts);
-                        choices.extend(std::iter::from_fn(|| chooser.choose_block()).take(max_choice_count));
+                        while choices.len() < max_choice_count
+                            && let Some(choice) = chooser.choose_block()
+                        {
+                            choices.push(choice);
+                        }
                     },
                 );
                 if choices.is_empty() {
