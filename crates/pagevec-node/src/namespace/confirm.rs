@@ -77,7 +77,14 @@ impl Node {
     async fn join_head_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
         let create_read = || {
             let (node, namespace) = (self.clone(), namespace.clone());
-            async move { Ok(node.read_stored_head(&namespace).await?.head.clone()) }
+            async move {
+                let head = node.read_stored_head(&namespace).await?.head.clone();
+                // A swap can land after its sender has stopped and the indexers have looked for work.
+                if head.maintenance_due_ms == Some(0) && head.find_maintenance_job().is_none() {
+                    node.notify_indexer(&namespace);
+                }
+                Ok(head)
+            }
         };
         namespace.store_reads.join(&self.cluster, STORE_READ_INTERVAL, create_read).await
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use futures::join;
+use futures::{FutureExt, join};
 use pagevec_node::ErrorCode;
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::sleep;
@@ -201,5 +201,21 @@ fn write_is_indexed_although_its_committer_is_lost_before_it_notifies_an_indexer
         assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
         simulation.wait_until_settled(NAME).await;
         assert_eq!(simulation.count_rows(choose_other_query_node(committer), NAME, None).await, Ok(2));
+    });
+}
+
+#[test]
+fn swap_that_lands_after_the_indexers_have_scanned_is_indexed_after_a_read() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        simulation.wait_until_settled(NAME).await;
+        let swap = simulation.intercept(|_, access, _| access == Access::Swap);
+        let write = simulation.write(committer, NAME, SHAPE, simulation.generate_upserts(SHAPE, [1]));
+        let (_, swap) = join!(write, swap.inspect(|swap| simulation.restart_node(swap.node)));
+        sleep(Duration::from_secs(10)).await;
+        swap.resume();
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(simulation.count_rows(0, NAME, None).await, Ok(2));
+        simulation.wait_until_settled(NAME).await;
     });
 }
