@@ -107,6 +107,7 @@ pub async fn run_benchmark(options: &BenchmarkOptions) -> Result<()> {
     }
     let Runs { names, histories, .. } = runs;
     let Testbed { cluster, target, setup } = testbed;
+    cluster.save_metrics().await?;
     drop(cluster);
 
     eprintln!("checking the answers");

@@ -162,6 +162,11 @@ impl Client {
         let response = self.http.get(format!("{url}/readyz")).timeout(POLL_TIMEOUT).send().await;
         response.is_ok_and(|response| response.status().is_success())
     }
+
+    /// Returns a node's Prometheus metrics, if it answers.
+    pub async fn get_metrics(&self, url: &str) -> Option<String> {
+        self.http.get(format!("{url}/metrics")).timeout(POLL_TIMEOUT).send().await.ok()?.text().await.ok()
+    }
 }
 
 /// Returns the body of a write request, with base64 vectors.

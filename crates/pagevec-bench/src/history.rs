@@ -175,6 +175,10 @@ pub struct Sample {
     pub store: StoreCounters,
     /// The part of `store` that came from indexers.
     pub indexer_store: StoreCounters,
+    /// The part of `store` that concerns heads.
+    pub head_store: StoreCounters,
+    /// The part of `store` that concerns heartbeats.
+    pub membership_store: StoreCounters,
     pub query_nodes: Usage,
     pub indexers: Usage,
     pub store_process: Usage,

@@ -203,6 +203,16 @@ impl Cluster {
         .await
     }
 
+    /// Writes the metrics of each running node beside its log.
+    pub async fn save_metrics(&self) -> Result<()> {
+        for node_index in 0..self.nodes.len() {
+            if let Some(metrics) = self.client.get_metrics(&self.get_endpoint(node_index).url).await {
+                std::fs::write(self.log_directory.join(format!("node-{node_index}.metrics")), metrics)?;
+            }
+        }
+        Ok(())
+    }
+
     fn get_process(&self, node_index: usize) -> Result<&Process> {
         self.nodes[node_index].process.as_ref().with_context(|| format!("node {node_index} is not running"))
     }

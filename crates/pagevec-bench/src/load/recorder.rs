@@ -174,6 +174,10 @@ impl Recorder {
         if let Some(store) = &self.target.store {
             let Ok(statistics) = store.get_statistics().await else { return };
             sample.store = statistics.total;
+            [sample.head_store, sample.membership_store] = ["heads/", "nodes/"].map(|directory| {
+                let entry = statistics.prefixes.iter().find(|(prefix, _)| prefix.ends_with(directory));
+                entry.map(|(_, counters)| *counters).unwrap_or_default()
+            });
             sample.indexer_store = statistics.clients.get(INDEXER_ACCESS_KEY).copied().unwrap_or_default();
         }
         sample.time = get_time();

@@ -48,6 +48,9 @@ define_figures! {
     indexer_reads_per_second,
     indexer_read_megabytes_per_second,
     store_reads_per_second,
+    head_reads_per_second,
+    /// Heartbeat PUTs and LISTs.
+    membership_requests_per_second,
     throttled_requests_per_second,
     /// The sum over the query nodes at the end of the window.
     query_rss_megabytes,
@@ -167,6 +170,10 @@ pub fn compute_figures(histories: &[History], window: &Window, dimension: usize)
         indexer_read_megabytes_per_second: get_rate(|sample| sample.indexer_store.read_bytes as f64)
             / MEGABYTE,
         store_reads_per_second: get_rate(|sample| sample.store.read_count as f64),
+        head_reads_per_second: get_rate(|sample| sample.head_store.read_count as f64),
+        membership_requests_per_second: get_rate(|sample| {
+            (sample.membership_store.read_count + sample.membership_store.write_count) as f64
+        }),
         throttled_requests_per_second: (last.store.throttled_count as f64
             - first.store.throttled_count as f64)
             / (last.time - first.time),

@@ -178,6 +178,9 @@ impl Run {
     /// Checks the history, prints the results and fails if an enforced requirement is missed.
     pub(super) async fn finish(mut self) -> Result<()> {
         self.stop_load().await?;
+        if let Some(cluster) = &self.cluster {
+            cluster.save_metrics().await?;
+        }
         self.stop_cluster();
         let (dataset, directory) = (self.target.dataset.clone(), self.options.output_directory.clone());
         let histories: [History; 1] = [self.recorder.history.lock().clone()];

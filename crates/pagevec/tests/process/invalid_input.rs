@@ -94,7 +94,7 @@ async fn invalid_requests_name_their_cause_and_change_nothing() {
         json!({"namespaces": [{"id": "docs"}]})
     );
     api.post_body("absent", json!({"deletes": [1]})).await.expect_error(404, "namespace_not_found", "absent");
-api.count_rows("absent").await.expect_error(404, "namespace_not_found", "absent");
+    api.count_rows("absent").await.expect_error(404, "namespace_not_found", "absent");
 }
 
 #[tokio::test]

@@ -30,7 +30,7 @@ pub async fn write_rows(
         state.node.describe_namespace(&namespace).await?;
     }
     let WriteRequest { upserts, deletes, schema, .. } = &write.request;
- let has_only_deletes = upserts.is_empty() && schema.dimension.is_none() && schema.id_type.is_none();
+    let has_only_deletes = upserts.is_empty() && schema.dimension.is_none() && schema.id_type.is_none();
     let written_bytes = size_of_val(upserts.vectors.as_slice())
         + (upserts.len() + deletes.len()) * size_of::<u64>()
         + upserts.attributes.iter().map(|attributes| attributes.logical_bytes()).sum::<usize>();
