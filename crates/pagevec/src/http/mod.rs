@@ -3,6 +3,7 @@
 mod auth;
 mod body;
 mod error;
+mod event_counters;
 mod response;
 mod routes;
 mod server;

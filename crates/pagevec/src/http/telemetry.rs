@@ -34,6 +34,7 @@ pub fn install_metrics_recorder() -> anyhow::Result<PrometheusHandle> {
         "pagevec_http_request_duration_seconds",
         "Time from request head to response"
     );
+    super::event_counters::register_event_counters();
     let upkeep_handle = handle.clone();
     tokio::spawn(async move {
         loop {

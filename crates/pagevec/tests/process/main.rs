@@ -2,6 +2,7 @@
 
 mod access;
 mod commands;
+mod deployment;
 mod invalid_input;
 mod lifecycle;
 mod limits;

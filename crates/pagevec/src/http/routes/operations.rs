@@ -37,6 +37,7 @@ pub async fn render_metrics(
 ) -> Result<impl IntoResponse, ApiError> {
     // Labels name namespaces.
     principal.require_all_namespaces()?;
+    metrics::gauge!("pagevec_index_memory_bytes").set(state.node.get_index_memory_bytes() as f64);
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], state.metrics.render()))
 }
 

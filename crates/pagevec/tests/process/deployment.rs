@@ -1,0 +1,80 @@
+//! The files in `deploy/` and `docs/operations.md` name only metrics, variables and codes that exist.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::support::{Node, create_command, start_store, wait_until};
+
+/// Concatenates the files at or under `path`, which is relative to the repository.
+fn read_files(path: impl AsRef<Path>) -> String {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path);
+    match std::fs::read_dir(&path) {
+        Ok(entries) => entries.map(|entry| read_files(entry.unwrap().path()) + "\n").collect(),
+        Err(_) => std::fs::read_to_string(path).unwrap(),
+    }
+}
+
+fn read_operations_files() -> String {
+    read_files("deploy") + &read_files("docs/operations.md")
+}
+
+/// Returns the identifiers in `text` that extend `prefix`.
+fn find_names<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {
+    let words = text.split(|character: char| !character.is_ascii_alphanumeric() && character != '_');
+    let names: BTreeSet<_> = words.filter(|word| word.starts_with(prefix) && *word != prefix).collect();
+    assert!(!names.is_empty(), "no name starts with {prefix}");
+    names
+}
+
+#[track_caller]
+fn assert_names_exist(references: &str, definitions: &str, prefix: &str) {
+    let missing_names = &find_names(references, prefix) - &find_names(definitions, prefix);
+    assert!(missing_names.is_empty(), "missing: {missing_names:?}");
+}
+
+#[tokio::test]
+async fn every_documented_metric_is_served() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let fetch_metrics = async || node.api.get_path("/metrics").await.body.as_str().unwrap().to_owned();
+    wait_until("a run is published", async || {
+        !fetch_metrics().await.contains("pagevec_publications_total 0")
+    })
+    .await;
+    let query = json!({"rank_by": ["vector", "ANN", [1.0, 1.0]], "top_k": 1});
+    node.api.post_body("docs/query", query).await.expect_success();
+
+    let metrics = fetch_metrics().await;
+    assert_names_exist(&read_operations_files(), &metrics, "pagevec_");
+    let dashboard = read_files("deploy/grafana-dashboard.json");
+    serde_json::from_str::<serde_json::Value>(&dashboard).unwrap();
+    for route in dashboard.split(r#"route=\""#).skip(1).map(|text| text.split('\\').next().unwrap()) {
+        assert!(metrics.contains(&format!("route=\"{route}\"")), "no metric has the route {route}");
+    }
+}
+
+#[test]
+fn every_preregistered_counter_has_a_source() {
+    let sources = read_files("crates/pagevec-node/src") + &read_files("crates/pagevec-storage/src");
+    assert_names_exist(&read_files("crates/pagevec/src/http/event_counters.rs"), &sources, "pagevec_");
+}
+
+#[tokio::test]
+async fn every_deployment_variable_is_a_flag() {
+    let help = create_command().args(["serve", "--help"]).output().await.unwrap().stdout;
+    assert_names_exist(&read_operations_files(), &String::from_utf8(help).unwrap(), "PAGEVEC_");
+}
+
+#[test]
+fn every_error_code_is_documented() {
+    let (source, page) = (read_files("crates/pagevec/src/http/error.rs"), read_files("docs/operations.md"));
+    let codes: Vec<_> =
+        source.split("\", StatusCode::").filter_map(|text| Some(text.rsplit_once("=> (\"")?.1)).collect();
+    assert!(codes.contains(&"outcome_unknown"));
+    for code in codes {
+        assert!(page.contains(&format!("| `{code}` |")), "docs/operations.md lacks {code}");
+    }
+}

@@ -1,0 +1,19 @@
+# Traffic between nodes is authenticated but not encrypted, so only nodes may reach that port.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: pagevec
+spec:
+  podSelector:
+    matchLabels:
+      app.kubernetes.io/name: pagevec
+  policyTypes: [Ingress]
+  ingress:
+    - ports:
+        - port: http
+    - ports:
+        - port: rpc
+      from:
+        - podSelector:
+            matchLabels:
+              app.kubernetes.io/name: pagevec

@@ -1,0 +1,51 @@
+# Running against S3 servers that we did not write
+
+## Problem
+
+The client and the test store were written from the same reading of S3, so a shared misreading would pass every
+test. Two independent checks: read `pagevec-storage` against the source of `object_store` 0.14.3, and run it against
+other servers with `scripts/test-external-store.sh`. Amazon S3 itself was not reachable.
+
+## Reading the client
+
+Conditional writes, 409 handling, disabled retries, paging and signing were right. Five mismatches, all fixed since:
+
+| Mismatch | Consequence |
+|---|---|
+| `AWS_ENDPOINT_URL_S3` takes precedence over `with_endpoint` | With ambient credentials, `--endpoint` was ignored |
+| DeleteObjects fails per key inside a 200, and the client resent the whole batch | At 1% errors, a batch of 1,000 succeeds with probability 0.00004 |
+| A 404 for a missing bucket was read as a missing object | A vanished bucket looked like a missing namespace |
+| Every 400 was retried until the deadline | A wrong region looked like an outage |
+| Unsigned payloads without a checksum | Over plain HTTP, a damaged upload would be acknowledged |
+
+## MinIO and SeaweedFS
+
+Both are conda-forge builds, each as one process on loopback, and both verify signatures, which the test store does
+not. The main job is one indexer and three query nodes, an import of 100,000 generated rows of 768 dimensions, and 30 s
+of 100 queries/s with 350 written rows/s, with the history checked. Each ran once, with a load average above 100 on 32
+cores, so latencies are left out.
+
+| | MinIO RELEASE.2025-01-20 | SeaweedFS 4.18 |
+|---|---|---|
+| Startup race of conditional writes | pass | pass |
+| Contract tests, first attempt | **fail** | pass |
+| Contract tests, after the changes below | pass, 7 s | pass, 41 s |
+| Failed queries, failed writes, history violations | 0, 0, 0 | 0, 0, 0 |
+| Checked answers, acknowledged writes | 4,129, 322 | 4,122, 320 |
+| Recall@10 on held-out queries | 0.982 | 0.979 |
+| Reads per query, as reported by the nodes | 4.1 | 4.1 |
+
+MinIO differs from the test store in two ways, both confirmed with curl:
+
+1. After a 412 it closes the connection without `Connection: close`. The next conditional PUT used the dead connection
+   in 3 of 5 runs and ended with an unknown outcome. The protocol allows that outcome at any time, so the test was
+   wrong to exclude it. It now repeats such a swap once and expects the same result as before.
+2. `If-Match` on a missing key creates the object; S3 returns 404. The options were to refuse MinIO at startup or to
+   drop that assertion from the contract. Heads are never deleted, so the protocol never sends such a request, and the
+   assertion was dropped. It would matter if something else deleted a head under running nodes.
+
+We expected SeaweedFS to be refused, because of a report that version 4.16 let concurrent creates succeed. Version 4.18
+takes a lock per key instead. Its log shows losers retrying that lock about once a second, which made a node's startup
+race take 4 to 9 s. Steady commits have one writer and are not affected.
+
+A single process cannot show whether either server keeps its conditions atomic when it is distributed and fails.

@@ -1,0 +1,21 @@
+#!/usr/bin/env bash
+# Builds pagevec-VERSION-HOST.tar.gz and its SHA-256 file under target/dist, and prints the archive's path.
+# The binaries need a C library at least as new as that of the build machine.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+target_directory=${CARGO_TARGET_DIR:-target}
+cargo build --release --locked --quiet --bins
+name=pagevec-$("$target_directory/release/pagevec" --version | cut -d ' ' -f 2)-$(rustc --print host-tuple)
+
+content_directory=$target_directory/dist/$name
+rm -rf "$content_directory"
+mkdir -p "$content_directory/bin"
+cp "$target_directory"/release/{pagevec,pagevec-store,pagevec-bench} "$content_directory/bin"
+git archive HEAD 'LICENSE' '*.md' docs deploy | tar --extract --directory "$content_directory"
+
+cd "$target_directory/dist"
+tar --create --gzip --file "$name.tar.gz" --owner 0 --group 0 --sort name "$name"
+rm -r "$name"
+sha256sum "$name.tar.gz" >"$name.tar.gz.sha256"
+echo "$PWD/$name.tar.gz"
