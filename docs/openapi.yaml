@@ -235,9 +235,14 @@ paths:
       parameters:
         - name: first_id
           in: query
-          description: Marks the body as an .npy file and gives its first id. Otherwise the body is an encoded row batch
+          description: Marks the body as an .npy file and gives its first id. Otherwise the body is JSON or an encoded row batch
           schema: {type: integer, minimum: 0}
-      requestBody: {required: true, content: {application/octet-stream: {}}}
+      requestBody:
+        required: true
+        content:
+          application/octet-stream: {}
+          application/json:
+            schema: {type: object, required: [upsert_rows], properties: {upsert_rows: {type: array, items: {type: object}}}}
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}

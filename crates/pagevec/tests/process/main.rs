@@ -1,8 +1,10 @@
 //! Tests that run the `pagevec` executable and talk to it over loopback.
 
 mod access;
+mod bulk;
 mod commands;
 mod deployment;
+mod erasure;
 mod invalid_input;
 mod lifecycle;
 mod limits;

@@ -1,0 +1,290 @@
+//! `pagevec import`, `pagevec export` and their routes against running nodes.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use pagevec_dataset::npy::encode_rows;
+use pagevec_store::{Profile, TestStore};
+use reqwest::Method;
+use serde_json::{Value as Json, json};
+use tokio::process::Command;
+
+use crate::support::{Api, Node, Reply, TIMEOUT, create_command, expect_failure, start_store, wait_until};
+
+const DIMENSION: usize = 8;
+const ROW_COUNT: usize = 2000;
+
+fn create_bulk_command(subcommand: &str, api: &Api, namespace: &str, location: impl AsRef<Path>) -> Command {
+    let mut command = create_command();
+    command.args([subcommand, "--url", &api.url, "--namespace", namespace]).arg(location.as_ref());
+    command.stdout(Stdio::piped()).stderr(Stdio::piped());
+    command
+}
+
+fn allow_bucket_access<'a>(command: &'a mut Command, store: &TestStore) -> &'a mut Command {
+    command
+        .args(["--endpoint", &store.endpoint()])
+        .envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")])
+}
+
+/// Runs a command that must succeed, and returns its stderr.
+async fn expect_success(command: &mut Command) -> String {
+    let output = tokio::time::timeout(TIMEOUT, command.output()).await.unwrap().unwrap();
+    let stderr = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.success(), "{stderr}");
+    stderr
+}
+
+async fn list_rows(api: &Api, namespace: &str) -> Json {
+    let body = json!({"rank_by": ["id", "asc"], "limit": 10_000, "include_attributes": true});
+    api.post_body(&format!("{namespace}/query"), body).await.expect_success()["rows"].take()
+}
+
+fn create_vectors() -> Vec<f32> {
+    (0..ROW_COUNT * DIMENSION).map(|index| (index * index % 1009 + 1) as f32).collect()
+}
+
+async fn assert_has_vectors(api: &Api, namespace: &str) {
+    let vectors = create_vectors();
+    let expected =
+        vectors.chunks(DIMENSION).enumerate().map(|(id, vector)| json!({"id": id, "vector": vector}));
+    assert!(list_rows(api, namespace).await == expected.collect::<Json>());
+}
+
+/// Starts an import of about 100 parts on a slow store, and returns it once some of them are stored.
+async fn start_slow_import(store: &TestStore, command: &mut Command) -> tokio::process::Child {
+    store.configure(|settings| settings.profile = Profile::Brief);
+    let initial_bytes = store.get_stats().total.write_bytes;
+    let child = command.args(["--part-size", "1600", "--concurrency", "1"]).spawn().unwrap();
+    wait_until("some parts are stored", async || {
+        store.get_stats().total.write_bytes > initial_bytes + 10_000
+    })
+    .await;
+    child
+}
+
+#[tokio::test]
+async fn export_then_import_keeps_rows_types_and_metric() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let api = &node.api;
+    let format_id = |number: u32| format!("00000000-0000-4000-8000-{number:012}");
+    let create_row = |number: u32| {
+        json!({
+            "id": format_id(number), "vector": [0.1, -0.0, 1e-40, number], "flag": number % 2 == 1, "delta": i64::MIN,
+            "score": 0.1 + f64::from(number), "size": u64::MAX, "body": "é".repeat(3000), "links": [format_id(7)],
+            "sent": (number > 1).then_some("1969-12-31T23:59:59.999Z"), "to": (number > 2).then(|| vec!["a"; number as usize % 3]),
+        })
+    };
+    let schema = json!({
+        "id": "uuid", "size": "uint", "sent": "datetime", "links": "[]uuid", "unused": "[]float",
+        "body": {"type": "string", "filterable": false},
+    });
+    let rows: Vec<_> = (0..50).map(create_row).collect();
+    api.post_body(
+        "source",
+        json!({"upsert_rows": rows, "schema": schema, "distance_metric": "euclidean_squared"}),
+    )
+    .await
+    .expect_success();
+    let get_metadata = async |namespace: &str| {
+        api.get_path(&format!("/v2/namespaces/{namespace}/metadata")).await.expect_success()
+    };
+    wait_until("the rows are indexed", async || {
+        get_metadata("source").await["index"]["status"] == "up-to-date"
+    })
+    .await;
+    let overwrite = json!({"id": format_id(4), "vector": [0, 0, 0, 0]});
+    api.post_body("source", json!({"upsert_rows": [overwrite, create_row(99)], "deletes": [format_id(5)]}))
+        .await
+        .expect_success();
+
+    let file_path = directory.path().join("rows.parquet");
+    for (namespace, location) in
+        [("from-file", file_path.to_str().unwrap()), ("from-bucket", "s3://pagevec/out/")]
+    {
+        expect_success(allow_bucket_access(
+            &mut create_bulk_command("export", api, "source", location),
+            &store,
+        ))
+        .await;
+        expect_success(allow_bucket_access(
+            &mut create_bulk_command("import", api, namespace, location),
+            &store,
+        ))
+        .await;
+        assert_eq!(list_rows(api, namespace).await.to_string(), list_rows(api, "source").await.to_string());
+        let (actual, expected) = (get_metadata(namespace).await, get_metadata("source").await);
+        assert_eq!(
+            (&actual["schema"], &actual["distance_metric"]),
+            (&expected["schema"], &expected["distance_metric"])
+        );
+    }
+    let mut repeated_export = create_bulk_command("export", api, "source", "s3://pagevec/out");
+    assert!(expect_failure(allow_bucket_access(&mut repeated_export, &store)).await.contains("not empty"));
+
+    api.post_body("source", json!({"delete_by_filter": ["id", "NotEq", null]})).await.expect_success();
+    expect_success(&mut create_bulk_command("export", api, "source", &file_path)).await;
+    expect_success(&mut create_bulk_command("import", api, "empty", &file_path)).await;
+    assert_eq!(list_rows(api, "empty").await, json!([]));
+    assert_eq!(get_metadata("empty").await["schema"], get_metadata("source").await["schema"]);
+}
+
+#[tokio::test]
+async fn imports_an_object_only_with_explicit_credentials() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    for key in ["rows.npy", "in/rows.npx", "in/rows.npy", "in/rows.npy.bak"] {
+        let body = if key.ends_with(".npy") { encode_rows(&create_vectors(), DIMENSION) } else { vec![0] };
+        Reply::receive(node.api.http.put(format!("{}/pagevec/{key}", store.endpoint())).body(body))
+            .await
+            .expect_success();
+    }
+    for (namespace, url) in [("a", "s3://pagevec/rows.npy"), ("b", "s3://pagevec/in/rows.npy")] {
+        expect_success(allow_bucket_access(
+            &mut create_bulk_command("import", &node.api, namespace, url),
+            &store,
+        ))
+        .await;
+        assert_has_vectors(&node.api, namespace).await;
+    }
+    let mut command = create_bulk_command("import", &node.api, "c", "s3://pagevec/in/absent.npy");
+    assert!(expect_failure(allow_bucket_access(&mut command, &store)).await.contains("no such object"));
+    assert!(expect_failure(command.env_clear()).await.contains("AWS_ACCESS_KEY_ID"));
+}
+
+#[tokio::test]
+async fn a_bad_last_row_publishes_nothing() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let (path, mut vectors) = (directory.path().join("rows.npy"), create_vectors());
+    vectors[ROW_COUNT * DIMENSION - 1] = f32::INFINITY;
+    std::fs::write(&path, encode_rows(&vectors, DIMENSION)).unwrap();
+    let message = expect_failure(
+        create_bulk_command("import", &node.api, "docs", &path).args(["--part-size", "16000"]),
+    )
+    .await;
+    assert!(
+        message.contains("rows.npy") && message.contains("row 1999") && message.contains("infinite"),
+        "{message}"
+    );
+    assert_eq!(node.api.count_rows("docs").await.status, 404);
+    assert_eq!(node.api.get_path("/v1/namespaces").await.expect_success()["namespaces"], json!([]));
+}
+
+#[tokio::test]
+async fn an_import_resumes_after_the_client_and_the_node_are_killed() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let mut node = Node::start(&store, &[]).await;
+    let path = directory.path().join("rows.npy");
+    std::fs::write(&path, encode_rows(&create_vectors(), DIMENSION)).unwrap();
+    start_slow_import(&store, &mut create_bulk_command("import", &node.api, "docs", &path))
+        .await
+        .kill()
+        .await
+        .unwrap();
+    node.child.kill().await.unwrap();
+    store.configure(|settings| settings.profile = Profile::Instant);
+
+    let node = Node::start(&store, &[]).await;
+    assert_eq!(node.api.count_rows("docs").await.status, 404);
+    let stderr =
+        expect_success(create_bulk_command("import", &node.api, "docs", &path).args(["--part-size", "1600"]))
+            .await;
+    assert!(stderr.contains("parts are already uploaded"), "{stderr}");
+    assert_has_vectors(&node.api, "docs").await;
+}
+
+#[tokio::test]
+async fn an_import_continues_on_another_node_when_its_node_is_killed() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (survivor, mut victim) = (Node::start(&store, &[]).await, Node::start(&store, &[]).await);
+    let path = directory.path().join("rows.npy");
+    std::fs::write(&path, encode_rows(&create_vectors(), DIMENSION)).unwrap();
+    let import =
+        start_slow_import(&store, &mut create_bulk_command("import", &victim.api, "docs", &path)).await;
+    victim.child.kill().await.unwrap();
+    store.configure(|settings| settings.profile = Profile::Instant);
+    let output = tokio::time::timeout(TIMEOUT, import.wait_with_output()).await.unwrap().unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert_has_vectors(&survivor.api, "docs").await;
+}
+
+#[tokio::test]
+async fn a_resumed_export_still_writes_its_original_version() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &["--flush-interval", "1h"]).await;
+    // Each write is a log object, and so a part. Ten parts make two files.
+    for id in 0..10 {
+        node.api.upsert_row("docs", id).await.expect_success();
+    }
+    let expected = list_rows(&node.api, "docs").await;
+    let export = Reply::receive(node.api.create_request(Method::POST, "/v1/namespaces/docs/exports"))
+        .await
+        .expect_success();
+    let format_name = |number| format!("docs-{}-00000{number}-of-000002.parquet", export["export_id"]);
+    std::fs::write(directory.path().join(format_name(1)), "written before the crash").unwrap();
+    node.api.post_body("docs", json!({"delete_by_filter": ["id", "Gte", 0]})).await.expect_success();
+
+    let stderr =
+        expect_success(&mut create_bulk_command("export", &node.api, "docs", directory.path())).await;
+    assert!(stderr.contains("1 of 2 files"), "{stderr}");
+    assert_eq!(std::fs::read(directory.path().join(format_name(1))).unwrap(), b"written before the crash");
+    expect_success(&mut create_bulk_command(
+        "import",
+        &node.api,
+        "copy",
+        directory.path().join(format_name(2)),
+    ))
+    .await;
+    assert_eq!(list_rows(&node.api, "copy").await, json!(expected.as_array().unwrap()[8..]));
+}
+
+#[tokio::test]
+async fn parts_arrive_in_any_order_and_the_later_part_wins() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    let send = async |method, suffix: &str, body: Vec<u8>| {
+        Reply::receive(
+            node.api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}")).body(body),
+        )
+        .await
+    };
+    let import_id = send(Method::POST, "", "{}".into()).await.expect_success()["import_id"].take();
+    let put_part =
+        async |suffix: &str, body| send(Method::PUT, &format!("/{import_id}/parts/{suffix}"), body).await;
+    let commit =
+        async || send(Method::POST, &format!("/{import_id}/commit"), r#"{"part_count": 2}"#.into()).await;
+    let (json_part, npy_part) =
+        (r#"{"upsert_rows": [{"id": 8, "vector": [9, 9], "a": 1}]}"#, encode_rows(&[1.0, 2.0, 3.0, 4.0], 2));
+
+    put_part("1", json_part.into()).await.expect_success();
+    put_part("1", json_part.into()).await.expect_success();
+    commit().await.expect_error(400, "invalid_input", "part 0 is missing");
+    put_part("0", npy_part.clone()).await.expect_error(400, "invalid_input", "first_id");
+    put_part("x", npy_part.clone()).await.expect_error(400, "invalid_input", "part_index");
+    put_part(&format!("0?first_id={}", u64::MAX), npy_part.clone()).await.expect_error(
+        400,
+        "invalid_input",
+        "overflow",
+    );
+    put_part("0?first_id=7", npy_part[..npy_part.len() - 1].to_vec()).await.expect_error(
+        400,
+        "invalid_input",
+        "truncated",
+    );
+    put_part("0?first_id=7", encode_rows(&[1.0], 1)).await.expect_error(400, "invalid_input", "dimension");
+    put_part("0?first_id=7", npy_part).await.expect_success();
+    let end_export =
+        node.api.create_request(Method::DELETE, &format!("/v1/namespaces/docs/exports/{import_id}"));
+    assert_eq!(Reply::receive(end_export).await.status, 404);
+    commit().await.expect_success();
+    wait_until("the import is done", async || {
+        send(Method::GET, &format!("/{import_id}"), Vec::new()).await.body["state"] == "done"
+    })
+    .await;
+    assert_eq!(
+        list_rows(&node.api, "docs").await,
+        json!([{"id": 7, "vector": [1.0, 2.0]}, {"id": 8, "vector": [9.0, 9.0], "a": 1}])
+    );
+}

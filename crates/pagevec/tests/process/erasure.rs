@@ -1,0 +1,95 @@
+//! Searches the store's files for the bytes of deleted rows.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::path::Path;
+
+use pagevec_store::{StoreOptions, TestStore};
+use rand::prelude::*;
+use rustc_hash::FxHashMap;
+use serde_json::{Value as Json, json};
+
+use crate::support::{Node, create_command, wait_until};
+
+const MARKER_BYTES: usize = 12;
+const DIMENSION: usize = 16;
+
+fn create_vector(number: u32) -> Vec<f32> {
+    let mut random = StdRng::seed_from_u64(number.into());
+    (0..DIMENSION).map(|_| random.random_range(-1.0..1.0)).collect()
+}
+
+fn format_id(number: u32) -> String {
+    format!("id-{number:09}")
+}
+
+fn create_row(number: u32) -> Json {
+    json!({"id": format_id(number), "vector": create_vector(number), "secret": format!("pw-{number:09}")})
+}
+
+/// Returns the rows among `numbers` whose vector, attribute or id occurs in any file, with the kind of occurrence.
+fn find_stored_rows(directory: &Path, numbers: impl Iterator<Item = u32>) -> BTreeSet<(u32, &'static str)> {
+    let mut markers = FxHashMap::default();
+    for number in numbers {
+        let vector_bytes = bytemuck::cast_slice(&create_vector(number))[..MARKER_BYTES].to_vec();
+        markers.insert(vector_bytes, (number, "vector"));
+        markers.insert(format!("pw-{number:09}").into_bytes(), (number, "attribute"));
+        markers.insert(format_id(number).into_bytes(), (number, "id"));
+    }
+    let mut found = BTreeSet::new();
+    // Garbage collection deletes files during the walk.
+    for entry in walkdir::WalkDir::new(directory).into_iter().flatten() {
+        let bytes = std::fs::read(entry.path()).unwrap_or_default();
+        found.extend(bytes.windows(MARKER_BYTES).filter_map(|window| markers.get(window)));
+    }
+    found
+}
+
+#[tokio::test]
+async fn deleted_and_overwritten_rows_leave_the_bucket() {
+    let (store_directory, input_directory) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let options =
+        StoreOptions { data_directory: Some(store_directory.path().into()), ..StoreOptions::default() };
+    let store = TestStore::start(options).unwrap();
+    let node = Node::start(&store, &["--erasure-deadline", "4s", "--gc-grace", "500ms"]).await;
+    let write = async |body: Json| node.api.post_body("docs", body).await.expect_success();
+    let create_rows = |numbers: Range<u32>| numbers.map(create_row).collect::<Vec<_>>();
+    let is_settled =
+        async || node.api.get_path("/v2/namespaces/docs/metadata").await.body["is_settled"] == true;
+
+    let path = input_directory.path().join("rows.jsonl");
+    std::fs::write(&path, create_rows(0..3000).iter().map(|row| format!("{row}\n")).collect::<String>())
+        .unwrap();
+    let mut import = create_command();
+    import
+        .args(["import", "--url", &node.api.url, "--namespace", "docs", "--metric", "euclidean_squared"])
+        .arg(&path);
+    assert!(import.output().await.unwrap().status.success());
+    write(json!({"upsert_rows": create_rows(3000..3200)})).await;
+    wait_until("the rows are indexed", is_settled).await;
+    write(json!({"upsert_rows": create_rows(3200..3300)})).await;
+    assert_eq!(find_stored_rows(store_directory.path(), 0..3300).len(), 3 * 3300);
+
+    // Too few rows are deleted to trigger compaction by themselves, so only the deadline can remove them.
+    let deleted: BTreeSet<u32> = (0..3300).step_by(20).collect();
+    let (by_filter, by_id): (Vec<u32>, Vec<u32>) = deleted.iter().partition(|&number| number % 40 == 0);
+    let secrets: Vec<_> = by_filter.iter().map(|&number| create_row(number)["secret"].take()).collect();
+    let ids: Vec<_> = by_id.into_iter().map(format_id).collect();
+    let overwrite = json!({"id": format_id(1), "vector": create_vector(5000)});
+    write(json!({"delete_by_filter": ["secret", "In", secrets], "deletes": ids, "upsert_rows": [overwrite]}))
+        .await;
+    wait_until("the bytes have left the bucket", async || {
+        find_stored_rows(store_directory.path(), deleted.iter().copied().chain([1]))
+            == BTreeSet::from([(1, "id")])
+    })
+    .await;
+    let kept = (2..3300).filter(|number| !deleted.contains(number));
+    assert_eq!(find_stored_rows(store_directory.path(), kept.clone()).len(), 3 * kept.count());
+
+    let request = node.api.create_request(reqwest::Method::DELETE, "/v2/namespaces/docs");
+    assert!(request.send().await.unwrap().status().is_success());
+    wait_until("the namespace has left the bucket", async || {
+        find_stored_rows(store_directory.path(), 0..3300).is_empty()
+    })
+    .await;
+}
