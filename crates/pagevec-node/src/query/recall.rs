@@ -85,7 +85,8 @@ impl Node {
             let filter = Some(!Filter::id_in(rows.iter().map(|(id, _)| id.clone()).collect()));
             let limit = sample_count - rows.len();
             let request = LookupRequest { filter, limit, include_vector: true, ..LookupRequest::default() };
-            let found = self.lookup_rows(namespace, snapshot, &request).await?.rows;
+            let reads = ReadSet::new(self.open_artifacts(namespace, Priority::Query));
+            let found = self.lookup_rows(namespace, snapshot, &request, &reads).await?.rows;
             rows.extend(found.into_iter().filter_map(|row| Some((row.id, row.vector?))));
         }
         Ok(rows.into_iter().map(|(id, vector)| (Some(id), vector)).collect())

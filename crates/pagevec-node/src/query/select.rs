@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::future::{join, try_join_all};
 use pagevec_index::{
     Extent, Filter, RowBatch, SelectMatch, SelectMode, SelectQuery, SelectReply, decode_rows, execute_select,
 };
@@ -20,11 +20,27 @@ const MAX_MERGED_BYTES: u64 = 2 << 20;
 
 impl Node {
     /// Returns the first matching rows in id order.
+    ///
+    /// Like a search, it starts on the version that the node holds, so that reading the records overlaps
+    /// confirming the head. On a version with other content it is repeated once, and reuses the reads.
     pub async fn lookup(self: &Arc<Self>, name: &str, request: LookupRequest) -> Result<LookupOutcome> {
         let namespace = self.namespaces.open(name)?;
         self.run_read(|| async {
-            let snapshot = self.confirm_snapshot(&namespace).await?;
-            self.lookup_rows(&namespace, &snapshot, &request).await
+            let reads = ReadSet::new(self.open_artifacts(&namespace, Priority::Query));
+            let speculate = async {
+                let known = namespace
+                    .get_snapshot()
+                    .filter(|_| request.include_vector || request.include_attributes)?;
+                Some((self.lookup_rows(&namespace, &known, &request, &reads).await, known))
+            };
+            let (confirmed, speculation) = join(self.confirm_snapshot(&namespace), speculate).await;
+            let confirmed = confirmed?;
+            match speculation {
+                Some((outcome, known)) if confirmed.head.has_same_content(&known.head) => {
+                    Ok(LookupOutcome { version: confirmed.head.version, ..outcome? })
+                }
+                _ => self.lookup_rows(&namespace, &confirmed, &request, &reads).await,
+            }
         })
         .await
     }
@@ -45,13 +61,13 @@ impl Node {
         namespace: &Namespace,
         snapshot: &Snapshot,
         request: &LookupRequest,
+        reads: &ReadSet,
     ) -> Result<LookupOutcome> {
         let mode = SelectMode::FirstById { limit: request.limit, descending: request.descending };
         let matches = self.select_rows(namespace, snapshot, request.filter.clone(), mode).await?.matches;
-        let reads = ReadSet::new(self.open_artifacts(namespace, Priority::Query));
         let needs_records = (request.include_vector || request.include_attributes) && !matches.is_empty();
         let rows = if needs_records {
-            let mut batch = read_matches(&reads, &matches, snapshot.get_schema().dimension).await?;
+            let mut batch = read_matches(reads, &matches, snapshot.get_schema().dimension).await?;
             let attributes = std::mem::take(&mut batch.attributes);
             let rows = matches.into_iter().zip(attributes).enumerate().map(|(index, (found, attributes))| {
                 FoundRow {
@@ -67,7 +83,7 @@ impl Node {
                 .map(|found| FoundRow { id: found.id, vector: None, attributes: None })
                 .collect()
         };
-        let statistics = collect_statistics(snapshot, &reads, needs_records.into(), 0);
+        let statistics = collect_statistics(snapshot, reads, needs_records.into(), 0);
         Ok(LookupOutcome { version: snapshot.head.version, rows, statistics })
     }
 
@@ -96,8 +112,16 @@ impl Node {
             .environment
             .compute(move || {
                 let log_reply = execute_select(&log_query, &log_segments);
-                let is_unmasked = !Filter::id_in(log.masked_ids());
-                (log_reply, Filter::And(log_query.filter.into_iter().chain([is_unmasked]).collect()))
+                let run_filter = match log_query.filter {
+                    // A lookup by id then need not send every id of the log to every owner.
+                    Some(Filter::IdIn(set)) => {
+                        Filter::id_in(set.ids().iter().filter(|id| !log.masks(id)).cloned().collect())
+                    }
+                    filter => {
+                        Filter::And(filter.into_iter().chain([!Filter::id_in(log.masked_ids())]).collect())
+                    }
+                };
+                (log_reply, run_filter)
             })
             .await;
         let run_query = SelectQuery { filter: Some(run_filter), mode };

@@ -102,8 +102,10 @@ impl Control {
             Self::CommitImport { job_id, part_count } => {
                 let import = find_uploading_import(head, *job_id)?;
                 import.commit = Some(ImportCommit { part_count: *part_count, version });
-                let message = format!("import {job_id} has no rows from which to take the dimension");
-                let schema = import.schema.clone().ok_or(Error::new(ErrorCode::InvalidInput, message))?;
+                // Without parts, nothing has applied the declaration yet.
+                let mut declaration =
+                    WriteRequest { schema: import.declaration.clone(), ..Default::default() };
+                let schema = declaration.conform(import.schema.as_ref())?;
                 adopt_schema(head, merge_schemas(head.schema.as_ref(), &schema)?, now_ms);
                 head.jobs.iter_mut().filter(|job| job.id == *job_id).for_each(|job| job.expires_at_ms = None);
             }
