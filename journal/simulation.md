@@ -1,0 +1,61 @@
+# Seeded simulation
+
+## Problem
+
+The protocol's failures need exact interleavings: a swap that lands after its retry, a leader that resumes after its job was
+revoked, a collector that lists between an upload and its commit. Tests on real processes reach those rarely and cannot repeat them.
+
+## Decisions
+
+**One paused-clock runtime.** The alternatives, not built, were a runtime per node stepped in lockstep, which pays for every
+idle millisecond, and madsim, which needs patched dependencies. With one runtime, idle time is free: a seed covers about 100
+virtual seconds in 67 ms of CPU time. The profile is flat (allocation 12%, timers 9%, no function above 8%), so it was not tuned. A
+seed makes about 2,600 store requests, of which 29% are the collector's listings of 32 prefixes.
+
+**Pauses stop tasks, not I/O.** Holding back a node's requests leaves its timers running, so it would time out and give up instead
+of resuming with stale state. `Environment::bind_task` stops polling the node's tasks instead. A store request runs in a task of its
+own, so it still takes effect after its sender is killed.
+
+**The model watches the bucket.** A black-box history checker must search over the outcomes of unknown writes. Here each write
+also deletes a unique id that no row has, and the model reads those markers from each committed log object. It takes nothing else
+from the stored rows. So a double commit fails at the swap that causes it, and every read has exactly one expected answer.
+
+**Half of the faults follow a request.** The victim is the sender of the next swap, upload, listing or delete.
+
+**Replay.** `tokio::sync::watch` picks a random one of eight wait lists for each waiter, and a stable build cannot seed that generator.
+This was found in its source before the first run, and the three channels with several waiters were replaced.
+
+## Planted bugs
+
+Each bug was enabled alone, over the seeds 0 to 299. These counts predate the permanent-loss fault and the check of backlog refusals.
+
+| Bug | Failing seeds | First violation |
+|---|---|---|
+| A retried request does not find its receipt | 134 | A write committed twice |
+| A dropped receipt counts as "not committed" | 12 | A write committed twice |
+| 1% of the reads skip the confirmation of the head | 78 | A read began at version 64 and reported 63 |
+| A read joins a head read that has already begun | 17 | A read began at version 35 and reported 33 |
+| Compaction ignores deletes that were indexed while it ran | 124 | Count 6, expected 3 |
+| A revoked leader may publish | 16 | A deleted row was returned |
+| The collector deletes log objects that can still be committed | 4 | A head references a missing object |
+| A swap with an unknown outcome is reported as failed | 1 | A refused write was committed |
+| An export pins only its own object | 90 | An export met a missing object |
+| A flush drops one log entry too many | 184 | A stale row was returned |
+| The collector does not spare tasks that start during its pass | 1 | A head references a collected artifact |
+| A committer refuses a request on its cached head | **0** | None |
+
+The last bug was missed, because the model accepted any backlog refusal and the other refusals are rare. The model now checks
+backlog refusals, and a scenario covers a stale "namespace not found". PLANTED12
+
+Two bugs were caught by one seed in 300, so the seeds of `cargo test` are a smoke test. Run thousands after a protocol change.
+
+## Real bugs
+
+| Found by | Bug |
+|---|---|
+| The first 40 seeds | The recall gate dropped the scan tasks of old runs, and the search rejected the incomplete replies. No flush after the first could be published |
+| Review, then a scenario | A swap that landed after its sender had restarted, and after the indexers had looked for work, was not indexed until the next write. A head read that finds unattended work now notifies an indexer |
+| Review | Import parts are conditional PUTs at the head priority. Two of 64 MB filled its in-flight budget, and blocked head reads and heartbeats |
+
+One limit is accepted: an upload that lands after the last collection stays until the namespace's next write. Finding it would
+take periodic listings of idle namespaces.
