@@ -2,6 +2,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use pagevec_storage::Priority;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -237,4 +238,18 @@ async fn tcp_carries_small_and_large_messages_concurrently() {
         assert_eq!(caller.call(peer, request, 100 * TIMEOUT).await.unwrap(), payload);
     });
     futures::future::join_all(calls).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_store_outage_expires_nobody() {
+    let bucket = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+    let fixture = Fixture { store: Store::new(bucket.clone(), Environment::simulated(1)), ..Fixture::new() };
+    let nodes = fixture.start_nodes(5).await;
+    let members = nodes[0].members();
+    // Listings still succeed, and show no new heartbeat.
+    for put_delay in [Duration::from_secs(3600), Duration::ZERO] {
+        bucket.config_mut(|config| config.wait_put_per_call = put_delay);
+        let change = tokio::time::timeout(4 * EXPIRY_DELAY, nodes[0].wait_for_membership_change(&members));
+        assert!(change.await.is_err(), "{:?}", nodes[0].members());
+    }
 }

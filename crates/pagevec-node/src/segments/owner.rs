@@ -14,6 +14,8 @@ use crate::error::Result;
 
 /// The batches of long operations that a node loads or executes at once.
 pub const CONCURRENT_BATCH_COUNT: usize = 4;
+/// A wider stage, as under a selective filter, would keep an I/O thread from other queries and pings.
+const MAX_INLINE_TASK_COUNT: usize = 32;
 /// A long operation on resident segments of at most this size in all is as short as a walk.
 const MAX_INLINE_BYTES: u64 = 1 << 20;
 /// Bounds how long a batch occupies a compute thread.
@@ -57,9 +59,11 @@ impl Segments {
         if context.operation.is_long() && (segment_bytes > MAX_INLINE_BYTES || reply.has_loaded) {
             reply.outputs = self.execute_in_batches(&context, accepted).await?;
         } else if !accepted.is_empty() {
-            // A short scan takes less time than a handoff to another thread and back.
             let inputs = self.load_inputs(&context, accepted, Priority::Query).await?;
-            reply.outputs.push(context.operation.execute(inputs)?);
+            let is_short = inputs.len() <= MAX_INLINE_TASK_COUNT;
+            let execute = move || context.operation.execute(inputs);
+            // A short scan takes less time than a handoff to another thread and back.
+            reply.outputs.push(if is_short { execute() } else { self.environment.compute(execute).await }?);
         }
         Ok(reply)
     }

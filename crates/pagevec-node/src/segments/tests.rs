@@ -296,3 +296,32 @@ async fn a_collected_run_is_an_explicit_error() {
     let error = nodes[0].search(0, Strategy::LookAhead).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::VersionRetired, "{error}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_an_uneven_congestion_adds_replicas() {
+    for (congested_count, expects_replicas) in [(4, false), (1, true)] {
+        let nodes = Fixture::new(1.0, 1).await.start_warm_nodes(4).await;
+        let (expected, _) = nodes[0].run_searches().await;
+        let fleet = nodes[0].segments.fleets.lock().serving.clone();
+        let report_congestion = async {
+            loop {
+                for owner in &fleet.owners[..congested_count] {
+                    owner.observations.lock().latency.record(Duration::from_millis(100), Instant::now());
+                }
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        let search = async {
+            sleep(Duration::from_millis(100)).await;
+            for _ in 0..5 {
+                nodes[0].assert_warm_searches(&expected).await;
+            }
+        };
+        tokio::select! {
+            () = report_congestion => {}
+            () = search => {}
+        }
+        let extra_bytes: u64 = nodes.iter().map(|node| node.get_cached_bytes(Retention::Transient)).sum();
+        assert_eq!(extra_bytes > 0, expects_replicas);
+    }
+}
