@@ -15,8 +15,8 @@ use crate::{Query, Report, Simulation, StoreFaults, Topology, Write};
 
 const NAMES: [&str; 2] = ["first", "second"];
 const CLIENT_COUNT: usize = 4;
-/// Longer than any request in flight can take to have its effect.
-const DRAIN_DURATION: Duration = Duration::from_secs(35);
+/// Covers requests in flight, the expiry of a lost node, and the indexers' delayed search for late swaps.
+const DRAIN_DURATION: Duration = Duration::from_secs(70);
 const IDLE_DURATION: Duration = Duration::from_secs(30);
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.

@@ -5,6 +5,7 @@
 //! chooses who tries: registering the job revokes any other leader.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -33,6 +34,9 @@ const TAKEOVER_FAILURE_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the error that a jump of the wall clock causes in a sleep.
 const MAX_SLEEP: Duration = Duration::from_secs(600);
+/// A swap with an unknown outcome is looked for once more after this delay. If it lands even later, the next
+/// request to its namespace finds it.
+const LATE_SWAP_DELAY: Duration = Duration::from_secs(30);
 const SCAN_CONCURRENCY: usize = 32;
 
 /// The per-namespace state of notifications, on the sending and on the receiving side.
@@ -72,6 +76,15 @@ impl Node {
         if namespace.maintenance.is_notification_owed.lock().replace(true).is_none() {
             self.cluster.spawn(self.clone().send_notifications(namespace.clone()));
         }
+    }
+
+    /// Notifies an indexer once a swap with an unknown outcome has had time to land.
+    pub(crate) fn notify_indexer_of_late_swap(self: &Arc<Self>, namespace: &Arc<Namespace>) {
+        let (node, namespace) = (self.clone(), namespace.clone());
+        self.cluster.spawn(async move {
+            sleep(LATE_SWAP_DELAY).await;
+            node.notify_indexer(&namespace);
+        });
     }
 
     async fn send_notifications(self: Arc<Self>, namespace: Arc<Namespace>) {
@@ -164,23 +177,35 @@ impl Node {
         Ok(Some(0))
     }
 
-    /// Scans the heads at startup, and again whenever a member disappears.
+    /// Scans the heads at startup and whenever a member disappears, and again for the swaps that were in flight.
     pub(crate) async fn watch_for_orphaned_namespaces(self: Arc<Self>) {
+        loop {
+            let known = self.cluster.members();
+            let mut departure = pin!(self.wait_for_departure(known));
+            self.scan_heads_until_success().await;
+            if timeout(LATE_SWAP_DELAY, &mut departure).await.is_err() {
+                self.scan_heads_until_success().await;
+                departure.await;
+            }
+        }
+    }
+
+    async fn wait_for_departure(&self, mut known: Arc<Vec<Member>>) {
         let list_ids = |members: &[Member]| members.iter().map(|member| member.id).collect::<BTreeSet<_>>();
         loop {
-            let mut known = self.cluster.members();
-            while let Err(error) = self.scan_heads().await {
-                tracing::warn!(%error, "cannot scan the namespaces for work");
-                sleep(self.environment.add_jitter(RETRY_DELAY)).await;
+            self.cluster.wait_for_membership_change(&known).await;
+            let members = self.cluster.members();
+            if !list_ids(&known).is_subset(&list_ids(&members)) {
+                return;
             }
-            loop {
-                self.cluster.wait_for_membership_change(&known).await;
-                let members = self.cluster.members();
-                if !list_ids(&known).is_subset(&list_ids(&members)) {
-                    break;
-                }
-                known = members;
-            }
+            known = members;
+        }
+    }
+
+    async fn scan_heads_until_success(self: &Arc<Self>) {
+        while let Err(error) = self.scan_heads().await {
+            tracing::warn!(%error, "cannot scan the namespaces for work");
+            sleep(self.environment.add_jitter(RETRY_DELAY)).await;
         }
     }
 
@@ -191,13 +216,11 @@ impl Node {
             self.cluster.rank(name, Role::Indexer).iter().take(2).any(|member| self.cluster.is_local(member))
         });
         let check_head = |name: String| async move {
-            if StoredHead::read(&self.store, &name, Priority::Background)
-                .await?
-                .head
-                .maintenance_due_ms
-                .is_some()
-            {
-                self.wake_supervisor(&name)?;
+            match StoredHead::read(&self.store, &name, Priority::Background).await {
+                Ok(stored) if stored.head.maintenance_due_ms.is_none() => {}
+                Err(error) if !error.is_corrupt() => return Err(error.into()),
+                // The supervisor retries a corrupt head, which must not keep the scan from the other namespaces.
+                _ => self.wake_supervisor(&name)?,
             }
             Ok::<_, Error>(())
         };

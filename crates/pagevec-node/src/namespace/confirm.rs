@@ -77,23 +77,23 @@ impl Node {
     async fn join_head_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
         let create_read = || {
             let (node, namespace) = (self.clone(), namespace.clone());
-            async move {
-                let head = node.read_stored_head(&namespace).await?.head.clone();
-                // A swap can land after its sender has stopped and the indexers have looked for work.
-                if head.maintenance_due_ms == Some(0) && head.find_maintenance_job().is_none() {
-                    node.notify_indexer(&namespace);
-                }
-                Ok(head)
-            }
+            async move { Ok(node.read_stored_head(&namespace).await?.head.clone()) }
         };
         namespace.store_reads.join(&self.cluster, STORE_READ_INTERVAL, create_read).await
     }
 
     /// Reads the head object from the store.
-    pub(crate) async fn read_stored_head(&self, namespace: &Namespace) -> Result<Arc<StoredHead>> {
+    pub(crate) async fn read_stored_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+    ) -> Result<Arc<StoredHead>> {
         metrics::counter!("pagevec_head_reads_total").increment(1);
-        Ok(namespace
-            .observe_stored_head(StoredHead::read(&self.store, &namespace.name, Priority::Head).await?))
+        let stored = StoredHead::read(&self.store, &namespace.name, Priority::Head).await?;
+        // A swap with an unknown outcome can land after the indexers have looked for work.
+        if stored.head.maintenance_due_ms == Some(0) && stored.head.find_maintenance_job().is_none() {
+            self.notify_indexer(namespace);
+        }
+        Ok(namespace.observe_stored_head(stored))
     }
 }
 

@@ -37,7 +37,7 @@ const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy)]
 enum Page {
     Segment(SegmentPage),
-    Deletes(ArtifactId),
+    Deletes { artifact_id: ArtifactId, max_bytes: u64 },
 }
 
 type Share = BTreeMap<PageKey, (Page, Retention)>;
@@ -164,9 +164,13 @@ impl Segments {
             let retention = if rank == 0 { Retention::Primary } else { Retention::Secondary };
             let page = Page::Segment(run_set.get_segment(address).into());
             share.insert(run_set.get_page_key(address), (page, retention));
-            if let Some(artifact_id) = run_set.get_runs()[address.run_index].deletes.stored {
+            let run = &run_set.get_runs()[address.run_index];
+            if let Some(artifact_id) = run.deletes.stored {
+                // A bitmap takes at most 2 bytes per position and 8 per container of 65,536 positions.
+                let max_bytes =
+                    2 * u64::from(run.deletes.count) + 8 * u64::from((run.info.row_count >> 16) + 2);
                 let key = run_set.namespace.get_deletes_key(artifact_id);
-                share.insert(key, (Page::Deletes(artifact_id), Retention::Primary));
+                share.insert(key, (Page::Deletes { artifact_id, max_bytes }, Retention::Primary));
             }
         }
         share
@@ -252,7 +256,8 @@ impl Segments {
     ) -> Result<()> {
         let page = match page {
             Page::Segment(page) => page,
-            Page::Deletes(artifact_id) => {
+            Page::Deletes { max_bytes, .. } if !self.has_room(max_bytes, retention) => return Ok(()),
+            Page::Deletes { artifact_id, .. } => {
                 return self
                     .loader
                     .load_deletes(namespace, artifact_id, retention, Priority::Warming)

@@ -215,6 +215,7 @@ impl Node {
             let outcome = base.swap(&self.store, &namespace.name, head, receipts).await;
             if outcome.is_err() {
                 group.iter_mut().for_each(|pending| pending.undecided_version = Some(version));
+                self.notify_indexer_of_late_swap(namespace);
             }
             metrics::counter!("pagevec_head_swaps_total").increment(1);
             // Whatever the reply says, the swap may have been applied.

@@ -74,15 +74,19 @@ fn lookup_reads_ids_and_rows_from_one_version() {
         let reader = choose_other_query_node(find_committer(&simulation).await);
         index_rows(&simulation, 0, 0..40).await;
         simulation.assert_readable(NAME).await;
-        let read = simulation
-            .intercept(move |node, access, key| node == reader && access == Access::Get && is_data_key(key));
+        // The second interception stops the hedge of the read.
+        let reads = [(); 2].map(|()| {
+            simulation.intercept(move |node, access, key| {
+                node == reader && access == Access::Get && is_data_key(key)
+            })
+        });
         let overwrite_rows = async {
-            let _read = read.await;
-            simulation.pause_node(reader);
+            let _reads = futures::future::join_all(reads).await;
+            // The lookup confirms its version while it reads.
+            sleep(Duration::from_millis(200)).await;
             let mut write = simulation.generate_upserts(SHAPE, 5..10);
             write.deletes.extend(0..5);
             simulation.write(choose_other_query_node(reader), NAME, SHAPE, write).await.unwrap();
-            simulation.resume_node(reader);
         };
         let (ids, ()) = join!(simulation.look_up(reader, NAME, None, 10), overwrite_rows);
         assert_eq!(ids.unwrap(), Vec::from_iter(0..10));

@@ -205,17 +205,23 @@ fn write_is_indexed_although_its_committer_is_lost_before_it_notifies_an_indexer
 }
 
 #[test]
-fn swap_that_lands_after_the_indexers_have_scanned_is_indexed_after_a_read() {
+fn swap_that_lands_after_the_indexers_have_scanned_is_indexed() {
     run_scenario(Topology::default(), async |simulation| {
         let committer = find_committer(&simulation).await;
-        simulation.wait_until_settled(NAME).await;
-        let swap = simulation.intercept(|_, access, _| access == Access::Swap);
-        let write = simulation.write(committer, NAME, SHAPE, simulation.generate_upserts(SHAPE, [1]));
-        let (_, swap) = join!(write, swap.inspect(|swap| simulation.restart_node(swap.node)));
-        sleep(Duration::from_secs(10)).await;
-        swap.resume();
-        sleep(Duration::from_secs(1)).await;
-        assert_eq!(simulation.count_rows(0, NAME, None).await, Ok(2));
+        // The second scan finds the first swap. Only a request finds the second one.
+        for (id, delay_seconds) in [(1, 10), (2, 100)] {
+            simulation.wait_until_settled(NAME).await;
+            let swap = simulation.intercept(|_, access, _| access == Access::Swap);
+            let write = simulation.write(committer, NAME, SHAPE, simulation.generate_upserts(SHAPE, [id]));
+            let (_, swap) = join!(write, swap.inspect(|swap| simulation.restart_node(swap.node)));
+            sleep(Duration::from_secs(delay_seconds)).await;
+            swap.resume();
+            sleep(Duration::from_secs(1)).await;
+            assert_eq!(simulation.get_head(NAME).log.len(), 1);
+            if delay_seconds > 30 {
+                assert_eq!(simulation.count_rows(0, NAME, None).await, Ok(3));
+            }
+        }
         simulation.wait_until_settled(NAME).await;
     });
 }
