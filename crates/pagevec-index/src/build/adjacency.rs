@@ -196,3 +196,10 @@ pub(super) fn invert_permutation(permutation: &[u32]) -> Vec<u32> {
     permutation.iter().zip(0..).for_each(|(&value, index)| indexes[value as usize] = index);
     indexes
 }
+
+/// Returns how often each value in `0..label_count` occurs in `labels`.
+pub(super) fn count_labels(labels: &[u32], label_count: usize) -> Vec<usize> {
+    let mut counts = vec![0; label_count];
+    labels.iter().for_each(|&label| counts[label as usize] += 1);
+    counts
+}

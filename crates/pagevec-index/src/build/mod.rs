@@ -114,6 +114,9 @@ pub fn build_layout(vectors: &[f32], dimension: usize, metric: Metric, options: 
 }
 
 /// Returns an upper bound on the peak memory of a build per row, the `f32` input included.
+///
+/// The input takes 4 bytes per dimension, and the quantized and the smoothed rows 1 each. Lists take the rest.
+/// Not included: a few MB of scratch space per thread.
 pub fn estimate_build_bytes_per_row(dimension: usize) -> usize {
     6 * dimension + 1_024
 }

@@ -5,7 +5,7 @@ use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus;
 use rayon::prelude::*;
 
-use super::adjacency::Adjacency;
+use super::adjacency::{Adjacency, count_labels};
 use super::frame::Vectors;
 use super::splitter::Splitter;
 
@@ -47,8 +47,7 @@ impl Partitioner<'_> {
         let child_count = child_count.min(rows.len());
         let mut labels = self.split_rows(rows, child_count);
         // A split that leaves nearly every row together would not terminate in logarithmic depth.
-        let mut sizes = vec![0; child_count];
-        labels.iter().for_each(|&label| sizes[label as usize] += 1);
+        let sizes = count_labels(&labels, child_count);
         if let Some(largest) = sizes.iter().position(|&size| size * 16 > rows.len() * 15) {
             let members = labels.iter_mut().filter(|label| **label as usize == largest);
             members.skip(sizes[largest] / 2).for_each(|label| *label = child_count as u32);

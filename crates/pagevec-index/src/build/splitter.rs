@@ -4,7 +4,7 @@ use pagevec_vector::{KMeans, KMeansOptions, Metric};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use super::adjacency::list_indexes;
+use super::adjacency::{count_labels, list_indexes};
 use super::frame::{Frame, Vectors};
 
 /// Rows that are quantized and assigned at a time.
@@ -24,13 +24,27 @@ pub struct Splitter {
 impl Splitter {
     /// Trains a splitter with `child_count` children on the row-major, non-empty `sample`.
     ///
-    /// Children differ by about `1 / sqrt(sample rows per child)` in size, plus 5%.
+    /// The largest child exceeds the mean size by 5% plus the sampling error.
     pub fn train(sample: &[f32], dimension: usize, metric: Metric, child_count: usize, seed: u64) -> Self {
         let vectors = Vectors { values: sample, dimension, metric };
         let rows = list_indexes(vectors.row_count());
+        let frame = Frame::fit(vectors, &rows);
+        let matrix = frame.quantize_rows(vectors, &rows);
         let options =
             KMeansOptions { cluster_count: child_count, iteration_count: 20, max_load: Some(1.05), seed };
-        Self::train_on_rows(vectors, &rows, &vec![1; rows.len()], &options).0
+        let (mut model, mut labels) = KMeans::train(&matrix, &vec![1; rows.len()], &options);
+        // Balancing fails on duplicates. Their cluster gets several children, so the other rows need fewer.
+        let sizes = count_labels(&labels, child_count);
+        let shares: Vec<usize> =
+            sizes.iter().map(|size| (size * child_count + rows.len() / 2) / rows.len()).collect();
+        let spare_count: usize = shares.iter().map(|share| share.saturating_sub(1)).sum();
+        if spare_count > 0 {
+            let is_counted = |row: usize| row.is_multiple_of(shares[labels[row] as usize].max(1));
+            let weights: Vec<u32> = (0..rows.len()).map(|row| u32::from(is_counted(row))).collect();
+            let options = KMeansOptions { cluster_count: (child_count - spare_count).max(1), ..options };
+            (model, labels) = KMeans::train(&matrix, &weights, &options);
+        }
+        Self::from_clusters(metric, frame, model, &labels, child_count)
     }
 
     /// Trains on `rows` with one weight each, and returns their children too.
@@ -41,31 +55,28 @@ impl Splitter {
         options: &KMeansOptions,
     ) -> (Self, Vec<u32>) {
         let frame = Frame::fit(vectors, rows);
-        let matrix = frame.quantize_rows(vectors, rows);
-        let child_count = options.cluster_count;
-        let (mut model, mut labels) = KMeans::train(&matrix, weights, options);
-        let mut loads = sum_weights(&labels, weights, child_count);
-        // Balancing fails only on duplicates. Such a cluster gets several children, so the others need fewer.
-        let total_weight = loads.iter().sum::<usize>();
-        let shares: Vec<usize> =
-            loads.iter().map(|load| (load * child_count + total_weight / 2) / total_weight).collect();
-        let spare_count: usize = shares.iter().map(|share| share.saturating_sub(1)).sum();
-        if options.max_load.is_some() && spare_count > 0 {
-            let is_counted = |index: usize| index.is_multiple_of(shares[labels[index] as usize].max(1));
-            let reduced_weights: Vec<u32> =
-                (0..rows.len()).map(|index| weights[index] * u32::from(is_counted(index))).collect();
-            let options = KMeansOptions { cluster_count: (child_count - spare_count).max(1), ..*options };
-            (model, labels) = KMeans::train(&matrix, &reduced_weights, &options);
-            loads = sum_weights(&labels, weights, options.cluster_count);
-        }
-        let mut children: Vec<Vec<u32>> = (0..loads.len() as u32).map(|cluster| vec![cluster]).collect();
-        for spare_child in (0..child_count).filter(|&child| loads.get(child).is_none_or(|&load| load == 0)) {
-            let heaviest = (0..loads.len()).max_by_key(|&cluster| loads[cluster] / children[cluster].len());
-            children[heaviest.unwrap_or(0)].push(spare_child as u32);
-        }
-        let splitter = Self { metric: vectors.metric, frame, model, children, child_count };
+        let (model, mut labels) = KMeans::train(&frame.quantize_rows(vectors, rows), weights, options);
+        let splitter = Self::from_clusters(vectors.metric, frame, model, &labels, options.cluster_count);
         splitter.replace_clusters_with_children(&mut labels);
         (splitter, labels)
+    }
+
+    /// Gives each cluster one child, and the children that no training row reaches to the largest clusters.
+    fn from_clusters(
+        metric: Metric,
+        frame: Frame,
+        model: KMeans,
+        labels: &[u32],
+        child_count: usize,
+    ) -> Self {
+        let sizes = count_labels(labels, child_count);
+        let mut children: Vec<Vec<u32>> =
+            (0..model.cluster_count() as u32).map(|cluster| vec![cluster]).collect();
+        for spare_child in (0..child_count).filter(|&child| sizes[child] == 0) {
+            let largest = (0..children.len()).max_by_key(|&cluster| sizes[cluster] / children[cluster].len());
+            children[largest.unwrap_or(0)].push(spare_child as u32);
+        }
+        Self { metric, frame, model, children, child_count }
     }
 
     /// Returns the number of children.
@@ -101,11 +112,4 @@ impl Splitter {
             labels.iter_mut().for_each(|label| *label = *cycles[*label as usize].next().unwrap_or(label));
         }
     }
-}
-
-/// Returns the total of `weights` for each of the `labels`.
-fn sum_weights(labels: &[u32], weights: &[u32], label_count: usize) -> Vec<usize> {
-    let mut sums = vec![0; label_count];
-    labels.iter().zip(weights).for_each(|(&label, &weight)| sums[label as usize] += weight as usize);
-    sums
 }

@@ -5,7 +5,7 @@ use pagevec_vector::ExactScorer;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 
-use super::adjacency::list_indexes;
+use super::adjacency::{count_labels, list_indexes};
 use super::*;
 
 /// Returns rows that are random combinations of a few directions, so that neighbors are meaningful.
@@ -72,8 +72,7 @@ fn build_checked_layout(rows: &[f32], dimension: usize, metric: Metric, options:
     assert_eq!(count_reachable_rows(&layout.edges), row_count);
     assert_eq!(count_reachable_rows(&layout.edges.invert(row_count)), row_count);
 
-    let mut record_counts = vec![0; row_count];
-    layout.records.iter().for_each(|&position| record_counts[position as usize] += 1);
+    let record_counts = count_labels(&layout.records, row_count);
     assert!(record_counts.iter().all(|count| (1..=MAX_RECORDS_PER_ROW).contains(count)));
     assert!(layout.records.len() <= row_count * (1 + options.copy_count));
     for range in layout.record_block_offsets.windows(2) {
@@ -291,9 +290,7 @@ fn layout_matches_the_recorded_hash() {
 }
 
 fn count_rows_per_child(splitter: &Splitter, rows: &[f32]) -> Vec<usize> {
-    let mut row_counts = vec![0; splitter.child_count()];
-    splitter.assign(rows).iter().for_each(|&child| row_counts[child as usize] += 1);
-    row_counts
+    count_labels(&splitter.assign(rows), splitter.child_count())
 }
 
 #[test]

@@ -4,7 +4,7 @@ use pagevec_vector::{Cpu, prefetch};
 use rayon::prelude::*;
 
 use crate::build::MAX_RECORDS_PER_ROW;
-use crate::build::adjacency::Adjacency;
+use crate::build::adjacency::{Adjacency, count_labels};
 use crate::build::neighbors::LIST_LENGTH;
 use crate::build::votes::Votes;
 
@@ -133,8 +133,7 @@ impl<'a> PseudoQueries<'a> {
     /// Returns a factor on the gains in each block that falls with its size, because a record in a large block
     /// lengthens the ranges of more queries.
     fn compute_discounts(&self, holders: &Adjacency) -> Vec<f32> {
-        let mut sizes = vec![0u32; self.block_count];
-        holders.values().iter().for_each(|&block| sizes[block as usize] += 1);
+        let sizes = count_labels(holders.values(), self.block_count);
         let mean_size = holders.values().len() as f32 / self.block_count as f32;
         sizes.iter().map(|&size| (size as f32 / mean_size + 0.1).sqrt().sqrt().recip()).collect()
     }
