@@ -72,7 +72,7 @@ impl Fixture {
     }
 
     async fn start_nodes(&self, count: usize) -> Vec<Arc<Cluster>> {
-        let names: Vec<_> = (0..count).map(|index| format!("node{index}")).collect();
+        let names: Vec<_> = (0..count).map(|index| format!("peer{index}")).collect();
         futures::future::join_all(names.iter().map(|name| self.start_node(name))).await
     }
 
@@ -114,7 +114,7 @@ async fn a_leave_takes_effect_at_once() {
 async fn a_silent_node_expires_and_its_heartbeat_is_deleted() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(3).await;
-    fixture.network.isolate("node2:1");
+    fixture.network.isolate("peer2:1");
     nodes[2].stop();
     sleep(Duration::from_secs(10)).await;
     assert_eq!(nodes[0].members().len(), 3);
@@ -127,7 +127,7 @@ async fn a_silent_node_expires_and_its_heartbeat_is_deleted() {
 async fn a_refused_connection_removes_the_node_at_once() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(2).await;
-    fixture.network.unbind("node1:1");
+    fixture.network.unbind("peer1:1");
     nodes[1].stop();
     let error = nodes[0].call(&nodes[1].local(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::NodeUnreachable);
@@ -139,9 +139,9 @@ async fn a_refused_connection_removes_the_node_at_once() {
 async fn a_restarted_node_replaces_its_predecessor() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(2).await;
-    fixture.network.isolate("node1:1");
+    fixture.network.isolate("peer1:1");
     nodes[1].stop();
-    let successor = fixture.start_node_with("node1", &fixture.store, fixture.network.bind("node1:2")).await;
+    let successor = fixture.start_node_with("peer1", &fixture.store, fixture.network.bind("peer1:2")).await;
     assert_eq!(successor.local().slot, nodes[1].local().slot);
     assert_eq!(nodes[0].members().len(), 2);
     assert!(nodes[0].members().contains(&successor.local()));
@@ -151,7 +151,7 @@ async fn a_restarted_node_replaces_its_predecessor() {
 
 #[tokio::test(start_paused = true)]
 async fn a_one_way_partition_fails_calls_early_and_a_probe_recovers() {
-    for (source, destination) in [("node0:1", "node1:1"), ("node1:1", "node0:1")] {
+    for (source, destination) in [("peer0:1", "peer1:1"), ("peer1:1", "peer0:1")] {
         let fixture = Fixture::new();
         let nodes = fixture.start_nodes(2).await;
         let peer = nodes[1].local();
@@ -180,7 +180,7 @@ async fn a_long_call_survives_a_short_partition() {
     let partition = async {
         sleep(Duration::from_secs(100)).await;
         assert_eq!(nodes[0].get_health(&peer), Health::Responsive);
-        fixture.network.isolate("node1:1");
+        fixture.network.isolate("peer1:1");
         sleep(Duration::from_secs(3)).await;
         assert_eq!(nodes[0].get_health(&peer), Health::Suspected);
         fixture.network.heal();

@@ -141,8 +141,8 @@ impl Fixture {
     /// The node opens the namespace only when `Segments` asks for it.
     async fn start_node(&self, index: usize, role: Role) -> TestNode {
         let (store, environment) = (self.store.clone(), self.store.environment().clone());
-        let config = ClusterConfig::new(role, self.config.memory_bytes, format!("node{index}:80"));
-        let transport = self.network.bind(&format!("node{index}:1"));
+        let config = ClusterConfig::new(role, self.config.memory_bytes, format!("peer{index}:80"));
+        let transport = self.network.bind(&format!("peer{index}:1"));
         let cluster = Cluster::start(config, store.clone(), environment.clone(), transport).await.unwrap();
         let node = TestNode {
             segments: Segments::new(cluster, store, environment, self.config.clone()),
@@ -204,7 +204,7 @@ async fn a_second_replica_hides_a_node_that_is_cut_off() {
     let fixture = Fixture::new(0.7, 2).await;
     let nodes = fixture.start_warm_nodes(5).await;
     let (expected, _) = nodes[0].run_searches().await;
-    fixture.network.isolate("node3:1");
+    fixture.network.isolate("peer3:1");
     for _ in 0..5 {
         nodes[0].assert_warm_searches(&expected).await;
     }
@@ -215,7 +215,7 @@ async fn stand_ins_replace_a_single_replica() {
     let fixture = Fixture::new(0.5, 1).await;
     let nodes = fixture.start_warm_nodes(5).await;
     let (expected, _) = nodes[0].run_searches().await;
-    fixture.network.isolate("node3:1");
+    fixture.network.isolate("peer3:1");
     assert_eq!(nodes[0].run_searches().await.0, expected);
     nodes[0].assert_warm_searches(&expected).await;
 }
