@@ -27,6 +27,8 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(3600);
 const MAX_IDS_PER_SELECT: usize = 1_000_000;
 /// The effort is calibrated again when the row count has changed by this factor.
 const CALIBRATION_FACTOR: f64 = 1.25;
+/// A raised effort is also calibrated again at this recall, so that it falls once compaction has caught up.
+const SURPLUS_RECALL: f32 = 0.985;
 
 /// What a task's runs replace.
 pub enum Change {
@@ -97,7 +99,10 @@ impl Draft<'_> {
         let (effort, calibrated_row_count) =
             self.base.head.index.map_or((DEFAULT_EFFORT, 0), |base| (base.effort, base.calibrated_row_count));
         let growth = row_count as f64 / calibrated_row_count as f64;
-        let should_calibrate = !(1.0 / CALIBRATION_FACTOR..CALIBRATION_FACTOR).contains(&growth);
+        let has_surplus = effort > DEFAULT_EFFORT
+            && self.base.head.publications.back().is_some_and(|last| last.recall >= SURPLUS_RECALL);
+        let should_calibrate =
+            has_surplus || !(1.0 / CALIBRATION_FACTOR..CALIBRATION_FACTOR).contains(&growth);
         let measurement = gate.choose_effort(&self.probes, effort, should_calibrate).await?;
 
         let probes_id = self.ids.allocate();

@@ -24,12 +24,14 @@ use crate::error::Result;
 use crate::namespace::LoadedIndex;
 use crate::state::Run;
 
-/// With fewer children, the tree gets deep and a large share of the rows waits in inner regions.
-const MIN_CHILD_COUNT: u16 = 8;
+/// More children cost reads, because neighbors are spread over more runs. Fewer make the tree deep, and a
+/// large share of the rows then waits in inner regions.
+const MIN_CHILD_COUNT: u16 = 4;
 const MAX_CHILD_COUNT: u16 = 256;
 /// New children start at this share of the capacity, which leaves room for imbalance and growth.
 const CHILD_LOAD: f64 = 0.6;
 const SAMPLE_ROWS_PER_CHILD: u64 = 512;
+const MIN_SAMPLE_ROW_COUNT: u64 = 32_768;
 /// Import parts may be ordered by topic, so a sample is drawn from many of them.
 const MIN_SAMPLE_EXTENT_COUNT: u64 = 64;
 /// If one child gets this share of the sample, the rows are too similar to be divided by geometry.
@@ -187,7 +189,8 @@ impl Task {
         let child_count = ((load / CHILD_LOAD).ceil() as u16).clamp(MIN_CHILD_COUNT, MAX_CHILD_COUNT);
         let (dimension, metric) = (self.schema.dimension, self.schema.metric);
         let memory_row_count = self.node.indexer.memory_bytes / 16 / (4 * dimension as u64);
-        let sample_count = (SAMPLE_ROWS_PER_CHILD * u64::from(child_count)).min(memory_row_count);
+        let sample_count =
+            (SAMPLE_ROWS_PER_CHILD * u64::from(child_count)).max(MIN_SAMPLE_ROW_COUNT).min(memory_row_count);
         let sample = self.sample_vectors(pieces, sample_count).await?;
         let train = move || {
             let sample_count = sample.len() / dimension;
