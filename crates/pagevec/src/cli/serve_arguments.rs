@@ -109,9 +109,12 @@ pub struct RequestArguments {
     /// Limit on one request body, before and after gzip inflation
     #[arg(long, env = "PAGEVEC_MAX_BODY_SIZE", value_name = "SIZE", default_value = "256MiB")]
     pub max_body_size: ByteSize,
-    /// Limit on the sum of the large request bodies in progress; at least --max-body-size is used
+    /// Limit on the sum of the large request bodies in progress
     #[arg(long, env = "PAGEVEC_BODY_MEMORY", value_name = "SIZE", default_value = "512MiB")]
     pub body_memory: ByteSize,
+    /// Limit on the estimated memory of the queries in progress that return over 100 rows
+    #[arg(long, env = "PAGEVEC_RESULT_MEMORY", value_name = "SIZE", default_value = "1GiB")]
+    pub result_memory: ByteSize,
     /// Queries in progress at which further ones get 429
     #[arg(long, env = "PAGEVEC_MAX_QUERIES", value_name = "COUNT", default_value_t = Limits::default().max_query_count)]
     max_queries: usize,

@@ -2,6 +2,8 @@
 
 mod auth;
 mod body;
+mod budget;
+mod codec_pool;
 mod error;
 mod event_counters;
 mod response;
@@ -17,7 +19,9 @@ use pagevec_node::Node;
 use tokio_util::sync::CancellationToken;
 
 pub use auth::{ApiKeys, Authenticated, ReadAccess, WriteAccess};
-pub use body::{BodyReader, BodyReservation, CodecPool, RequestBody};
+pub use body::{BodyReader, RequestBody};
+pub use budget::{MemoryBudget, Reservation};
+pub use codec_pool::CodecPool;
 pub use error::{ApiError, Code};
 pub use routes::create_router;
 pub use server::{bind_listener, load_tls_acceptor, serve_connections};
@@ -32,6 +36,8 @@ pub struct Api {
     pub keys: ApiKeys,
     pub body_reader: BodyReader,
     pub codec_pool: CodecPool,
+    /// Bounds the store reads and rows of the queries that return many rows.
+    pub result_budget: MemoryBudget,
     pub metrics: PrometheusHandle,
     /// Cancelled once the node has been told to stop.
     pub stopping: CancellationToken,

@@ -16,7 +16,7 @@ use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
@@ -69,11 +69,7 @@ pub async fn serve_connections(
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
     let accept = async {
         while let Ok(permit) = permits.clone().acquire_owned().await {
-            let stream = match listener
-                .accept()
-                .await
-                .and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream))
-            {
+            let stream = match listener.accept().await.and_then(|(stream, _)| configure_stream(stream)) {
                 Ok(stream) => stream,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
@@ -103,6 +99,14 @@ pub async fn serve_connections(
     if timeout(drain_timeout, connections.shutdown()).await.is_err() {
         tracing::warn!(?drain_timeout, "closing connections with requests still in progress");
     }
+}
+
+fn configure_stream(stream: TcpStream) -> std::io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    // A client that stops reading must not hold its response's share of the memory budget forever.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+    Ok(stream)
 }
 
 async fn serve_connection(

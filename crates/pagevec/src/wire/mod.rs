@@ -14,7 +14,7 @@ mod write;
 pub use json::{ExactJson, parse_json};
 pub use query::{Operation, ParsedQuery, Projection, check_row_count, parse_filter, parse_query};
 pub use recall::{ParsedRecall, parse_recall};
-pub use response::{QueryResponse, QueryResult, ResultRow, WireRows};
+pub use response::{JsonPiece, QueryResponse, QueryResult, ResultRow, WireRows};
 pub use status::{MemberStatus, NamespaceStatus, Status};
 pub use upserts::UpsertRows;
 pub use vector::WireVector;

@@ -129,6 +129,17 @@ pub enum Operation {
     Count { filter: Option<Filter>, labels: Vec<String> },
 }
 
+impl Operation {
+    /// Returns the most rows that the operation can produce.
+    pub fn get_row_limit(&self) -> usize {
+        match self {
+            Self::Search(search) => search.top_k,
+            Self::Lookup(lookup) => lookup.limit,
+            Self::Count { .. } => 0,
+        }
+    }
+}
+
 /// A query and the options that shape its response.
 #[derive(Debug)]
 pub struct ParsedQuery {

@@ -1,6 +1,7 @@
 //! The body of a query response, serialized without an intermediate JSON tree.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_index::{Attributes, Hit, ID_FIELD, RowId, VECTOR_FIELD, Value};
@@ -34,7 +35,7 @@ impl From<FoundRow> for ResultRow {
 /// Rows that serialize as an array of `{id, $dist, vector, attributes...}`.
 pub struct WireRows {
     pub rows: Vec<ResultRow>,
-    pub projection: Projection,
+    pub projection: Arc<Projection>,
 }
 
 impl WireRows {
@@ -94,7 +95,7 @@ pub enum QueryResult {
 pub struct QueryResponse {
     #[serde(flatten)]
     result: QueryResult,
-    index_version: u64,
+    pub index_version: u64,
     performance: Performance,
     billing: Billing,
 }
@@ -155,5 +156,62 @@ impl QueryResponse {
     /// Returns the size of the returned data, a lower bound on the size of the JSON.
     pub fn get_logical_bytes(&self) -> usize {
         self.billing.billable_logical_bytes_returned
+    }
+
+    /// Cuts the response into about `piece_count` pieces with equal numbers of rows.
+    pub fn into_pieces(mut self, piece_count: usize) -> Vec<JsonPiece> {
+        let QueryResult::Rows(WireRows { rows, projection }) = &mut self.result else {
+            return vec![JsonPiece(PieceContent::Whole(self))];
+        };
+        let piece_row_count = rows.len().div_ceil(piece_count).max(1);
+        let mut rows = std::mem::take(rows).into_iter();
+        let mut pieces = vec![JsonPiece(PieceContent::Start)];
+        while rows.len() > 0 {
+            let rows = WireRows {
+                rows: rows.by_ref().take(piece_row_count).collect(),
+                projection: projection.clone(),
+            };
+            pieces.push(JsonPiece(PieceContent::Rows { rows, is_first: pieces.len() == 1 }));
+        }
+        pieces.push(JsonPiece(PieceContent::End(self)));
+        pieces
+    }
+}
+
+/// A part of a [`QueryResponse`] that can be encoded alone. The pieces' texts concatenate to the response.
+pub struct JsonPiece(PieceContent);
+
+enum PieceContent {
+    Whole(QueryResponse),
+    Start,
+    Rows {
+        rows: WireRows,
+        is_first: bool,
+    },
+    /// A response whose rows have been removed.
+    End(QueryResponse),
+}
+
+impl JsonPiece {
+    const START: &[u8] = br#"{"rows":["#;
+
+    /// Appends the piece's text to `output`.
+    pub fn write_json(self, output: &mut Vec<u8>) -> serde_json::Result<()> {
+        match self.0 {
+            PieceContent::Whole(response) => serde_json::to_writer(output, &response)?,
+            PieceContent::Start => output.extend(Self::START),
+            PieceContent::Rows { rows, is_first } => {
+                for (index, row) in rows.rows.iter().enumerate() {
+                    if index > 0 || !is_first {
+                        output.push(b',');
+                    }
+                    serde_json::to_writer(&mut *output, &ProjectedRow(row, &rows.projection))?;
+                }
+            }
+            PieceContent::End(response) => {
+                output.extend(&serde_json::to_vec(&response)?[Self::START.len()..])
+            }
+        }
+        Ok(())
     }
 }

@@ -60,7 +60,9 @@ async fn gzip_works_in_both_directions() {
     let store = start_store();
     let node = Node::start(&store, &[]).await;
     let api = &node.api;
-    let rows: Vec<_> = (0..8000).map(|id| json!({"id": id, "vector": [0.7, f64::from(id)]})).collect();
+    let rows: Vec<_> = (0..8000)
+        .map(|id| json!({"id": id, "vector": [0.7, f64::from(id)], "text": format!("{id:0100}")}))
+        .collect();
     let compressed = compress_bytes(json!({"upsert_rows": rows}).to_string().as_bytes());
     let cut = compressed[..compressed.len() - 4].to_vec();
     post_encoded_body(api, "gzip", cut).await.expect_error(400, "invalid_input", "gzip");
@@ -68,7 +70,7 @@ async fn gzip_works_in_both_directions() {
     assert_eq!(post_encoded_body(api, "gzip", compressed).await.expect_success()["rows_upserted"], 8000);
 
     for (limit, accepted, is_compressed) in
-        [(8000, "br, gzip", true), (1, "gzip", false), (8000, "gzip;q=0", false)]
+        [(8000, "br, gzip", true), (100, "gzip", true), (1, "gzip", false), (8000, "gzip;q=0", false)]
     {
         let request =
             api.create_request(Method::POST, "/v2/namespaces/docs/query").header("accept-encoding", accepted);
@@ -85,6 +87,29 @@ async fn gzip_works_in_both_directions() {
             serde_json::from_slice::<Json>(&bytes).unwrap()["rows"].as_array().unwrap() == &rows[..limit]
         );
     }
+}
+
+#[tokio::test]
+async fn an_unread_large_result_delays_only_other_large_queries() {
+    let store = start_store();
+    let node = Node::start(&store, &["--result-memory", "1MiB"]).await;
+    let api = &node.api;
+    // The response is larger than the socket buffers of both ends.
+    let rows: Vec<_> =
+        (0..200).map(|id| json!({"id": id, "vector": [1], "text": "x".repeat(300_000)})).collect();
+    let schema = json!({"text": {"type": "string", "filterable": false}});
+    api.post_body("docs", json!({"upsert_rows": rows, "schema": schema})).await.expect_success();
+
+    let request = api.create_request(Method::POST, "/v2/namespaces/docs/query");
+    let unread = request.json(&json!({"limit": 200, "include_attributes": true})).send().await.unwrap();
+    api.post_body("docs/query", json!({"limit": 100})).await.expect_success();
+    api.post_body("docs/query", json!({"limit": 101})).await.expect_error(
+        429,
+        "overloaded",
+        "--result-memory",
+    );
+    drop(unread);
+    api.post_body("docs/query", json!({"limit": 101})).await.expect_success();
 }
 
 #[tokio::test]

@@ -1,19 +1,25 @@
 //! Routes that search a namespace.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use axum::extract::{Request, State};
 use axum::response::Response;
 use pagevec_index::format_metric;
-use pagevec_node::{QueryStatistics, RecallSample};
+use pagevec_node::{QueryPermit, QueryStatistics, RecallSample};
 use serde::Serialize;
 
 use crate::http::response::ResponseEncoder;
-use crate::http::{ApiError, ApiState, ReadAccess};
+use crate::http::{ApiError, ApiState, ReadAccess, Reservation};
 use crate::wire::{
     Operation, ParsedRecall, Projection, QueryResponse, QueryResult, ResultRow, WireRows, parse_query,
     parse_recall,
 };
+
+/// Queries for at most this many rows are bounded by the number of permits alone.
+const SMALL_RESULT_ROW_COUNT: usize = 100;
+/// The records that a search of 768 dimensions reads per returned row. See `journal/http-layer.md`.
+const BYTES_PER_RESULT_ROW: usize = 16 << 10;
 
 pub async fn query_namespace(
     State(state): State<ApiState>,
@@ -24,8 +30,9 @@ pub async fn query_namespace(
     let encoder = ResponseEncoder::new(request.headers());
     let body = state.read_body(request).await?;
     // Taken after the body has arrived, so that a stalled client holds no permit.
-    let _permit = state.node.admit_query()?;
-    let (query, _reservation) = body.parse(parse_query).await?;
+    let permit = state.node.admit_query()?;
+    let (query, _body_reservation) = body.parse(parse_query).await?;
+    let (_permit, reservation) = reserve_result(&state, permit, query.operation.get_row_limit()).await?;
     if let Some(expected) = query.expected_metric {
         let actual = state.node.describe_namespace(&namespace).await?.schema.metric;
         if actual != expected {
@@ -56,12 +63,29 @@ pub async fn query_namespace(
     };
     let response =
         QueryResponse::new(result, version, statistics, execution_start_time.elapsed(), start_time.elapsed());
-    let data_bytes = response.get_logical_bytes();
-    encoder.encode_response(&state.codec_pool, response, data_bytes, Some(version)).await
+    encoder.encode_query_response(&state.codec_pool, response, reservation).await
+}
+
+/// Reserves memory for a result of `row_count` rows. A query gives up its permit while it waits, so that
+/// large queries cannot lock out small ones.
+async fn reserve_result(
+    state: &ApiState,
+    permit: QueryPermit,
+    row_count: usize,
+) -> Result<(QueryPermit, Reservation), ApiError> {
+    if row_count <= SMALL_RESULT_ROW_COUNT {
+        return Ok((permit, state.result_budget.reserve_bytes(0).await?));
+    }
+    drop(permit);
+    let reservation = state.result_budget.reserve_bytes(row_count * BYTES_PER_RESULT_ROW).await?;
+    Ok((state.node.admit_query()?, reservation))
 }
 
 fn project_rows(rows: Vec<impl Into<ResultRow>>, offset: usize, projection: Projection) -> WireRows {
-    WireRows { rows: rows.into_iter().skip(offset).map(Into::into).collect(), projection }
+    WireRows {
+        rows: rows.into_iter().skip(offset).map(Into::into).collect(),
+        projection: Arc::new(projection),
+    }
 }
 
 #[derive(Serialize)]
@@ -86,9 +110,10 @@ pub async fn measure_recall(
 ) -> Result<Response, ApiError> {
     let encoder = ResponseEncoder::new(request.headers());
     let body = state.read_body(request).await?;
-    let _permit = state.node.admit_query()?;
-    let (recall, _reservation) = body.parse(parse_recall).await?;
+    let permit = state.node.admit_query()?;
+    let (recall, _body_reservation) = body.parse(parse_recall).await?;
     let ParsedRecall { vector, query_count, top_k, filter, includes_ground_truth } = recall;
+    let _reservation = reserve_result(&state, permit, query_count * top_k).await?;
     let samples = state.node.measure_recall(&namespace, vector, query_count, top_k, filter).await?;
 
     let compute_mean = |get_value: fn(&RecallSample) -> f64| {
