@@ -4,7 +4,7 @@ use std::ops::{Add, AddAssign};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Cpu;
+use crate::{Cpu, InstructionSet};
 
 /// Independent partial sums per reduction. The count is part of the result's definition.
 const LANE_COUNT: usize = 32;
@@ -51,13 +51,16 @@ impl ExactScorer {
     /// Returns the distance to a vector given as little-endian `f32` bytes of any alignment.
     pub fn compute_distance(&self, vector_bytes: &[u8]) -> f32 {
         let (vector, _) = vector_bytes.as_chunks::<4>();
-        let widen = |bytes: [u8; 4]| f64::from(f32::from_le_bytes(bytes));
         self.cpu.vectorize(
             #[inline(always)]
             || match self.metric {
                 Metric::Cosine => {
-                    let dot = sum_terms(&self.query, vector, |query, row| query * widen(row));
-                    let squared_norm = sum_terms(vector, vector, |row, _| widen(row) * widen(row));
+                    let (dot, squared_norm) = match self.cpu.instruction_set() {
+                        InstructionSet::Portable => {
+                            sum_products(&self.query, vector, |left, right, sum| left * right + sum)
+                        }
+                        _ => sum_products(&self.query, vector, f64::mul_add),
+                    };
                     (1.0 - dot / (squared_norm * self.query_squared_norm).sqrt()).clamp(0.0, 2.0) as f32
                 }
                 Metric::EuclideanSquared => {
@@ -103,6 +106,37 @@ pub fn normalize_vector(vector: &mut [f32]) {
     )
 }
 
+#[inline(always)]
+fn widen(bytes: [u8; 4]) -> f64 {
+    f32::from_le_bytes(bytes).into()
+}
+
+/// Returns `<query, vector>` and `<vector, vector>` in one pass, in the order of [`sum_terms`].
+///
+/// The product of two `f32` values is exact in `f64`, so it does not matter whether `multiply_add` is fused.
+#[inline(always)]
+fn sum_products(
+    query: &[f64],
+    vector: &[[u8; 4]],
+    multiply_add: impl Fn(f64, f64, f64) -> f64,
+) -> (f64, f64) {
+    assert_eq!(query.len(), vector.len(), "vectors must have equal dimensions");
+    let (query_chunks, query_tail) = query.as_chunks::<LANE_COUNT>();
+    let (vector_chunks, vector_tail) = vector.as_chunks::<LANE_COUNT>();
+    let (mut dots, mut squares) = ([0.0; LANE_COUNT], [0.0; LANE_COUNT]);
+    for (query, vector) in query_chunks.iter().zip(vector_chunks) {
+        for lane in 0..LANE_COUNT {
+            let value = widen(vector[lane]);
+            dots[lane] = multiply_add(query[lane], value, dots[lane]);
+            squares[lane] = multiply_add(value, value, squares[lane]);
+        }
+    }
+    let tail = query_tail.iter().zip(vector_tail).map(|(&query, &value)| (query, widen(value)));
+    let (dot, square) =
+        tail.fold((0.0, 0.0), |(dot, square), (query, value)| (dot + query * value, square + value * value));
+    (add_lanes(dots) + dot, add_lanes(squares) + square)
+}
+
 /// Sums `term` over pairs of elements: element `i` goes to lane `i % LANE_COUNT`, then lanes add pairwise.
 #[inline(always)]
 pub(crate) fn sum_terms<L: Copy, R: Copy, T>(left: &[L], right: &[R], term: impl Fn(L, R) -> T) -> T
@@ -122,12 +156,17 @@ where
     for (&left, &right) in left_tail.iter().zip(right_tail) {
         tail += term(left, right);
     }
+    add_lanes(lanes) + tail
+}
+
+#[inline(always)]
+fn add_lanes<T: Copy + Add<Output = T>>(lanes: [T; LANE_COUNT]) -> T {
     // Opaque to the optimizer, which otherwise narrows the loop's vectors to suit the reduction.
     let lanes = std::hint::black_box(lanes);
     let half: [T; 16] = std::array::from_fn(|lane| lanes[lane] + lanes[lane + 16]);
     let quarter: [T; 8] = std::array::from_fn(|lane| half[lane] + half[lane + 8]);
     let eighth: [T; 4] = std::array::from_fn(|lane| quarter[lane] + quarter[lane + 4]);
-    (eighth[0] + eighth[2]) + (eighth[1] + eighth[3]) + tail
+    (eighth[0] + eighth[2]) + (eighth[1] + eighth[3])
 }
 
 #[cfg(test)]

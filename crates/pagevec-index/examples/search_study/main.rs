@@ -13,10 +13,14 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::Parser;
-use pagevec_dataset::Generator;
 use pagevec_dataset::npy::NpyFile;
+use pagevec_dataset::{Generator, GeneratorOptions};
 use pagevec_index::build::{LayoutOptions, Splitter};
 use pagevec_index::{Attributes, MemoryIndex, Metric, RowBatch, RunOptions, Value};
+
+/// The server's allocator, whose huge pages matter for random access.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each row has this attribute, with the value `id % RESIDUE_COUNT`.
 const RESIDUE_ATTRIBUTE: &str = "residue";
@@ -34,6 +38,9 @@ struct Arguments {
     row_count: u64,
     #[arg(long, default_value_t = 2_000)]
     query_count: u64,
+    /// The share of generated rows that are exact duplicates.
+    #[arg(long, default_value_t = 0.0, conflicts_with = "base")]
+    duplicate_fraction: f64,
     /// Splits the rows in input order into overlapping runs of these shares. The rest goes to the log.
     #[arg(long, value_delimiter = ',', default_value = "1")]
     run_shares: Vec<f64>,
@@ -65,7 +72,10 @@ impl Dataset {
     fn load(arguments: &Arguments) -> Result<Self> {
         let (rows, queries) = (0..arguments.row_count, 0..arguments.query_count);
         let Some(base) = &arguments.base else {
-            let generator = Generator::new(0);
+            let generator = Generator::with_options(GeneratorOptions {
+                duplicate_fraction: arguments.duplicate_fraction,
+                ..Default::default()
+            });
             let query_sets = vec![generator.generate_queries(queries)];
             return Ok(Self {
                 dimension: generator.dimension(),

@@ -6,8 +6,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 /// The version of the stored format that this build reads and writes.
 pub const FORMAT_VERSION: u8 = 1;
-/// The frame's length as `u32` and its checksum as `u64` precede the checksummed bytes.
-const PREFIX_BYTES: usize = 12;
+/// The frame's length and its checksum, both `u32`, precede the checksummed bytes.
+const PREFIX_BYTES: usize = 8;
 /// The prefix, the format version and the kind.
 pub(super) const HEADER_BYTES: usize = PREFIX_BYTES + 2;
 
@@ -93,10 +93,10 @@ pub(super) fn seal_frame(extent: &Extent, frame: &mut [u8]) {
 }
 
 /// The checksum covers the location, so valid bytes from another object or offset do not pass.
-fn compute_checksum(extent: &Extent, content: &[u8]) -> u64 {
+fn compute_checksum(extent: &Extent, content: &[u8]) -> u32 {
     let id = extent.artifact_id;
     let location = [id as u64, (id >> 64) as u64, extent.part.into(), extent.offset, extent.length];
-    crc_fast::crc64_nvme(content) ^ xxh3_64(bytemuck::cast_slice(&location))
+    crc_fast::crc32_iscsi(content) ^ xxh3_64(bytemuck::cast_slice(&location)) as u32
 }
 
 /// A verified frame.
@@ -126,7 +126,7 @@ pub(super) fn read_frame<'a>(
     }
     let extent =
         Extent { offset: extent.offset.wrapping_add(offset as u64), length: length as u64, ..*extent };
-    if u64::from_le_bytes(*checksum) != compute_checksum(&extent, &rest[PREFIX_BYTES..length]) {
+    if u32::from_le_bytes(*checksum) != compute_checksum(&extent, &rest[PREFIX_BYTES..length]) {
         return Err(fail("fails its checksum".to_owned()));
     }
     if version != FORMAT_VERSION {

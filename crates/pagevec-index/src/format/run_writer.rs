@@ -5,6 +5,7 @@ use std::ops::Range;
 use pagevec_vector::{CellSummary, CentroidTable, Metric, PodVec};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::frame::{FrameKind, encode_page, seal_frame};
 use super::locations::RecordLocations;
@@ -19,6 +20,10 @@ use crate::build::{Layout, LayoutOptions, build_layout};
 const PART_SHIFT: u8 = 25;
 /// Exit blocks per row. See `journal/in-memory-walk.md`.
 const EXIT_COUNT: usize = 8;
+/// Beam search reads the storage blocks of the layout in pieces of up to this many records.
+const MAX_STORAGE_BLOCK_RECORD_COUNT: usize = 64;
+/// The number of edges that decide which record of a row is its primary one.
+const HOME_EDGE_COUNT: usize = 8;
 
 /// Parameters of [`write_run`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,19 +62,7 @@ pub fn write_run(
     options: &RunOptions,
     emit: &(dyn Fn(u32, Vec<u8>) + Sync),
 ) -> RunInfo {
-    let layout = build_layout(&rows.vectors, rows.dimension, metric, &options.layout);
-    write_run_with_layout(id, rows, metric, options.code_bits, &layout, emit)
-}
-
-/// Like [`write_run`], for a `layout` that is already built.
-pub fn write_run_with_layout(
-    id: u128,
-    rows: &RowBatch,
-    metric: Metric,
-    code_bits: u8,
-    layout: &Layout,
-    emit: &(dyn Fn(u32, Vec<u8>) + Sync),
-) -> RunInfo {
+    let layout = &build_layout(&rows.vectors, rows.dimension, metric, &options.layout);
     let writer = RunWriter::new(id, rows, layout);
     let last_part = writer.parts.len() - 1;
     (0..last_part).into_par_iter().for_each(|part| emit(part as u32, writer.encode_record_part(part)));
@@ -85,7 +78,7 @@ pub fn write_run_with_layout(
     let (mut segments, mut groups) = (Vec::new(), Vec::new());
     let segment_indexes: Vec<usize> = (0..layout.segment_offsets.len() - 1).collect();
     for indexes in segment_indexes.chunks(rayon::current_num_threads()) {
-        let encode = |&index: &usize| writer.encode_segment(index, metric, code_bits);
+        let encode = |&index: &usize| writer.encode_segment(index, metric, options.code_bits);
         for mut encoded in indexes.par_iter().map(encode).collect::<Vec<_>>() {
             groups.append(&mut encoded.groups);
             segments.push(pages.append_segment(encoded));
@@ -175,11 +168,11 @@ struct RunWriter<'a> {
     record_bytes: Vec<u32>,
     /// The address of each entry of `Layout::records`.
     record_addresses: Vec<u32>,
-    /// The addresses of each position.
+    /// The addresses of each position, the primary record first.
     row_addresses: Vec<Addresses>,
     /// Parts as ranges of `Layout::records`.
     parts: Vec<Range<usize>>,
-    /// The address and unit count of each storage block, or of each piece of one that spans parts.
+    /// The address and unit count of each piece of a storage block.
     storage_blocks: Vec<[u32; 2]>,
     /// The scan block of each position.
     row_blocks: Vec<u32>,
@@ -214,7 +207,25 @@ impl<'a> RunWriter<'a> {
         for (&position, &address) in layout.records.iter().zip(&writer.record_addresses) {
             writer.row_addresses[position as usize].push(address);
         }
+        let homes: Vec<usize> =
+            (0..rows.len() as u32).into_par_iter().map(|position| writer.find_home(position)).collect();
+        writer.row_addresses.iter_mut().zip(homes).for_each(|(addresses, home)| addresses.swap(0, home));
         writer
+    }
+
+    /// Returns the index of the record of `position` that has the most graph neighbors around it.
+    fn find_home(&self, position: u32) -> usize {
+        let addresses = &self.row_addresses[position as usize];
+        if addresses.len() == 1 {
+            return 0;
+        }
+        let reach = self.count_units(position).saturating_mul(MAX_STORAGE_BLOCK_RECORD_COUNT as u32 / 2);
+        let edges = self.layout.edges.get(position).iter().take(HOME_EDGE_COUNT);
+        let others: SmallVec<[u32; 64]> =
+            edges.flat_map(|&neighbor| self.row_addresses[neighbor as usize].iter().copied()).collect();
+        let count_near =
+            |&index: &usize| others.iter().filter(|other| other.abs_diff(addresses[index]) <= reach).count();
+        (0..addresses.len()).max_by_key(count_near).unwrap_or(0)
     }
 
     /// Cuts the records into parts, between storage blocks if possible. Returns whether all addresses fit.
@@ -239,7 +250,10 @@ impl<'a> RunWriter<'a> {
                 let Ok(address) = u32::try_from((part_starts.len() as u64 - 1) * part_units + offset) else {
                     return false;
                 };
-                match storage_blocks.last_mut().filter(|_| index > 0 && offset > 0) {
+                match storage_blocks
+                    .last_mut()
+                    .filter(|_| index % MAX_STORAGE_BLOCK_RECORD_COUNT > 0 && offset > 0)
+                {
                     Some([_, block_unit_count]) => *block_unit_count += unit_count,
                     None => storage_blocks.push([address, unit_count]),
                 }

@@ -2,13 +2,17 @@
 
 use rustc_hash::FxHashSet;
 
-use super::bound::DistanceBound;
+use super::SearchBackend;
+use super::finder::Context;
+use super::log_scan::LogScan;
 use super::math::{get_sort_key, keep_smallest};
-use super::protocol::{Candidate, Work};
+use super::protocol::Work;
 use super::rerank::Reranker;
 use super::router::Router;
-use super::{ScanQuery, SearchBackend};
+use super::walk::Candidates;
 
+/// The size of the search list, as a multiple of `top_k`.
+pub(super) const BEAM_LIST_FACTOR: usize = 3;
 /// The most storage blocks that one round reads.
 const BEAM_WIDTH: usize = 8;
 /// The most segments that the search enters. Edges do not cross runs, so one entry is not enough.
@@ -17,19 +21,19 @@ const ENTRY_SEGMENT_COUNT: usize = 8;
 /// Follows edges from the nearest blocks until the nearest rows have no promising unread neighbor.
 ///
 /// The search list is the reranker's nearest rows, so its request's `top_k` is the list size.
-pub(super) async fn search_beam<B: SearchBackend>(
-    reranker: &mut Reranker<'_, B>,
-    log_candidates: &[Candidate],
-) -> Result<(), B::Error> {
-    let (query, list_size) = (reranker.query, reranker.request.top_k);
-    let mut router = Router::new(reranker.index, &query.rotated)?;
-    let entry_count = ENTRY_SEGMENT_COUNT.min(reranker.index.runs().len());
-    let entry_query = ScanQuery { bound: DistanceBound::new(list_size, f32::INFINITY, 0.0), ..query.clone() };
-    let mut tasks = router.choose_segments(entry_count, &entry_query.bound, &query.parameters);
+pub(super) async fn search_beam<B: SearchBackend>(reranker: &mut Reranker<'_, B>) -> Result<(), B::Error> {
+    let Context { index, log, request, backend } = reranker.context;
+    let (query, list_size) = (reranker.query.clone(), request.top_k);
+    let mut log_scan = LogScan::new(Candidates::new(query.bound.clone()));
+    log_scan.extend(log, index.runs().len(), &query, backend).await?;
+    reranker.output.add_scan_work(&log_scan.found.work);
+    let mut frontier = reranker.register_candidates(log_scan.found.rows);
+    let entry_count = ENTRY_SEGMENT_COUNT.min(index.runs().len());
+    let mut tasks =
+        Router::new(index, &query.rotated)?.choose_segments(entry_count, &query.bound, &query.parameters);
     tasks.iter_mut().for_each(|task| task.work = Work::Enter);
-    let mut frontier = reranker.collect_candidates(entry_query, tasks).await?;
-    frontier.extend_from_slice(log_candidates);
-    let mut seen: FxHashSet<_> = frontier.iter().map(Candidate::get_key).collect();
+    frontier.extend(reranker.collect_candidates(query, tasks).await?);
+    let mut seen = FxHashSet::default();
     let mut expanded = FxHashSet::default();
     loop {
         let bound = reranker.get_exact_bound();

@@ -7,6 +7,7 @@
 mod beam;
 mod bound;
 mod driver;
+mod finder;
 mod log_scan;
 mod math;
 mod memory;

@@ -47,10 +47,10 @@ impl CellShape {
     #[inline]
     pub fn new(cell: CellDistance) -> Self {
         // The share of the radius stands for its variation, which matters for a query near the centroid.
-        let spread =
-            2.0 * (cell.squared_distance + 0.1 * cell.squared_radius).sqrt() * cell.squared_radius.sqrt();
+        let squared_radius = cell.radius * cell.radius;
+        let spread = 2.0 * cell.radius * (cell.squared_distance + 0.1 * squared_radius).sqrt();
         Self {
-            mean_distance: cell.squared_distance + cell.squared_radius - cell.error,
+            mean_distance: cell.squared_distance + squared_radius - cell.error,
             inverse_spread: 1.0 / (spread + 8.0 * cell.error).max(f32::MIN_POSITIVE),
         }
     }
@@ -105,7 +105,8 @@ impl Scorer {
 
     #[inline]
     pub fn score_block(&self, block: &CellShape, votes: f32) -> f32 {
-        let bonus = self.vote_weight * compute_logarithm(1.0 + VOTE_SCALE * votes);
+        let bonus =
+            if votes > 0.0 { self.vote_weight * compute_logarithm(1.0 + VOTE_SCALE * votes) } else { 0.0 };
         self.score_cell(block, BLOCK_SLOPE, self.anchor) + bonus
     }
 

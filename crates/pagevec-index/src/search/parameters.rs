@@ -67,7 +67,7 @@ impl SearchParameters {
             read_cost: (0.2 * tolerance).min(0.3),
             bytes_per_read: 1e6,
             max_range_bytes: 600_000,
-            max_miss_share: (0.05 * tolerance).min(0.1),
+            max_miss_share: (0.035 * tolerance).min(0.1),
             min_hop_share: (0.2 * tolerance).min(0.3),
         };
         let is_exhaustive = effort >= MAX_EFFORT || request.strategy == Strategy::Exhaustive;
@@ -90,6 +90,10 @@ impl SearchParameters {
 
     /// Returns the most candidates that a segment or a walk keeps for the `width` nearest rows.
     pub(super) fn get_max_candidate_count(&self, width: usize) -> usize {
-        if self.is_exhaustive { 8 * width + 16_384 } else { 4 * width + 256 }
+        if self.is_exhaustive {
+            width.saturating_mul(8).saturating_add(16_384)
+        } else {
+            width.saturating_mul(4).saturating_add(1_024)
+        }
     }
 }

@@ -14,7 +14,7 @@ const ERROR_SCALE: f32 = 0.9;
 /// Every candidate counts with at least this probability, since it may be needed to fill the answer.
 const MIN_PROBABILITY: f32 = 0.001;
 /// Reads that are made only to meet `SearchParameters::max_miss_share` stop at `top_k` plus this many.
-const MAX_EXTRA_READ_COUNT: usize = 32;
+const MAX_EXTRA_READ_COUNT: usize = 100;
 
 /// Returns the probability that `candidate` is within the squared distance `cutoff`.
 #[inline]
@@ -67,14 +67,14 @@ pub(super) struct ReadPlanner<'a> {
 
 impl<'a> ReadPlanner<'a> {
     /// Prepares a plan for `candidates` with these `probabilities`. `get_space` takes a candidate's source.
-    pub fn new<'c>(
-        candidates: impl Iterator<Item = &'c Candidate>,
+    pub fn new(
+        candidates: &[Candidate],
         mut probabilities: Vec<f32>,
         get_space: impl Fn(u32) -> RecordSpace,
         parameters: &'a SearchParameters,
     ) -> Self {
         let mut keyed = Vec::new();
-        for (candidate, row) in candidates.enumerate() {
+        for (candidate, row) in candidates.iter().enumerate() {
             probabilities[candidate] = probabilities[candidate].max(MIN_PROBABILITY);
             keyed.extend(
                 row.addresses.iter().map(|&address| (row.source, address, candidate, row.unit_count)),

@@ -79,6 +79,14 @@ pub struct SearchOutput {
     pub scanned_code_count: u64,
 }
 
+impl SearchOutput {
+    pub(super) fn add_scan_work(&mut self, other: &Self) {
+        self.scan_stages += other.scan_stages;
+        self.segment_task_count += other.segment_task_count;
+        self.scanned_code_count += other.scanned_code_count;
+    }
+}
+
 /// The owners of the segments and the object store, as a search sees them.
 pub trait SearchBackend: Sync {
     type Error: From<FormatError> + Send;

@@ -7,11 +7,12 @@ use pagevec_vector::{ExactScorer, convert_to_squared_distance};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bound::DistanceBound;
+use super::finder::{Context, Finder};
 use super::math::get_sort_key;
 use super::protocol::{Candidate, RowKey, Work};
 use super::read_plan::ReadPlanner;
 use super::walk::{create_row_tasks, run_stage};
-use super::{Hit, IndexView, ScanQuery, SearchBackend, SearchOutput, SearchRequest, SegmentTask};
+use super::{Hit, ScanQuery, SearchBackend, SearchOutput, SearchRequest, SegmentTask};
 use crate::format::{Record, RecordSpace, read_records};
 use crate::{Extent, FormatError, LogView, RowId};
 
@@ -53,62 +54,73 @@ pub(super) struct ScoredRow {
 
 /// The read rounds of one run of a search.
 pub(super) struct Reranker<'a, B> {
-    pub index: &'a IndexView,
-    log: &'a LogView,
-    pub request: &'a SearchRequest,
-    pub query: &'a ScanQuery,
-    backend: &'a B,
+    pub context: Context<'a, B>,
+    pub query: ScanQuery,
     cache: &'a mut RerankCache,
     ranges: Vec<Arc<ScoredRange>>,
     /// Every candidate so far. They are live, match the filter and are not masked.
-    pub candidate_keys: FxHashSet<RowKey>,
+    candidate_keys: FxHashSet<RowKey>,
     pub read_keys: FxHashSet<RowKey>,
     /// The nearest rows that may be returned, by distance and then by id.
     pub nearest: Vec<(ScoredRow, RowId)>,
-    output: SearchOutput,
+    pub output: SearchOutput,
 }
 
 impl<'a, B: SearchBackend> Reranker<'a, B> {
-    pub fn new(
-        (index, log): (&'a IndexView, &'a LogView),
-        (request, query): (&'a SearchRequest, &'a ScanQuery),
-        backend: &'a B,
-        cache: &'a mut RerankCache,
-        output: SearchOutput,
-    ) -> Self {
-        let (ranges, candidate_keys, read_keys, nearest) = Default::default();
-        Self {
-            index,
-            log,
-            request,
-            query,
-            backend,
-            cache,
-            ranges,
-            candidate_keys,
-            read_keys,
-            nearest,
-            output,
-        }
+    pub fn new(context: Context<'a, B>, query: ScanQuery, cache: &'a mut RerankCache) -> Self {
+        let (ranges, candidate_keys, read_keys, nearest, output) = Default::default();
+        Self { context, query, cache, ranges, candidate_keys, read_keys, nearest, output }
+    }
+
+    /// Returns the candidates for the `row_count` nearest rows that were not candidates before.
+    pub async fn find_candidates(
+        &mut self,
+        finder: &mut Finder,
+        row_count: usize,
+    ) -> Result<Vec<Candidate>, B::Error> {
+        let found =
+            finder.find_candidates(&self.context, self.query.parameters, row_count, &mut self.output).await?;
+        Ok(self.register_candidates(found))
+    }
+
+    /// Returns those of `candidates` that are new and not masked.
+    pub fn register_candidates(&mut self, mut candidates: Vec<Candidate>) -> Vec<Candidate> {
+        let Context { request, log, .. } = self.context;
+        self.candidate_keys.reserve(candidates.len());
+        candidates.retain(|row| {
+            !is_masked(request, log, self.is_run(row.source), &row.id)
+                && self.candidate_keys.insert(row.get_key())
+        });
+        candidates
+    }
+
+    /// Returns how many of the nearest rows were read without being candidates.
+    pub fn count_unexpected_rows(&self) -> usize {
+        self.nearest.iter().filter(|(row, _)| !self.candidate_keys.contains(&row.key)).count()
     }
 
     fn is_run(&self, source: u32) -> bool {
-        (source as usize) < self.index.runs().len()
+        (source as usize) < self.context.index.runs().len()
     }
 
     pub fn get_space(&self, source: u32) -> RecordSpace {
-        match self.index.runs().get(source as usize) {
+        match self.context.index.runs().get(source as usize) {
             Some(run) => run.space,
-            None => self.log.entries()[source as usize - self.index.runs().len()].index.segment().space,
+            None => {
+                self.context.log.entries()[source as usize - self.context.index.runs().len()]
+                    .index
+                    .segment()
+                    .space
+            }
         }
     }
 
     /// Returns the squared distance of the k-th nearest row so far, or the request's limit.
     pub fn get_exact_bound(&self) -> f32 {
-        let distance = self.nearest.get(self.request.top_k - 1).map(|(row, _)| row.distance);
+        let distance = self.nearest.get(self.context.request.top_k - 1).map(|(row, _)| row.distance);
         convert_to_squared_distance(
-            self.index.metric(),
-            distance.or(self.request.distance_limit).unwrap_or(f32::INFINITY),
+            self.context.index.metric(),
+            distance.or(self.context.request.distance_limit).unwrap_or(f32::INFINITY),
         )
     }
 
@@ -116,7 +128,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     pub async fn read_all(&mut self, candidates: &[Candidate]) -> Result<(), B::Error> {
         let probabilities = vec![1.0; candidates.len()];
         let planner = ReadPlanner::new(
-            candidates.iter(),
+            candidates,
             probabilities,
             |source| self.get_space(source),
             &self.query.parameters,
@@ -130,14 +142,11 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         extents: Vec<Extent>,
         candidates: &[Candidate],
     ) -> Result<(), B::Error> {
-        let mut sources = FxHashMap::default();
-        for candidate in candidates {
-            self.candidate_keys.insert(candidate.get_key());
-            sources.insert(self.get_space(candidate.source).artifact_id, candidate.source);
-        }
+        let get_source = |row: &Candidate| (self.get_space(row.source).artifact_id, row.source);
+        let sources: FxHashMap<u128, u32> = candidates.iter().map(get_source).collect();
         self.fetch_ranges(&extents).await?;
         self.output.read_rounds += u32::from(!extents.is_empty());
-        let (limit, mut rows) = (self.request.distance_limit.unwrap_or(f32::INFINITY), Vec::new());
+        let (limit, mut rows) = (self.context.request.distance_limit.unwrap_or(f32::INFINITY), Vec::new());
         for extent in &extents {
             self.output.read_count += 1;
             self.output.read_bytes += extent.length;
@@ -167,11 +176,11 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         if missing.is_empty() {
             return Ok(());
         }
-        let received = self.backend.read(missing.clone()).await?;
-        let scorer = ExactScorer::new(self.index.metric(), &self.request.vector);
+        let received = self.context.backend.read(missing.clone()).await?;
+        let scorer = ExactScorer::new(self.context.index.metric(), &self.context.request.vector);
         for (extent, bytes) in missing.into_iter().zip(received) {
             let mut records = Vec::new();
-            read_records(&extent, &bytes, self.index.dimension(), |record| {
+            read_records(&extent, &bytes, self.context.index.dimension(), |record| {
                 records.push((
                     record.position,
                     scorer.compute_distance(record.vector_bytes),
@@ -197,15 +206,15 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             let count_nearer = |rows: &[(ScoredRow, RowId)]| {
                 rows.partition_point(|(other, _)| other.distance < row.distance)
             };
-            if count_nearer(old) + count_nearer(new) >= self.request.top_k {
+            if count_nearer(old) + count_nearer(new) >= self.context.request.top_k {
                 break;
             }
             let id = self.get_record(&row)?.decode_id()?;
-            if is_masked(self.request, self.log, self.is_run(row.key.0), &id) {
+            if is_masked(self.context.request, self.context.log, self.is_run(row.key.0), &id) {
                 continue;
             }
             if self.candidate_keys.contains(&row.key)
-                || (self.query.filter.is_none() && !self.backend.may_have_deletes(row.key.0))
+                || (self.query.filter.is_none() && !self.context.backend.may_have_deletes(row.key.0))
             {
                 self.nearest.push((row, id));
             } else {
@@ -217,7 +226,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         self.nearest.sort_by(|left, right| {
             left.0.distance.total_cmp(&right.0.distance).then_with(|| left.1.cmp(&right.1))
         });
-        self.nearest.truncate(self.request.top_k);
+        self.nearest.truncate(self.context.request.top_k);
         Ok(())
     }
 
@@ -225,9 +234,15 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         // The stage counts even if it is cached, so that the output equals that of a fresh search.
         self.output.scan_stages += u32::from(!keys.is_empty());
         keys.retain(|key| !self.cache.confirmations.contains_key(key));
-        let tasks = create_row_tasks(self.index, keys.clone(), Work::Confirm)?;
-        let replies =
-            run_stage(self.index, self.query.clone(), tasks, self.backend, &mut Default::default()).await?;
+        let tasks = create_row_tasks(self.context.index, keys.clone(), Work::Confirm)?;
+        let replies = run_stage(
+            self.context.index,
+            self.query.clone(),
+            tasks,
+            self.context.backend,
+            &mut Default::default(),
+        )
+        .await?;
         self.cache.confirmations.extend(keys.into_iter().map(|key| (key, false)));
         for reply in replies {
             let positions = reply.confirmed_positions.into_iter();
@@ -239,27 +254,27 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     /// Returns the candidates within the squared distance `limit` among the rows of runs at `keys`.
     pub async fn estimate_rows(&mut self, keys: Vec<RowKey>, limit: f32) -> Result<Vec<Candidate>, B::Error> {
         let query = ScanQuery { bound: DistanceBound::new(keys.len(), limit, 0.0), ..self.query.clone() };
-        let tasks = create_row_tasks(self.index, keys, Work::Estimate)?;
+        let tasks = create_row_tasks(self.context.index, keys, Work::Estimate)?;
         self.collect_candidates(query, tasks).await
     }
 
-    /// Runs `tasks` and returns their candidates that are not masked.
+    /// Runs `tasks` and returns their new candidates.
     pub async fn collect_candidates(
         &mut self,
         query: ScanQuery,
         tasks: Vec<SegmentTask>,
     ) -> Result<Vec<Candidate>, B::Error> {
-        let replies = run_stage(self.index, query, tasks, self.backend, &mut self.output).await?;
-        let candidates = replies.into_iter().flat_map(|reply| reply.candidates);
-        Ok(candidates.filter(|row| !is_masked(self.request, self.log, true, &row.id)).collect())
+        let replies =
+            run_stage(self.context.index, query, tasks, self.context.backend, &mut self.output).await?;
+        Ok(self.register_candidates(replies.into_iter().flat_map(|reply| reply.candidates).collect()))
     }
 
     fn get_record(&self, row: &ScoredRow) -> Result<Record<'_>, FormatError> {
         let range = &self.ranges[row.range as usize];
-        Record::read(&range.extent, &range.bytes, row.offset as usize, self.index.dimension())
+        Record::read(&range.extent, &range.bytes, row.offset as usize, self.context.index.dimension())
     }
 
-    /// Returns the unread graph neighbors of the nearest rows whose key `is_selected`.
+    /// Returns the graph neighbors of the nearest rows whose key `is_selected`, less those already known.
     pub fn list_neighbors(
         &self,
         mut is_selected: impl FnMut(RowKey) -> bool,
@@ -269,7 +284,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         {
             keys.extend(self.get_record(row)?.get_edges().map(|position| (row.key.0, position)));
         }
-        keys.retain(|key| !self.read_keys.contains(key));
+        keys.retain(|key| !self.read_keys.contains(key) && !self.candidate_keys.contains(key));
         Ok(keys)
     }
 
@@ -277,10 +292,10 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     pub fn finish(mut self) -> Result<SearchOutput, FormatError> {
         for (row, id) in std::mem::take(&mut self.nearest) {
             let mut hit = Hit { id, distance: row.distance, vector: None, attributes: None };
-            if self.request.include_vector || self.request.include_attributes {
+            if self.context.request.include_vector || self.context.request.include_attributes {
                 let record = self.get_record(&row)?;
-                hit.vector = self.request.include_vector.then(|| record.decode_vector());
-                if self.request.include_attributes {
+                hit.vector = self.context.request.include_vector.then(|| record.decode_vector());
+                if self.context.request.include_attributes {
                     hit.attributes = Some(record.decode_id_and_attributes()?.1);
                 }
             }

@@ -232,7 +232,7 @@ pub(super) fn limit_candidates(candidates: &mut Vec<Candidate>, parameters: &Sea
             .then_with(|| (&left.id, left.source).cmp(&(&right.id, right.source)))
     });
     // Equal estimates come from equal vectors, of which only those with the smallest ids can be returned.
-    let max_tie_count = if parameters.is_exhaustive { width + 64 } else { width };
+    let max_tie_count = if parameters.is_exhaustive { width.saturating_add(64) } else { width };
     let (mut previous_key, mut tie_count) = (None, 0);
     candidates.retain(|candidate| {
         let key = Some(get_key(candidate));

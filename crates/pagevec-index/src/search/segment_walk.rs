@@ -10,6 +10,8 @@ use crate::format::get_offset_range;
 
 /// The number of blocks in the first batch. Each batch doubles it.
 const FIRST_BATCH_BLOCK_COUNT: usize = 4;
+/// The same, when earlier stages have found a bound.
+const GUIDED_BATCH_BLOCK_COUNT: usize = 16;
 /// One group is expanded per this many blocks of a batch.
 const BLOCKS_PER_EXPANDED_GROUP: usize = 4;
 /// The most votes that a reply carries for other segments.
@@ -22,7 +24,9 @@ pub(super) struct SegmentWalk<'a, 'b> {
     groups: Vec<(u32, CellShape)>,
     /// The blocks that are measured and not scanned.
     frontier: Vec<(u32, CellShape)>,
-    is_measured: Vec<bool>,
+    /// The blocks to measure next.
+    requested: Vec<u32>,
+    is_requested: Vec<bool>,
     incoming_votes: &'a [Vote],
     /// The votes of the current round, per block.
     votes: Vec<f32>,
@@ -35,13 +39,22 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         table.measure_cells(scan.scanner.query(), 0..table.len(), |group, cell| {
             groups.push((group as u32, CellShape::new(cell)));
         });
-        let (is_measured, votes) = (vec![false; block_count], vec![0.0; block_count]);
-        Self { scan, groups, frontier: Vec::new(), is_measured, incoming_votes, votes }
+        let (is_requested, votes) = (vec![false; block_count], vec![0.0; block_count]);
+        Self {
+            scan,
+            groups,
+            frontier: Vec::new(),
+            requested: Vec::with_capacity(256),
+            is_requested,
+            incoming_votes,
+            votes,
+        }
     }
 
     /// Scans blocks until none is likely enough to hold a neighbor. Returns the votes for other segments.
     pub fn run(mut self) -> Vec<Vote> {
-        let mut batch_size = FIRST_BATCH_BLOCK_COUNT;
+        let mut batch_size =
+            if self.scan.bound.is_full() { GUIDED_BATCH_BLOCK_COUNT } else { FIRST_BATCH_BLOCK_COUNT };
         loop {
             let scorer =
                 Scorer::new(&self.scan.bound, &self.scan.query.parameters, self.scan.matching_row_count);
@@ -61,26 +74,35 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         self.scan_best_blocks(1, &scorer);
     }
 
-    /// Measures the blocks of up to `count` groups, and returns whether any group scored high enough.
+    /// Requests the blocks of up to `count` groups, and returns whether any group scored high enough.
     fn expand_groups(&mut self, count: usize, scorer: &Scorer) -> bool {
         let groups =
             take_best(&mut self.groups, count, scorer.min_score, |_, group| scorer.score_group(group));
         for &(group, _) in &groups {
-            self.measure_blocks(get_offset_range(&self.scan.segment.group_offsets, group as usize));
+            get_offset_range(&self.scan.segment.group_offsets, group as usize)
+                .for_each(|block| self.request_block(block));
         }
         !groups.is_empty()
     }
 
-    fn measure_blocks(&mut self, blocks: std::ops::Range<usize>) {
-        self.scan.segment.codes.centroids().measure_cells(
+    fn request_block(&mut self, block: usize) {
+        if !std::mem::replace(&mut self.is_requested[block], true) {
+            self.requested.push(block as u32);
+        }
+    }
+
+    /// Moves the requested blocks to the frontier.
+    fn measure_blocks(&mut self) {
+        let centroids = self.scan.segment.codes.centroids();
+        self.frontier.reserve(self.requested.len());
+        centroids.measure_cells(
             self.scan.scanner.query(),
-            blocks,
+            self.requested.iter().map(|&block| block as usize),
             |block, cell| {
-                if !std::mem::replace(&mut self.is_measured[block], true) {
-                    self.frontier.push((block as u32, CellShape::new(cell)));
-                }
+                self.frontier.push((block as u32, CellShape::new(cell)));
             },
         );
+        self.requested.clear();
     }
 
     /// Calls `visit` with every vote of the pool's rows. Their weights depend on the current bound.
@@ -107,23 +129,23 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
             row.squared_distance <= horizon || limit.admits(row.squared_distance, row.error)
         });
         self.votes.fill(0.0);
-        let (first_block, mut unmeasured) = (self.scan.segment.first_block, Vec::new());
+        let first_block = self.scan.segment.first_block;
         let mut count_vote = |vote: Vote| {
             let block = vote.block.wrapping_sub(first_block) as usize;
             if let Some(total) = self.votes.get_mut(block) {
-                if *total == 0.0 && !self.is_measured[block] {
-                    unmeasured.push(block);
-                }
                 *total += vote.weight;
+                if !std::mem::replace(&mut self.is_requested[block], true) {
+                    self.requested.push(block as u32);
+                }
             }
         };
         self.incoming_votes.iter().copied().for_each(&mut count_vote);
         Self::visit_votes(self.scan, count_vote);
-        unmeasured.into_iter().for_each(|block| self.measure_blocks(block..block + 1));
     }
 
     /// Scans up to `count` blocks, and returns whether any block scored high enough.
     fn scan_best_blocks(&mut self, count: usize, scorer: &Scorer) -> bool {
+        self.measure_blocks();
         let score_block =
             |block: u32, shape: &CellShape| scorer.score_block(shape, self.votes[block as usize]);
         let (blocks, shapes): (Vec<_>, Vec<_>) =
@@ -157,7 +179,7 @@ pub(super) fn take_best<T: Copy>(
     min_score: f32,
     score_cell: impl Fn(T, &CellShape) -> f32,
 ) -> Vec<(T, CellShape)> {
-    let mut ranks = Vec::new();
+    let mut ranks = Vec::with_capacity(cells.len());
     for (index, (cell, shape)) in cells.iter().enumerate() {
         let score = score_cell(*cell, shape).max(f32::MIN);
         if score >= min_score {

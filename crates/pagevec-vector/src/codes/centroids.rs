@@ -1,7 +1,5 @@
 //! Centroids of sets of rows, at 4 bits per dimension.
 
-use std::ops::Range;
-
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
@@ -62,11 +60,11 @@ impl CellSummary {
 #[repr(C)]
 struct CentroidHeader {
     scale: f32,
-    /// The squared norm of the decoded centroid.
-    squared_norm: f32,
-    /// The squared distance between the decoded and the true centroid.
-    squared_error: f32,
-    squared_radius: f32,
+    /// The norm of the decoded centroid.
+    norm: f32,
+    /// The distance between the decoded and the true centroid.
+    error: f32,
+    radius: f32,
     row_count: u32,
 }
 
@@ -77,8 +75,8 @@ pub struct CellDistance {
     pub squared_distance: f32,
     /// The standard error of `squared_distance`.
     pub error: f32,
-    /// The mean squared distance of the rows from their centroid.
-    pub squared_radius: f32,
+    /// The root mean square distance of the rows from their centroid.
+    pub radius: f32,
     /// The number of rows.
     pub row_count: u32,
 }
@@ -115,9 +113,9 @@ impl CentroidTable {
             centroid.iter().map(|&value| (f32::from(quantize(value)) - ZERO_CODE) * scale).collect();
         self.headers.push(CentroidHeader {
             scale,
-            squared_norm: compute_dot_product(&decoded, &decoded),
-            squared_error: compute_squared_distance(&decoded, centroid),
-            squared_radius: cell.squared_radius,
+            norm: compute_dot_product(&decoded, &decoded).sqrt(),
+            error: compute_squared_distance(&decoded, centroid).sqrt(),
+            radius: cell.squared_radius.sqrt(),
             row_count: cell.row_count,
         });
         decoded
@@ -148,31 +146,23 @@ impl CentroidTable {
     pub fn measure_cells(
         &self,
         query: &QuantizedQuery,
-        indexes: Range<usize>,
+        indexes: impl Iterator<Item = usize> + Clone,
         mut visit: impl FnMut(usize, CellDistance),
     ) {
-        const PREFETCH_DISTANCE: usize = 6;
+        const PREFETCH_DISTANCE: usize = 8;
         let dimension = query.values.len();
-        let error_scale = 4.0 / dimension as f32;
-        let squared_query_error = query.step * query.step * (dimension as f32 / 12.0);
-        prefetch(&self.headers[indexes.clone()]);
-        for index in indexes.clone().take(PREFETCH_DISTANCE) {
-            prefetch(self.get_codes(index, dimension));
-        }
-        for index in indexes.clone() {
-            if index + PREFETCH_DISTANCE < indexes.end {
-                prefetch(self.get_codes(index + PREFETCH_DISTANCE, dimension));
-            }
+        let (error_scale, query_error_scale) = (2.0 / (dimension as f32).sqrt(), query.step / 3f32.sqrt());
+        let prefetch_cell = |index: usize| self.prefetch_cell(index, dimension);
+        let mut upcoming = indexes.clone();
+        upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch_cell);
+        for index in indexes {
+            upcoming.next().into_iter().for_each(prefetch_cell);
             let header = &self.headers[index];
             let decoded_distance = self.compute_decoded_distance(query, index);
-            // Variances are relative to `magnitude`, because fourth powers of a norm can overflow.
-            let magnitude = (decoded_distance + header.squared_norm).max(f32::MIN_POSITIVE);
-            let variance = header.squared_error * (decoded_distance / magnitude)
-                + squared_query_error * (header.squared_norm / magnitude);
             let cell = CellDistance {
-                squared_distance: (decoded_distance - header.squared_error).max(0.0),
-                error: (error_scale * variance).sqrt() * magnitude.sqrt(),
-                squared_radius: header.squared_radius,
+                squared_distance: (decoded_distance - header.error * header.error).max(0.0),
+                error: error_scale * header.error * decoded_distance.sqrt() + query_error_scale * header.norm,
+                radius: header.radius,
                 row_count: header.row_count,
             };
             visit(index, cell);
@@ -185,7 +175,7 @@ impl CentroidTable {
         let header = &self.headers[index];
         let sum = compute_nibble_dot(query.cpu, self.get_codes(index, query.values.len()), &query.values);
         let dot = (sum as f32 - ZERO_CODE * query.value_sum as f32) * header.scale * query.step;
-        (query.squared_norm + header.squared_norm - 2.0 * dot).max(0.0)
+        (query.squared_norm + header.norm * header.norm - 2.0 * dot).max(0.0)
     }
 
     /// Subtracts the decoded centroid `index` from `vector`.
@@ -208,7 +198,13 @@ impl CentroidTable {
     }
 
     #[inline]
-    pub(super) fn get_codes(&self, index: usize, dimension: usize) -> &[u8] {
+    pub(super) fn prefetch_cell(&self, index: usize, dimension: usize) {
+        prefetch(&self.headers[index..=index]);
+        prefetch(self.get_codes(index, dimension));
+    }
+
+    #[inline]
+    fn get_codes(&self, index: usize, dimension: usize) -> &[u8] {
         &self.codes[index * dimension / 2..][..dimension / 2]
     }
 }

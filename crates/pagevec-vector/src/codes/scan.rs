@@ -1,7 +1,7 @@
 //! Estimates distances from the codes.
 
 use super::kernels::{
-    TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, prefetch, select_at_most, sum_selected_values,
+    Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, prefetch, select_at_most, sum_selected_values,
     sum_table_entries,
 };
 use super::query::{QuantizedQuery, TABLE_BIAS, TABLE_DIVISOR};
@@ -13,6 +13,8 @@ const CODE_VARIANCES: [f32; 2] = [0.363, 0.42];
 const QUERY_VARIANCES: [f32; 2] = [1.5, 6.0];
 /// Standard error of `f32` rounding in the rotation, relative to the norms involved.
 const ROUNDING_ERROR: f32 = 4e-7;
+/// How many tiles ahead the scan prefetches.
+const PREFETCH_TILE_COUNT: usize = 2;
 
 /// An estimated squared distance from the query to a row.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -51,6 +53,19 @@ struct TileTask {
     first_row: u32,
     row_count: u32,
     mask: u64,
+}
+
+impl TileTask {
+    /// Starts loading the block's centroid, and returns the prefetcher for the tile's words.
+    #[inline]
+    fn start_prefetch(&self, codes: &BlockCodes) -> Prefetcher {
+        let words_per_row = codes.get_words_per_row();
+        codes.centroids.prefetch_cell(self.block as usize, codes.dimension);
+        Prefetcher::new(
+            &codes.first_plane[self.first_row as usize * words_per_row..]
+                [..self.row_count as usize * words_per_row],
+        )
+    }
 }
 
 /// A row that passed the first plane, with what the second plane needs.
@@ -117,9 +132,10 @@ impl Scanner {
                 }
             }
         }
+        tiles.iter().take(PREFETCH_TILE_COUNT).for_each(|tile| tile.start_prefetch(codes).finish());
         let mut local: Option<(u32, Scanner)> = None;
         for (index, tile) in tiles.iter().enumerate() {
-            let next = tiles.get(index + 1);
+            let next = tiles.get(index + PREFETCH_TILE_COUNT);
             if codes.blocks[tile.block as usize].correction_count == 0 {
                 self.scan_tile(codes, tile, next, limit, output);
                 continue;
@@ -172,14 +188,11 @@ impl Scanner {
         output: &mut Vec<Estimate>,
     ) {
         let (words_per_row, row_count) = (codes.get_words_per_row(), task.row_count as usize);
-        let get_words = |task: &TileTask| &codes.first_plane[task.first_row as usize * words_per_row..];
-        let next_words = next.map_or(&[][..], |next| {
-            prefetch(codes.centroids.get_codes(next.block as usize, codes.dimension));
-            &get_words(next)[..next.row_count as usize * words_per_row]
-        });
-        let (cpu, words) = (self.query.cpu, get_words(task));
+        let (cpu, words) = (self.query.cpu, &codes.first_plane[task.first_row as usize * words_per_row..]);
         let mut sign_dots = [0; TILE_ROW_COUNT];
-        sum_table_entries(cpu, Tile { words, row_count }, &self.tables, next_words, &mut sign_dots);
+        let mut prefetcher = next.map_or(Prefetcher::new::<u32>(&[]), |next| next.start_prefetch(codes));
+        sum_table_entries(cpu, Tile { words, row_count }, &self.tables, &mut prefetcher, &mut sign_dots);
+        prefetcher.finish();
 
         let header = &codes.blocks[task.block as usize];
         let centroid_distance = match self.is_local {

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, prefetch};
+use super::{Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile};
 
 /// The number of words whose table entries fit in a 16-bit sum.
 const WORDS_PER_SUM: usize = 64;
@@ -18,20 +18,18 @@ const WORDS_PER_SUM: usize = 64;
 pub unsafe fn sum_table_entries(
     tile: Tile,
     tables: &[[u8; TABLE_BYTES_PER_WORD]],
-    next: &[u32],
+    next: &mut Prefetcher,
     sums: &mut [i32; TILE_ROW_COUNT],
 ) {
     let nibble_mask = _mm256_set1_epi8(15);
     let pass_count = tile.row_count.div_ceil(32);
-    let step_count = (pass_count * tables.len()).max(1);
-    let mut next_chunks = next.chunks(next.len().div_ceil(step_count).next_multiple_of(16).max(16));
     sums.fill(0);
     for (pass, sums) in sums.as_chunks_mut::<32>().0.iter_mut().enumerate().take(pass_count) {
         for (chunk_index, tables) in tables.chunks(WORDS_PER_SUM).enumerate() {
             // `pairs` sums whole 16-bit lanes, so the even rows are what remains after removing the odd ones.
             let (mut pairs, mut odd) = (_mm256_setzero_si256(), _mm256_setzero_si256());
             for (word_index, table) in tables.iter().enumerate() {
-                prefetch(next_chunks.next().unwrap_or_default());
+                next.prefetch_lines(2);
                 let offset = (chunk_index * WORDS_PER_SUM + word_index) * tile.row_count + 32 * pass;
                 // SAFETY: the caller guarantees that the words and their padding cover the load.
                 let words =

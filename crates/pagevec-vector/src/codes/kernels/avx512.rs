@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, prefetch};
+use super::{Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile};
 
 /// # Safety
 ///
@@ -13,7 +13,7 @@ use super::{TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, prefetch};
 pub unsafe fn sum_table_entries(
     tile: Tile,
     tables: &[[u8; TABLE_BYTES_PER_WORD]],
-    next: &[u32],
+    next: &mut Prefetcher,
     sums: &mut [i32; TILE_ROW_COUNT],
 ) {
     // SAFETY: the vectors cover at most 15 words more than the rows, which the padding allows.
@@ -33,15 +33,14 @@ pub unsafe fn sum_table_entries(
 unsafe fn sum_vectors<const VECTOR_COUNT: usize>(
     tile: Tile,
     tables: &[[u8; TABLE_BYTES_PER_WORD]],
-    next: &[u32],
+    next: &mut Prefetcher,
     sums: &mut [i32; TILE_ROW_COUNT],
 ) {
     const AND_THEN_OR: i32 = 0xEA;
     let (nibble_mask, table_offsets) = (_mm512_set1_epi8(15), _mm512_set1_epi32(0x3020_1000));
     let mut totals = [_mm512_setzero_si512(); VECTOR_COUNT];
-    let mut next_chunks = next.chunks(next.len().div_ceil(tables.len()).next_multiple_of(16).max(16));
     for (word_index, table) in tables.iter().enumerate() {
-        prefetch(next_chunks.next().unwrap_or_default());
+        next.prefetch_lines(VECTOR_COUNT);
         let [low_table, high_table]: [__m512i; 2] = cast(*table);
         for (vector_index, total) in totals.iter_mut().enumerate() {
             let offset = word_index * tile.row_count + 16 * vector_index;

@@ -28,13 +28,13 @@ pub(super) struct Tile<'a> {
 
 /// Sums, for each row of `tile`, the table entries that its nibbles select. Other sums are unspecified.
 ///
-/// Loads `next` into the cache meanwhile.
+/// Meanwhile advances `next` by about as many cache lines as the tile has.
 #[inline]
 pub(super) fn sum_table_entries(
     cpu: Cpu,
     tile: Tile,
     tables: &[[u8; TABLE_BYTES_PER_WORD]],
-    next: &[u32],
+    next: &mut Prefetcher,
     sums: &mut [i32; TILE_ROW_COUNT],
 ) {
     assert!(
@@ -48,7 +48,6 @@ pub(super) fn sum_table_entries(
         // SAFETY: as above.
         InstructionSet::Avx2 => unsafe { avx2::sum_table_entries(tile, tables, next, sums) },
         _ => {
-            prefetch(next);
             sums.fill(0);
             for (words, table) in tile.words.chunks_exact(tile.row_count).zip(tables) {
                 for (sum, word) in sums.iter_mut().zip(words) {
@@ -124,10 +123,39 @@ pub(super) fn select_at_most(cpu: Cpu, values: &[f32; TILE_ROW_COUNT], limit: f3
 /// Starts loading `values` into the cache.
 #[inline(always)]
 pub fn prefetch<T>(values: &[T]) {
-    let start = values.as_ptr().cast::<u8>();
-    let misalignment = start.addr() % CACHE_LINE_BYTES;
-    for offset in (0..size_of_val(values) + misalignment).step_by(CACHE_LINE_BYTES) {
-        prefetch_line(start.wrapping_sub(misalignment).wrapping_add(offset));
+    Prefetcher::new(values).finish();
+}
+
+/// Loads a range of memory into the cache a few lines at a time, so that loading overlaps computation.
+pub(super) struct Prefetcher {
+    next_line: *const u8,
+    end: *const u8,
+}
+
+impl Prefetcher {
+    #[inline(always)]
+    pub fn new<T>(values: &[T]) -> Self {
+        let range = values.as_ptr_range();
+        let start = range.start.cast::<u8>();
+        Self { next_line: start.wrapping_sub(start.addr() % CACHE_LINE_BYTES), end: range.end.cast() }
+    }
+
+    #[inline(always)]
+    fn prefetch_lines(&mut self, line_count: usize) {
+        if self.next_line < self.end {
+            for _ in 0..line_count {
+                prefetch_line(self.next_line);
+                self.next_line = self.next_line.wrapping_add(CACHE_LINE_BYTES);
+            }
+        }
+    }
+
+    /// Loads the remaining lines.
+    #[inline(always)]
+    pub fn finish(mut self) {
+        while self.next_line < self.end {
+            self.prefetch_lines(1);
+        }
     }
 }
 

@@ -1,0 +1,116 @@
+//! Finds the candidates of the runs and the log, and keeps them for a later run on a newer log.
+
+use std::sync::Arc;
+
+use pagevec_vector::{PodVec, Rotation, convert_to_squared_distance};
+
+use super::bound::DistanceBound;
+use super::log_scan::LogScan;
+use super::protocol::Candidate;
+use super::rerank::is_masked;
+use super::walk::{Candidates, walk_runs};
+use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
+use crate::{Filter, LogView};
+
+/// When the log masks too many candidates, the walk repeats for this many times as many rows.
+const WIDENING_FACTOR: usize = 4;
+/// The walk is not repeated if this share of the required rows is within its bound and not masked.
+const MIN_UNMASKED_SHARE: f32 = 0.8;
+
+/// What stays the same during one run of a search.
+pub(super) struct Context<'a, B> {
+    pub index: &'a IndexView,
+    pub log: &'a LogView,
+    /// Its filter has moved to the [`ScanQuery`].
+    pub request: &'a SearchRequest,
+    pub backend: &'a B,
+}
+
+/// A walk over the runs for one width, and the scan of the log that continues it.
+#[derive(Debug)]
+struct CachedWalk {
+    parameters: SearchParameters,
+    runs: Candidates,
+    log: LogScan,
+}
+
+/// The in-memory half of a search.
+#[derive(Debug)]
+pub(super) struct Finder {
+    rotated: Arc<PodVec<f32>>,
+    filter: Option<Arc<Filter>>,
+    /// The request's limit as a squared distance.
+    limit: f32,
+    walks: Vec<CachedWalk>,
+}
+
+impl Finder {
+    /// Prepares the query of `request`, whose vector has the dimension of `index`, and takes its filter.
+    pub fn new(index: &IndexView, request: &mut SearchRequest) -> Self {
+        let mut rotated = PodVec::default();
+        Rotation::new(index.metric(), index.dimension()).append_rotated(&request.vector, &mut rotated);
+        let limit =
+            convert_to_squared_distance(index.metric(), request.distance_limit.unwrap_or(f32::INFINITY));
+        Self {
+            rotated: Arc::new(rotated),
+            filter: request.filter.take().map(Arc::new),
+            limit,
+            walks: Vec::new(),
+        }
+    }
+
+    /// Returns the query for the `width` nearest rows, with an empty bound.
+    pub fn create_query(&self, parameters: SearchParameters, width: usize) -> ScanQuery {
+        let bound = DistanceBound::new(width, self.limit, parameters.get_bound_error_multiple());
+        ScanQuery { rotated: self.rotated.clone(), filter: self.filter.clone(), parameters, bound }
+    }
+
+    /// Returns the unmasked candidates for the `row_count` nearest rows, and adds the cost to `work`.
+    ///
+    /// Owners do not know the log, so the walk widens until its masks leave enough candidates.
+    pub async fn find_candidates<B: SearchBackend>(
+        &mut self,
+        context: &Context<'_, B>,
+        parameters: SearchParameters,
+        row_count: usize,
+        work: &mut SearchOutput,
+    ) -> Result<Vec<Candidate>, B::Error> {
+        let Context { index, log, request, backend } = *context;
+        let share = if parameters.is_exhaustive { 1.0 } else { MIN_UNMASKED_SHARE };
+        let required_count = (f64::from(share) * row_count as f64).round() as usize;
+        let mut width = row_count.saturating_add(request.excluded_id.is_some().into());
+        loop {
+            let query = self.create_query(parameters, width);
+            let is_cached =
+                |walk: &CachedWalk| walk.parameters == parameters && walk.runs.bound.width() == width;
+            let walk_index = match self.walks.iter().position(is_cached) {
+                Some(walk_index) => walk_index,
+                None => {
+                    let runs = walk_runs(index, &query, backend).await?;
+                    self.walks.push(CachedWalk { parameters, log: LogScan::new(runs.clone()), runs });
+                    self.walks.len() - 1
+                }
+            };
+            let walk = &mut self.walks[walk_index];
+            if !walk.log.is_prefix_of(log) {
+                walk.log = LogScan::new(walk.runs.clone());
+            }
+            walk.log.extend(log, index.runs().len(), &query, backend).await?;
+
+            let mut found = walk.log.found.clone();
+            work.add_scan_work(&found.work);
+            found
+                .rows
+                .retain(|row| !is_masked(request, log, (row.source as usize) < index.runs().len(), &row.id));
+            found.prune(&query);
+            let is_within =
+                |row: &&Candidate| found.bound.pad_estimate(row.estimate, row.error) <= found.bound.get();
+            let has_enough = found.rows.len() >= request.top_k
+                && found.rows.iter().filter(is_within).count() >= required_count;
+            if has_enough || !found.bound.is_full() {
+                return Ok(found.rows);
+            }
+            width = width.saturating_mul(WIDENING_FACTOR);
+        }
+    }
+}
