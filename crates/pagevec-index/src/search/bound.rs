@@ -4,6 +4,7 @@ use bytemuck::{Pod, Zeroable};
 use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
 
+use super::math::get_sort_key;
 use super::model::CellShape;
 
 /// The bound remembers this many rows beyond its width, to rank voters and to steady the anchor.
@@ -20,6 +21,9 @@ pub(super) struct NearRow {
 }
 
 /// Tracks the smallest squared distances seen so far.
+///
+/// Unless it pads estimates to a true bound, it counts duplicates once. They would otherwise fill it and
+/// leave the walk with no votes and no anchor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DistanceBound {
     width: usize,
@@ -60,7 +64,7 @@ impl DistanceBound {
 
     #[inline]
     fn get_distance(&self, rank: usize) -> f32 {
-        self.nearest.get(rank.wrapping_sub(1)).map_or(self.limit, |row| row.distance)
+        self.nearest.get(rank.wrapping_sub(1)).map_or(self.limit, |row| row.distance.max(0.0))
     }
 
     pub fn get_nearest_rows(&self) -> &[NearRow] {
@@ -70,7 +74,7 @@ impl DistanceBound {
     /// Returns the distance with which a row counts.
     #[inline]
     pub fn pad_estimate(&self, estimate: f32, error: f32) -> f32 {
-        (estimate + self.error_multiple * error).max(0.0).abs()
+        estimate + self.error_multiple * error
     }
 
     /// Inserts rows given as their estimate, its standard error and their block.
@@ -83,9 +87,12 @@ impl DistanceBound {
             }
         }
         if self.nearest.len() > old_count {
-            // Non-negative floats order like their bits. The stable sort merges the two sorted halves.
-            self.nearest[old_count..].sort_by_key(|row| row.distance.to_bits());
-            self.nearest.sort_by_key(|row| row.distance.to_bits());
+            // The stable sort merges the two sorted halves.
+            self.nearest[old_count..].sort_by_key(|row| get_sort_key(row.distance));
+            self.nearest.sort_by_key(|row| get_sort_key(row.distance));
+            if self.error_multiple == 0.0 {
+                self.nearest.dedup_by_key(|row| row.distance);
+            }
             self.nearest.truncate(self.width.saturating_add(EXTRA_ROW_COUNT));
         }
     }

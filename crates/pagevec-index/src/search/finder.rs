@@ -99,15 +99,24 @@ impl Finder {
 
             let mut found = walk.log.found.clone();
             work.add_scan_work(&found.work);
-            found
-                .rows
-                .retain(|row| !is_masked(request, log, (row.source as usize) < index.runs().len(), &row.id));
             found.prune(&query);
+            let is_cut = found.rows.len() >= parameters.get_max_candidate_count(width);
+            let is_visible = |row: &Candidate| {
+                !is_masked(request, log, (row.source as usize) < index.runs().len(), &row.id)
+            };
+            // Duplicates are cut off at `width` rows, so masking some of those may hide others that are live.
+            let mut ties = found
+                .rows
+                .chunk_by(|left, right| (left.estimate, left.error) == (right.estimate, right.error));
+            let hides_duplicates = ties.any(|rows| {
+                rows.len() >= width && rows.iter().filter(|row| is_visible(row)).count() < request.top_k
+            });
+            found.rows.retain(is_visible);
             let is_within =
                 |row: &&Candidate| found.bound.pad_estimate(row.estimate, row.error) <= found.bound.get();
             let has_enough = found.rows.len() >= request.top_k
                 && found.rows.iter().filter(is_within).count() >= required_count;
-            if has_enough || !found.bound.is_full() {
+            if !hides_duplicates && (has_enough || (!found.bound.is_full() && !is_cut)) {
                 return Ok(found.rows);
             }
             width = width.saturating_mul(WIDENING_FACTOR);

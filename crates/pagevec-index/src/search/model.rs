@@ -75,9 +75,8 @@ impl Scorer {
     /// Creates the scorer for a walk that has scanned `matching_row_count` rows of its segment.
     pub fn new(bound: &DistanceBound, parameters: &SearchParameters, matching_row_count: u64) -> Self {
         let (mut sum, mut count) = (PRIOR_MARGIN * PRIOR_ROW_COUNT, PRIOR_ROW_COUNT);
-        // Duplicates count once.
-        for rows in bound.get_nearest_rows().chunk_by(|left, right| left.distance == right.distance) {
-            let margin = rows[0].block.compute_margin(bound.get());
+        for row in bound.get_nearest_rows() {
+            let margin = row.block.compute_margin(bound.get());
             if margin > MIN_INFORMATIVE_MARGIN {
                 (sum, count) = (sum + margin.min(1.0), count + 1.0);
             }

@@ -61,13 +61,14 @@ impl SearchParameters {
             max_exact_bytes: 4 << 20,
             is_beam: request.strategy == Strategy::Beam,
             candidate_error_multiple: 2.3 + 0.05 * level.max(0.0),
-            min_score: -2.3 - 0.2 * level,
+            min_score: -2.45 - 0.2 * level,
             vote_weight: 1.9,
-            segment_cost: 500.0,
-            read_cost: (0.2 * tolerance).min(0.3),
-            bytes_per_read: 1e6,
-            max_range_bytes: 600_000,
-            max_miss_share: (0.035 * tolerance).min(0.1),
+            segment_cost: 2_000.0,
+            read_cost: (0.3 * tolerance).min(0.4),
+            // A large `top_k` would otherwise read most of the rows near the query several times over.
+            bytes_per_read: 2e6 * (10.0 / request.top_k.max(10) as f32).sqrt(),
+            max_range_bytes: 800_000,
+            max_miss_share: (0.04 * tolerance).min(0.1),
             min_hop_share: (0.2 * tolerance).min(0.3),
         };
         let is_exhaustive = effort >= MAX_EFFORT || request.strategy == Strategy::Exhaustive;

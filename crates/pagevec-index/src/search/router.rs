@@ -20,6 +20,8 @@ const MIN_EXPANDED_RUN_COUNT: usize = 64;
 /// Likewise for segments, which expand into groups.
 const MIN_EXPANDED_SEGMENT_COUNT: usize = 48;
 const EXPANDED_SEGMENTS_PER_CHOICE: usize = 4;
+/// A task never counts as more than this share of its segment, or small runs would always be skipped.
+const MAX_SEGMENT_COST_SHARE: f32 = 1.0 / 24.0;
 
 /// The runs of one manifest.
 #[derive(Debug)]
@@ -142,7 +144,8 @@ impl<'a> Router<'a> {
             }
             let votes: f32 = self.votes.get(key).into_iter().flatten().map(|vote| vote.weight).sum();
             let gain = scorer.estimate_segment_gain(groups, votes);
-            if gain >= parameters.segment_cost {
+            let row_count = self.index.runs[key.0 as usize].segments()[key.1 as usize].row_count;
+            if gain >= parameters.segment_cost.min(MAX_SEGMENT_COST_SHARE * row_count as f32) {
                 ranks.push((get_sort_key(-gain), index));
             }
         }

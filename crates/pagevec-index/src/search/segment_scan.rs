@@ -71,10 +71,11 @@ pub(super) struct SegmentScan<'a> {
     pub bound: DistanceBound,
     /// Live rows that match the filter and were near the bound when they were scanned, with their blocks.
     pub pool: Vec<(Estimate, CellShape)>,
+    ties: TieLimit,
     /// The output of the scanner, kept for its allocation.
     estimates: Vec<Estimate>,
     pub scanned_code_count: u64,
-    /// The number of scanned rows that match the filter.
+    /// The number of scanned rows that match the filter, less surplus duplicates.
     pub matching_row_count: u64,
 }
 
@@ -94,6 +95,7 @@ impl<'a> SegmentScan<'a> {
             scanner,
             data,
             filter,
+            ties: TieLimit::new(bound.width()),
             bound,
             pool: Vec::new(),
             estimates: Vec::new(),
@@ -138,11 +140,13 @@ impl<'a> SegmentScan<'a> {
             &mut self.estimates,
         );
         let first_position = self.segment.first_position();
-        let live_rows =
-            self.estimates.drain(..).filter(|row| !self.data.is_deleted(first_position + row.row));
-        self.pool.extend(
-            live_rows.map(|row| (row, shapes.get(row.block_index as usize).copied().unwrap_or_default())),
-        );
+        for row in self.estimates.drain(..).filter(|row| !self.data.is_deleted(first_position + row.row)) {
+            if self.ties.admits((row.squared_distance, row.error)) || self.query.is_exhaustive() {
+                self.pool.push((row, shapes.get(row.block_index as usize).copied().unwrap_or_default()));
+            } else {
+                self.matching_row_count -= 1;
+            }
+        }
         self.bound.insert_rows(
             self.pool[start..].iter().map(|&(row, block)| (row.squared_distance, row.error, block)),
         );
@@ -223,6 +227,25 @@ impl<'a> SegmentScan<'a> {
     }
 }
 
+/// Limits the number of consecutive rows with the same estimate and error, which are duplicates.
+struct TieLimit {
+    max_count: usize,
+    previous: (f32, f32),
+    count: usize,
+}
+
+impl TieLimit {
+    fn new(max_count: usize) -> Self {
+        Self { max_count, previous: (f32::NAN, f32::NAN), count: 0 }
+    }
+
+    #[inline]
+    fn admits(&mut self, row: (f32, f32)) -> bool {
+        self.count = if std::mem::replace(&mut self.previous, row) == row { self.count + 1 } else { 1 };
+        self.count <= self.max_count
+    }
+}
+
 /// Sorts `candidates` by their optimistic distance and bounds their number, however many rows are duplicates.
 pub(super) fn limit_candidates(candidates: &mut Vec<Candidate>, parameters: &SearchParameters, width: usize) {
     let get_key = |row: &Candidate| (get_sort_key(row.estimate - row.error), row.error.to_bits());
@@ -231,13 +254,8 @@ pub(super) fn limit_candidates(candidates: &mut Vec<Candidate>, parameters: &Sea
             .cmp(&get_key(right))
             .then_with(|| (&left.id, left.source).cmp(&(&right.id, right.source)))
     });
-    // Equal estimates come from equal vectors, of which only those with the smallest ids can be returned.
-    let max_tie_count = if parameters.is_exhaustive { width.saturating_add(64) } else { width };
-    let (mut previous_key, mut tie_count) = (None, 0);
-    candidates.retain(|candidate| {
-        let key = Some(get_key(candidate));
-        tie_count = if std::mem::replace(&mut previous_key, key) == key { tie_count + 1 } else { 1 };
-        tie_count <= max_tie_count
-    });
+    // Rarely, vectors that differ have equal codes, so an exhaustive search keeps more ties than it can return.
+    let mut ties = TieLimit::new(if parameters.is_exhaustive { width.saturating_add(64) } else { width });
+    candidates.retain(|row| ties.admits((row.estimate, row.error)));
     candidates.truncate(parameters.get_max_candidate_count(width));
 }

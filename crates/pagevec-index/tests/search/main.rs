@@ -188,6 +188,11 @@ fn thousands_of_duplicates_need_few_reads_and_hide_no_closer_row() {
     let (recall, read_count) =
         model.measure_queries(&vectors[20_000 * DIMENSION..][..30 * DIMENSION], &Default::default());
     assert!(recall >= 0.95 && read_count <= 42.0, "near-duplicates: recall {recall}, {read_count} reads");
+    for _ in 0..8 {
+        let (output, recall) = model.check_search(&create_request(&original, 100));
+        assert_eq!((recall, model.check_search(&create_request(&original, 10)).1), (1.0, 1.0));
+        model.add_log(0, &[], &output.hits.iter().map(|hit| get_integer_id(&hit.id)).collect::<Vec<_>>());
+    }
 }
 
 #[test]

@@ -37,11 +37,15 @@ impl CellSummary {
     fn combine<'a>(parts: impl Iterator<Item = (&'a [f32], f32, u32)> + Clone, dimension: usize) -> Self {
         let row_count: u32 = parts.clone().map(|(_, _, count)| count).sum();
         let get_share = |count: u32| count as f32 / row_count as f32;
+        // Summing differences makes the mean of duplicates exact, so that their blocks get equal codes.
+        let first = parts.clone().next().map_or(&[][..], |(part, _, _)| part);
         let mut centroid = vec![0.0; dimension];
         for (part, _, count) in parts.clone() {
-            let share = get_share(count);
-            centroid.iter_mut().zip(part).for_each(|(sum, value)| *sum += share * value);
+            let (share, differences) =
+                (get_share(count), part.iter().zip(first).map(|(value, first)| value - first));
+            centroid.iter_mut().zip(differences).for_each(|(sum, difference)| *sum += share * difference);
         }
+        centroid.iter_mut().zip(first).for_each(|(sum, first)| *sum += first);
         let squared_radius = parts
             .map(|(part, radius, count)| {
                 get_share(count) * (radius + compute_squared_distance(part, &centroid))
