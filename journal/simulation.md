@@ -54,8 +54,8 @@ Two bugs were caught by one seed in 300, so the seeds of `cargo test` are a smok
 | Found by | Bug |
 |---|---|
 | The first 40 seeds | The recall gate dropped the scan tasks of old runs, and the search rejected the incomplete replies. No flush after the first could be published |
-| Review, and 3 of 13,000 seeds | A swap that landed after the indexers had looked for work was not indexed until the next write. In one seed the write was even acknowledged: the committer found its receipt, but had notified the indexer too early. The first fix, a notification from the head reads of queries, missed that case and idle namespaces. Now every head read that finds unattended work notifies an indexer, and unknown swaps and departed members are checked again after 30 s. The idle check waits for that |
-| 1 of 13,000 seeds | Warming loaded delete bitmaps without checking for room, so a node with a full cache read one again every 5 s, forever |
+| Review, and 3 of 20,000 seeds | A swap that landed after the indexers had looked for work was not indexed until the next write. In one seed the write was even acknowledged: the committer found its receipt, but had notified the indexer too early. The first fix, a notification from the head reads of queries, missed that case and idle namespaces. Now every head read that finds unattended work notifies an indexer, and unknown swaps and departed members are checked again after 30 s. The idle check waits for that |
+| 1 of 20,000 seeds | Warming loaded delete bitmaps without checking for room, so a node with a full cache read one again every 5 s, forever |
 | Review | One corrupt head ended the indexers' scan, and hid the work of other namespaces |
 | Review | Import parts are conditional PUTs at the head priority. Two of 64 MB filled its in-flight budget, and blocked head reads and heartbeats |
 
