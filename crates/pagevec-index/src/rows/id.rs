@@ -84,8 +84,8 @@ impl TryFrom<Value> for RowId {
 
     fn try_from(value: Value) -> Result<Self, InvalidInput> {
         match value {
-            Value::Uint(id) => Ok(Self::Integer(id)),
-            Value::Int(id) if id >= 0 => Ok(Self::Integer(id.cast_unsigned())),
+            // pandas turns integers into floats in many operations.
+            _ if let Some(Ok(id)) = value.to_exact_integer().map(u64::try_from) => Ok(Self::Integer(id)),
             Value::Uuid(id) => Ok(Self::Uuid(id)),
             Value::Text(id) => Ok(Self::Text(id)),
             other => Err(InvalidInput::new(format!(

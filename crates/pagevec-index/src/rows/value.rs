@@ -12,8 +12,8 @@ use super::{InvalidInput, abbreviate_text, ensure_input};
 
 /// Years 0000 to 9999, which ISO 8601 represents without an extension.
 const DATETIME_RANGE_MS: RangeInclusive<i64> = -62_167_219_200_000..=253_402_300_799_999;
-/// Every integer up to this magnitude is exactly representable as an `f64`.
-const MAX_EXACT_FLOAT_INTEGER: u64 = 1 << f64::MANTISSA_DIGITS;
+/// A larger `f64` may be the result of rounding another integer.
+const MAX_EXACT_FLOAT_INTEGER: u64 = (1 << f64::MANTISSA_DIGITS) - 1;
 
 /// The value of one attribute of one row. There is no null: a row either has an attribute or lacks it.
 #[derive(Clone, Debug, PartialEq, PartialOrd, Serialize, Deserialize)]
@@ -160,7 +160,7 @@ impl Value {
             .ok_or_else(|| InvalidInput::new(format!("expected {expected}, got {}", abbreviate_text(self))))
     }
 
-    fn to_exact_integer(&self) -> Option<i128> {
+    pub(super) fn to_exact_integer(&self) -> Option<i128> {
         match *self {
             Self::Int(number) => Some(number.into()),
             Self::Uint(number) => Some(number.into()),

@@ -14,8 +14,8 @@ use pagevec_storage::{ObjectEntry, Priority, Store};
 use tokio::runtime::Handle;
 
 const PARALLEL_READ_COUNT: usize = 64;
-/// The request size of sequential reads from a bucket, large enough to amortize the latency.
-const REMOTE_BUFFER_BYTES: usize = 16 << 20;
+/// The size of sequential reads from a bucket, which the store splits into parallel requests.
+const REMOTE_BUFFER_BYTES: usize = 64 << 20;
 const LOCAL_BUFFER_BYTES: usize = 64 << 10;
 
 /// A file to import. It holds no descriptor, so an import may name any number of files.
@@ -99,9 +99,10 @@ impl InputFile {
         if matches!(self.content, Content::Remote { .. }) { REMOTE_BUFFER_BYTES } else { LOCAL_BUFFER_BYTES }
     }
 
-    /// Returns a blocking sequential reader that starts at `offset`.
-    pub fn create_reader(&self, offset: u64, buffer_bytes: usize) -> BufReader<InputReader> {
-        BufReader::with_capacity(buffer_bytes, InputReader { file: self.clone(), offset })
+    /// Returns a blocking reader of the whole file.
+    pub fn create_reader(&self) -> BufReader<InputReader> {
+        let buffer_bytes = self.size.clamp(1, self.get_buffer_bytes() as u64) as usize;
+        BufReader::with_capacity(buffer_bytes, InputReader { file: self.clone(), offset: 0 })
     }
 }
 

@@ -23,6 +23,9 @@ use parquet::schema::types::ColumnPath;
 
 use crate::bulk::protocol::{ExportResponse, PARQUET_SCHEMA_KEY};
 
+/// Columns are encoded in slices, because the encoder needs several bytes of scratch memory per vector component.
+const SLICE_ROW_COUNT: usize = 256;
+
 /// Encodes row groups for one [`ParquetFile`].
 pub struct RowGroupEncoder {
     schema: Schema,
@@ -68,7 +71,10 @@ impl RowGroupEncoder {
         // The row group's index matters only to encryption. Every column has exactly one leaf.
         let chunks = self.factory.create_column_writers(0)?.into_iter().zip(columns).map(
             |(mut writer, (field, column))| {
-                compute_leaves(field, &column)?.iter().try_for_each(|leaf| writer.write(leaf))?;
+                for first_row in (0..column.len()).step_by(SLICE_ROW_COUNT) {
+                    let slice = column.slice(first_row, SLICE_ROW_COUNT.min(column.len() - first_row));
+                    compute_leaves(field, &slice)?.iter().try_for_each(|leaf| writer.write(leaf))?;
+                }
                 Ok(writer.close()?)
             },
         );

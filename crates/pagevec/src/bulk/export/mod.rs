@@ -163,6 +163,7 @@ impl ExportJob {
             let encoder = encoder.clone();
             run_blocking(move || {
                 let rows = RowBatch::decode(&body)?;
+                drop(body);
                 Ok((rows.len(), encoder.encode_rows(rows)?))
             })
             .await

@@ -15,6 +15,8 @@ use crate::wire::{ExactJson, WireVector};
 
 /// Well above the longest valid row. It stops a file without line breaks from filling the memory.
 const MAX_LINE_BYTES: u64 = 16 << 20;
+/// How much of a line an error message quotes.
+const EXCERPT_BYTES: usize = 20;
 const GZIP_MAGIC: &[u8] = b"\x1f\x8b";
 const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
@@ -52,7 +54,7 @@ pub fn open_json_lines(
     options: ReadOptions,
     chunk_bytes: usize,
 ) -> anyhow::Result<ChunkTasks> {
-    let input = file.create_reader(0, file.get_buffer_bytes());
+    let input = file.create_reader();
     let mut reader = match file.read_range(0..file.size.min(2))? == GZIP_MAGIC {
         true => TextReader::Gzip(Box::new(BufReader::new(MultiGzDecoder::new(input)))),
         false => TextReader::Plain(input),
@@ -98,9 +100,15 @@ fn append_line(chunk: &mut Chunk, line: &[u8], options: &ReadOptions) -> anyhow:
     let row = row.map_err(|error| {
         let cause = error.to_string().replace(" at line 1 column ", " at column ");
         if error.is_eof() {
-            anyhow!("the object is truncated, or spans several lines: {cause}")
-        } else {
-            anyhow!(cause)
+            return anyhow!("the object is truncated, or spans several lines: {cause}");
+        }
+        let remainder = &line[line.floor_char_boundary(error.column().saturating_sub(1))..];
+        match error.is_syntax() {
+            true => anyhow!(
+                "invalid JSON: {cause}: {:?}",
+                &remainder[..remainder.floor_char_boundary(EXCERPT_BYTES)]
+            ),
+            false => anyhow!(cause),
         }
     })?;
     if chunk.rows.is_empty() {
@@ -133,8 +141,9 @@ impl<'de> Visitor<'de> for RowVisitor<'_> {
                 ColumnRole::Excluded => drop(map.next_value::<IgnoredAny>()?),
                 ColumnRole::Vector => row.vector = map.next_value::<WireVector>()?.0,
                 ColumnRole::Id => {
-                    row.id =
-                        Some(RowId::from_json(&map.next_value::<ExactJson>()?.0).map_err(Error::custom)?);
+                    let value = Value::from_json(&map.next_value::<ExactJson>()?.0).map_err(Error::custom)?;
+                    let value = value.ok_or_else(|| Error::custom("the id is null"))?;
+                    row.id = Some(value.try_into().map_err(Error::custom)?);
                 }
                 ColumnRole::Attribute => match Value::from_json(&map.next_value::<ExactJson>()?.0) {
                     Ok(Some(value)) => row.attributes.insert(name.as_str(), value),

@@ -7,6 +7,7 @@ mod arrow_values;
 mod json_lines;
 mod matrix;
 mod parquet;
+mod read_ahead;
 
 use std::collections::BTreeMap;
 

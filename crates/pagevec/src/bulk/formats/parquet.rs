@@ -5,16 +5,14 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use arrow_array::RecordBatch;
 use arrow_array::cast::AsArray;
-use bytes::Bytes;
 use pagevec_index::{Attributes, IdType, RowId, ScalarType, SchemaUpdate, Value};
-use parking_lot::Mutex;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
-use parquet::file::reader::{ChunkReader, Length};
 use serde::Deserialize;
 
 use super::arrow_values::{ValueReader, check_vector_type, read_vector};
+use super::read_ahead::ReadAheadSource;
 use super::{Chunk, ChunkTask, ChunkTasks, ColumnRole, ReadOptions, RowLocations};
 use crate::bulk::input::InputFile;
 use crate::bulk::protocol::{PARQUET_SCHEMA_KEY, WireSchema};
@@ -48,7 +46,7 @@ pub fn open_parquet(
     let file_bytes = file.size;
     let reader_options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
     let builder =
-        ParquetRecordBatchReaderBuilder::try_new_with_options(PageSource::new(file), reader_options)
+        ParquetRecordBatchReaderBuilder::try_new_with_options(ReadAheadSource::new(file), reader_options)
             .context("the file is truncated or is not Parquet")?;
     let metadata = builder.metadata().clone();
     let row_count = u64::try_from(metadata.file_metadata().num_rows())?;
@@ -231,71 +229,5 @@ impl TableLayout {
         (0..batch.num_rows())
             .try_for_each(|row| append_row(row).with_context(|| chunk.locations.describe_row(row)))?;
         Ok(chunk)
-    }
-}
-
-/// Serves the Parquet reader's many small reads from a few large ones. The reader advances through every
-/// column of a row group at once, so there is one window of bytes per column.
-#[derive(Clone)]
-struct PageSource {
-    file: InputFile,
-    /// Start offsets and contents, least recently used first.
-    windows: Arc<Mutex<Vec<(u64, Bytes)>>>,
-}
-
-impl PageSource {
-    const MAX_WINDOW_COUNT: usize = 16;
-
-    fn new(file: InputFile) -> Self {
-        Self { file, windows: Arc::default() }
-    }
-}
-
-impl Length for PageSource {
-    fn len(&self) -> u64 {
-        self.file.size
-    }
-}
-
-impl ChunkReader for PageSource {
-    type T = PageReader;
-
-    fn get_read(&self, offset: u64) -> parquet::errors::Result<PageReader> {
-        Ok(PageReader { source: self.clone(), offset })
-    }
-
-    fn get_bytes(&self, start: u64, length: usize) -> parquet::errors::Result<Bytes> {
-        let end = start.saturating_add(length as u64);
-        let mut windows = self.windows.lock();
-        let found = windows
-            .iter()
-            .rposition(|(offset, bytes)| *offset <= start && end <= offset + bytes.len() as u64);
-        let (offset, bytes) = match found {
-            Some(index) => windows.remove(index),
-            None => {
-                let window_end =
-                    start.saturating_add(self.file.get_buffer_bytes() as u64).min(self.file.size);
-                (start, self.file.read_range(start..end.max(window_end))?)
-            }
-        };
-        if windows.len() == Self::MAX_WINDOW_COUNT {
-            windows.remove(0);
-        }
-        windows.push((offset, bytes.clone()));
-        Ok(bytes.slice((start - offset) as usize..(end - offset) as usize))
-    }
-}
-
-struct PageReader {
-    source: PageSource,
-    offset: u64,
-}
-
-impl std::io::Read for PageReader {
-    fn read(&mut self, buffer: &mut [u8]) -> std::io::Result<usize> {
-        let length = (buffer.len() as u64).min(self.source.len().saturating_sub(self.offset)) as usize;
-        buffer[..length].copy_from_slice(&self.source.get_bytes(self.offset, length)?);
-        self.offset += length as u64;
-        Ok(length)
     }
 }

@@ -117,7 +117,7 @@ async fn flags_choose_the_columns() {
 
 #[tokio::test]
 async fn json_lines_tolerate_windows_conventions_and_keep_the_last_row_of_an_id() {
-    let text = "\u{feff}{\"id\":1,\"vector\":[1]}\r\n\r\n {\"id\":2,\"vector\":\"AAAAQA==\"}\r\n{\"id\":1,\"vector\":[3]}";
+    let text = "\u{feff}{\"id\":1,\"vector\":[1]}\r\n\r\n {\"id\":2.0,\"vector\":\"AAAAQA==\"}\r\n{\"id\":1,\"vector\":[3]}";
     let rows = read_rows(&[create_lines_file(text)], &ReadOptions::default(), json!({}), 1000).await.unwrap();
     assert_eq!((rows.ids, rows.vectors), (vec![2.into(), 1.into()], vec![2.0, 3.0]));
 }
@@ -150,7 +150,9 @@ async fn errors_name_the_file_and_the_row() {
         ),
         (append_line(r#"{"vector":[1]}"#), "line 4: either every row or no row must have an id"),
         (append_line(r#"{"id":2,"id":3,"vector":[1]}"#), r#"line 4: duplicate field "id""#),
-        (append_line(r#"{"id":2,"vector":[1]} {}"#), "line 4: trailing characters"),
+        (append_line(r#"{"id":2,"vector":[1]} {}"#), "line 4: invalid JSON: trailing characters"),
+        (append_line(r#"{"id":2,"vector":[NaN]}"#), r#"at column 19: "NaN]}""#),
+        (append_line(r#"{"id":9007199254740993.0,"vector":[1]}"#), "line 4: id must be an unsigned integer"),
     ] {
         for chunk_bytes in CHUNK_SIZES {
             let outcome =
