@@ -241,7 +241,7 @@ impl Cluster {
     pub fn set_isolated(&self, node_index: usize, is_isolated: bool) -> Result<()> {
         anyhow::ensure!(self.options.proxies, "isolating a node requires --proxies");
         let pid = self.get_process(node_index)?.pid();
-        self.network.set_isolation(is_isolated.then_some(Isolation { node_index, pid }));
+        self.network.set_isolation(is_isolated.then(|| Isolation::new(node_index, pid)).transpose()?);
         Ok(())
     }
 }

@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustc_hash::FxHashSet;
@@ -15,10 +16,22 @@ use tokio::task::JoinSet;
 const BUFFER_BYTES: usize = 128 * 1024;
 
 /// The node that is cut off.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Isolation {
-    pub node_index: usize,
-    pub pid: u32,
+    node_index: usize,
+    pid: u32,
+    /// The node's connections when it was cut off. Listing them is too slow to repeat for each connection.
+    initial_connections: Arc<FxHashSet<Ports>>,
+}
+
+/// The local and the remote port of a connection.
+type Ports = (u16, u16);
+
+impl Isolation {
+    /// Describes the node that runs as process `pid`.
+    pub fn new(node_index: usize, pid: u32) -> io::Result<Self> {
+        Ok(Self { node_index, pid, initial_connections: Arc::new(list_connections(pid)?) })
+    }
 }
 
 /// Whose traffic a proxy carries.
@@ -81,15 +94,19 @@ async fn forward_connection(
         BUFFER_BYTES,
     );
     tokio::pin!(copy);
+    let mut is_new_connection = true;
     loop {
-        let isolated = *isolation.borrow_and_update();
+        let isolated = isolation.borrow_and_update().clone();
         let is_blocked = isolated.is_some_and(|isolated| match route {
             Route::ToStore(node_index) => node_index == isolated.node_index,
-            Route::ToNode(node_index) => {
-                node_index == isolated.node_index
-                    || tokio::task::block_in_place(|| owns_connection(isolated.pid, ports).unwrap_or(false))
+            Route::ToNode(node_index) if node_index == isolated.node_index => true,
+            Route::ToNode(_) if is_new_connection => {
+                tokio::task::block_in_place(|| list_connections(isolated.pid))
+                    .is_ok_and(|all| all.contains(&ports))
             }
+            Route::ToNode(_) => isolated.initial_connections.contains(&ports),
         });
+        is_new_connection = false;
         tokio::select! {
             result = &mut copy, if !is_blocked => return result.map(drop),
             result = isolation.changed() => result.map_err(io::Error::other)?,
@@ -97,16 +114,17 @@ async fn forward_connection(
     }
 }
 
-/// Returns whether process `pid` has the IPv4 connection with these local and remote ports.
-fn owns_connection(pid: u32, (local_port, remote_port): (u16, u16)) -> io::Result<bool> {
+/// Returns the IPv4 connections of process `pid`.
+fn list_connections(pid: u32) -> io::Result<FxHashSet<Ports>> {
     let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd"))?;
     let links: FxHashSet<_> =
         descriptors.filter_map(|entry| std::fs::read_link(entry.ok()?.path()).ok()).collect();
-    let (local_suffix, remote_suffix) = (format!(":{local_port:04X}"), format!(":{remote_port:04X}"));
-    Ok(std::fs::read_to_string("/proc/net/tcp")?.lines().any(|line| {
+    let parse_port = |address: &str| u16::from_str_radix(address.rsplit(':').next()?, 16).ok();
+    let parse_line = |line: &str| {
         let fields: Vec<&str> = line.split_whitespace().collect();
-        matches!(fields[..], [_, local, remote, _, _, _, _, _, _, inode, ..]
-            if local.ends_with(&local_suffix) && remote.ends_with(&remote_suffix)
-                && links.contains(std::path::Path::new(&format!("socket:[{inode}]"))))
-    }))
+        let [_, local, remote, _, _, _, _, _, _, inode, ..] = fields[..] else { return None };
+        links.get(std::path::Path::new(&format!("socket:[{inode}]")))?;
+        parse_port(local).zip(parse_port(remote))
+    };
+    Ok(std::fs::read_to_string("/proc/net/tcp")?.lines().filter_map(parse_line).collect())
 }
