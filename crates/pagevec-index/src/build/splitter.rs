@@ -1,4 +1,4 @@
-//! One level of spatial partitioning.
+//! One level of spatial partitioning. See `journal/splitter.md`.
 
 use pagevec_vector::{KMeans, KMeansOptions, Metric};
 use rayon::prelude::*;
