@@ -40,11 +40,13 @@ struct Entry {
     unchanged_listing_count: u32,
     /// Whether its address has refused a connection since its last sign of life.
     is_stopped: bool,
+    /// Whether that happened after the last listing. The next one may then show a heartbeat that is older.
+    has_just_stopped: bool,
 }
 
 impl Entry {
     fn record_sign_of_life(&mut self) {
-        (self.unchanged_listing_count, self.is_stopped) = (0, false);
+        (self.unchanged_listing_count, self.is_stopped, self.has_just_stopped) = (0, false, false);
     }
 
     fn is_expired(&self) -> bool {
@@ -71,7 +73,9 @@ impl Directory {
 
     /// Removes a peer from the view until it shows a sign of life.
     pub fn mark_stopped(&mut self, id: NodeId) {
-        self.peers.entry(id).and_modify(|entry| entry.is_stopped = true);
+        self.peers.entry(id).and_modify(|entry| {
+            entry.has_just_stopped |= !std::mem::replace(&mut entry.is_stopped, true);
+        });
     }
 
     /// Records a listing of the heartbeats. It advances expiry only if `is_periodic`.
@@ -86,7 +90,8 @@ impl Directory {
         }
         self.peers.retain(|id, entry| {
             let heartbeats = listed.remove(id).unwrap_or_default();
-            if heartbeats.iter().any(|heartbeat| !entry.heartbeats.contains(heartbeat)) {
+            let has_just_stopped = std::mem::take(&mut entry.has_just_stopped);
+            if !has_just_stopped && heartbeats.iter().any(|heartbeat| !entry.heartbeats.contains(heartbeat)) {
                 entry.record_sign_of_life();
             } else if is_periodic {
                 entry.unchanged_listing_count += 1;
@@ -98,8 +103,13 @@ impl Directory {
 
     fn merge_record(&mut self, member: Member) -> &mut Entry {
         let state = member.state;
-        let new_entry =
-            Entry { member, heartbeats: Vec::new(), unchanged_listing_count: 0, is_stopped: false };
+        let new_entry = Entry {
+            member,
+            heartbeats: Vec::new(),
+            unchanged_listing_count: 0,
+            is_stopped: false,
+            has_just_stopped: false,
+        };
         let entry = self.peers.entry(new_entry.member.id).or_insert(new_entry);
         entry.member.state = entry.member.state.max(state);
         entry

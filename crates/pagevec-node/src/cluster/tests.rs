@@ -133,6 +133,9 @@ async fn a_refused_connection_removes_the_node_at_once() {
     assert_eq!(error.code, ErrorCode::NodeUnreachable);
     sleep(Duration::from_millis(100)).await;
     assert_eq!(nodes[0].members().len(), 1);
+    // The next listing shows the node's last heartbeat for the first time.
+    sleep(Duration::from_secs(6)).await;
+    assert_eq!(nodes[0].members().len(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -11,11 +11,13 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, MemberState};
 use crate::error::{Error, ErrorCode, Result};
 
 /// This many queries are always admitted, and the scheduler is not observed below it.
 const MIN_LIMIT: usize = 24;
+/// Queries that pile up behind cold segments would all reach the store at the same moment.
+const JOINING_LIMIT: usize = 64;
 const PROBE_DELAY: Duration = Duration::from_millis(10);
 const PROBES_PER_ADJUSTMENT: usize = 5;
 /// The median lateness of a timer at which the limit falls.
@@ -64,6 +66,11 @@ impl Admission {
         let mut state = self.state.lock();
         if state.running_count >= state.limit {
             let message = format!("the node is running its current limit of {} queries", state.limit);
+            return Err(Error::new(ErrorCode::Overloaded, message));
+        }
+        if state.running_count >= JOINING_LIMIT && cluster.local().state == MemberState::Joining {
+            let message =
+                format!("the node is still loading its segments, and {JOINING_LIMIT} queries are running");
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
         state.running_count += 1;
