@@ -204,9 +204,7 @@ fn measure_transformed_rows(
     transform(&mut values);
     let (queries, rows) = values.split_at(200 * 32);
     let layout = build_checked_layout(rows, 32, metric, &LayoutOptions { copy_count, ..create_options() });
-    let quality = measure_quality(&layout, rows, queries, 32, metric);
-    println!("{quality:?}");
-    quality
+    measure_quality(&layout, rows, queries, 32, metric)
 }
 
 fn assert_default_quality(quality: Quality) {
@@ -252,6 +250,16 @@ fn outliers_do_not_harm_other_rows() {
             row.iter_mut().for_each(|value| *value *= 10f32.powi(exponent));
         }
     }));
+}
+
+#[test]
+fn scan_blocks_resolve_tight_distant_clusters() {
+    for separation in [30.0, 100.0, 300.0, 1e3, 1e5] {
+        let quality = measure_transformed_rows(Metric::EuclideanSquared, 3, |values| {
+            values.chunks_mut(32).zip((0..3).cycle()).for_each(|(row, axis)| row[axis] += separation);
+        });
+        assert!(quality.scan_coverage >= 0.97, "separation {separation}: {quality:?}");
+    }
 }
 
 #[test]
