@@ -4,7 +4,6 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
-COPY docs docs
 RUN cargo build --release --locked --package pagevec
 
 # The image has glibc, libgcc and CA certificates, and no shell.
