@@ -22,7 +22,13 @@ const REQUIRED_RECALL: f64 = 0.95;
 const GATE_RECALL: f64 = 0.962;
 /// Calibration takes the lowest effort that reaches this recall on the tuning probes.
 const TUNING_RECALL: f64 = 0.975;
-const SEARCH_CONCURRENCY: usize = 48;
+/// Probes run in batches of this size, until the mean is this many standard errors from its threshold.
+const BATCH_PROBE_COUNT: usize = 128;
+const DECISIVE_ERROR_MULTIPLE: f64 = 3.0;
+/// A batch can lack the rare bad queries, so the standard deviation of a query's recall counts as at least this.
+const MIN_STANDARD_DEVIATION: f64 = 0.05;
+/// Indexer memory per concurrent probe search. Its reads take about a twentieth of that.
+const MEMORY_PER_SEARCH: u64 = 32 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// The outcome of the gate.
@@ -57,7 +63,7 @@ impl Gate<'_> {
             probe.add_neighbors(self.search(request, MAX_EFFORT, first_run_index).await?);
             Ok(())
         });
-        stream::iter(updates.collect::<Vec<_>>()).buffer_unordered(SEARCH_CONCURRENCY).try_collect().await
+        stream::iter(updates.collect::<Vec<_>>()).buffer_unordered(self.get_concurrency()).try_collect().await
     }
 
     /// Replaces the probes that a mass deletion removed with the first rows in id order.
@@ -87,9 +93,9 @@ impl Gate<'_> {
             effort = self.calibrate(&tuning, effort).await?;
         }
         loop {
-            let recall = self.measure_recall(&gating, effort).await?;
+            let (recall, probe_count) = self.measure_recall(&gating, effort, REQUIRED_RECALL).await?;
             if recall >= GATE_RECALL || (effort == MAX_EFFORT && recall >= REQUIRED_RECALL) {
-                return Ok(Measurement { effort, recall, probe_count: gating.len() as u32 });
+                return Ok(Measurement { effort, recall, probe_count });
             }
             if effort == MAX_EFFORT {
                 return Err(Error::new(
@@ -107,7 +113,7 @@ impl Gate<'_> {
         let mut effort = self.raise_effort(probes, start).await?;
         while effort <= start
             && effort > DEFAULT_EFFORT
-            && self.measure_recall(probes, effort - 1).await? >= TUNING_RECALL
+            && self.reaches_tuning_recall(probes, effort - 1).await?
         {
             effort -= 1;
         }
@@ -115,27 +121,45 @@ impl Gate<'_> {
     }
 
     async fn raise_effort(&self, probes: &[&Probe], mut effort: u8) -> Result<u8> {
-        while effort < MAX_EFFORT && self.measure_recall(probes, effort).await? < TUNING_RECALL {
+        while effort < MAX_EFFORT && !self.reaches_tuning_recall(probes, effort).await? {
             effort += 1;
         }
         Ok(effort)
     }
 
-    async fn measure_recall(&self, probes: &[&Probe], effort: u8) -> Result<f64> {
-        let mut searches = Vec::new();
-        for probe in probes {
-            searches.push(async move {
-                let hits = self.search(create_request(probe, RECALL_DEPTH), effort, 0).await?;
-                let distances: Vec<_> =
-                    probe.neighbors.iter().take(RECALL_DEPTH).map(|(_, distance)| *distance).collect();
-                Ok::<_, Error>(compute_recall(&hits, &distances))
-            });
+    async fn reaches_tuning_recall(&self, probes: &[&Probe], effort: u8) -> Result<bool> {
+        Ok(self.measure_recall(probes, effort, TUNING_RECALL).await?.0 >= TUNING_RECALL)
+    }
+
+    /// Returns the mean recall of as many probes as it takes to tell it from `threshold`, and their number.
+    async fn measure_recall(&self, probes: &[&Probe], effort: u8, threshold: f64) -> Result<(f64, u32)> {
+        let (mut recalls, mut mean) = (Vec::new(), 1.0);
+        for batch in probes.chunks(BATCH_PROBE_COUNT) {
+            let searches: Vec<_> = batch.iter().map(|probe| self.measure_probe(probe, effort)).collect();
+            recalls.extend(
+                stream::iter(searches).buffered(self.get_concurrency()).try_collect::<Vec<_>>().await?,
+            );
+            let count = recalls.len() as f64;
+            mean = recalls.iter().sum::<f64>() / count;
+            let variance = recalls.iter().map(|recall| (recall - mean).powi(2)).sum::<f64>() / count;
+            let standard_error = variance.sqrt().max(MIN_STANDARD_DEVIATION) / count.sqrt();
+            if (mean - threshold).abs() >= DECISIVE_ERROR_MULTIPLE * standard_error {
+                break;
+            }
         }
-        let recalls: Vec<f64> = stream::iter(searches).buffered(SEARCH_CONCURRENCY).try_collect().await?;
-        let recall =
-            if recalls.is_empty() { 1.0 } else { recalls.iter().sum::<f64>() / recalls.len() as f64 };
-        tracing::debug!(namespace = %self.artifacts.namespace, effort, recall, "measured probe recall");
-        Ok(recall)
+        tracing::debug!(namespace = %self.artifacts.namespace, effort, recall = mean, "measured probe recall");
+        Ok((mean, recalls.len() as u32))
+    }
+
+    async fn measure_probe(&self, probe: &Probe, effort: u8) -> Result<f64> {
+        let hits = self.search(create_request(probe, RECALL_DEPTH), effort, 0).await?;
+        let distances: Vec<_> =
+            probe.neighbors.iter().take(RECALL_DEPTH).map(|(_, distance)| *distance).collect();
+        Ok(compute_recall(&hits, &distances))
+    }
+
+    fn get_concurrency(&self) -> usize {
+        (self.node.indexer.memory_bytes / MEMORY_PER_SEARCH).clamp(4, BATCH_PROBE_COUNT as u64 / 2) as usize
     }
 
     async fn search(&self, request: SearchRequest, effort: u8, first_run_index: u32) -> Result<Vec<Hit>> {

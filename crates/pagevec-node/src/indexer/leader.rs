@@ -42,6 +42,7 @@ enum Event {
 }
 
 struct RunningTask {
+    start: Instant,
     ids: Arc<TaskIds>,
     change: Change,
 }
@@ -202,7 +203,13 @@ impl Leader {
         let (flushed_version, oldest_ms) = (get_epoch(last.id), first.time_ms);
         let change = Change::Flush { flushed_version, ids: snapshot.log.masked_ids(), oldest_ms };
         let (sources, row_count) = (Source::list_log(snapshot).collect(), snapshot.log.live_row_count());
-        self.spawn_task(snapshot, change, |task| task.run(sources, Vec::new(), false, row_count));
+        self.spawn_task(snapshot, change, |mut task| {
+            // Under heavy writes the run is soon merged, and copies would quadruple the upload that writers wait for.
+            if is_large {
+                task.max_copy_count = 0;
+            }
+            task.run(sources, Vec::new(), false, row_count)
+        });
         None
     }
 
@@ -270,11 +277,12 @@ impl Leader {
             schema: snapshot.get_schema().clone(),
             index: snapshot.index.clone(),
             is_urgent: matches!(change, Change::Flush { .. }),
+            max_copy_count: self.node.indexer.config.copy_count,
             output: Default::default(),
         });
         self.events
             .spawn(self.node.environment.bind_task(async move { Event::TaskEnded(number, running.await) }));
-        self.tasks.insert(number, RunningTask { ids, change });
+        self.tasks.insert(number, RunningTask { start: Instant::now(), ids, change });
     }
 
     async fn handle_event(&mut self, event: Event) -> Result<()> {
@@ -323,10 +331,11 @@ impl Leader {
         let commit = || self.node.commit_control(&self.namespace, Control::Publish(candidate.change.clone()));
         let version = retry_transient(&self.node.environment, RETRY_DELAY, commit).await?.version;
         let publication = candidate.change.publication;
+        let [warm_ms, probes_ms, gate_ms] = candidate.phase_durations.map(|duration| duration.as_millis());
         tracing::info!(
             namespace = %self.namespace.name, version, kind = ?publication.kind, recall = publication.recall,
             effort = publication.effort, run_count = publication.run_count, row_count = publication.row_count,
-            "published an index"
+            total_ms = task.start.elapsed().as_millis(), warm_ms, probes_ms, gate_ms, "published an index"
         );
         metrics::counter!("pagevec_publications_total").increment(1);
         self.node.spawn_refresh(&self.namespace);

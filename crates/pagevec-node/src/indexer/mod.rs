@@ -126,11 +126,11 @@ impl Node {
             {
                 let mut counts = indexer.assignment_counts.lock();
                 let get_count = |worker: &Member| counts.get(&worker.id).copied().unwrap_or(0);
-                // The local node comes last among equals, because it also runs the flushes.
-                let worker = workers
-                    .into_iter()
-                    .min_by_key(|worker| (get_count(worker), self.cluster.is_local(worker)));
-                if let Some(worker) = worker.filter(|worker| get_count(worker) < TASKS_PER_WORKER) {
+                workers.retain(|worker| get_count(worker) < TASKS_PER_WORKER);
+                // The local node counts as busier, because it also runs the flushes and the gate.
+                let get_load =
+                    |worker: &Member| 2 * get_count(worker) + 3 * usize::from(self.cluster.is_local(worker));
+                if let Some(worker) = workers.into_iter().min_by_key(get_load) {
                     *counts.entry(worker.id).or_default() += 1;
                     return Assignment { indexer, worker };
                 }

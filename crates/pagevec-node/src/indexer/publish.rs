@@ -10,6 +10,7 @@ use pagevec_catalog::{ArtifactId, IndexPointer, Publication, PublicationKind};
 use pagevec_index::{DEFAULT_EFFORT, Filter, RowId, SelectMatch, SelectMode, SelectQuery};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
+use tokio::time::Instant;
 
 use super::gate::Gate;
 use super::probes::{ProbeSampling, Probes};
@@ -44,6 +45,8 @@ pub enum Change {
 /// A change that is ready for the swap.
 pub struct Candidate {
     pub change: IndexChange,
+    /// Time spent on deletes and warming, on the probes' neighbors, and on the gate.
+    pub phase_durations: [Duration; 3],
     pub probes: Probes,
     /// The rows that the change deletes from runs that are being compacted.
     pub deleted_inputs: Vec<SelectMatch>,
@@ -65,6 +68,7 @@ pub struct Draft<'a> {
 
 impl Draft<'_> {
     pub async fn finish(mut self, change: &Change, output: &TaskOutput) -> Result<Candidate> {
+        let start = Instant::now();
         let (kind, flushed_version, import_id) = self.remove_replaced_rows(change).await?;
         if self.manifest.runs.is_empty() {
             self.manifest.regions.clear();
@@ -87,6 +91,7 @@ impl Draft<'_> {
             late_ids.extend(late_deletes);
         }
 
+        let warm_end = Instant::now();
         let row_count = index.live_row_count;
         let probe_count = ProbeSampling::new(row_count, self.node.indexer.config.max_probe_count).probe_count;
         let candidates = output.probe_candidates.iter().filter(|probe| !late_ids.contains(&probe.id));
@@ -96,6 +101,7 @@ impl Draft<'_> {
         let first_new_index =
             if kind == PublicationKind::Compaction { index.tops.len() } else { first_added_index };
         gate.update_neighbors(&mut self.probes, first_new_index).await?;
+        let probes_end = Instant::now();
         let (effort, calibrated_row_count) =
             self.base.head.index.map_or((DEFAULT_EFFORT, 0), |base| (base.effort, base.calibrated_row_count));
         let growth = row_count as f64 / calibrated_row_count as f64;
@@ -105,6 +111,7 @@ impl Draft<'_> {
             has_surplus || !(1.0 / CALIBRATION_FACTOR..CALIBRATION_FACTOR).contains(&growth);
         let measurement = gate.choose_effort(&self.probes, effort, should_calibrate).await?;
 
+        let phase_durations = [warm_end - start, probes_end - warm_end, probes_end.elapsed()];
         let probes_id = self.ids.allocate();
         self.artifacts.put_sealed(probes_id, 0, &self.probes).await?;
         let change = IndexChange {
@@ -130,7 +137,7 @@ impl Draft<'_> {
             },
         };
         self.namespace.set_candidate(index);
-        Ok(Candidate { change, probes: self.probes, deleted_inputs: self.deleted_inputs })
+        Ok(Candidate { change, phase_durations, probes: self.probes, deleted_inputs: self.deleted_inputs })
     }
 
     /// Returns the kind of the publication, the last log version that it includes, and the import that it ends.

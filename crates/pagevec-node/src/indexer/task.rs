@@ -81,6 +81,7 @@ pub struct Task {
     /// The index when the task began.
     pub index: Arc<LoadedIndex>,
     pub is_urgent: bool,
+    pub max_copy_count: usize,
     pub output: Mutex<TaskOutput>,
 }
 
@@ -158,8 +159,8 @@ impl Task {
         // Copies save reads only where a query finds several of its neighbors in the same run.
         let row_count = Size::of_sources(&sources).row_count;
         let copy_count = match self.index.manifest.count_live_rows(&region) / row_count {
-            0..4 => config.copy_count,
-            4..12 => config.copy_count.min(1),
+            0..4 => self.max_copy_count,
+            4..12 => self.max_copy_count.min(1),
             _ => 0,
         };
         let segment_row_count = bounds.capacity.segment_row_count;
