@@ -77,16 +77,18 @@ class System:
     measure_rate: Callable[[float], Figures]
     start_rate: float
     results: list[Figures] = field(default_factory=list)
+    steps: list[Figures] = field(default_factory=list)
 
     def search_capacity(self) -> None:
         """Append the figures at the highest rate that meets P99_LIMIT_MS. Each step is a new process."""
         rate, best, failed_rate, bisection_count = self.start_rate, {"rate": 0.0}, None, 0
         while bisection_count <= BISECTION_COUNT and rate >= MIN_RATE:
-            figures = self.measure_rate(rate)
+            figures = {**self.measure_rate(rate), "rate": rate}
+            self.steps.append(figures)
             p99_ms = figures["p99_ms"] or math.inf
             print(f"{self.name}: p99 {p99_ms:.1f} ms at {rate:.0f} queries/s", file=sys.stderr, flush=True)
             if p99_ms <= P99_LIMIT_MS:
-                best = {**figures, "rate": rate}
+                best = figures
             else:
                 failed_rate = rate
             if best["rate"] and failed_rate:
@@ -193,7 +195,9 @@ def prepare_lancedb(
         options = dict(setting, seconds=arguments.seconds, cache_bytes=bytes_per_row * row_count)
         return System(name, lambda rate: {**run_step("measure", dict(options, rate=rate)), **setting}, 1000)
 
-    print("lancedb: built", run_step("build", budget.index), file=sys.stderr)
+    build_path = directory / "lancedb-build.json"
+    if not build_path.exists():
+        build_path.write_text(json.dumps(run_step("build", budget.index)))
     tuned = run_step("tune", {"recall": recall, "rerank_counts": budget.rerank_counts})
     print("lancedb: tuned", tuned, file=sys.stderr)
     configure_store(store_url, profile="brief", prefix_read_limit=10**6)
@@ -202,12 +206,27 @@ def prepare_lancedb(
     return [create_system(name, setting) for name, setting in settings.items()]
 
 
-def format_table(results: dict[int, dict[str, list[Figures]]]) -> str:
+def compare_systems(arguments: argparse.Namespace, bytes_per_row: int, directory: Path) -> list[System]:
+    """Alternate pagevec and LanceDB at equal recall, then run LanceDB's other settings once."""
+    pagevec, recall = prepare_pagevec(arguments, bytes_per_row, directory / "pagevec")
+    with start_store(arguments, directory / "lancedb") as store_url:
+        lancedb, *other_systems = prepare_lancedb(arguments, bytes_per_row, store_url, directory, recall)
+        for _ in range(arguments.repeat_count):
+            pagevec.search_capacity()
+            lancedb.search_capacity()
+        for system in other_systems:
+            system.start_rate = lancedb.start_rate
+            system.search_capacity()
+    return [pagevec, lancedb, *other_systems]
+
+
+def format_table(results: dict[int, list[System]]) -> str:
     """Return a Markdown table with every run's rate, and the medians of the other figures."""
     columns = [*COLUMNS, "rss_megabytes"]
     rows = [["B/row", "system", "queries/s", *columns], ["---"] * (3 + len(columns))]
     for bytes_per_row, systems in results.items():
-        for name, runs in systems.items():
+        for system in systems:
+            name, runs = system.name, system.results
             passed = [run for run in runs if run["rate"]]
             medians = [
                 f"{statistics.median(run[column] for run in passed):.4g}" if passed else "-"
@@ -228,22 +247,23 @@ def main() -> None:
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--seconds", type=float, default=8, help="duration of one step")
     parser.add_argument("--binary-directory", type=Path, default=TOOLS_DIRECTORY.parent / "target/release")
+    parser.add_argument("--work-directory", type=Path, help="keeps both systems' data for later runs")
     parser.add_argument("--output", type=Path, help="a JSON file for all figures")
     arguments = parser.parse_args()
 
     results = {}
-    for bytes_per_row in arguments.bytes_per_row:
-        with tempfile.TemporaryDirectory(prefix="pagevec-peer-") as directory_name:
-            directory = Path(directory_name)
-            pagevec, recall = prepare_pagevec(arguments, bytes_per_row, directory / "pagevec")
-            with start_store(arguments, directory / "lancedb") as store_url:
-                systems = [pagevec, *prepare_lancedb(arguments, bytes_per_row, store_url, directory, recall)]
-                for _ in range(arguments.repeat_count):
-                    for system in systems:
-                        system.search_capacity()
-        results[bytes_per_row] = {system.name: system.results for system in systems}
-        if arguments.output:
-            arguments.output.write_text(json.dumps(results, indent=1))
+    with tempfile.TemporaryDirectory(prefix="pagevec-peer-") as temporary_directory:
+        for bytes_per_row in arguments.bytes_per_row:
+            directory = (arguments.work_directory or Path(temporary_directory)) / str(bytes_per_row)
+            results[bytes_per_row] = compare_systems(arguments, bytes_per_row, directory)
+    if arguments.output:
+        document = {
+            bytes_per_row: {
+                system.name: {"results": system.results, "steps": system.steps} for system in systems
+            }
+            for bytes_per_row, systems in results.items()
+        }
+        arguments.output.write_text(json.dumps(document, indent=1))
     print(format_table(results))
 
 
