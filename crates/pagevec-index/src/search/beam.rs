@@ -29,8 +29,11 @@ pub(super) async fn search_beam<B: SearchBackend>(reranker: &mut Reranker<'_, B>
     reranker.output.add_scan_work(&log_scan.found.work);
     let mut frontier = reranker.register_candidates(log_scan.found.rows);
     let entry_count = ENTRY_SEGMENT_COUNT.min(index.runs().len());
-    let mut tasks =
-        Router::new(index, &query.rotated)?.choose_segments(entry_count, &query.bound, &query.parameters);
+    let mut tasks = Router::new(index, &query.rotated)?.choose_segments(
+        entry_count,
+        &Candidates::new(query.bound.clone()),
+        &query.parameters,
+    );
     tasks.iter_mut().for_each(|task| task.work = Work::Enter);
     frontier.extend(reranker.collect_candidates(query, tasks).await?);
     let mut seen = FxHashSet::default();

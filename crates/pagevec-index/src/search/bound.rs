@@ -5,7 +5,7 @@ use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
 
 use super::math::get_sort_key;
-use super::model::CellShape;
+use super::model::Provenance;
 
 /// The bound remembers this many rows beyond its width, to rank voters and to steady the anchor.
 const EXTRA_ROW_COUNT: usize = 30;
@@ -16,8 +16,7 @@ const EXTRA_ROW_COUNT: usize = 30;
 pub(super) struct NearRow {
     /// The padded estimate of the squared distance.
     pub distance: f32,
-    /// The block in which the row was found.
-    pub block: CellShape,
+    pub provenance: Provenance,
 }
 
 /// Tracks the smallest squared distances seen so far.
@@ -77,13 +76,13 @@ impl DistanceBound {
         estimate + self.error_multiple * error
     }
 
-    /// Inserts rows given as their estimate, its standard error and their block.
-    pub fn insert_rows(&mut self, rows: impl Iterator<Item = (f32, f32, CellShape)>) {
+    /// Inserts rows given as their estimate, its standard error and their provenance.
+    pub fn insert_rows(&mut self, rows: impl Iterator<Item = (f32, f32, Provenance)>) {
         let (horizon, old_count) = (self.get_horizon(), self.nearest.len());
-        for (estimate, error, block) in rows {
+        for (estimate, error, provenance) in rows {
             let distance = self.pad_estimate(estimate, error);
             if distance <= horizon {
-                self.nearest.push(NearRow { distance, block });
+                self.nearest.push(NearRow { distance, provenance });
             }
         }
         if self.nearest.len() > old_count {

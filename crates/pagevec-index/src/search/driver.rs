@@ -10,6 +10,8 @@ use super::rerank::{RerankCache, Reranker};
 use super::{IndexView, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
 use crate::{FormatError, LogView};
 
+/// About what a record holds besides its vector: the frame, the edges and the id.
+const RECORD_OVERHEAD_BYTES: u64 = 128;
 /// The walk looks for at least this many rows, because fewer give too few votes to steer by.
 const MIN_WALK_ROW_COUNT: usize = 10;
 /// A round that reads every promising candidate reads up to twice `top_k` plus this many.
@@ -69,7 +71,8 @@ impl Search {
                 format!("the query has dimension {}, the index {}", request.vector.len(), index.dimension());
             return Err(FormatError::new(&Default::default(), message).into());
         };
-        let is_small = row_count * 4 * index.dimension() as u64 <= self.parameters.max_exact_bytes;
+        let is_small = row_count * (4 * index.dimension() as u64 + RECORD_OVERHEAD_BYTES)
+            <= self.parameters.max_exact_bytes;
         let mut parameters = if is_small { self.parameters.make_exhaustive() } else { self.parameters };
         if parameters.is_beam {
             let list =
@@ -147,7 +150,7 @@ async fn search_ahead<B: SearchBackend>(
                     reranker.find_candidates(finder, row_count.saturating_add(RECOVERY_ROW_COUNT)).await?,
                 );
             }
-        } else if reranker.count_unexpected_rows() as f32 >= min_gain.floor() {
+        } else if reranker.count_unexpected_rows() as f32 >= min_gain.floor().max(1.0) {
             // Neighbors that were read only by chance show that the walk missed a region.
             let keys = reranker.list_neighbors(|_| true)?;
             candidates.extend(reranker.estimate_rows(keys, bound).await?);

@@ -2,7 +2,7 @@
 //!
 //! The *margin* of a cell is the cosine that a member's residual would need with the direction of the
 //! query, to be within the bound. No fixed margin separates useful cells from useless ones. The *anchor*,
-//! the mean margin of the blocks in which the nearest rows were found, does: the density of neighbors
+//! the mean margin of the cells in which the nearest rows were found, does: the density of neighbors
 //! falls exponentially with the margin's excess over it. A *score* is the logarithm of that density.
 
 use bytemuck::{Pod, Zeroable};
@@ -13,19 +13,21 @@ use super::SearchParameters;
 use super::bound::DistanceBound;
 use super::math::{compute_exponential, compute_logarithm};
 
-/// The anchor starts from this margin, with the weight of this many rows.
+/// An anchor starts from this margin, with the weight of this many rows.
 const PRIOR_MARGIN: f32 = 0.4;
 const PRIOR_ROW_COUNT: f32 = 4.0;
-/// A block with a smaller margin lies within the bound as a whole, which says nothing about other blocks.
+/// A cell with a smaller margin lies within the bound as a whole, which says nothing about other cells.
 const MIN_INFORMATIVE_MARGIN: f32 = 0.05;
-/// The anchor moves this share of the way from the mean margin to that of typical text embeddings.
+/// An anchor moves this share of the way from the mean margin to that of typical text embeddings.
 const ANCHOR_SHRINKAGE: f32 = 0.2;
-const TYPICAL_MARGIN: f32 = 0.35;
-/// The fall of the score per unit of margin, for a block and for a larger cell.
-const BLOCK_SLOPE: f32 = 22.0;
-const GROUP_SLOPE: f32 = 18.0;
-/// A larger cell has a larger margin than its blocks, by about this much.
-const GROUP_MARGIN_OFFSET: f32 = 0.03;
+const TYPICAL_BLOCK_MARGIN: f32 = 0.35;
+/// Lower than the true mean, because votes reach blocks whose groups are not expanded.
+const TYPICAL_GROUP_MARGIN: f32 = 0.4;
+/// What the anchors of blocks and of groups rise by in a run that gets no votes from the nearest rows.
+const ISOLATED_BLOCK_MARGIN: f32 = 0.05;
+const ISOLATED_GROUP_MARGIN: f32 = 0.06;
+/// The fall of the score per unit of margin.
+const MARGIN_SLOPE: f32 = 22.0;
 /// Votes add `ln(1 + VOTE_SCALE * votes)` to a score, times the vote weight.
 const VOTE_SCALE: f32 = 20.0;
 /// The lowest score to visit rises by `ln(1 + rows scanned per neighbor / this)`, times the slope. That
@@ -61,11 +63,20 @@ impl CellShape {
     }
 }
 
+/// The block and the group in which a row was found.
+#[derive(Clone, Copy, Debug, Default, Pod, Zeroable, Serialize, Deserialize)]
+#[repr(C)]
+pub(super) struct Provenance {
+    pub block: CellShape,
+    pub group: CellShape,
+}
+
 /// Scores cells against the nearest rows found so far.
 #[derive(Clone, Copy)]
 pub(super) struct Scorer {
     bound: f32,
-    anchor: f32,
+    block_anchor: f32,
+    group_anchor: f32,
     vote_weight: f32,
     /// Cells that score below this are not visited.
     pub min_score: f32,
@@ -74,29 +85,42 @@ pub(super) struct Scorer {
 impl Scorer {
     /// Creates the scorer for a walk that has scanned `matching_row_count` rows of its segment.
     pub fn new(bound: &DistanceBound, parameters: &SearchParameters, matching_row_count: u64) -> Self {
-        let (mut sum, mut count) = (PRIOR_MARGIN * PRIOR_ROW_COUNT, PRIOR_ROW_COUNT);
-        for row in bound.get_nearest_rows() {
-            let margin = row.block.compute_margin(bound.get());
-            if margin > MIN_INFORMATIVE_MARGIN {
-                (sum, count) = (sum + margin.min(1.0), count + 1.0);
+        let compute_anchor = |get_shape: fn(&Provenance) -> &CellShape, typical_margin: f32| {
+            let (mut sum, mut count) = (PRIOR_MARGIN * PRIOR_ROW_COUNT, PRIOR_ROW_COUNT);
+            for row in bound.get_nearest_rows() {
+                let margin = get_shape(&row.provenance).compute_margin(bound.get());
+                if margin > MIN_INFORMATIVE_MARGIN {
+                    (sum, count) = (sum + margin.min(1.0), count + 1.0);
+                }
             }
-        }
+            (1.0 - ANCHOR_SHRINKAGE) * (sum / count) + ANCHOR_SHRINKAGE * typical_margin
+        };
         let rows_per_neighbor = matching_row_count as f32 / bound.width() as f32;
         let penalty =
             SCANNED_ROWS_SLOPE * compute_logarithm(1.0 + rows_per_neighbor / TYPICAL_ROWS_PER_NEIGHBOR);
         Self {
             bound: bound.get(),
-            anchor: (1.0 - ANCHOR_SHRINKAGE) * (sum / count) + ANCHOR_SHRINKAGE * TYPICAL_MARGIN,
+            block_anchor: compute_anchor(|provenance| &provenance.block, TYPICAL_BLOCK_MARGIN),
+            group_anchor: compute_anchor(|provenance| &provenance.group, TYPICAL_GROUP_MARGIN),
             vote_weight: parameters.vote_weight,
             min_score: if bound.is_full() { parameters.min_score + penalty } else { f32::NEG_INFINITY },
         }
     }
 
+    /// Adapts to a run that lacks the share `isolation` of the votes.
+    pub fn isolate(self, isolation: f32) -> Self {
+        Self {
+            block_anchor: self.block_anchor + ISOLATED_BLOCK_MARGIN * isolation,
+            group_anchor: self.group_anchor + ISOLATED_GROUP_MARGIN * isolation,
+            ..self
+        }
+    }
+
     /// Without a bound there are no margins, and scores only order cells by distance.
     #[inline]
-    fn score_cell(&self, cell: &CellShape, slope: f32, anchor: f32) -> f32 {
+    fn score_cell(&self, cell: &CellShape, anchor: f32) -> f32 {
         if self.bound.is_finite() {
-            slope * (anchor - cell.compute_margin(self.bound))
+            MARGIN_SLOPE * (anchor - cell.compute_margin(self.bound))
         } else {
             -cell.mean_distance
         }
@@ -106,13 +130,13 @@ impl Scorer {
     pub fn score_block(&self, block: &CellShape, votes: f32) -> f32 {
         let bonus =
             if votes > 0.0 { self.vote_weight * compute_logarithm(1.0 + VOTE_SCALE * votes) } else { 0.0 };
-        self.score_cell(block, BLOCK_SLOPE, self.anchor) + bonus
+        self.score_cell(block, self.block_anchor) + bonus
     }
 
     /// Scores a group, a segment or a run.
     #[inline]
     pub fn score_group(&self, group: &CellShape) -> f32 {
-        self.score_cell(group, GROUP_SLOPE, self.anchor + GROUP_MARGIN_OFFSET)
+        self.score_cell(group, self.group_anchor)
     }
 
     /// Returns what walking a segment gains over scanning as many rows at the lowest score, in rows.

@@ -14,6 +14,8 @@ pub const DEFAULT_EFFORT: u8 = 12;
 const CALIBRATED_MISS_SHARE: f32 = 0.03;
 /// Effort levels that divide the share of missed neighbors by `e`.
 const LEVELS_PER_LOG_MISS: f32 = 5.0;
+/// A filter leaves fewer rows to vote, and the effort is calibrated without filters.
+const FILTER_EXTRA_LEVELS: f32 = 1.5;
 /// Standard errors that an exhaustive search allows on either side of an estimate.
 const EXHAUSTIVE_ERROR_MULTIPLE: f32 = 5.0;
 
@@ -22,7 +24,8 @@ const EXHAUSTIVE_ERROR_MULTIPLE: f32 = 5.0;
 pub struct SearchParameters {
     /// Scans every code and reads every row that the error bounds do not rule out.
     pub is_exhaustive: bool,
-    /// A namespace with at most this many bytes of vectors is always searched exhaustively.
+    /// A namespace with at most this many bytes of primary records is always searched exhaustively.
+    /// All of them and their copies fit in a few ranges.
     pub max_exact_bytes: u64,
     /// Candidates carry whole storage blocks in place of their records.
     pub is_beam: bool,
@@ -58,10 +61,11 @@ impl SearchParameters {
         let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
         let parameters = Self {
             is_exhaustive: false,
-            max_exact_bytes: 4 << 20,
+            max_exact_bytes: 640_000,
             is_beam: request.strategy == Strategy::Beam,
             candidate_error_multiple: 2.3 + 0.05 * level.max(0.0),
-            min_score: -2.45 - 0.2 * level,
+            min_score: -2.2
+                - 0.28 * (level + if request.filter.is_some() { FILTER_EXTRA_LEVELS } else { 0.0 }),
             vote_weight: 1.9,
             segment_cost: 2_000.0,
             read_cost: (0.3 * tolerance).min(0.4),

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::SearchParameters;
 use super::bound::DistanceBound;
-use super::model::CellShape;
+use super::model::Provenance;
 use crate::format::Addresses;
 use crate::{Filter, RowId};
 
@@ -50,8 +50,13 @@ pub struct SegmentTask {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) enum Work {
-    /// Walks the segment's blocks. Holds the votes for them from the segments of earlier stages.
-    Walk(Vec<Vote>),
+    /// Walks the segment's blocks.
+    Walk {
+        /// The votes for them from the segments of earlier stages.
+        votes: Vec<Vote>,
+        /// The share of the nearest rows so far that are in other runs, and so cannot vote for them.
+        isolation: f32,
+    },
     /// Scans only the nearest block, where beam search starts.
     Enter,
     /// Estimates the distances of these positions, in ascending order.
@@ -79,8 +84,7 @@ pub(super) struct Candidate {
     /// The estimated squared distance between the rotated vectors, and its standard error.
     pub estimate: f32,
     pub error: f32,
-    /// The block in which the row was found.
-    pub block: CellShape,
+    pub provenance: Provenance,
     /// A read of `unit_count` units from any of `addresses` yields the row.
     pub unit_count: u32,
     pub addresses: Addresses,

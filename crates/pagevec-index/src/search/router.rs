@@ -6,11 +6,11 @@ use std::sync::Arc;
 use pagevec_vector::{CentroidTable, Cpu, Metric, QuantizedQuery};
 use rustc_hash::FxHashMap;
 
-use super::bound::DistanceBound;
 use super::math::{get_sort_key, keep_smallest};
 use super::model::{CellShape, Scorer};
 use super::protocol::{Vote, Work};
 use super::segment_walk::take_best;
+use super::walk::Candidates;
 use super::{SearchParameters, SegmentTask};
 use crate::format::get_offset_range;
 use crate::{FormatError, RunTop};
@@ -129,9 +129,15 @@ impl<'a> Router<'a> {
     pub fn choose_segments(
         &mut self,
         count: usize,
-        bound: &DistanceBound,
+        found: &Candidates,
         parameters: &SearchParameters,
     ) -> Vec<SegmentTask> {
+        let (bound, mut row_counts) = (&found.bound, FxHashMap::<u32, u32>::default());
+        found.rows.iter().for_each(|row| *row_counts.entry(row.source).or_default() += 1);
+        let get_isolation = |run_index: u32| match found.rows.len() {
+            0 => 0.0,
+            total => 1.0 - row_counts.get(&run_index).map_or(0.0, |&count| count as f32 / total as f32),
+        };
         let scorer = Scorer::new(bound, parameters, 0);
         self.expand_cells(self.chosen_count + count, &scorer);
         let mut ranks = Vec::new();
@@ -143,7 +149,7 @@ impl<'a> Router<'a> {
                 continue;
             }
             let votes: f32 = self.votes.get(key).into_iter().flatten().map(|vote| vote.weight).sum();
-            let gain = scorer.estimate_segment_gain(groups, votes);
+            let gain = scorer.isolate(get_isolation(key.0)).estimate_segment_gain(groups, votes);
             let row_count = self.index.runs[key.0 as usize].segments()[key.1 as usize].row_count;
             if gain >= parameters.segment_cost.min(MAX_SEGMENT_COST_SHARE * row_count as f32) {
                 ranks.push((get_sort_key(-gain), index));
@@ -154,7 +160,10 @@ impl<'a> Router<'a> {
         self.chosen_count += ranks.len();
         let keys = ranks.into_iter().map(|(_, index)| self.frontier.swap_remove(index).0);
         let create_task = |key: SegmentKey| {
-            let work = Work::Walk(self.votes.remove(&key).unwrap_or_default());
+            let work = Work::Walk {
+                votes: self.votes.remove(&key).unwrap_or_default(),
+                isolation: get_isolation(key.0),
+            };
             SegmentTask { run_index: key.0, segment_index: key.1, work }
         };
         keys.map(create_task).collect()

@@ -1,10 +1,10 @@
 //! The owner's side of a search: runs tasks on segments.
 
-use pagevec_vector::{Cpu, Estimate, ScanLimit, Scanner};
+use pagevec_vector::{Cpu, Estimate, ScanLimit, Scanner, TILE_ROW_COUNT};
 
 use super::bound::DistanceBound;
 use super::math::{get_sort_key, keep_smallest};
-use super::model::CellShape;
+use super::model::Provenance;
 use super::protocol::{Candidate, TaskReply, Work};
 use super::segment_walk::SegmentWalk;
 use super::{ScanQuery, ScanReply, SearchParameters, SegmentTask};
@@ -25,8 +25,10 @@ pub fn execute_scan(
         let mut scan = SegmentScan::new(query, data, query.bound.clone(), &mut scanners)?;
         match &task.work {
             _ if scan.matches_nothing() => {}
-            Work::Walk(_) if query.is_exhaustive() => scan.scan_all_blocks(),
-            Work::Walk(votes) => reply.votes = SegmentWalk::new(&mut scan, votes).run(),
+            Work::Walk { .. } if query.is_exhaustive() => scan.scan_all_blocks(),
+            Work::Walk { votes, isolation } => {
+                reply.votes = SegmentWalk::new(&mut scan, votes).run(*isolation)
+            }
             Work::Enter => SegmentWalk::new(&mut scan, &[]).enter(),
             Work::Estimate(positions) => scan.scan_positions(positions)?,
             Work::Confirm(positions) => reply.confirmed_positions = scan.confirm_positions(positions)?,
@@ -69,8 +71,8 @@ pub(super) struct SegmentScan<'a> {
     data: &'a SegmentData,
     filter: Option<ResolvedFilter<'a>>,
     pub bound: DistanceBound,
-    /// Live rows that match the filter and were near the bound when they were scanned, with their blocks.
-    pub pool: Vec<(Estimate, CellShape)>,
+    /// Live rows that match the filter and were near the bound when they were scanned.
+    pub pool: Vec<(Estimate, Provenance)>,
     ties: TieLimit,
     /// The output of the scanner, kept for its allocation.
     estimates: Vec<Estimate>,
@@ -108,20 +110,32 @@ impl<'a> SegmentScan<'a> {
         self.filter.as_ref().is_some_and(ResolvedFilter::matches_nothing)
     }
 
+    /// Returns whether any row of `block` matches the filter.
+    #[inline]
+    pub fn has_match(&self, block: u32) -> bool {
+        self.filter.as_ref().is_none_or(|filter| {
+            let rows = self.segment.codes.get_block_rows(block as usize);
+            let (mut tiles, end) = (rows.clone().step_by(TILE_ROW_COUNT), rows.end as usize);
+            tiles.any(|first| {
+                filter.evaluate_word(first as usize, TILE_ROW_COUNT.min(end - first as usize)) != 0
+            })
+        })
+    }
+
     pub fn get_limit(&self) -> ScanLimit {
         self.query.get_candidate_limit(self.bound.get())
     }
 
-    /// Adds the near rows of `blocks`, which have these `shapes`, to the pool and to the bound.
-    pub fn scan_blocks(&mut self, blocks: &[u32], shapes: &[CellShape]) {
-        self.scan_selected_rows(blocks, shapes, |_, _| u64::MAX);
+    /// Adds the near rows of `blocks`, which have these `provenances`, to the pool and to the bound.
+    pub fn scan_blocks(&mut self, blocks: &[u32], provenances: &[Provenance]) {
+        self.scan_selected_rows(blocks, provenances, |_, _| u64::MAX);
     }
 
-    /// A scan that no walk follows passes no `shapes`.
+    /// A scan that no walk follows passes no `provenances`.
     fn scan_selected_rows(
         &mut self,
         blocks: &[u32],
-        shapes: &[CellShape],
+        provenances: &[Provenance],
         select_rows: impl Fn(u32, u32) -> u64,
     ) {
         let (start, limit) = (self.pool.len(), self.get_limit());
@@ -142,13 +156,13 @@ impl<'a> SegmentScan<'a> {
         let first_position = self.segment.first_position();
         for row in self.estimates.drain(..).filter(|row| !self.data.is_deleted(first_position + row.row)) {
             if self.ties.admits((row.squared_distance, row.error)) || self.query.is_exhaustive() {
-                self.pool.push((row, shapes.get(row.block_index as usize).copied().unwrap_or_default()));
+                self.pool.push((row, provenances.get(row.block_index as usize).copied().unwrap_or_default()));
             } else {
                 self.matching_row_count -= 1;
             }
         }
         self.bound.insert_rows(
-            self.pool[start..].iter().map(|&(row, block)| (row.squared_distance, row.error, block)),
+            self.pool[start..].iter().map(|&(row, provenance)| (row.squared_distance, row.error, provenance)),
         );
     }
 
@@ -203,7 +217,7 @@ impl<'a> SegmentScan<'a> {
             (get_sort_key(row.squared_distance - row.error), row.row)
         });
         self.pool.iter().for_each(|(row, _)| segment.locations.prefetch_row(row.row as usize));
-        let create_candidate = |&(row, block): &(Estimate, CellShape)| {
+        let create_candidate = |&(row, provenance): &(Estimate, Provenance)| {
             let (mut unit_count, mut addresses) = segment.locations.get(row.row as usize);
             let storage_block =
                 parameters.is_beam.then(|| segment.find_storage_block(addresses[0])).flatten();
@@ -216,7 +230,7 @@ impl<'a> SegmentScan<'a> {
                 id: segment.ids().get(row.row as usize),
                 estimate: row.squared_distance,
                 error: row.error,
-                block,
+                provenance,
                 unit_count,
                 addresses: addresses.into(),
             }

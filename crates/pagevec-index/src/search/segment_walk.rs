@@ -3,7 +3,7 @@
 use pagevec_vector::prefetch;
 
 use super::math::{get_sort_key, keep_smallest};
-use super::model::{CellShape, EXIT_DECAY, Scorer, compute_voter_weight};
+use super::model::{CellShape, EXIT_DECAY, Provenance, Scorer, compute_voter_weight};
 use super::protocol::Vote;
 use super::segment_scan::SegmentScan;
 use crate::format::get_offset_range;
@@ -14,12 +14,16 @@ const FIRST_BATCH_BLOCK_COUNT: usize = 4;
 const GUIDED_BATCH_BLOCK_COUNT: usize = 16;
 /// One group is expanded per this many blocks of a batch.
 const BLOCKS_PER_EXPANDED_GROUP: usize = 4;
+/// Initial capacities that most walks do not exceed.
+const POOL_CAPACITY: usize = 384;
+const FRONTIER_CAPACITY: usize = 512;
 /// The most votes that a reply carries for other segments.
 const MAX_OUTWARD_VOTE_COUNT: usize = 96;
 
 /// The state of a walk. A block is measured when its group is expanded or when it gets a vote.
 pub(super) struct SegmentWalk<'a, 'b> {
     scan: &'a mut SegmentScan<'b>,
+    group_shapes: Vec<CellShape>,
     /// The groups that are not expanded.
     groups: Vec<(u32, CellShape)>,
     /// The blocks that are measured and not scanned.
@@ -42,9 +46,10 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         let (is_requested, votes) = (vec![false; block_count], vec![0.0; block_count]);
         Self {
             scan,
+            group_shapes: groups.iter().map(|&(_, shape)| shape).collect(),
             groups,
-            frontier: Vec::new(),
-            requested: Vec::with_capacity(256),
+            frontier: Vec::with_capacity(FRONTIER_CAPACITY),
+            requested: Vec::with_capacity(FRONTIER_CAPACITY),
             is_requested,
             incoming_votes,
             votes,
@@ -52,12 +57,14 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     }
 
     /// Scans blocks until none is likely enough to hold a neighbor. Returns the votes for other segments.
-    pub fn run(mut self) -> Vec<Vote> {
+    pub fn run(mut self, isolation: f32) -> Vec<Vote> {
+        self.scan.pool.reserve(POOL_CAPACITY);
         let mut batch_size =
             if self.scan.bound.is_full() { GUIDED_BATCH_BLOCK_COUNT } else { FIRST_BATCH_BLOCK_COUNT };
         loop {
             let scorer =
                 Scorer::new(&self.scan.bound, &self.scan.query.parameters, self.scan.matching_row_count);
+            let scorer = scorer.isolate(isolation);
             let has_expanded = self.expand_groups(batch_size / BLOCKS_PER_EXPANDED_GROUP, &scorer);
             self.count_votes();
             if !self.scan_best_blocks(batch_size, &scorer) && !has_expanded {
@@ -91,10 +98,10 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         }
     }
 
-    /// Moves the requested blocks to the frontier.
+    /// Moves the requested blocks that have a matching row to the frontier.
     fn measure_blocks(&mut self) {
         let centroids = self.scan.segment.codes.centroids();
-        self.frontier.reserve(self.requested.len());
+        self.requested.retain(|&block| self.scan.has_match(block));
         centroids.measure_cells(
             self.scan.scanner.query(),
             self.requested.iter().map(|&block| block as usize),
@@ -148,14 +155,24 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         self.measure_blocks();
         let score_block =
             |block: u32, shape: &CellShape| scorer.score_block(shape, self.votes[block as usize]);
-        let (blocks, shapes): (Vec<_>, Vec<_>) =
-            take_best(&mut self.frontier, count, scorer.min_score, score_block).into_iter().unzip();
-        self.scan.scan_blocks(&blocks, &shapes);
+        let group_ends = &self.scan.segment.group_offsets[1..];
+        let add_group = |(block, shape): (u32, CellShape)| {
+            (
+                block,
+                Provenance {
+                    block: shape,
+                    group: self.group_shapes[group_ends.partition_point(|&end| end <= block)],
+                },
+            )
+        };
+        let best = take_best(&mut self.frontier, count, scorer.min_score, score_block);
+        let (blocks, provenances): (Vec<_>, Vec<_>) = best.into_iter().map(add_group).unzip();
+        self.scan.scan_blocks(&blocks, &provenances);
         !blocks.is_empty()
     }
 
     fn collect_outward_votes(&self) -> Vec<Vote> {
-        let (first_block, mut votes) = (self.scan.segment.first_block, Vec::new());
+        let (first_block, mut votes) = (self.scan.segment.first_block, Vec::with_capacity(POOL_CAPACITY));
         Self::visit_votes(self.scan, |vote| {
             if vote.block.wrapping_sub(first_block) as usize >= self.votes.len() {
                 votes.push(vote);

@@ -45,14 +45,16 @@ pub(super) async fn walk_runs<B: SearchBackend>(
     loop {
         let count =
             STAGE_SEGMENT_COUNTS[(found.work.scan_stages as usize).min(STAGE_SEGMENT_COUNTS.len() - 1)];
-        let tasks = router.choose_segments(count, &found.bound, &query.parameters);
+        let tasks = router.choose_segments(count, &found, &query.parameters);
         if tasks.is_empty() {
             return Ok(found);
         }
         let stage_query = ScanQuery { bound: found.bound.clone(), ..query.clone() };
         for mut reply in run_stage(index, stage_query, tasks, backend, &mut found.work).await? {
             router.add_votes(reply.run_index, &reply.votes);
-            found.bound.insert_rows(reply.candidates.iter().map(|row| (row.estimate, row.error, row.block)));
+            found
+                .bound
+                .insert_rows(reply.candidates.iter().map(|row| (row.estimate, row.error, row.provenance)));
             found.rows.append(&mut reply.candidates);
         }
         found.prune(query);

@@ -216,7 +216,7 @@ fn recall_holds_on_uniform_vectors_of_any_dimension_offset_and_scale() {
 #[test]
 fn small_namespaces_are_exact_with_ties_broken_by_id() {
     for metric in [Metric::Cosine, Metric::EuclideanSquared] {
-        for (dimension, row_count) in [(1, 1), (1, 900), (2, 3_000), (3, 50), (16, 5_000), (768, 600)] {
+        for (dimension, row_count) in [(1, 1), (1, 900), (2, 3_000), (3, 50), (16, 3_000), (768, 90)] {
             let draw_lattice = |seed, count| -> Vec<f32> {
                 draw_uniform(seed, count, dimension, 0.0, 6.0)
                     .iter()

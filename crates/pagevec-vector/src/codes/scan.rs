@@ -121,6 +121,7 @@ impl Scanner {
         assert_eq!(codes.dimension, self.query.values.len(), "the query and the codes differ in dimension");
         let mut tiles = std::mem::take(&mut self.tiles);
         tiles.clear();
+        tiles.reserve(2 * blocks.len());
         blocks.iter().for_each(|&block| prefetch(&codes.blocks[block as usize..][..1]));
         for (block_index, &block) in (0..).zip(blocks) {
             let rows = codes.get_block_rows(block as usize);
@@ -133,6 +134,7 @@ impl Scanner {
             }
         }
         tiles.iter().take(PREFETCH_TILE_COUNT).for_each(|tile| tile.start_prefetch(codes).finish());
+        self.survivors.reserve(TILE_ROW_COUNT * tiles.len().min(8));
         let mut local: Option<(u32, Scanner)> = None;
         for (index, tile) in tiles.iter().enumerate() {
             let next = tiles.get(index + PREFETCH_TILE_COUNT);
@@ -240,6 +242,7 @@ impl Scanner {
 
     fn refine_survivors(&mut self, codes: &BlockCodes, output: &mut Vec<Estimate>) {
         let (query, words_per_row) = (&self.query, codes.get_words_per_row());
+        output.reserve(self.survivors.len());
         for survivors in self.survivors.chunk_by(|left, right| left.block == right.block) {
             let (block, centroid_distance) = (survivors[0].block, survivors[0].centroid_distance);
             let header = &codes.blocks[block as usize];
