@@ -62,7 +62,19 @@ pub fn write_run(
     options: &RunOptions,
     emit: &(dyn Fn(u32, Vec<u8>) + Sync),
 ) -> RunInfo {
-    let layout = &build_layout(&rows.vectors, rows.dimension, metric, &options.layout);
+    let layout = build_layout(&rows.vectors, rows.dimension, metric, &options.layout);
+    write_run_with_layout(id, rows, metric, options.code_bits, &layout, emit)
+}
+
+/// Like [`write_run`], for a `layout` that is already built.
+pub fn write_run_with_layout(
+    id: u128,
+    rows: &RowBatch,
+    metric: Metric,
+    code_bits: u8,
+    layout: &Layout,
+    emit: &(dyn Fn(u32, Vec<u8>) + Sync),
+) -> RunInfo {
     let writer = RunWriter::new(id, rows, layout);
     let last_part = writer.parts.len() - 1;
     (0..last_part).into_par_iter().for_each(|part| emit(part as u32, writer.encode_record_part(part)));
@@ -78,7 +90,7 @@ pub fn write_run(
     let (mut segments, mut groups) = (Vec::new(), Vec::new());
     let segment_indexes: Vec<usize> = (0..layout.segment_offsets.len() - 1).collect();
     for indexes in segment_indexes.chunks(rayon::current_num_threads()) {
-        let encode = |&index: &usize| writer.encode_segment(index, metric, options.code_bits);
+        let encode = |&index: &usize| writer.encode_segment(index, metric, code_bits);
         for mut encoded in indexes.par_iter().map(encode).collect::<Vec<_>>() {
             groups.append(&mut encoded.groups);
             segments.push(pages.append_segment(encoded));
