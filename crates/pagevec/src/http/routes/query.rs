@@ -18,8 +18,8 @@ use crate::wire::{
 
 /// Queries for at most this many rows are bounded by the number of permits alone.
 const SMALL_RESULT_ROW_COUNT: usize = 100;
-/// The records that a search of 768 dimensions reads per returned row. See `journal/http-layer.md`.
-const BYTES_PER_RESULT_ROW: usize = 16 << 10;
+/// Covers the records that a search of 768 dimensions reads per returned row. See `journal/http-layer.md`.
+const BYTES_PER_RESULT_ROW: usize = 32 << 10;
 
 pub async fn query_namespace(
     State(state): State<ApiState>,
