@@ -1,4 +1,4 @@
-//! Measures the speed of `build_layout` and of a whole `write_run`, for the tables in `docs/index.md`.
+//! Measures the speed of `write_run`, for the tables in `docs/index.md`.
 //!
 //! ```text
 //! cargo run --release --example build_throughput -- --row-counts 5000,100000,1000000 --thread-counts 1,8
@@ -11,8 +11,7 @@ use anyhow::Result;
 use clap::Parser;
 use pagevec_dataset::Generator;
 use pagevec_dataset::npy::NpyFile;
-use pagevec_index::build::build_layout;
-use pagevec_index::format::{RunOptions, write_run_with_layout};
+use pagevec_index::format::{RunOptions, write_run};
 use pagevec_index::{Attributes, Metric, RowBatch, RowId};
 use rustix::time::{ClockId, clock_gettime};
 
@@ -51,22 +50,19 @@ fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let mut options = RunOptions::default();
     options.layout.copy_count = arguments.copy_count;
-    println!("| Rows | Threads | Layout CPU, us/row | Encoding CPU, us/row | Wall, s | Rows/s per thread |");
-    println!("|---|---|---|---|---|---|");
+    println!("| Rows | Threads | CPU, us/row | Wall, s | Rows/s per thread |");
+    println!("|---|---|---|---|---|");
     for &row_count in &arguments.row_counts {
         let rows = load_rows(&arguments, row_count)?;
         for &thread_count in &arguments.thread_counts {
             rayon::ThreadPoolBuilder::new().num_threads(thread_count).build()?.install(|| {
                 let (start, start_cpu_seconds) = (Instant::now(), get_cpu_seconds());
-                let layout = build_layout(&rows.vectors, rows.dimension, Metric::Cosine, &options.layout);
-                let layout_cpu_seconds = get_cpu_seconds() - start_cpu_seconds;
-                write_run_with_layout(1, &rows, Metric::Cosine, options.code_bits, &layout, &|_, _| ());
-                let encoding_cpu_seconds = get_cpu_seconds() - start_cpu_seconds - layout_cpu_seconds;
+                write_run(1, &rows, Metric::Cosine, &options, &|_, _| ());
+                let cpu_seconds = get_cpu_seconds() - start_cpu_seconds;
                 let (seconds, row_count) = (start.elapsed().as_secs_f64(), row_count as f64);
                 println!(
-                    "| {row_count} | {thread_count} | {:.1} | {:.1} | {seconds:.4} | {:.0} |",
-                    layout_cpu_seconds * 1e6 / row_count,
-                    encoding_cpu_seconds * 1e6 / row_count,
+                    "| {row_count} | {thread_count} | {:.1} | {seconds:.4} | {:.0} |",
+                    cpu_seconds * 1e6 / row_count,
                     row_count / seconds / thread_count as f64,
                 );
             });
