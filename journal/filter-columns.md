@@ -57,4 +57,5 @@ At commit 986fa87, all 20 cases had the right rows and row counts, on 1M real an
   queries: 0.956 and 0.960 for the two opposed cases, 0.972 at 2%, and 0.976 unfiltered.
 - A filter that matched one of 3M rows took 20 ms of CPU, against 12 ms unfiltered, although its column scan takes 0.5 ms.
   Without ten matches the walk had no bound, and so measured the centroid of every block.
-- A lookup by id took a median of 121 ms, as it confirmed the head before it read the record. It now overlaps the two.
+- A lookup by id took a median of 121 ms, as it confirmed the head before it read the record. It now overlaps the two, and took 63 ms
+  on a different dataset (1M rows of 128 dimensions).

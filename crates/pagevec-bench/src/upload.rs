@@ -18,6 +18,8 @@ use crate::retry::{retry_request, wait_until};
 use crate::target::Target;
 
 const PART_BYTES: u64 = 32 << 20;
+/// Room for an id and attributes in JSON, which dominate at low dimensions.
+const ROW_OVERHEAD_BYTES: u64 = 128;
 const WRITE_ROW_COUNT: u64 = 1000;
 const REQUEST_CONCURRENCY: usize = 8;
 const BUILD_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -58,7 +60,7 @@ impl<'a> Import<'a> {
     }
 
     fn get_part_row_count(&self) -> u64 {
-        PART_BYTES / 4 / self.target.dataset.dimension() as u64
+        PART_BYTES / (4 * self.target.dataset.dimension() as u64 + ROW_OVERHEAD_BYTES)
     }
 
     /// Returns the number of parts that hold `row_count` rows.
