@@ -61,7 +61,7 @@ impl Default for IndexerConfig {
             copy_count: 3,
             max_run_row_count: 2_000_000,
             min_segment_row_count: 4096,
-            max_probe_count: 1024,
+            max_probe_count: 512,
             max_pending_delete_count: 1024,
             flush_interval: Duration::from_secs(15),
             gc_grace: Duration::from_secs(30),

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_index::{
-    DEFAULT_EFFORT, Hit, LogView, MAX_EFFORT, Search, SearchRequest, SelectMode, SelectQuery, Strategy,
+    DEFAULT_EFFORT, Hit, LogView, MAX_EFFORT, Search, SearchParameters, SearchRequest, SelectMode,
+    SelectQuery, Strategy,
 };
 
 use super::probes::{NEIGHBOR_COUNT, Probe, Probes, RECALL_DEPTH};
@@ -27,6 +28,10 @@ const BATCH_PROBE_COUNT: usize = 128;
 const DECISIVE_ERROR_MULTIPLE: f64 = 3.0;
 /// A batch can lack the rare bad queries, so the standard deviation of a query's recall counts as at least this.
 const MIN_STANDARD_DEVIATION: f64 = 0.05;
+/// The search for a probe's neighbors reads every row whose estimate is within this many standard errors, so it
+/// misses at most 0.02% of them. It merges few ranges, because the leader's network link bounds a publication.
+const NEIGHBOR_ERROR_MULTIPLE: f32 = 3.5;
+const NEIGHBOR_BYTES_PER_READ: f32 = 60_000.0;
 /// Indexer memory per concurrent probe search. Its reads take about a twentieth of that.
 const MEMORY_PER_SEARCH: u64 = 32 << 20;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -60,7 +65,12 @@ impl Gate<'_> {
                 ..create_request(probe, NEIGHBOR_COUNT)
             };
             let first_run_index = if distance_limit.is_some() { first_new_run_index as u32 } else { 0 };
-            probe.add_neighbors(self.search(request, MAX_EFFORT, first_run_index).await?);
+            let parameters = SearchParameters {
+                candidate_error_multiple: NEIGHBOR_ERROR_MULTIPLE,
+                bytes_per_read: NEIGHBOR_BYTES_PER_READ,
+                ..SearchParameters::new(&request, MAX_EFFORT)
+            };
+            probe.add_neighbors(self.search(request, parameters, first_run_index).await?);
             Ok(())
         });
         stream::iter(updates.collect::<Vec<_>>()).buffer_unordered(self.get_concurrency()).try_collect().await
@@ -152,7 +162,9 @@ impl Gate<'_> {
     }
 
     async fn measure_probe(&self, probe: &Probe, effort: u8) -> Result<f64> {
-        let hits = self.search(create_request(probe, RECALL_DEPTH), effort, 0).await?;
+        let request = create_request(probe, RECALL_DEPTH);
+        let parameters = SearchParameters::new(&request, effort);
+        let hits = self.search(request, parameters, 0).await?;
         let distances: Vec<_> =
             probe.neighbors.iter().take(RECALL_DEPTH).map(|(_, distance)| *distance).collect();
         Ok(compute_recall(&hits, &distances))
@@ -162,7 +174,12 @@ impl Gate<'_> {
         (self.node.indexer.memory_bytes / MEMORY_PER_SEARCH).clamp(4, BATCH_PROBE_COUNT as u64 / 2) as usize
     }
 
-    async fn search(&self, request: SearchRequest, effort: u8, first_run_index: u32) -> Result<Vec<Hit>> {
+    async fn search(
+        &self,
+        request: SearchRequest,
+        parameters: SearchParameters,
+        first_run_index: u32,
+    ) -> Result<Vec<Hit>> {
         retry_transient(&self.node.environment, RETRY_DELAY, || async {
             let reads = &ReadSet::new(self.artifacts.clone());
             let backend = Backend {
@@ -171,7 +188,7 @@ impl Gate<'_> {
                 first_run_index,
                 reads,
             };
-            let mut search = Search::new(self.index.view.clone(), request.clone(), effort);
+            let mut search = Search::with_parameters(self.index.view.clone(), request.clone(), parameters);
             Ok(search.run(&LogView::default(), &backend).await?.hits)
         })
         .await
