@@ -67,6 +67,7 @@ impl Gate<'_> {
             let first_run_index = if distance_limit.is_some() { first_new_run_index as u32 } else { 0 };
             let parameters = SearchParameters {
                 candidate_error_multiple: NEIGHBOR_ERROR_MULTIPLE,
+                read_cost: 1.0,
                 bytes_per_read: NEIGHBOR_BYTES_PER_READ,
                 ..SearchParameters::new(&request, MAX_EFFORT)
             };
