@@ -32,6 +32,8 @@ use crate::write::Control;
 const FLUSH_FRACTION: u64 = 6;
 /// Compactions that may be in progress per indexer. Their inputs and outputs exist side by side.
 const COMPACTIONS_PER_INDEXER: usize = 4;
+/// Calibration costs several times as much as the gate, so only one task in this many may start it to save effort.
+const LOWER_EFFORT_PERIOD: u32 = 32;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The head is read at least this often during a term, in case a notification was lost.
 const MAX_SLEEP: Duration = Duration::from_secs(10);
@@ -310,6 +312,7 @@ impl Leader {
                     job_id: self.job_id,
                     base: &base,
                     busy_ids: self.list_busy_ids(),
+                    may_lower_effort: number.is_multiple_of(LOWER_EFFORT_PERIOD),
                     manifest: base.index.manifest.clone(),
                     probes: self.probes.clone(),
                     deleted_inputs: Vec::new(),

@@ -61,6 +61,8 @@ pub struct Draft<'a> {
     pub job_id: u64,
     pub base: &'a Snapshot,
     pub busy_ids: FxHashSet<ArtifactId>,
+    /// Whether a surplus of recall is reason enough to calibrate.
+    pub may_lower_effort: bool,
     pub manifest: Manifest,
     pub probes: Probes,
     pub deleted_inputs: Vec<SelectMatch>,
@@ -105,7 +107,8 @@ impl Draft<'_> {
         let (effort, calibrated_row_count) =
             self.base.head.index.map_or((DEFAULT_EFFORT, 0), |base| (base.effort, base.calibrated_row_count));
         let growth = row_count as f64 / calibrated_row_count as f64;
-        let has_surplus = effort > DEFAULT_EFFORT
+        let has_surplus = self.may_lower_effort
+            && effort > DEFAULT_EFFORT
             && self.base.head.publications.back().is_some_and(|last| last.recall >= SURPLUS_RECALL);
         let should_calibrate =
             has_surplus || !(1.0 / CALIBRATION_FACTOR..CALIBRATION_FACTOR).contains(&growth);
