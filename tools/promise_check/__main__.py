@@ -1,0 +1,61 @@
+"""Runs a pagevec cluster under load and faults, and checks what the clients saw. Exits with 1 on a violation."""
+
+import argparse
+import shutil
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from .check_history import check_coverage, check_history
+from .cluster import Cluster
+from .history import load_history, save_history
+from .report import Report
+from .scenario import Scenario
+
+
+def record_history(arguments: argparse.Namespace, output_directory: Path, report: Report) -> None:
+    cluster = Cluster(arguments.binary_directory.resolve(), output_directory, arguments.base_port)
+    scenario = Scenario(cluster, arguments.seed, report)
+    try:
+        scenario.run_scenario(arguments.seconds)
+    except (RuntimeError, TimeoutError) as error:
+        report.add_violation("progress", str(error))
+    finally:
+        cluster.stop_processes(list(cluster.processes))
+        save_history(scenario.events, output_directory / "history.jsonl")
+    for log in output_directory.glob("*.log"):
+        for line in log.read_text().splitlines():
+            if "panicked" in line:
+                report.add_violation("no panic", f"{log.name}: {line}")
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m tools.promise_check", description=__doc__)
+    source = parser.add_mutually_exclusive_group(required=True)
+    source.add_argument("binary_directory", nargs="?", type=Path, help="holds pagevec and pagevec-store")
+    source.add_argument("--history", type=Path, help="checks this history.jsonl instead of running a cluster")
+    parser.add_argument("--seconds", type=float, default=120, help="duration of the faults (default: 120)")
+    parser.add_argument("--seed", type=int, default=1, help="selects the rows and the faults (default: 1)")
+    parser.add_argument("--base-port", type=int, default=18000, help="first of 12 ports (default: 18000)")
+    parser.add_argument("--keep", action="store_true", help="keeps the logs and the history of a passing run")
+    arguments = parser.parse_args()
+
+    start, report = time.monotonic(), Report()
+    output_directory = None
+    if arguments.history is None:
+        output_directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
+        print(f"logs, bucket and history: {output_directory}", flush=True)
+        record_history(arguments, output_directory, report)
+        arguments.history = output_directory / "history.jsonl"
+    check_history(load_history(arguments.history), report)
+    check_coverage(report)
+    report.figures["total seconds"] = round(time.monotonic() - start)
+    print(report.format_text())
+    if output_directory and not report.violations and not arguments.keep:
+        shutil.rmtree(output_directory)
+    return 1 if report.violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,45 @@
+"""Runs every check on a recorded history."""
+
+from .check_recall import check_recall
+from .check_responses import (
+    VersionTimeline,
+    check_errors,
+    check_missing_namespace,
+    check_reproducibility,
+    check_version_order,
+)
+from .check_snapshots import check_snapshots
+from .history import Event
+from .report import Report
+
+# A run without these has not tested the promises.
+REQUIRED_COUNTS = [
+    "response: write, ok",
+    "response: import, ok",
+    "checked: search",
+    "checked: filtered search",
+    "checked: exact search",
+    "checked: lookup",
+    "checked: count",
+    "checked: export",
+]
+
+
+def check_history(all_events: list[Event], report: Report) -> None:
+    check_errors(all_events, report)
+    for namespace in sorted({event.namespace for event in all_events}):
+        events = [event for event in all_events if event.namespace == namespace]
+        timeline = VersionTimeline(events)
+        check_version_order(events, timeline, report)
+        check_reproducibility(events, report)
+        check_missing_namespace(events, report)
+        try:
+            check_recall(events, check_snapshots(events, timeline, report), report)
+        except OverflowError as error:
+            report.add_violation("coverage", f"{namespace}: {error}")
+
+
+def check_coverage(report: Report) -> None:
+    for name in REQUIRED_COUNTS:
+        if not report.counts[name]:
+            report.add_violation("coverage", f"the count of '{name}' is 0")

@@ -1,0 +1,50 @@
+"""Checks the recall that publications report, and the recall that clients observe during each."""
+
+import bisect
+import json
+from collections import defaultdict
+
+import numpy as np
+
+from .check_answer import classify_read
+from .history import Event
+from .report import Report
+
+MIN_RECALL = 0.95
+MIN_SAMPLE_SIZE = 20
+
+
+def check_recall(events: list[Event], recalls: list[tuple[Event, float]], report: Report) -> None:
+    namespace = events[0].namespace
+    publications = {
+        publication["index_version"]: publication
+        for event in events
+        if event.kind == "versions" and event.status == 200
+        for publication in event.response["versions"]
+    }
+    for publication in publications.values():
+        report.counts[f"publications: {publication['kind']}"] += 1
+        if publication["recall"] < MIN_RECALL:
+            report.add_violation("recall", f"{namespace} published {publication}")
+    versions = sorted(publications)
+    # Keyed by the request, so that a request sent to several nodes is one sample.
+    samples: dict[str, dict[str, float]] = defaultdict(dict)
+    for event, recall in recalls:
+        read_type, request = classify_read(event), json.dumps(event.request)
+        samples[read_type][request] = recall
+        if read_type == "search" and (index := bisect.bisect_right(versions, event.version or 0)):
+            samples[f"publication {versions[index - 1]}"][request] = recall
+    publication_means = []
+    for name, sample in samples.items():
+        if len(sample) < MIN_SAMPLE_SIZE:
+            continue
+        mean = round(float(np.mean(list(sample.values()))), 4)
+        if name.startswith("publication"):
+            publication_means.append(mean)
+        else:
+            report.figures[f"recall@10: {namespace}, {name}"] = f"{mean} over {len(sample)} requests"
+        if mean < MIN_RECALL and name != "filtered search":
+            report.add_violation("recall", f"{namespace}, {name}: {mean} over {len(sample)} requests")
+    if publication_means:
+        figure = f"{min(publication_means)} of {len(publication_means)}"
+        report.figures[f"recall@10: {namespace}, worst publication"] = figure

@@ -1,0 +1,129 @@
+"""Checks that one sequence of snapshots explains every write and read of a namespace.
+
+The search visits the reported versions in order and keeps every snapshot that is still possible. There can be
+several, because writes that share a version have no reported order, and a write with an unknown outcome has no
+reported version. Each read removes the snapshots that it contradicts. A read that contradicts all is a violation.
+"""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+import numpy as np
+
+from .check_answer import check_answer, classify_read
+from .check_responses import READ_KINDS, VersionTimeline
+from .history import Event
+from .model import RowTable
+from .report import Report
+
+MAX_CANDIDATE_COUNT = 20000
+
+
+@dataclass(eq=False)
+class Mutation:
+    """Takes effect exactly once, at a version in the inclusive range. At most once if `last` is infinite."""
+
+    event: Event
+    first: int
+    last: float
+
+    @property
+    def is_acknowledged_write(self) -> bool:
+        return self.event.kind == "write" and self.event.status == 200
+
+
+# The bytes of a snapshot, and the mutations that may have taken effect by now but have not.
+Candidate = tuple[bytes, frozenset[Mutation]]
+
+
+def collect_mutations(events: list[Event], timeline: VersionTimeline) -> list[Mutation]:
+    """Omits refused writes, and unacknowledged ones whose marker is never read: their rows must not appear."""
+    first_versions: dict[int | str, int] = {}
+    for event, version in timeline.reports:
+        for row in event.response.get("rows", []):
+            first_versions[row["id"]] = min(version, first_versions.get(row["id"], version))
+    mutations = []
+    for event in events:
+        first = timeline.get_latest_reported(event.start) + 1
+        if event.kind in ("write", "import") and event.version is not None:
+            mutations.append(Mutation(event, event.version, event.version))
+        elif event.kind == "write" and event.has_unknown_outcome:
+            if (last := first_versions.get(event.request["upsert_rows"][-1]["id"])) is not None:
+                mutations.append(Mutation(event, first, last))
+        elif event.kind == "delete_namespace" and event.status == 200:
+            mutations.append(Mutation(event, first, timeline.find_earliest_requested(event.end)))
+        elif event.kind == "delete_namespace" and event.has_unknown_outcome:
+            mutations.append(Mutation(event, first, math.inf))
+    return mutations
+
+
+def is_blocked(mutation: Mutation, pending: frozenset[Mutation]) -> bool:
+    """Enforces real-time order, and that a delete by filter sees only the version before its own."""
+    for other in pending - {mutation}:
+        if other.event.status == 200 and other.event.end < mutation.event.start:
+            return True
+        has_filter = ["delete_by_filter" in each.event.request for each in (other, mutation)]
+        if other.is_acknowledged_write and mutation.is_acknowledged_write and has_filter == [True, False]:
+            return True
+    return False
+
+
+def advance_candidates(table: RowTable, candidates: set[Candidate], version: int) -> set[Candidate]:
+    """Applies the pending mutations in every order, and returns the results with none overdue at `version`."""
+    visited, stack = set(candidates), list(candidates)
+    while stack:
+        content, pending = stack.pop()
+        for mutation in pending:
+            if is_blocked(mutation, pending):
+                continue
+            snapshot = table.apply_mutation(np.frombuffer(content, dtype=np.int32), mutation.event)
+            if (
+                snapshot is not None
+                and (successor := (snapshot.tobytes(), pending - {mutation})) not in visited
+            ):
+                visited.add(successor)
+                stack.append(successor)
+        if len(visited) > MAX_CANDIDATE_COUNT:
+            raise OverflowError(f"more than {MAX_CANDIDATE_COUNT} possible snapshots at version {version}")
+    return {each for each in visited if all(mutation.last > version for mutation in each[1])}
+
+
+def check_snapshots(
+    events: list[Event], timeline: VersionTimeline, report: Report
+) -> list[tuple[Event, float]]:
+    """Returns the approximate top-10 searches with their recall against exact search at their version."""
+    table = RowTable(events)
+    mutations = sorted(collect_mutations(events, timeline), key=lambda mutation: -mutation.first)
+    report.counts["unacknowledged writes that committed"] += sum(
+        mutation.event.kind == "write" and mutation.event.status != 200 for mutation in mutations
+    )
+    reads: dict[int, list[Event]] = defaultdict(list)
+    for event, version in timeline.reports:
+        reads[version] += [event] if event.kind in READ_KINDS else []
+    candidates: set[Candidate] = {(table.create_empty_snapshot().tobytes(), frozenset())}
+    recalls = []
+    for version in sorted(reads):
+        started = []
+        while mutations and mutations[-1].first <= version:
+            started.append(mutations.pop())
+        candidates = {(content, pending.union(started)) for content, pending in candidates}
+        candidates = advance_candidates(table, candidates, version)
+        if not candidates:
+            descriptions = [mutation.event.describe() for mutation in started]
+            report.add_violation("snapshots", f"no order of {descriptions} gives the reported deleted_ids")
+            break
+        for event in reads[version]:
+            verdicts = {
+                content: check_answer(table, np.frombuffer(content, dtype=np.int32), event)
+                for content in {content for content, _ in candidates}
+            }
+            report.counts[f"checked: {classify_read(event)}"] += 1
+            if consistent := {each for each in candidates if verdicts[each[0]].mismatch is None}:
+                candidates = consistent
+                values = [recall for each in candidates if (recall := verdicts[each[0]].recall) is not None]
+                recalls += [(event, min(values))] if values else []
+            else:
+                report.add_violation("snapshots", f"{event.describe()}: {verdicts.popitem()[1].mismatch}")
+    report.counts["versions"] += len(reads)
+    return recalls

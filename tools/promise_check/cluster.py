@@ -1,0 +1,88 @@
+"""Starts, signals and stops the store and the nodes on loopback."""
+
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from .client import send_request, wait_until
+from .history import Json
+
+QUERY_NODES = ["query-0", "query-1", "query-2"]
+INDEXERS = ["indexer-0", "indexer-1"]
+STORE = "store"
+PROCESS_NAMES = [STORE, *QUERY_NODES, *INDEXERS]
+ERASURE_DEADLINE_SECONDS = 20
+NODE_FLAGS = (
+    "--store s3://pagevec/check --memory 512MiB --threads 2 --flush-interval 1s --gc-grace 500ms "
+    f"--max-run-rows 4000 --erasure-deadline {ERASURE_DEADLINE_SECONDS}s "
+    "--query-timeout 5s --write-timeout 5s"
+)
+
+
+class Cluster:
+    def __init__(self, binary_directory: Path, output_directory: Path, base_port: int) -> None:
+        self.binary_directory = binary_directory
+        self.output_directory = output_directory
+        self.ports = {name: base_port + 2 * index for index, name in enumerate(PROCESS_NAMES)}
+        self.query_ports = [self.ports[name] for name in QUERY_NODES]
+        self.processes: dict[str, subprocess.Popen] = {}
+
+    def build_command(self, name: str) -> list[str]:
+        port = self.ports[name]
+        listen = ["--listen", f"127.0.0.1:{port}"]
+        if name == STORE:
+            data = ["--data-dir", str(self.output_directory / "bucket")]
+            return [str(self.binary_directory / "pagevec-store"), *listen, *data, "--threads", "2"]
+        flags = (
+            f"{NODE_FLAGS} --role {name.split('-')[0]} --rpc-listen 127.0.0.1:{port + 1} "
+            f"--endpoint http://127.0.0.1:{self.ports[STORE]}"
+        )
+        return [str(self.binary_directory / "pagevec"), "serve", *listen, *flags.split()]
+
+    def start_process(self, name: str) -> None:
+        environment = {"PATH": os.defpath, "AWS_ACCESS_KEY_ID": "test", "AWS_SECRET_ACCESS_KEY": "test"}
+        with (self.output_directory / f"{name}.log").open("a") as log:
+            command = self.build_command(name)
+            self.processes[name] = subprocess.Popen(command, env=environment, stdout=log, stderr=log)
+
+    def is_ready(self, name: str) -> bool:
+        if (exit_code := self.processes[name].poll()) is not None:
+            raise RuntimeError(f"{name} exited with code {exit_code}; see {name}.log")
+        try:
+            path = "/_admin/stats" if name == STORE else "/readyz"
+            return send_request(self.ports[name], "GET", path)[0] == 200
+        except OSError:
+            return False
+
+    def start_processes(self, names: list[str]) -> None:
+        """Starts the store first, if it is named, and returns when all of `names` are ready."""
+        if STORE in names:
+            self.start_process(STORE)
+            wait_until("readiness of the store", lambda: self.is_ready(STORE))
+        for name in names:
+            if name != STORE:
+                self.start_process(name)
+        wait_until(f"readiness of {names}", lambda: all(map(self.is_ready, names)))
+
+    def stop_processes(self, names: list[str], signal_number: int = signal.SIGKILL) -> None:
+        for name in names:
+            self.processes[name].send_signal(signal_number)
+        for name in names:
+            self.processes[name].wait()
+
+    def configure_store(self, settings: Json) -> Json:
+        status, _, content = send_request(self.ports[STORE], "POST", "/_admin/config", settings)
+        if status != 200:
+            raise RuntimeError(f"the store refused {settings}: {content!r}")
+        return json.loads(content)
+
+    def find_committer(self, namespace: str) -> str:
+        """Returns the committer of `namespace` in the first query node's view, or that node."""
+        status = json.loads(send_request(self.query_ports[0], "GET", "/v1/status")[2])
+        for entry in status.get("namespaces", []):
+            for name in QUERY_NODES:
+                if entry["id"] == namespace and str(self.ports[name]) in (entry.get("committer") or ""):
+                    return name
+        return QUERY_NODES[0]

@@ -1,0 +1,93 @@
+"""Generates rows, filters and queries for one namespace."""
+
+import itertools
+import random
+
+import numpy as np
+
+from .history import DIMENSION, Json, encode_vector, format_text_id
+
+# Ids below this are written by every writer. Each following range belongs to one owner.
+CONTENDED_ID_COUNT = 32
+IDS_PER_OWNER = 4000
+WRITER_COUNT = 3
+IMPORTER = WRITER_COUNT
+FIRST_MARKER_ID = CONTENDED_ID_COUNT + IDS_PER_OWNER * (WRITER_COUNT + 1)
+MATTERS = [f"m{index}" for index in range(30)]
+TAGS = [f"t{index}" for index in range(8)]
+SCHEMA = {"serial": "int", "owner": "int", "matter": "string", "score": "int", "tags": "[]string"}
+CENTROIDS = np.random.default_rng(0).standard_normal((40, DIMENSION))
+
+
+def get_owned_ids(owner: int) -> range:
+    first_id = CONTENDED_ID_COUNT + owner * IDS_PER_OWNER
+    return range(first_id, first_id + IDS_PER_OWNER)
+
+
+def generate_vector(source: random.Random) -> str:
+    noise = np.random.default_rng(source.getrandbits(64)).standard_normal(DIMENSION)
+    return encode_vector(CENTROIDS[source.randrange(len(CENTROIDS))] + noise)
+
+
+class Generator:
+    def __init__(self, metric: str, has_text_ids: bool) -> None:
+        self.metric = metric
+        self.has_text_ids = has_text_ids
+        self.serials = itertools.count()
+        self.marker_ids = itertools.count(FIRST_MARKER_ID)
+
+    def format_id(self, number: int) -> int | str:
+        return format_text_id(number) if self.has_text_ids else number
+
+    def generate_row(self, source: random.Random, number: int) -> Json:
+        """The row's `serial` and vector are unique, so a response identifies the write of each row."""
+        owner = min((number - CONTENDED_ID_COUNT) // IDS_PER_OWNER, IMPORTER + 1)
+        row: Json = {"id": self.format_id(number), "vector": generate_vector(source), "owner": owner}
+        row |= {"serial": next(self.serials), "matter": source.choice(MATTERS)}
+        if source.random() < 0.9:
+            row["score"] = source.randrange(-500, 500)
+        if source.random() < 0.8:
+            row["tags"] = source.sample(TAGS, source.randrange(3))
+        return row
+
+    def generate_write(self, source: random.Random, numbers: list[int]) -> Json:
+        """The last row is a marker: its id is new, and only a namespace deletion removes it."""
+        rows = [self.generate_row(source, number) for number in [*numbers, next(self.marker_ids)]]
+        return {"upsert_rows": rows, "distance_metric": self.metric, "schema": SCHEMA}
+
+    def generate_filter(self, source: random.Random, depth: int = 0) -> list:
+        if depth < 2 and source.random() < 0.3:
+            operands = [self.generate_filter(source, depth + 1) for _ in range(2)]
+            return source.choice([["And", operands], ["Or", operands], ["Not", operands[0]]])
+        ordering = source.choice(["Lt", "Lte", "Gt", "Gte"])
+        return source.choice(
+            [
+                ["matter", source.choice(["Eq", "NotEq", ordering]), source.choice(MATTERS)],
+                ["matter", source.choice(["In", "NotIn"]), source.sample(MATTERS, 3)],
+                ["score", source.choice(["Eq", ordering]), source.randrange(-500, 500)],
+                [source.choice(["score", "tags"]), source.choice(["Eq", "NotEq"]), None],
+                ["tags", source.choice(["Contains", "NotContains"]), source.choice(TAGS)],
+                ["tags", source.choice(["ContainsAny", "NotContainsAny", "In"]), source.sample(TAGS, 2)],
+                ["id", ordering, self.format_id(source.randrange(FIRST_MARKER_ID))],
+                ["id", "In", [self.format_id(source.randrange(FIRST_MARKER_ID)) for _ in range(15)]],
+            ]
+        )
+
+    def generate_query(self, source: random.Random) -> Json:
+        if source.random() < 0.45:
+            return {"rank_by": ["vector", "ANN", generate_vector(source)], "top_k": 10}
+        query: Json = {"filters": self.generate_filter(source)} if source.random() < 0.8 else {}
+        if source.random() < 0.2:
+            return query | {"aggregate_by": {"count": ["Count"]}}
+        vector = generate_vector(source)
+        query |= {"top_k": source.choice([1, 10, 10, 40]), "offset": source.choice([0, 0, 0, 5])}
+        query |= source.choice([{}, {"include_attributes": True, "vector_encoding": "base64"}])
+        return query | source.choice(
+            [
+                {"rank_by": ["vector", "ANN", vector]},
+                {"rank_by": ["vector", "ANN", vector], "strategy": source.choice(["beam", "exhaustive"])},
+                {"rank_by": ["vector", "ANN", vector], "recall_target": source.choice([0.99, 1])},
+                {"rank_by": ["vector", "kNN", vector]},
+                {"rank_by": ["id", source.choice(["asc", "desc"])]},
+            ]
+        )

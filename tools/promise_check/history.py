@@ -1,0 +1,66 @@
+"""The record of every request and response, and the vocabulary shared by the clients and the checks."""
+
+import base64
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+Json = dict[str, Any]
+
+DIMENSION = 32
+
+
+@dataclass
+class Event:
+    """One request. `status` is None if no complete response arrived. Times are monotonic seconds."""
+
+    kind: str
+    namespace: str
+    port: int
+    start: float
+    end: float
+    request: Json
+    status: int | None
+    response: Json
+    headers: dict[str, str] = field(default_factory=dict)
+
+    @property
+    def version(self) -> int | None:
+        return self.response.get("index_version") if self.status == 200 else None
+
+    @property
+    def has_unknown_outcome(self) -> bool:
+        return self.status is None or self.response.get("code") == "outcome_unknown"
+
+    def describe(self) -> str:
+        return f"{self.kind} on {self.namespace} at port {self.port}, t={self.start:.3f}, v={self.version}"
+
+
+def save_history(events: list[Event], path: Path) -> None:
+    with path.open("w") as output:
+        output.writelines(json.dumps(vars(event)) + "\n" for event in events)
+
+
+def load_history(path: Path) -> list[Event]:
+    with path.open() as lines:
+        return [Event(**json.loads(line)) for line in lines]
+
+
+def encode_vector(vector: np.ndarray) -> str:
+    return base64.b64encode(vector.astype("<f4").tobytes()).decode()
+
+
+def decode_vector(text: str) -> np.ndarray:
+    return np.frombuffer(base64.b64decode(text), dtype="<f4")
+
+
+def format_text_id(number: int) -> str:
+    """Returns a string id that sorts like `number`."""
+    return f"doc-{number:07d}"
+
+
+def parse_id(row_id: int | str) -> int:
+    return row_id if isinstance(row_id, int) else int(row_id.removeprefix("doc-"))

@@ -1,0 +1,124 @@
+"""One run: load, clients under faults, a crash of every process, and the final reads."""
+
+import random
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from .bucket import find_stored_vectors
+from .client import Client, wait_until
+from .cluster import PROCESS_NAMES, STORE, Cluster
+from .faults import FaultInjector
+from .generator import FIRST_MARKER_ID, WRITER_COUNT, Generator
+from .history import Event
+from .report import Report
+from .workload import Workload
+
+QUERY_CLIENT_COUNT = 6
+Step = Callable[[random.Random], None]
+
+
+class Scenario:
+    def __init__(self, cluster: Cluster, seed: int, report: Report) -> None:
+        self.cluster = cluster
+        self.seed = seed
+        self.report = report
+        self.events: list[Event] = []
+        self.stop = threading.Event()
+        self.workloads = [
+            self.create_workload("cosine_distance", Generator("cosine_distance", has_text_ids=False)),
+            self.create_workload("euclidean_squared", Generator("euclidean_squared", has_text_ids=True)),
+        ]
+        self.lifecycle = self.create_workload("lifecycle", Generator("cosine_distance", has_text_ids=False))
+
+    def create_workload(self, namespace: str, generator: Generator) -> Workload:
+        return Workload(Client(self.cluster.query_ports, namespace, self.events), generator, self.seed)
+
+    def repeat_step(self, index: int, step: Step) -> None:
+        source = random.Random(f"{self.seed} client {index}")
+        while not self.stop.is_set():
+            try:
+                step(source)
+            except (RuntimeError, TimeoutError, ValueError) as error:
+                self.report.add_violation("progress", str(error))
+
+    def run_clients(self, duration_seconds: float) -> None:
+        steps: list[Step] = [self.lifecycle.run_lifecycle, self.lifecycle.run_full_scan]
+        for workload in self.workloads:
+            steps += [partial(workload.run_write, owner=owner) for owner in range(WRITER_COUNT)]
+            steps += [workload.run_query] * QUERY_CLIENT_COUNT
+            steps += [
+                workload.run_audit,
+                workload.run_import,
+                workload.run_export,
+                workload.poll_publications,
+            ]
+        injector = FaultInjector(self.cluster, [each.client.namespace for each in self.workloads], self.seed)
+        with ThreadPoolExecutor(len(steps)) as pool:
+            results = pool.map(self.repeat_step, range(len(steps)), steps)
+            try:
+                injector.inject_faults(duration_seconds)
+            finally:
+                self.stop.set()
+            list(results)
+        self.report.figures["faults"] = dict(injector.fault_counts)
+
+    def release_orphaned_jobs(self, client: Client) -> None:
+        """Ends jobs whose creation response was lost. A job's id is the version that registered it."""
+        last_version = client.call_until_success("metadata", "GET", "v1/metadata").response["index_version"]
+
+        def release_job(route: str) -> None:
+            job = client.send_until_answered("release", "GET", route)[0]
+            if job.status == 200 and job.response.get("state") != "done":
+                self.report.counts["orphaned jobs released"] += 1
+                client.send_until_answered("release", "DELETE", route)
+
+        routes = [
+            f"v1/{kind}/{job_id}" for kind in ("exports", "imports") for job_id in range(last_version + 1)
+        ]
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(release_job, routes))
+
+    def check_erasure(self, live_vectors: set[str]) -> None:
+        """Waits until the bucket holds exactly the live vectors, of all that were ever sent."""
+        sent = {row["vector"] for event in self.events for row in event.request.get("upsert_rows", [])}
+        start = time.monotonic()
+        stored: dict[str, str] = {}
+
+        def is_erased() -> bool:
+            stored.clear()
+            stored.update(find_stored_vectors(self.cluster.ports[STORE], sent))
+            return stored.keys() == live_vectors
+
+        try:
+            wait_until("erasure", is_erased)
+        except TimeoutError as error:
+            keys = sorted({key for vector, key in stored.items() if vector not in live_vectors})
+            missing_count = len(live_vectors - stored.keys())
+            self.report.add_violation("erasure", f"{error}; {missing_count} live missing; dead in {keys[:5]}")
+        self.report.counts["dead vectors searched for"] = len(sent - live_vectors)
+        self.report.figures["erasure wait seconds"] = round(time.monotonic() - start, 1)
+
+    def run_scenario(self, duration_seconds: float) -> None:
+        source = random.Random(self.seed)
+        self.cluster.start_processes(PROCESS_NAMES)
+        for workload in self.workloads:
+            workload.import_rows(source, list(range(FIRST_MARKER_ID)))
+        self.run_clients(duration_seconds)
+        self.cluster.stop_processes(PROCESS_NAMES)
+        self.cluster.start_processes(PROCESS_NAMES)
+        self.cluster.configure_store({"profile": "instant"})
+        live_vectors = set()
+        for workload in [*self.workloads, self.lifecycle]:
+            # An upload that landed late is collected after the namespace's next write.
+            workload.client.call_until_success(
+                "write", "POST", "v2", workload.generator.generate_write(source, [])
+            )
+            live_vectors |= {row["vector"] for row in workload.export_rows(0)}
+            self.release_orphaned_jobs(workload.client)
+        self.check_erasure(live_vectors)
+        for workload in self.workloads:
+            workload.export_rows(0)
+            workload.client.call_until_success("versions", "GET", "v1/versions")

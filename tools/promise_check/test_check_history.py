@@ -1,0 +1,124 @@
+"""Shows that the checks accept a correct history and reject each corruption of it."""
+
+from collections.abc import Callable
+
+import numpy as np
+import pytest
+
+from .check_history import check_history
+from .history import Event, Json, encode_vector
+from .report import Report
+
+History = dict[str, Event]
+SEARCH = {"rank_by": ["vector", "kNN", encode_vector(np.zeros(1))], "top_k": 2}
+UNKNOWN = {"status": "error", "code": "outcome_unknown", "error": "lost"}
+THROTTLED = {"status": "error", "code": "store_throttled", "error": "slow down"}
+NOT_FOUND = {"status": "error", "code": "namespace_not_found", "error": "missing"}
+
+
+def build_row(row_id: int, component: int) -> Json:
+    return {"id": row_id, "vector": encode_vector(np.array([component])), "serial": component}
+
+
+def build_write(rows: list[Json], **fields: object) -> Json:
+    return {"upsert_rows": rows, "distance_metric": "euclidean_squared", **fields}
+
+
+def build_hits(*hits: tuple[int, float]) -> Json:
+    return {"rows": [{"id": row_id, "$dist": distance} for row_id, distance in hits]}
+
+
+def build_history() -> History:
+    """Sequential requests on one-dimensional rows. An entry has a kind, a request, a version and a response."""
+    filter_delete = {"delete_by_filter": ["serial", "Eq", 3], "return_affected_ids": True}
+    exported_rows = [build_row(2, 6), build_row(4, 4), build_row(5, 5), build_row(7, 7)]
+    entries: dict[str, tuple[str, Json, int | None, Json]] = {
+        "load": ("write", build_write([build_row(each, each) for each in (1, 2, 3)]), 1, {}),
+        "unknown": ("write", build_write([build_row(4, 4)], deletes=[1]), None, UNKNOWN),
+        "before_commit": ("query", SEARCH, 1, build_hits((1, 1), (2, 4))),
+        "after_commit": ("query", SEARCH, 2, build_hits((2, 4), (3, 9))),
+        "repeated": ("query", SEARCH, 2, build_hits((2, 4), (3, 9))),
+        "refused": ("write", build_write([build_row(9, 9)]), None, THROTTLED),
+        "overwrite": ("write", build_write([build_row(2, 6), build_row(5, 5)]), 3, {}),
+        "filter_delete": ("write", build_write([build_row(7, 7)], **filter_delete), 4, {"deleted_ids": [3]}),
+        "count": ("query", {"aggregate_by": {"count": ["Count"]}}, 4, {"aggregations": {"count": 4}}),
+        "export": ("export", {}, 5, {"rows": exported_rows}),
+        "versions": (
+            "versions",
+            {},
+            5,
+            {"versions": [{"index_version": 5, "kind": "flush", "recall": 0.99}]},
+        ),
+        "deletion": ("delete_namespace", {}, 6, {}),
+        "missing": ("query", SEARCH, None, NOT_FOUND),
+        "creation": ("write", build_write([build_row(8, 8)]), 7, {}),
+        "recreated": ("query", SEARCH, 7, build_hits((8, 64))),
+    }
+    errors = {
+        "outcome_unknown": (500, {"x-should-retry": "false"}),
+        "store_throttled": (503, {"retry-after": "1"}),
+        "namespace_not_found": (404, {}),
+    }
+    history = {}
+    for start, (name, (kind, request, version, response)) in enumerate(entries.items()):
+        status, headers = errors.get(
+            response.get("code", ""), (200, {"x-pagevec-index-version": str(version)})
+        )
+        response = response | {"index_version": version}
+        history[name] = Event(kind, "docs", start, start, start + 0.5, request, status, response, headers)
+    return history
+
+
+def find_violations(history: History) -> set[str]:
+    report = Report()
+    check_history(list(history.values()), report)
+    return set(report.violations)
+
+
+def replace_response(name: str, fields: Json) -> Callable[[History], object]:
+    return lambda history: history[name].response.update(fields)
+
+
+def replace_exported_row(index: int, *rows: Json) -> Callable[[History], object]:
+    def corrupt_history(history: History) -> None:
+        history["export"].response["rows"][index : index + 1] = rows
+
+    return corrupt_history
+
+
+CORRUPTIONS: dict[str, tuple[str, Callable[[History], object]]] = {
+    "deleted row returns": ("snapshots", replace_exported_row(4, build_row(1, 1))),
+    "refused write appears": ("snapshots", replace_exported_row(4, build_row(9, 9))),
+    "acknowledged row is lost": ("snapshots", replace_exported_row(2)),
+    "write is applied partly": ("snapshots", replace_exported_row(1)),
+    "overwritten row returns": ("snapshots", replace_exported_row(0, build_row(2, 2))),
+    "vector differs in one bit": (
+        "snapshots",
+        replace_exported_row(0, build_row(2, 6) | {"vector": encode_vector(np.array([6 + 2**-21]))}),
+    ),
+    "truncated answer": ("snapshots", replace_response("before_commit", build_hits((1, 1)))),
+    "duplicate row": ("snapshots", replace_response("before_commit", build_hits((1, 1), (1, 1)))),
+    "wrong distance": ("snapshots", replace_response("before_commit", build_hits((1, 1.001), (2, 4)))),
+    "wrong order": ("snapshots", replace_response("before_commit", build_hits((2, 4), (1, 1)))),
+    "inexact search": ("snapshots", replace_response("before_commit", build_hits((1, 1), (3, 9)))),
+    "wrong count": ("snapshots", replace_response("count", {"aggregations": {"count": 5}})),
+    "wrong deleted ids": ("snapshots", replace_response("filter_delete", {"deleted_ids": []})),
+    "predecessor's rows": ("snapshots", replace_response("recreated", build_hits((4, 16), (5, 25)))),
+    "stale version": ("version order", replace_response("export", {"index_version": 3})),
+    "unequal answers": ("reproducibility", replace_response("repeated", build_hits((2, 4.000001), (3, 9)))),
+    "no Retry-After": ("explicit errors", lambda history: history["refused"].headers.clear()),
+    "404 without deletion": ("namespace deletion", lambda history: history.pop("deletion")),
+    "low recall": ("recall", lambda history: history["versions"].response["versions"][0].update(recall=0.94)),
+}
+
+
+def test_correct_history_passes() -> None:
+    assert find_violations(build_history()) == set()
+
+
+@pytest.mark.parametrize("name", CORRUPTIONS)
+def test_corrupted_history_fails(name: str) -> None:
+    expected_violation, corrupt_history = CORRUPTIONS[name]
+    history = build_history()
+    corrupt_history(history)
+    assert expected_violation in find_violations(history)

@@ -1,0 +1,141 @@
+"""The clients' operations. Each `run_*` method performs one step and is called in a loop by its thread."""
+
+import random
+import time
+from collections import deque
+
+from .client import Client, wait_until
+from .export_format import decode_export_part
+from .generator import CONTENDED_ID_COUNT, IMPORTER, MATTERS, SCHEMA, Generator, get_owned_ids
+from .history import Event, Json
+
+ALL_FIELDS = {"include_attributes": True, "vector_encoding": "base64"}
+
+
+class Workload:
+    def __init__(self, client: Client, generator: Generator, seed: int) -> None:
+        self.client = client
+        self.generator = generator
+        self.seed = seed
+        # The auditor reads these ids, which narrows the version at which an unacknowledged write committed.
+        self.latest_write_ids: dict[int, list] = {}
+        self.unknown_write_ids: deque[list] = deque(maxlen=8)
+
+    def run_write(self, source: random.Random, owner: int) -> None:
+        owned_ids = get_owned_ids(owner)
+        numbers = {
+            owned_ids[int(len(owned_ids) * source.random() ** 3)] for _ in range(source.randint(1, 24))
+        }
+        if owner != IMPORTER:
+            numbers.update(source.sample(range(CONTENDED_ID_COUNT), 2))
+        shuffled = source.sample(sorted(numbers), len(numbers))
+        delete_count = len(shuffled) // 4
+        body = self.generator.generate_write(source, shuffled[delete_count:])
+        body["deletes"] = [self.generator.format_id(number) for number in shuffled[:delete_count]]
+        kind, draw = "write", source.random()
+        if draw < 0.06:
+            owner_filter = ["owner", "In", [owner] if owner == IMPORTER else [-1, owner]]
+            body["delete_by_filter"] = ["And", [owner_filter, ["matter", "Eq", source.choice(MATTERS)]]]
+            body["return_affected_ids"] = True
+        elif draw < 0.08:
+            kind = "invalid_write"
+            body["upsert_rows"][-1]["score"] = "not an integer"
+        ids = self.latest_write_ids[owner] = [row["id"] for row in body["upsert_rows"]] + body["deletes"]
+        if self.client.call(kind, "POST", "v2", body).has_unknown_outcome:
+            self.unknown_write_ids.append(ids)
+        time.sleep(source.expovariate(20))
+
+    def run_audit(self, source: random.Random) -> None:
+        groups = [*list(self.latest_write_ids.values()), *list(self.unknown_write_ids)]
+        contended = ["id", "Lt", self.generator.format_id(CONTENDED_ID_COUNT)]
+        recent = ["id", "In", [row_id for group in groups for row_id in group]]
+        body = {"filters": ["Or", [contended, recent]], "top_k": 10000, "include_attributes": ["serial"]}
+        self.client.call("query", "POST", "v2/query", body)
+        time.sleep(source.uniform(0, 0.1))
+
+    def run_query(self, source: random.Random) -> None:
+        """Clients draw from a few requests per 100 ms, so that different nodes answer equal requests."""
+        request_seed = f"{self.seed} {int(time.monotonic() * 10)} {source.randrange(6)}"
+        body = self.generator.generate_query(random.Random(request_seed))
+        self.client.call("query", "POST", "v2/query", body)
+
+    def poll_publications(self, _source: random.Random) -> None:
+        self.client.call("versions", "GET", "v1/versions")
+        time.sleep(2)
+
+    def import_rows(self, source: random.Random, numbers: list[int], is_cancelled: bool = False) -> None:
+        """Uploads three overlapping parts in random order, and records the publication as one event."""
+        client = self.client
+        body = {
+            "distance_metric": self.generator.metric,
+            "schema": SCHEMA,
+            "resume_key": str(source.random()),
+        }
+        route = (
+            f"v1/imports/{client.call_until_success('job', 'POST', 'v1/imports', body).response['import_id']}"
+        )
+        parts = [
+            [self.generator.generate_row(source, number) for number in {*numbers[index::3], *numbers[:9]}]
+            for index in range(3)
+        ]
+        for index in source.sample(range(3), 3):
+            client.call_until_success(
+                "import_part", "PUT", f"{route}/parts/{index}", {"upsert_rows": parts[index]}
+            )
+        if is_cancelled:
+            client.send_until_answered("release", "DELETE", route)
+            return
+        start = time.monotonic()
+        client.call_until_success("job", "POST", f"{route}/commit", {"part_count": 3})
+        wait_until(
+            f"publication of {route} on {client.namespace}",
+            lambda: client.call_until_success("job", "GET", route).response["state"] == "done",
+        )
+        done = client.call_until_success("job", "GET", route)
+        request = {"upsert_rows": list({row["id"]: row for part in parts for row in part}.values())}
+        client.events.append(
+            Event("import", client.namespace, done.port, start, done.end, request, 200, done.response)
+        )
+
+    def run_import(self, source: random.Random) -> None:
+        numbers = source.sample(get_owned_ids(IMPORTER), source.choice([30, 1000]))
+        self.import_rows(source, numbers, is_cancelled=source.random() < 0.2)
+        for _ in range(8):
+            self.run_write(source, IMPORTER)
+
+    def export_rows(self, delay_seconds: float) -> list[Json]:
+        """Reads the parts `delay_seconds` after pinning, and records all rows as one event."""
+        client = self.client
+        begin = client.call_until_success("job", "POST", "v1/exports", {})
+        route = f"v1/exports/{begin.response['export_id']}"
+        time.sleep(delay_seconds)
+        rows = []
+        for index in range(begin.response["part_count"]):
+            event, content = client.send_until_answered("job", "GET", f"{route}/parts/{index}")
+            if event.status != 200:
+                raise RuntimeError(f"{route}/parts/{index}: status {event.status}, {event.response}")
+            rows += decode_export_part(content)
+        client.send_until_answered("release", "DELETE", route)
+        response = {"index_version": begin.version, "rows": rows}
+        client.events.append(
+            Event("export", client.namespace, begin.port, begin.start, begin.end, {}, 200, response)
+        )
+        return rows
+
+    def run_export(self, source: random.Random) -> None:
+        self.export_rows(source.uniform(0, 3))
+        time.sleep(source.uniform(4, 8))
+
+    def run_lifecycle(self, source: random.Random) -> None:
+        """Fills the namespace, and deletes it. Its only reads are `run_full_scan`."""
+        for _ in range(source.randint(1, 12)):
+            self.client.call(
+                "write", "POST", "v2", self.generator.generate_write(source, source.sample(range(60), 9))
+            )
+            self.run_full_scan(source)
+        self.client.send_until_answered("delete_namespace", "DELETE", "v2")
+        self.run_full_scan(source)
+
+    def run_full_scan(self, source: random.Random) -> None:
+        self.client.call("query", "POST", "v2/query", {"top_k": 10000, **ALL_FIELDS})
+        time.sleep(source.uniform(0, 0.1))
