@@ -29,6 +29,10 @@ def generate_vector(source: random.Random) -> str:
     return encode_vector(CENTROIDS[source.randrange(len(CENTROIDS))] + noise)
 
 
+def generate_search(source: random.Random) -> Json:
+    return {"rank_by": ["vector", "ANN", generate_vector(source)], "top_k": 10}
+
+
 class Generator:
     def __init__(self, metric: str, has_text_ids: bool) -> None:
         self.metric = metric
@@ -75,7 +79,7 @@ class Generator:
 
     def generate_query(self, source: random.Random) -> Json:
         if source.random() < 0.45:
-            return {"rank_by": ["vector", "ANN", generate_vector(source)], "top_k": 10}
+            return generate_search(source)
         query: Json = {"filters": self.generate_filter(source)} if source.random() < 0.8 else {}
         if source.random() < 0.2:
             return query | {"aggregate_by": {"count": ["Count"]}}

@@ -9,14 +9,15 @@ from functools import partial
 
 from .bucket import find_stored_vectors
 from .client import Client, wait_until
-from .cluster import PROCESS_NAMES, STORE, Cluster
+from .cluster import INDEXERS, PROCESS_NAMES, STORE, Cluster
 from .faults import FaultInjector
-from .generator import FIRST_MARKER_ID, WRITER_COUNT, Generator
+from .generator import FIRST_MARKER_ID, IMPORTER, MATTERS, WRITER_COUNT, Generator, generate_search
 from .history import Event
 from .report import Report
 from .workload import Workload
 
-QUERY_CLIENT_COUNT = 6
+QUERY_CLIENT_COUNT = 12
+MASS_DELETION_SEARCH_COUNT = 200
 Step = Callable[[random.Random], None]
 
 
@@ -101,6 +102,17 @@ class Scenario:
         self.report.counts["dead vectors searched for"] = len(sent - live_vectors)
         self.report.figures["erasure wait seconds"] = round(time.monotonic() - start, 1)
 
+    def search_after_mass_deletion(self, source: random.Random) -> None:
+        """Deletes 90% of the rows without an indexer, so the searches read a version that no gate measured."""
+        self.cluster.stop_processes(INDEXERS)
+        for workload in self.workloads:
+            body = workload.generator.generate_write(source, [])
+            body["delete_by_filter"] = ["And", [["owner", "Lte", IMPORTER], ["matter", "In", MATTERS[3:]]]]
+            workload.client.call_until_success("write", "POST", "v2", body)
+            for _ in range(MASS_DELETION_SEARCH_COUNT):
+                workload.client.call_until_success("query", "POST", "v2/query", generate_search(source))
+        self.cluster.start_processes(INDEXERS)
+
     def run_scenario(self, duration_seconds: float) -> None:
         source = random.Random(self.seed)
         self.cluster.start_processes(PROCESS_NAMES)
@@ -110,6 +122,9 @@ class Scenario:
         self.cluster.stop_processes(PROCESS_NAMES)
         self.cluster.start_processes(PROCESS_NAMES)
         self.cluster.configure_store({"profile": "instant"})
+        for workload in self.workloads:
+            workload.export_rows(0)
+        self.search_after_mass_deletion(source)
         live_vectors = set()
         for workload in [*self.workloads, self.lifecycle]:
             # An upload that landed late is collected after the namespace's next write.

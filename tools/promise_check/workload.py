@@ -55,7 +55,7 @@ class Workload:
 
     def run_query(self, source: random.Random) -> None:
         """Clients draw from a few requests per 100 ms, so that different nodes answer equal requests."""
-        request_seed = f"{self.seed} {int(time.monotonic() * 10)} {source.randrange(6)}"
+        request_seed = f"{self.seed} {int(time.monotonic() * 10)} {source.randrange(10)}"
         body = self.generator.generate_query(random.Random(request_seed))
         self.client.call("query", "POST", "v2/query", body)
 
