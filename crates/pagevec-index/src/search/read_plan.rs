@@ -11,6 +11,10 @@ use crate::format::RecordSpace;
 
 /// The reported errors are conservative for rows that are nearer than their centroid, as candidates are.
 const ERROR_SCALE: f32 = 0.9;
+/// The number of rows within a squared distance grows with about this power of it. So more rows are
+/// underestimated than overestimated, which shifts the posterior by up to this many standard errors.
+const DENSITY_EXPONENT: f32 = 12.0;
+const MAX_PRIOR_SHIFT: f32 = 0.6;
 /// Every candidate counts with at least this probability, since it may be needed to fill the answer.
 const MIN_PROBABILITY: f32 = 0.001;
 /// Reads that are made only to meet `SearchParameters::max_miss_share` stop at `top_k` plus this many.
@@ -20,7 +24,8 @@ const MAX_EXTRA_READ_COUNT: usize = 100;
 #[inline]
 pub(super) fn compute_probability(candidate: &Candidate, cutoff: f32) -> f32 {
     let error = (ERROR_SCALE * candidate.error).max(f32::MIN_POSITIVE);
-    compute_normal_probability((cutoff - candidate.estimate) / error)
+    let shift = (DENSITY_EXPONENT * error / cutoff.max(f32::MIN_POSITIVE)).min(MAX_PRIOR_SHIFT);
+    compute_normal_probability((cutoff - candidate.estimate) / error - shift)
 }
 
 /// Returns the probability that each candidate is among the `top_k` nearest. They sum to about `top_k`.

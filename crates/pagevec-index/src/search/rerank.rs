@@ -196,8 +196,8 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
 
     /// Merges into the nearest rows those of `rows` that may be returned.
     ///
-    /// A row that was read without being a candidate may be deleted or fail the filter. Only its owner
-    /// knows, so one stage confirms all such rows that are nearer than the k-th known row.
+    /// A row that was read without being a candidate may be deleted. Only its owner knows,
+    /// so one stage confirms all such rows that are nearer than the k-th known row.
     async fn admit_rows(&mut self, mut rows: Vec<ScoredRow>) -> Result<(), B::Error> {
         rows.sort_unstable_by_key(|row| get_sort_key(row.distance));
         let (old_count, mut unconfirmed) = (self.nearest.len(), Vec::new());
@@ -209,13 +209,17 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             if count_nearer(old) + count_nearer(new) >= self.context.request.top_k {
                 break;
             }
-            let id = self.get_record(&row)?.decode_id()?;
-            if is_masked(self.context.request, self.context.log, self.is_run(row.key.0), &id) {
+            let (record, is_candidate) = (self.get_record(&row)?, self.candidate_keys.contains(&row.key));
+            let id = record.decode_id()?;
+            let fails_filter = match self.query.filter().filter(|_| !is_candidate) {
+                Some(filter) => !filter.matches(&id, &record.decode_id_and_attributes()?.1),
+                None => false,
+            };
+            if fails_filter || is_masked(self.context.request, self.context.log, self.is_run(row.key.0), &id)
+            {
                 continue;
             }
-            if self.candidate_keys.contains(&row.key)
-                || (self.query.filter.is_none() && !self.context.backend.may_have_deletes(row.key.0))
-            {
+            if is_candidate || !self.context.backend.may_have_deletes(row.key.0) {
                 self.nearest.push((row, id));
             } else {
                 unconfirmed.push((row, id));
