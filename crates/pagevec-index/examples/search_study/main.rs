@@ -14,9 +14,10 @@ use std::path::PathBuf;
 use anyhow::Result;
 use clap::Parser;
 use pagevec_dataset::npy::NpyFile;
-use pagevec_dataset::{Generator, GeneratorOptions};
+use pagevec_dataset::{ExactSearch, Generator, GeneratorOptions};
 use pagevec_index::build::{LayoutOptions, Splitter};
-use pagevec_index::{Attributes, MemoryIndex, Metric, RowBatch, RunOptions, Value};
+use pagevec_index::{Attributes, MemoryIndex, Metric, RowBatch, RowId, RunOptions, Value};
+use roaring::RoaringTreemap;
 
 /// The server's allocator, whose huge pages matter for random access.
 #[global_allocator]
@@ -44,6 +45,9 @@ struct Arguments {
     /// Splits the rows in input order into overlapping runs of these shares. The rest goes to the log.
     #[arg(long, value_delimiter = ',', default_value = "1")]
     run_shares: Vec<f64>,
+    /// Deletes from the runs this many nearest rows of every query.
+    #[arg(long, default_value_t = 0)]
+    deleted_neighbor_count: usize,
     /// Splits the first run into this many runs that partition space.
     #[arg(long, default_value_t = 1)]
     region_count: usize,
@@ -66,6 +70,7 @@ struct Dataset {
     dimension: usize,
     rows: Vec<f32>,
     query_sets: Vec<Vec<f32>>,
+    deleted_ids: RoaringTreemap,
 }
 
 impl Dataset {
@@ -81,6 +86,7 @@ impl Dataset {
                 dimension: generator.dimension(),
                 rows: generator.generate_rows(rows),
                 query_sets,
+                deleted_ids: RoaringTreemap::new(),
             });
         };
         let base = NpyFile::open(base)?;
@@ -89,6 +95,7 @@ impl Dataset {
             dimension: base.dimension(),
             rows: base.read_rows(rows)?,
             query_sets: query_sets.collect::<Result<_, _>>()?,
+            deleted_ids: RoaringTreemap::new(),
         })
     }
 
@@ -152,8 +159,16 @@ fn build_index(arguments: &Arguments, dataset: &Dataset) -> Result<MemoryIndex> 
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    let dataset = Dataset::load(&arguments)?;
-    let mut study = measure::Study::new(build_index(&arguments, &dataset)?, dataset);
+    let mut dataset = Dataset::load(&arguments)?;
+    let mut index = build_index(&arguments, &dataset)?;
+    if arguments.deleted_neighbor_count > 0 {
+        let (queries, metric) = (&dataset.query_sets[0], pagevec_dataset::Metric::Cosine);
+        let search = ExactSearch::new(queries, dataset.dimension, metric, arguments.deleted_neighbor_count);
+        search.add_rows(0, &dataset.rows);
+        dataset.deleted_ids = search.into_neighbors().iter().flatten().map(|neighbor| neighbor.id).collect();
+        index.delete_from_runs(|id| matches!(id, RowId::Integer(id) if dataset.deleted_ids.contains(*id)));
+    }
+    let mut study = measure::Study::new(index, dataset);
     println!("{}", measure::TABLE_HEADER);
     for line in std::io::stdin().lines() {
         println!("{}", study.measure_variant(&line?)?);

@@ -104,7 +104,9 @@ impl Study {
             .entry((variant.query_set, queries.len(), top_k, residue_limit))
             .or_insert_with(|| {
                 let search = ExactSearch::new(queries, dimension, pagevec_dataset::Metric::Cosine, top_k);
-                search.add_filtered_rows(0, &self.dataset.rows, |_, id| id % RESIDUE_COUNT < residue_limit);
+                search.add_filtered_rows(0, &self.dataset.rows, |_, id| {
+                    id % RESIDUE_COUNT < residue_limit && !self.dataset.deleted_ids.contains(id)
+                });
                 search.into_neighbors()
             });
         let run_query = |(query, truth): (&[f32], &Vec<Neighbor>)| {

@@ -32,7 +32,7 @@ pub(super) async fn search_beam<B: SearchBackend>(reranker: &mut Reranker<'_, B>
     let mut tasks = Router::new(index, &query.rotated)?.choose_segments(
         entry_count,
         &Candidates::new(query.bound.clone()),
-        &query.parameters,
+        &mut query.parameters.clone(),
     );
     tasks.iter_mut().for_each(|task| task.work = Work::Enter);
     frontier.extend(reranker.collect_candidates(query, tasks).await?);

@@ -7,6 +7,7 @@ use super::finder::{Context, Finder};
 use super::protocol::Candidate;
 use super::read_plan::{ReadPlanner, compute_probabilities, compute_probability};
 use super::rerank::{RerankCache, Reranker};
+use super::walk::Candidates;
 use super::{IndexView, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
 use crate::{FormatError, LogView};
 
@@ -21,7 +22,9 @@ const MAX_HOP_COUNT: usize = 2;
 /// A hop reads the rows that are at least this likely to be among the nearest.
 const MIN_HOP_PROBABILITY: f32 = 0.03;
 /// When the estimates prove too optimistic, the walk repeats for this many further rows.
-const RECOVERY_ROW_COUNT: usize = 150;
+const RECOVERY_ROW_COUNT: usize = 90;
+/// The query is in a deleted region if this many deleted rows per neighbor are within the bound.
+const MIN_HOLE_RATIO: usize = 8;
 
 /// One search on one manifest. It can be run again on a newer log at little cost.
 #[derive(Debug)]
@@ -105,7 +108,7 @@ async fn search_exhaustively<B: SearchBackend>(
     reranker: &mut Reranker<'_, B>,
 ) -> Result<(), B::Error> {
     let top_k = reranker.context.request.top_k;
-    let mut candidates = reranker.find_candidates(finder, top_k).await?;
+    let mut candidates = reranker.find_candidates(finder, top_k).await?.rows;
     while !candidates.is_empty() {
         let round: Vec<Candidate> =
             candidates.drain(..get_round_row_count(top_k).min(candidates.len())).collect();
@@ -129,13 +132,19 @@ async fn search_ahead<B: SearchBackend>(
 ) -> Result<(), B::Error> {
     let (top_k, parameters) = (reranker.context.request.top_k, reranker.query.parameters);
     let row_count = top_k.max(MIN_WALK_ROW_COUNT);
-    let mut candidates = reranker.find_candidates(finder, row_count).await?;
-    let probabilities = compute_probabilities(&candidates, top_k);
+    let Candidates { rows: mut candidates, hidden_count, .. } =
+        reranker.find_candidates(finder, row_count).await?;
+    let (mut planned_count, min_gain) = (top_k, parameters.min_hop_share * row_count as f32);
+    if hidden_count / row_count >= MIN_HOLE_RATIO {
+        // At the edge of a deleted region the codes cannot tell the nearest rows from many others.
+        planned_count = row_count + RECOVERY_ROW_COUNT.min(hidden_count / MIN_HOLE_RATIO);
+        candidates.extend(reranker.find_candidates(finder, planned_count).await?.rows);
+    }
+    let probabilities = compute_probabilities(&candidates, planned_count);
     let planner =
         ReadPlanner::new(&candidates, probabilities, |source| reranker.get_space(source), &parameters);
-    reranker.read_ranges(planner.cover_likely(top_k), &candidates).await?;
+    reranker.read_ranges(planner.cover_likely(planned_count), &candidates).await?;
 
-    let min_gain = parameters.min_hop_share * row_count as f32;
     for hop_index in 0..MAX_HOP_COUNT {
         let bound = reranker.get_exact_bound();
         let estimate_gain = |candidates: &mut Vec<Candidate>, reranker: &Reranker<B>| {
@@ -144,10 +153,13 @@ async fn search_ahead<B: SearchBackend>(
         };
         if estimate_gain(&mut candidates, reranker) >= min_gain {
             // The rows that were read are much farther than estimated. That happens where many rows are
-            // about equally far, as behind a deleted region, and then the candidates were too few as well.
-            if hop_index == 0 {
+            // about equally far, as behind a region that a filter excludes, and then the candidates were too few as well.
+            if hop_index == 0 && planned_count == top_k {
                 candidates.extend(
-                    reranker.find_candidates(finder, row_count.saturating_add(RECOVERY_ROW_COUNT)).await?,
+                    reranker
+                        .find_candidates(finder, row_count.saturating_add(RECOVERY_ROW_COUNT))
+                        .await?
+                        .rows,
                 );
             }
         } else if reranker.count_unexpected_rows() as f32 >= min_gain.floor().max(1.0) {

@@ -74,7 +74,7 @@ impl Finder {
         parameters: SearchParameters,
         row_count: usize,
         work: &mut SearchOutput,
-    ) -> Result<Vec<Candidate>, B::Error> {
+    ) -> Result<Candidates, B::Error> {
         let Context { index, log, request, backend } = *context;
         let share = if parameters.is_exhaustive { 1.0 } else { MIN_UNMASKED_SHARE };
         let required_count = (f64::from(share) * row_count as f64).round() as usize;
@@ -111,13 +111,14 @@ impl Finder {
             let hides_duplicates = ties.any(|rows| {
                 rows.len() >= width && rows.iter().filter(|row| is_visible(row)).count() < request.top_k
             });
-            found.rows.retain(is_visible);
+            let masked = found.rows.extract_if(.., |row| !is_visible(row));
+            found.hidden_count += masked.filter(|row| row.estimate <= found.bound.get()).count();
             let is_within =
                 |row: &&Candidate| found.bound.pad_estimate(row.estimate, row.error) <= found.bound.get();
             let has_enough = found.rows.len() >= request.top_k
                 && found.rows.iter().filter(is_within).count() >= required_count;
             if !hides_duplicates && (has_enough || (!found.bound.is_full() && !is_cut)) {
-                return Ok(found.rows);
+                return Ok(found);
             }
             width = width.saturating_mul(WIDENING_FACTOR);
         }

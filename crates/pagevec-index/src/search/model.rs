@@ -18,24 +18,36 @@ const PRIOR_MARGIN: f32 = 0.4;
 const PRIOR_ROW_COUNT: f32 = 4.0;
 /// A cell with a smaller margin lies within the bound as a whole, which says nothing about other cells.
 const MIN_INFORMATIVE_MARGIN: f32 = 0.05;
-/// An anchor moves this share of the way from the mean margin to that of typical text embeddings.
-const ANCHOR_SHRINKAGE: f32 = 0.2;
-const TYPICAL_BLOCK_MARGIN: f32 = 0.35;
-/// Lower than the true mean, because votes reach blocks whose groups are not expanded.
-const TYPICAL_GROUP_MARGIN: f32 = 0.4;
+/// An anchor moves this share of the way from the mean margin to a margin typical of text embeddings.
+const BLOCK_PRIOR: Prior = Prior { share: 0.5, margin: 0.35 };
+/// The margin is lower than the true mean, because votes reach blocks whose groups are not expanded.
+const GROUP_PRIOR: Prior = Prior { share: 0.35, margin: 0.37 };
 /// What the anchors of blocks and of groups rise by in a run that gets no votes from the nearest rows.
-const ISOLATED_BLOCK_MARGIN: f32 = 0.05;
-const ISOLATED_GROUP_MARGIN: f32 = 0.06;
+const ISOLATED_BLOCK_MARGIN: f32 = 0.04;
+const ISOLATED_GROUP_MARGIN: f32 = 0.045;
 /// The fall of the score per unit of margin.
-const MARGIN_SLOPE: f32 = 22.0;
+const MARGIN_SLOPE: f32 = 20.0;
 /// Votes add `ln(1 + VOTE_SCALE * votes)` to a score, times the vote weight.
 const VOTE_SCALE: f32 = 20.0;
 /// The lowest score to visit rises by `ln(1 + rows scanned per neighbor / this)`, times the slope. That
 /// shifts work from queries with a flat profile, which gain least from it, to the others.
 const TYPICAL_ROWS_PER_NEIGHBOR: f32 = 200.0;
 const SCANNED_ROWS_SLOPE: f32 = 0.5;
+/// The same across segments, from the rows per neighbor in groups that score above `PROMISING_SCORE`.
+/// It also lowers the score to visit for a query with fewer such rows than is typical.
+const TYPICAL_PROMISING_ROWS_PER_NEIGHBOR: f32 = 8_000.0;
+/// In a small namespace, the typical number is at most this share of all rows.
+const MAX_TYPICAL_SHARE: f32 = 1.0 / 16.0;
+const PROMISING_ROWS_SLOPE: f32 = 0.5;
+const PROMISING_SCORE: f32 = -1.5;
+const MIN_PROMISING_ROWS_RATIO: f32 = 0.02;
 /// Each further exit block of a row gets this share of the vote for the one before.
 pub(super) const EXIT_DECAY: f32 = 0.7;
+
+struct Prior {
+    share: f32,
+    margin: f32,
+}
 
 /// The position of a cell's rows relative to the query.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable, Serialize, Deserialize)]
@@ -85,7 +97,7 @@ pub(super) struct Scorer {
 impl Scorer {
     /// Creates the scorer for a walk that has scanned `matching_row_count` rows of its segment.
     pub fn new(bound: &DistanceBound, parameters: &SearchParameters, matching_row_count: u64) -> Self {
-        let compute_anchor = |get_shape: fn(&Provenance) -> &CellShape, typical_margin: f32| {
+        let compute_anchor = |get_shape: fn(&Provenance) -> &CellShape, prior: Prior| {
             let (mut sum, mut count) = (PRIOR_MARGIN * PRIOR_ROW_COUNT, PRIOR_ROW_COUNT);
             for row in bound.get_nearest_rows() {
                 let margin = get_shape(&row.provenance).compute_margin(bound.get());
@@ -93,15 +105,15 @@ impl Scorer {
                     (sum, count) = (sum + margin.min(1.0), count + 1.0);
                 }
             }
-            (1.0 - ANCHOR_SHRINKAGE) * (sum / count) + ANCHOR_SHRINKAGE * typical_margin
+            (1.0 - prior.share) * (sum / count) + prior.share * prior.margin
         };
         let rows_per_neighbor = matching_row_count as f32 / bound.width() as f32;
         let penalty =
             SCANNED_ROWS_SLOPE * compute_logarithm(1.0 + rows_per_neighbor / TYPICAL_ROWS_PER_NEIGHBOR);
         Self {
             bound: bound.get(),
-            block_anchor: compute_anchor(|provenance| &provenance.block, TYPICAL_BLOCK_MARGIN),
-            group_anchor: compute_anchor(|provenance| &provenance.group, TYPICAL_GROUP_MARGIN),
+            block_anchor: compute_anchor(|provenance| &provenance.block, BLOCK_PRIOR),
+            group_anchor: compute_anchor(|provenance| &provenance.group, GROUP_PRIOR),
             vote_weight: parameters.vote_weight,
             min_score: if bound.is_full() { parameters.min_score + penalty } else { f32::NEG_INFINITY },
         }
@@ -137,6 +149,22 @@ impl Scorer {
     #[inline]
     pub fn score_group(&self, group: &CellShape) -> f32 {
         self.score_cell(group, self.group_anchor)
+    }
+
+    /// Returns what to add to the lowest score to visit, given the `groups` near the query with their row counts.
+    pub fn compute_flatness_penalty<'a>(
+        &self,
+        groups: impl Iterator<Item = &'a (CellShape, u32)>,
+        width: usize,
+        total_row_count: u64,
+    ) -> f32 {
+        let count_promising_rows = |(group, row_count): &(CellShape, u32)| {
+            *row_count as f32 / (1.0 + compute_exponential(2.0 * (PROMISING_SCORE - self.score_group(group))))
+        };
+        let typical_row_count =
+            TYPICAL_PROMISING_ROWS_PER_NEIGHBOR.min(MAX_TYPICAL_SHARE * total_row_count as f32).max(1.0);
+        let ratio = groups.map(count_promising_rows).sum::<f32>() / (typical_row_count * width as f32);
+        PROMISING_ROWS_SLOPE * compute_logarithm(MIN_PROMISING_ROWS_RATIO + ratio)
     }
 
     /// Returns what walking a segment gains over scanning as many rows at the lowest score, in rows.

@@ -64,9 +64,9 @@ impl SearchParameters {
             max_exact_bytes: 640_000,
             is_beam: request.strategy == Strategy::Beam,
             candidate_error_multiple: 2.3 + 0.05 * level.max(0.0),
-            min_score: -2.2
+            min_score: -2.4
                 - 0.28 * (level + if request.filter.is_some() { FILTER_EXTRA_LEVELS } else { 0.0 }),
-            vote_weight: 1.9,
+            vote_weight: 1.6,
             segment_cost: 2_000.0,
             read_cost: (0.3 * tolerance).min(0.4),
             // A large `top_k` would otherwise read most of the rows near the query several times over.

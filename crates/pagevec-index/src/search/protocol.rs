@@ -107,6 +107,8 @@ pub(super) struct TaskReply {
     pub candidates: Vec<Candidate>,
     /// Votes for blocks of the run's other segments.
     pub votes: Vec<Vote>,
+    /// The number of deleted rows that were found within the bound.
+    pub deleted_count: u32,
     pub confirmed_positions: Vec<u32>,
     pub scanned_code_count: u64,
 }

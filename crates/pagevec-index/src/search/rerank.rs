@@ -11,7 +11,7 @@ use super::finder::{Context, Finder};
 use super::math::get_sort_key;
 use super::protocol::{Candidate, RowKey, Work};
 use super::read_plan::ReadPlanner;
-use super::walk::{create_row_tasks, run_stage};
+use super::walk::{Candidates, create_row_tasks, run_stage};
 use super::{Hit, ScanQuery, SearchBackend, SearchOutput, SearchRequest, SegmentTask};
 use crate::format::{Record, RecordSpace, read_records};
 use crate::{Extent, FormatError, LogView, RowId};
@@ -77,10 +77,10 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         &mut self,
         finder: &mut Finder,
         row_count: usize,
-    ) -> Result<Vec<Candidate>, B::Error> {
+    ) -> Result<Candidates, B::Error> {
         let found =
             finder.find_candidates(&self.context, self.query.parameters, row_count, &mut self.output).await?;
-        Ok(self.register_candidates(found))
+        Ok(Candidates { rows: self.register_candidates(found.rows), ..found })
     }
 
     /// Returns those of `candidates` that are new and not masked.

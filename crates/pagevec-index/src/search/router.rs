@@ -75,6 +75,7 @@ pub(super) struct Router<'a> {
     votes: FxHashMap<SegmentKey, Vec<Vote>>,
     expanded_segment_count: usize,
     chosen_count: usize,
+    chosen_groups: Vec<(CellShape, u32)>,
 }
 
 impl<'a> Router<'a> {
@@ -89,6 +90,7 @@ impl<'a> Router<'a> {
             votes: FxHashMap::default(),
             expanded_segment_count: 0,
             chosen_count: 0,
+            chosen_groups: Vec::new(),
         };
         for (run_index, run) in (0..).zip(&index.runs) {
             FormatError::ensure(
@@ -125,12 +127,13 @@ impl<'a> Router<'a> {
         }
     }
 
-    /// Returns tasks for up to `count` further segments that are worth walking.
+    /// Returns tasks for up to `count` further segments that are worth walking, and adapts
+    /// `parameters` to how many groups are promising for this query.
     pub fn choose_segments(
         &mut self,
         count: usize,
         found: &Candidates,
-        parameters: &SearchParameters,
+        parameters: &mut SearchParameters,
     ) -> Vec<SegmentTask> {
         let (bound, mut row_counts) = (&found.bound, FxHashMap::<u32, u32>::default());
         found.rows.iter().for_each(|row| *row_counts.entry(row.source).or_default() += 1);
@@ -138,8 +141,14 @@ impl<'a> Router<'a> {
             0 => 0.0,
             total => 1.0 - row_counts.get(&run_index).map_or(0.0, |&count| count as f32 / total as f32),
         };
-        let scorer = Scorer::new(bound, parameters, 0);
+        let mut scorer = Scorer::new(bound, parameters, 0);
         self.expand_cells(self.chosen_count + count, &scorer);
+        if bound.is_full() {
+            let groups = self.frontier.iter().flat_map(|(_, groups)| groups).chain(&self.chosen_groups);
+            parameters.min_score +=
+                scorer.compute_flatness_penalty(groups, bound.width(), self.index.row_count);
+            scorer.min_score = parameters.min_score;
+        }
         let mut ranks = Vec::new();
         for (index, (key, groups)) in self.frontier.iter().enumerate() {
             if !bound.is_full() || parameters.is_exhaustive {
@@ -158,15 +167,16 @@ impl<'a> Router<'a> {
         keep_smallest(&mut ranks, count, |&rank| rank);
         ranks.sort_unstable_by_key(|&(_, index)| std::cmp::Reverse(index));
         self.chosen_count += ranks.len();
-        let keys = ranks.into_iter().map(|(_, index)| self.frontier.swap_remove(index).0);
-        let create_task = |key: SegmentKey| {
+        let create_task = |(_, index): (i32, usize)| {
+            let (key, groups) = self.frontier.swap_remove(index);
+            self.chosen_groups.extend(groups);
             let work = Work::Walk {
                 votes: self.votes.remove(&key).unwrap_or_default(),
                 isolation: get_isolation(key.0),
             };
             SegmentTask { run_index: key.0, segment_index: key.1, work }
         };
-        keys.map(create_task).collect()
+        ranks.into_iter().map(create_task).collect()
     }
 
     /// Expands the best runs and segments, enough to choose `choice_count` segments in all.

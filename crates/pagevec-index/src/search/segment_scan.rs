@@ -34,6 +34,8 @@ pub fn execute_scan(
             Work::Confirm(positions) => reply.confirmed_positions = scan.confirm_positions(positions)?,
         }
         reply.scanned_code_count = scan.scanned_code_count;
+        reply.deleted_count =
+            scan.deleted_estimates.iter().filter(|&&estimate| estimate <= scan.bound.get()).count() as u32;
         reply.candidates = scan.collect_candidates();
         Ok(reply)
     };
@@ -73,6 +75,7 @@ pub(super) struct SegmentScan<'a> {
     pub bound: DistanceBound,
     /// Live rows that match the filter and were near the bound when they were scanned.
     pub pool: Vec<(Estimate, Provenance)>,
+    deleted_estimates: Vec<f32>,
     ties: TieLimit,
     /// The output of the scanner, kept for its allocation.
     estimates: Vec<Estimate>,
@@ -101,6 +104,7 @@ impl<'a> SegmentScan<'a> {
             bound,
             pool: Vec::new(),
             estimates: Vec::new(),
+            deleted_estimates: Vec::new(),
             scanned_code_count: 0,
             matching_row_count: 0,
         })
@@ -154,8 +158,10 @@ impl<'a> SegmentScan<'a> {
             &mut self.estimates,
         );
         let first_position = self.segment.first_position();
-        for row in self.estimates.drain(..).filter(|row| !self.data.is_deleted(first_position + row.row)) {
-            if self.ties.admits((row.squared_distance, row.error)) || self.query.is_exhaustive() {
+        for row in self.estimates.drain(..) {
+            if self.data.is_deleted(first_position + row.row) {
+                self.deleted_estimates.push(row.squared_distance);
+            } else if self.ties.admits((row.squared_distance, row.error)) || self.query.is_exhaustive() {
                 self.pool.push((row, provenances.get(row.block_index as usize).copied().unwrap_or_default()));
             } else {
                 self.matching_row_count -= 1;

@@ -17,13 +17,15 @@ const STAGE_SEGMENT_COUNTS: [usize; 5] = [1, 16, 64, 256, 1_024];
 pub(super) struct Candidates {
     pub rows: Vec<Candidate>,
     pub bound: DistanceBound,
+    /// About how many deleted or masked rows are within the bound.
+    pub hidden_count: usize,
     /// Only the counts of scan work are set.
     pub work: SearchOutput,
 }
 
 impl Candidates {
     pub fn new(bound: DistanceBound) -> Self {
-        Self { rows: Vec::new(), bound, work: SearchOutput::default() }
+        Self { rows: Vec::new(), bound, hidden_count: 0, work: SearchOutput::default() }
     }
 
     /// Drops the rows that the bound rules out, and sorts the others.
@@ -45,16 +47,18 @@ pub(super) async fn walk_runs<B: SearchBackend>(
     loop {
         let count =
             STAGE_SEGMENT_COUNTS[(found.work.scan_stages as usize).min(STAGE_SEGMENT_COUNTS.len() - 1)];
-        let tasks = router.choose_segments(count, &found, &query.parameters);
+        let mut parameters = query.parameters;
+        let tasks = router.choose_segments(count, &found, &mut parameters);
         if tasks.is_empty() {
             return Ok(found);
         }
-        let stage_query = ScanQuery { bound: found.bound.clone(), ..query.clone() };
+        let stage_query = ScanQuery { bound: found.bound.clone(), parameters, ..query.clone() };
         for mut reply in run_stage(index, stage_query, tasks, backend, &mut found.work).await? {
             router.add_votes(reply.run_index, &reply.votes);
             found
                 .bound
                 .insert_rows(reply.candidates.iter().map(|row| (row.estimate, row.error, row.provenance)));
+            found.hidden_count += reply.deleted_count as usize;
             found.rows.append(&mut reply.candidates);
         }
         found.prune(query);

@@ -2,6 +2,7 @@
 
 mod model;
 
+use std::collections::BTreeSet;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 
@@ -104,14 +105,20 @@ fn deleted_and_overwritten_rows_are_never_returned() {
     let queries = GENERATOR.generate_queries(400..460);
     model.delete_from_runs(|id| id < 29_000 && id % 3 == 0);
     model.add_log(1_000, &GENERATOR.generate_rows(50_000..52_000), &(28_500..29_500).collect::<Vec<_>>());
-    for query in queries.chunks(DIMENSION).take(5) {
+    for (index, query) in queries.chunks(DIMENSION).take(8).enumerate() {
         let nearest = model.search_exactly(&create_request(query, 1_000));
-        model.add_log(0, &[], &nearest.iter().map(|neighbor| neighbor.id).collect::<Vec<_>>());
+        let mut ids: BTreeSet<u64> = nearest.iter().map(|neighbor| neighbor.id).collect();
+        if index % 2 == 0 {
+            let flushed_ids: BTreeSet<u64> =
+                ids.extract_if(..29_000, |&id| !model.index.log().masks(&id.into())).collect();
+            model.delete_from_runs(|id| flushed_ids.contains(&id));
+        }
+        model.add_log(0, &[], &Vec::from_iter(ids));
     }
     for (strategy, min_recall) in
         [(Strategy::LookAhead, 0.95), (Strategy::Exhaustive, 1.0), (Strategy::Beam, 0.0)]
     {
-        for queries in [&queries[..5 * DIMENSION], &queries] {
+        for queries in [&queries[..8 * DIMENSION], &queries] {
             let (recall, _) =
                 model.measure_queries(queries, &SearchRequest { strategy, ..Default::default() });
             assert!(recall >= min_recall, "recall {recall} for {strategy:?}");
