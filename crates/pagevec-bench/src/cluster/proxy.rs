@@ -9,6 +9,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use rustc_hash::FxHashSet;
+use rustix::io::Errno;
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -114,17 +116,22 @@ async fn forward_connection(
     }
 }
 
-/// Returns the IPv4 connections of process `pid`.
+/// Returns the TCP connections of the child process `pid`. Reading `/proc/net/tcp` instead takes 100 ms of
+/// CPU time under load, which would show in the measured latency.
 fn list_connections(pid: u32) -> io::Result<FxHashSet<Ports>> {
-    let descriptors = std::fs::read_dir(format!("/proc/{pid}/fd"))?;
-    let links: FxHashSet<_> =
-        descriptors.filter_map(|entry| std::fs::read_link(entry.ok()?.path()).ok()).collect();
-    let parse_port = |address: &str| u16::from_str_radix(address.rsplit(':').next()?, 16).ok();
-    let parse_line = |line: &str| {
-        let fields: Vec<&str> = line.split_whitespace().collect();
-        let [_, local, remote, _, _, _, _, _, _, inode, ..] = fields[..] else { return None };
-        links.get(std::path::Path::new(&format!("socket:[{inode}]")))?;
-        parse_port(local).zip(parse_port(remote))
-    };
-    Ok(std::fs::read_to_string("/proc/net/tcp")?.lines().filter_map(parse_line).collect())
+    let process =
+        pidfd_open(Pid::from_raw(pid as i32).ok_or(io::ErrorKind::InvalidInput)?, PidfdFlags::empty())?;
+    let mut connections = FxHashSet::default();
+    for entry in std::fs::read_dir(format!("/proc/{pid}/fd"))? {
+        let number = entry?.file_name().to_string_lossy().parse().map_err(io::Error::other)?;
+        let socket = match pidfd_getfd(&process, number, PidfdGetfdFlags::empty()) {
+            // The process has closed the descriptor since the listing.
+            Err(Errno::BADF) => continue,
+            descriptor => std::net::TcpStream::from(descriptor?),
+        };
+        if let (Ok(local), Ok(remote)) = (socket.local_addr(), socket.peer_addr()) {
+            connections.insert((local.port(), remote.port()));
+        }
+    }
+    Ok(connections)
 }

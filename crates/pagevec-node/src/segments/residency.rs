@@ -351,9 +351,9 @@ impl Segments {
         if self.residency.write().refreshing.insert(name.clone()) {
             let (segments, name) = (self.clone(), name.clone());
             self.cluster.spawn(async move {
+                scopeguard::defer! { segments.residency.write().refreshing.remove(&name); }
                 segments.open_namespace(&name).await;
                 sleep(REFRESH_INTERVAL).await;
-                segments.residency.write().refreshing.remove(&name);
             });
         }
     }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::fleet::Owner;
 use super::run_set::{Routes, RunSet, SegmentAddress};
 use super::subquery::MissPolicy;
-use crate::cluster::{Cluster, Health, NodeId};
+use crate::cluster::{Cluster, Health, Member, NodeId};
 
 /// The latency at which a node costs as much as two idle ones.
 const COST_DOUBLING_LATENCY: Duration = Duration::from_millis(4);
@@ -23,8 +23,8 @@ const CONGESTION_LATENCY: Duration = Duration::from_millis(10);
 const EXTRA_REPLICA_SPEED_RATIO: u32 = 4;
 /// How far down a segment's rendezvous order extra replicas go.
 const EXTRA_REPLICA_DEPTH: usize = 8;
-/// How far down a segment's rendezvous order stand-ins for owners that are merely unresponsive go.
-const STAND_IN_DEPTH: usize = 4;
+/// Stand-ins replace unresponsive owners only if those are one node, or at most this fraction of the fleet.
+const STALLED_FLEET_DIVISOR: usize = 10;
 
 /// The nodes that earlier attempts at the same segments have ruled out.
 #[derive(Clone, Default)]
@@ -61,6 +61,7 @@ pub struct Router<'a, 'b> {
     exclusions: &'b Exclusions,
     /// Nodes in this or a worse state are avoided.
     avoided_health: Health,
+    is_stall_widespread: Option<bool>,
     now: Instant,
     nodes: Vec<Node<'a>>,
     node_indexes: FxHashMap<NodeId, usize>,
@@ -82,6 +83,7 @@ impl<'a, 'b> Router<'a, 'b> {
             routes,
             exclusions,
             avoided_health,
+            is_stall_widespread: None,
             now: Instant::now(),
             nodes,
             node_indexes,
@@ -199,17 +201,23 @@ impl<'a, 'b> Router<'a, 'b> {
     /// The node that should load a segment that no available node holds: an owner, else a stand-in.
     fn find_loading_node(&mut self, address: SegmentAddress) -> Option<usize> {
         let (run_set, routes) = (self.run_set, self.routes);
-        [(self.avoided_health, STAND_IN_DEPTH), (Health::Suspected, usize::MAX)].into_iter().find_map(
-            |(avoided_health, depth)| {
-                let stand_ins =
-                    std::iter::once(()).flat_map(|()| run_set.rank_owners(routes, address).take(depth));
-                let owners = routes.target.get_owners(address).chain(routes.serving.get_owners(address));
-                owners.chain(stand_ins).find_map(|owner| {
-                    let node = self.observe_node(owner);
-                    self.is_available(node, avoided_health).then_some(node)
-                })
-            },
-        )
+        let avoided_health = if self.is_stall_widespread() { Health::Suspected } else { self.avoided_health };
+        let stand_ins = std::iter::once(()).flat_map(|()| run_set.rank_owners(routes, address));
+        let owners = routes.target.get_owners(address).chain(routes.serving.get_owners(address));
+        owners.chain(stand_ins).find_map(|owner| {
+            let node = self.observe_node(owner);
+            self.is_available(node, avoided_health).then_some(node)
+        })
+    }
+
+    /// Whether several nodes are unresponsive at once. The cause is then likely to be an overloaded network or
+    /// the local node, and stand-ins that load segments would make it worse.
+    pub fn is_stall_widespread(&mut self) -> bool {
+        *self.is_stall_widespread.get_or_insert_with(|| {
+            let members = self.cluster.members();
+            let is_stalled = |member: &&Member| self.cluster.get_health(member) == Health::Unresponsive;
+            members.iter().filter(is_stalled).count() > (members.len() / STALLED_FLEET_DIVISOR).max(1)
+        })
     }
 
     fn is_available(&self, node: usize, avoided_health: Health) -> bool {

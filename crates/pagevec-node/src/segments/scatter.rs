@@ -142,7 +142,8 @@ impl<O: Operation> Scatter<'_, O> {
     }
 
     /// A slow call is hedged within a budget, and only to nodes that hold its segments. A call to a node
-    /// that has stopped answering pings is always hedged, even if a stand-in has to load segments.
+    /// that has stopped answering pings is hedged even if a stand-in has to load segments, unless
+    /// other nodes have stopped too.
     async fn wait_until_hedge(
         &self,
         owner: &Owner,
@@ -164,7 +165,9 @@ impl<O: Operation> Scatter<'_, O> {
                 return;
             }
         }
-        while self.segments.cluster.get_health(&owner.member) < self.get_avoided_health() {
+        while self.segments.cluster.get_health(&owner.member) < self.get_avoided_health()
+            || self.create_router(&Exclusions::default()).is_stall_widespread()
+        {
             sleep(HEALTH_POLL_INTERVAL).await;
         }
     }

@@ -325,3 +325,20 @@ async fn only_an_uneven_congestion_adds_replicas() {
         assert_eq!(extra_bytes > 0, expects_replicas);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_short_stall_of_the_network_loads_no_stand_in() {
+    let fixture = Fixture::new(1.0, 1).await;
+    let nodes = fixture.start_warm_nodes(5).await;
+    let (expected, _) = nodes[0].run_searches().await;
+    fixture.network.isolate("node0:1");
+    let searches = join_all((0..20).map(|seed| nodes[0].search(seed, Strategy::LookAhead)));
+    let heal = async {
+        sleep(Duration::from_millis(400)).await;
+        fixture.network.heal();
+    };
+    let results: Result<Vec<_>> = tokio::join!(searches, heal).0.into_iter().collect();
+    assert_eq!(results.unwrap(), expected);
+    sleep(Duration::from_secs(1)).await;
+    assert!(nodes.iter().all(|node| node.get_cached_bytes(Retention::Secondary) == 0));
+}
