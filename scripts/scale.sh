@@ -46,7 +46,7 @@ start_node() {
     local role=$1 port=$2
     shift 2
     AWS_ACCESS_KEY_ID=$role AWS_SECRET_ACCESS_KEY=dummy start_process "$role" "$binaries/pagevec" serve \
-        --role "$role" --store s3://pagevec/scale --endpoint $store_url --advertise-host "$host" \
+        --role "$role" --store "s3://pagevec/${STORE_PREFIX:-scale}" --endpoint $store_url --advertise-host "$host" \
         --listen "0.0.0.0:$port" --rpc-listen "0.0.0.0:$((port + 100))" "$@"
 }
 
