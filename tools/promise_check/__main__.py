@@ -15,7 +15,9 @@ from .scenario import Scenario
 
 
 def record_history(arguments: argparse.Namespace, output_directory: Path, report: Report) -> None:
-    cluster = Cluster(arguments.binary_directory.resolve(), output_directory, arguments.base_port)
+    cluster = Cluster(
+        arguments.binary_directory.resolve(), output_directory, arguments.base_port, arguments.max_run_rows
+    )
     scenario = Scenario(cluster, arguments.seed, report)
     try:
         scenario.run_scenario(arguments.seconds)
@@ -38,6 +40,12 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=120, help="duration of the faults (default: 120)")
     parser.add_argument("--seed", type=int, default=1, help="selects the rows and the faults (default: 1)")
     parser.add_argument("--base-port", type=int, default=18000, help="first of 12 ports (default: 18000)")
+    parser.add_argument(
+        "--max-run-rows",
+        type=int,
+        default=4000,
+        help="4000, the default, gives many runs of one segment; 100000 gives runs of several segments",
+    )
     parser.add_argument("--keep", action="store_true", help="keeps the logs and the history of a passing run")
     arguments = parser.parse_args()
 

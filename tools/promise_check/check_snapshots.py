@@ -69,7 +69,9 @@ def is_blocked(mutation: Mutation, pending: frozenset[Mutation]) -> bool:
     return False
 
 
-def advance_candidates(table: RowTable, candidates: set[Candidate], version: int) -> set[Candidate]:
+def advance_candidates(
+    table: RowTable, candidates: set[Candidate], version: int, checks_ids: bool
+) -> set[Candidate]:
     """Applies the pending mutations in every order, and returns the results with none overdue at `version`."""
     visited, stack = set(candidates), list(candidates)
     while stack:
@@ -77,7 +79,9 @@ def advance_candidates(table: RowTable, candidates: set[Candidate], version: int
         for mutation in pending:
             if is_blocked(mutation, pending):
                 continue
-            snapshot = table.apply_mutation(np.frombuffer(content, dtype=np.int32), mutation.event)
+            snapshot = table.apply_mutation(
+                np.frombuffer(content, dtype=np.int32), mutation.event, checks_ids
+            )
             if (
                 snapshot is not None
                 and (successor := (snapshot.tobytes(), pending - {mutation})) not in visited
@@ -108,10 +112,15 @@ def check_snapshots(
         while mutations and mutations[-1].first <= version:
             started.append(mutations.pop())
         candidates = {(content, pending.union(started)) for content, pending in candidates}
-        candidates = advance_candidates(table, candidates, version)
-        if not candidates:
+        successors = advance_candidates(table, candidates, version, checks_ids=True)
+        if not successors:
             descriptions = [mutation.event.describe() for mutation in started]
-            report.add_violation("snapshots", f"no order of {descriptions} gives the reported deleted_ids")
+            report.add_violation("deleted ids", f"no order of {descriptions} gives the reported deleted_ids")
+            successors = advance_candidates(table, candidates, version, checks_ids=False)
+        if not (candidates := successors):
+            report.add_violation(
+                "snapshots", f"{events[0].namespace}: no order of writes gives version {version}"
+            )
             break
         for event in reads[version]:
             verdicts = {

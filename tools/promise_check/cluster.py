@@ -16,13 +16,16 @@ PROCESS_NAMES = [STORE, *QUERY_NODES, *INDEXERS]
 ERASURE_DEADLINE_SECONDS = 20
 NODE_FLAGS = (
     "--store s3://pagevec/check --memory 512MiB --threads 2 --flush-interval 1s --gc-grace 500ms "
-    f"--max-run-rows 4000 --erasure-deadline {ERASURE_DEADLINE_SECONDS}s "
+    f"--erasure-deadline {ERASURE_DEADLINE_SECONDS}s "
     "--query-timeout 5s --write-timeout 5s"
 )
 
 
 class Cluster:
-    def __init__(self, binary_directory: Path, output_directory: Path, base_port: int) -> None:
+    def __init__(
+        self, binary_directory: Path, output_directory: Path, base_port: int, max_run_rows: int
+    ) -> None:
+        self.max_run_rows = max_run_rows
         self.binary_directory = binary_directory
         self.output_directory = output_directory
         self.ports = {name: base_port + 2 * index for index, name in enumerate(PROCESS_NAMES)}
@@ -37,7 +40,7 @@ class Cluster:
             return [str(self.binary_directory / "pagevec-store"), *listen, *data, "--threads", "2"]
         flags = (
             f"{NODE_FLAGS} --role {name.split('-')[0]} --rpc-listen 127.0.0.1:{port + 1} "
-            f"--endpoint http://127.0.0.1:{self.ports[STORE]}"
+            f"--max-run-rows {self.max_run_rows} --endpoint http://127.0.0.1:{self.ports[STORE]}"
         )
         return [str(self.binary_directory / "pagevec"), "serve", *listen, *flags.split()]
 

@@ -74,8 +74,8 @@ class RowTable:
             return 1 - products / np.sqrt(squared_norms * (query @ query))
         return squared_norms - 2 * products + query @ query
 
-    def apply_mutation(self, snapshot: np.ndarray, event: Event) -> np.ndarray | None:
-        """Returns the next snapshot, or None if the response's `deleted_ids` contradict `snapshot`."""
+    def apply_mutation(self, snapshot: np.ndarray, event: Event, checks_ids: bool) -> np.ndarray | None:
+        """Returns the next snapshot, or None if `checks_ids` and the reported `deleted_ids` are wrong."""
         if event.kind == "delete_namespace":
             return self.create_empty_snapshot()
         request: Json = event.request
@@ -83,7 +83,7 @@ class RowTable:
         if "delete_by_filter" in request:
             deleted_ids.update(self.ids[self.select_rows(snapshot, request["delete_by_filter"])].tolist())
         indexes = [self.index_by_serial[row["serial"]] for row in request["upsert_rows"]]
-        if event.status == 200 and request.get("return_affected_ids"):
+        if checks_ids and event.status == 200 and request.get("return_affected_ids"):
             # The documentation leaves open whether a row that is deleted and upserted is reported.
             differing_ids = deleted_ids ^ set(map(parse_id, event.response.get("deleted_ids", [])))
             if differing_ids - (deleted_ids & set(self.ids[indexes].tolist())):

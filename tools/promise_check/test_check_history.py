@@ -102,7 +102,7 @@ CORRUPTIONS: dict[str, tuple[str, Callable[[History], object]]] = {
     "wrong order": ("snapshots", replace_response("before_commit", build_hits((2, 4), (1, 1)))),
     "inexact search": ("snapshots", replace_response("before_commit", build_hits((1, 1), (3, 9)))),
     "wrong count": ("snapshots", replace_response("count", {"aggregations": {"count": 5}})),
-    "wrong deleted ids": ("snapshots", replace_response("filter_delete", {"deleted_ids": []})),
+    "wrong deleted ids": ("deleted ids", replace_response("filter_delete", {"deleted_ids": []})),
     "predecessor's rows": ("snapshots", replace_response("recreated", build_hits((4, 16), (5, 25)))),
     "stale version": ("version order", replace_response("export", {"index_version": 3})),
     "unequal answers": ("reproducibility", replace_response("repeated", build_hits((2, 4.000001), (3, 9)))),
