@@ -1,5 +1,8 @@
 //! The error type of every node operation, shaped by what the caller should do next.
 
+use std::panic::AssertUnwindSafe;
+
+use futures::FutureExt;
 use pagevec_index::{FormatError, InvalidInput};
 use pagevec_storage::StoreError;
 use serde::{Deserialize, Serialize};
@@ -73,6 +76,13 @@ impl Error {
                 | VersionRetired
         )
     }
+}
+
+/// Runs `task`, and turns its panic into an error that names `task_name`. A task that others wait for, or that
+/// runs once per namespace, must not end without releasing them.
+pub(crate) async fn catch_panic<T>(task_name: &str, task: impl Future<Output = T>) -> Result<T> {
+    let outcome = AssertUnwindSafe(task).catch_unwind().await;
+    outcome.map_err(|_| Error::new(ErrorCode::Internal, format!("{task_name} panicked")))
 }
 
 impl From<InvalidInput> for Error {

@@ -1,7 +1,6 @@
 //! The accepting side of connections: runs one task per request.
 
 use std::io;
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +15,7 @@ use super::frames::{Message, MessageKind, MessageReceiver, MessageSender};
 use super::peer::IDLE_TIMEOUT;
 use super::rpc::encode_error;
 use super::transport::Stream;
-use crate::error::{Error, ErrorCode};
+use crate::error::{Error, ErrorCode, catch_panic};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause after a failed accept, which usually means that no file descriptor is free.
@@ -99,9 +98,8 @@ fn start_call(cluster: &Arc<Cluster>, connection: &Arc<Connection>, request: Mes
     let (cluster, connection) = (cluster.clone(), connection.clone());
     let environment = cluster.environment.clone();
     let task = tokio::spawn(environment.bind_task(async move {
-        let reply = AssertUnwindSafe(cluster.handlers.handle_remote(request.payload)).catch_unwind().await;
-        let payload =
-            reply.unwrap_or_else(|_| encode_error(Error::new(ErrorCode::Internal, "the handler panicked")));
+        let reply = catch_panic("the handler", cluster.handlers.handle_remote(request.payload)).await;
+        let payload = reply.unwrap_or_else(encode_error);
         connection.sender.send(Message { kind: MessageKind::Reply, call_id, payload });
         connection.running_calls.lock().remove(&call_id);
     }));

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use super::leader::Leader;
 use crate::Node;
 use crate::cluster::{Health, Member, Role, Rpc};
-use crate::error::{Error, Result};
+use crate::error::{Error, Result, catch_panic};
 use crate::namespace::Namespace;
 use crate::state::{Head, StoredHead};
 
@@ -97,19 +97,21 @@ impl Node {
                 }
                 *is_owed = Some(false);
             }
-            let holder = self.find_job_holder(&namespace.get_newest_head());
-            let holder = holder.filter(|holder| self.cluster.get_health(holder) != Health::Suspected);
-            let is_delivered = match holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer)) {
-                Some(indexer) => {
-                    self.cluster.call(&indexer, Wake(namespace.name.clone()), WAKE_TIMEOUT).await.is_ok()
-                }
-                None => false,
-            };
-            if !is_delivered {
+            if catch_panic("the notification", self.wake_indexer(&namespace)).await != Ok(true) {
                 *is_owed.lock() = Some(true);
             }
             sleep(NOTIFICATION_INTERVAL).await;
         }
+    }
+
+    /// Calls the leader of `namespace`, or else the elected indexer. Returns whether it has answered.
+    async fn wake_indexer(&self, namespace: &Namespace) -> bool {
+        let holder = self.find_job_holder(&namespace.get_newest_head());
+        let holder = holder.filter(|holder| self.cluster.get_health(holder) != Health::Suspected);
+        let Some(indexer) = holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer)) else {
+            return false;
+        };
+        self.cluster.call(&indexer, Wake(namespace.name.clone()), WAKE_TIMEOUT).await.is_ok()
     }
 
     pub(super) fn wake_supervisor(self: &Arc<Self>, name: &str) -> Result<()> {
@@ -127,7 +129,8 @@ impl Node {
         let mut failure_count = 0;
         loop {
             timeout(Duration::ZERO, signal.wait()).await.ok();
-            match self.check_leader(&namespace, &mut failure_count).await {
+            let check = self.check_leader(&namespace, &mut failure_count);
+            match catch_panic("the maintenance leader", check).await.flatten() {
                 Ok(Some(due_ms)) => {
                     let get_delay =
                         || Duration::from_millis(due_ms.saturating_sub(self.environment.now_unix_ms()));

@@ -8,7 +8,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until};
 
 use crate::cluster::Cluster;
-use crate::error::Result;
+use crate::error::{Result, catch_panic};
 
 /// Bounds the reads that pile up while the store does not answer.
 const MAX_CONCURRENT_READS: usize = 16;
@@ -90,7 +90,7 @@ impl<T: Clone + Send + Sync + 'static> FreshRead<T> {
             };
             number
         };
-        let result = read.await;
+        let result = catch_panic("the shared read", read).await.flatten();
         let mut newest = self.newest_result.lock();
         if newest.as_ref().is_none_or(|(newest_number, _)| number > *newest_number) {
             *newest = Some((number, result));

@@ -17,7 +17,7 @@ use tokio::sync::{OwnedSemaphorePermit, oneshot};
 use super::group::{Group, Proposal};
 use super::{Commit, CommitReply, Committed, Operation, report_unknown_outcome};
 use crate::Node;
-use crate::error::{Error, ErrorCode, Result};
+use crate::error::{Error, ErrorCode, Result, catch_panic};
 use crate::namespace::Namespace;
 use crate::state::{Head, StoredHead};
 
@@ -46,7 +46,7 @@ struct Pending {
 }
 
 impl Pending {
-    fn succeed(self, reply: CommitReply) {
+    fn send_reply(self, reply: CommitReply) {
         let _ = self.reply.send(Ok(reply));
     }
 
@@ -60,7 +60,7 @@ impl Pending {
         let version = stored.head.version;
         match stored.receipts.get_status(self.request.request_id, self.request.base_version) {
             RequestStatus::Committed(Receipt { version, matched_count, .. }) => {
-                self.succeed(CommitReply::Committed(Committed {
+                self.send_reply(CommitReply::Committed(Committed {
                     version,
                     matched_count,
                     ..Committed::default()
@@ -69,7 +69,7 @@ impl Pending {
             RequestStatus::Unknown if self.undecided_version.is_some() => {
                 self.fail(Error::new(ErrorCode::StoreUnavailable, "its receipt is no longer retained"));
             }
-            RequestStatus::Unknown => self.succeed(CommitReply::StaleBase { version }),
+            RequestStatus::Unknown => self.send_reply(CommitReply::StaleBase { version }),
             RequestStatus::Absent => {
                 self.request.base_version = self.request.base_version.max(version);
                 self.undecided_version.take_if(|undecided_version| *undecided_version <= version);
@@ -132,7 +132,25 @@ fn take_group(waiting: &mut VecDeque<Pending>, max_count: usize) -> Vec<Pending>
 
 impl Node {
     async fn run_committer(self: Arc<Self>, namespace: Arc<Namespace>) {
-        let mut waiting = VecDeque::new();
+        let (mut waiting, mut group) = (VecDeque::new(), Vec::new());
+        let commits = self.commit_until_idle(&namespace, &mut waiting, &mut group);
+        if let Err(cause) = catch_panic("the committer", commits).await {
+            // The queue is closed before any reply, so that a client's next write starts a new task.
+            let arrivals = namespace.commit_queue.0.lock().take().unwrap_or_default();
+            for pending in group.into_iter().chain(waiting).chain(arrivals) {
+                pending.send_reply(CommitReply::Aborted(cause.clone()));
+            }
+            self.notify_indexer_of_late_swap(&namespace);
+        }
+    }
+
+    /// Commits until the queue is empty, and closes it. Unanswered requests are in `waiting` or in `group`.
+    async fn commit_until_idle(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        waiting: &mut VecDeque<Pending>,
+        group: &mut Vec<Pending>,
+    ) {
         let mut known = namespace.get_stored_head();
         loop {
             {
@@ -145,7 +163,7 @@ impl Node {
             }
             let stored = match known.take() {
                 Some(stored) => Ok(stored),
-                None => self.read_stored_head(&namespace).await,
+                None => self.read_stored_head(namespace).await,
             };
             let stored = match stored {
                 Ok(stored) => stored,
@@ -154,19 +172,18 @@ impl Node {
                     continue;
                 }
             };
-            waiting = waiting.into_iter().filter_map(|pending| pending.resolve(&stored)).collect();
+            *waiting = waiting.drain(..).filter_map(|pending| pending.resolve(&stored)).collect();
             // A swap must not drop the receipts that it adds.
-            let mut group =
-                take_group(&mut waiting, MAX_GROUP_REQUEST_COUNT.min(self.limits.retained_receipt_count));
+            *group = take_group(waiting, MAX_GROUP_REQUEST_COUNT.min(self.limits.retained_receipt_count));
             if group.is_empty() {
                 known = Some(stored);
                 continue;
             }
-            match self.commit_group(&namespace, &stored, &mut group).await {
+            match self.commit_group(namespace, &stored, group).await {
                 Ok(stored) => known = Some(stored),
                 Err(error) => {
                     let delay = CONFLICT_DELAY * group[0].attempt_count;
-                    for mut pending in group.into_iter().rev() {
+                    for mut pending in group.drain(..).rev() {
                         pending.attempt_count += 1;
                         match pending.attempt_count < MAX_ATTEMPT_COUNT {
                             true => waiting.push_front(pending),
@@ -240,7 +257,7 @@ impl Node {
             let matched_count = matched_ids.len() as u32;
             let committed = Committed { version, matched_count, matched_ids: Some(matched_ids), head };
             match verdict {
-                Ok(()) => pending.succeed(CommitReply::Committed(committed)),
+                Ok(()) => pending.send_reply(CommitReply::Committed(committed)),
                 Err(error) => pending.fail(error),
             }
         }

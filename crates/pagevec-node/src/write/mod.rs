@@ -43,6 +43,8 @@ enum CommitReply {
     StaleBase {
         version: u64,
     },
+    /// The committer panicked, before or after a swap. The request is not repeated, since it may be the cause.
+    Aborted(Error),
 }
 
 /// The result of a committed operation.
@@ -102,6 +104,7 @@ impl Node {
             let (error, can_retry) =
                 match self.cluster.call(&self.elect_committer(namespace), request, timeout).await {
                     Ok(CommitReply::Committed(committed)) => return Ok(committed),
+                    Ok(CommitReply::Aborted(cause)) => return Err(report_unknown_outcome(&cause)),
                     Ok(CommitReply::StaleBase { version }) => {
                         base_version = version;
                         let message = "later requests have displaced the record of this request's attempts";

@@ -5,6 +5,7 @@
 
 mod collection;
 mod commits;
+mod panics;
 mod queries;
 mod seeds;
 
