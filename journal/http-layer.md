@@ -76,8 +76,9 @@ requests in three alternating runs on the loaded machine:
 | Peak RSS of two nodes | 531 to 551 MiB | 395 to 425 MiB |
 
 The measurement exposed a worse problem. That query reads 203 MB from the store, and the only bound was 1,024 queries per node.
-Queries for over 100 rows now reserve 32 KiB per row from `--result-memory`. This is an estimate: it is too low for 4,096
-dimensions or very large attributes, because the row size is not known at admission.
+Queries for over 100 rows now reserve 32 KiB per row from `--result-memory`. Above 768 dimensions the reservation grows in
+proportion, to 171 KiB at 4,096 (extrapolated, not measured). The estimate is too low for very large attributes, because their
+size is not known at admission.
 
 Not fixed: large lookups cost nearly one read per row, because rows are stored by similarity and not by id.
 

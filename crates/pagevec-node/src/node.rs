@@ -137,6 +137,17 @@ impl Node {
         })
     }
 
+    /// Returns the dimension of a namespace, for estimates. It is stale if the namespace has been deleted or
+    /// created again since this node last read its head.
+    pub async fn get_dimension(self: &Arc<Self>, name: &str) -> Result<usize> {
+        let namespace = self.namespaces.open(name)?;
+        let mut head = namespace.get_newest_head();
+        if head.schema.is_none() {
+            head = self.run_read(|| self.confirm_head(&namespace)).await?;
+        }
+        head.schema.as_ref().map(|schema| schema.dimension).ok_or_else(|| report_missing_namespace(name))
+    }
+
     /// Lists up to `page_size` existing namespaces that start with `prefix` and follow `cursor`.
     pub async fn list_namespaces(
         &self,

@@ -91,12 +91,24 @@ async fn gzip_works_in_both_directions() {
 
 #[tokio::test]
 async fn an_unread_large_result_delays_only_other_large_queries() {
+    check_unread_result_fills_budget(1, "1MiB").await;
+}
+
+/// At 768 dimensions, this budget would hold 1,024 rows.
+#[tokio::test]
+async fn result_memory_grows_with_the_dimension() {
+    check_unread_result_fills_budget(4096, "32MiB").await;
+}
+
+/// Checks that a result of 200 rows of `dimension` leaves no room in `result_memory` for one of 101 rows.
+async fn check_unread_result_fills_budget(dimension: usize, result_memory: &str) {
     let store = start_store();
-    let node = Node::start(&store, &["--result-memory", "1MiB"]).await;
+    let node = Node::start(&store, &["--result-memory", result_memory]).await;
     let api = &node.api;
     // The response is larger than the socket buffers of both ends.
+    let vector = vec![1; dimension];
     let rows: Vec<_> =
-        (0..200).map(|id| json!({"id": id, "vector": [1], "text": "x".repeat(300_000)})).collect();
+        (0..200).map(|id| json!({"id": id, "vector": vector, "text": "x".repeat(300_000)})).collect();
     let schema = json!({"text": {"type": "string", "filterable": false}});
     api.post_body("docs", json!({"upsert_rows": rows, "schema": schema})).await.expect_success();
 

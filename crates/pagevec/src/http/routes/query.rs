@@ -6,6 +6,7 @@ use std::time::Instant;
 use axum::extract::{Request, State};
 use axum::response::Response;
 use pagevec_index::format_metric;
+use pagevec_index::limits::MAX_DIMENSION;
 use pagevec_node::{QueryPermit, QueryStatistics, RecallSample};
 use serde::Serialize;
 
@@ -18,8 +19,10 @@ use crate::wire::{
 
 /// Queries for at most this many rows are bounded by the number of permits alone.
 const SMALL_RESULT_ROW_COUNT: usize = 100;
-/// Covers the records that a search of 768 dimensions reads per returned row. See `journal/http-layer.md`.
-const BYTES_PER_RESULT_ROW: usize = 32 << 10;
+/// Covers the records that a search reads per returned row, up to `BASE_DIMENSION`. Beyond it, the estimate
+/// grows in proportion to the dimension. See `journal/http-layer.md`.
+const BASE_BYTES_PER_RESULT_ROW: usize = 32 << 10;
+const BASE_DIMENSION: usize = 768;
 
 pub async fn query_namespace(
     State(state): State<ApiState>,
@@ -32,7 +35,12 @@ pub async fn query_namespace(
     // Taken after the body has arrived, so that a stalled client holds no permit.
     let permit = state.node.admit_query()?;
     let (query, _body_reservation) = body.parse(parse_query).await?;
-    let (_permit, reservation) = reserve_result(&state, permit, query.operation.get_row_limit()).await?;
+    let dimension = match &query.operation {
+        Operation::Search(search) => Some(search.vector.len().min(MAX_DIMENSION)),
+        _ => None,
+    };
+    let (_permit, reservation) =
+        reserve_result(&state, permit, &namespace, query.operation.get_row_limit(), dimension).await?;
     if let Some(expected) = query.expected_metric {
         let actual = state.node.describe_namespace(&namespace).await?.schema.metric;
         if actual != expected {
@@ -67,17 +75,24 @@ pub async fn query_namespace(
 }
 
 /// Reserves memory for a result of `row_count` rows. A query gives up its permit while it waits, so that
-/// large queries cannot lock out small ones.
+/// large queries cannot lock out small ones. `dimension` is that of the query vector, if there is one.
 async fn reserve_result(
     state: &ApiState,
     permit: QueryPermit,
+    namespace: &str,
     row_count: usize,
+    dimension: Option<usize>,
 ) -> Result<(QueryPermit, Reservation), ApiError> {
     if row_count <= SMALL_RESULT_ROW_COUNT {
         return Ok((permit, state.result_budget.reserve_bytes(0).await?));
     }
+    let dimension = match dimension {
+        Some(dimension) => dimension,
+        None => state.node.get_dimension(namespace).await?,
+    };
     drop(permit);
-    let reservation = state.result_budget.reserve_bytes(row_count * BYTES_PER_RESULT_ROW).await?;
+    let row_bytes = BASE_BYTES_PER_RESULT_ROW * dimension.max(BASE_DIMENSION) / BASE_DIMENSION;
+    let reservation = state.result_budget.reserve_bytes(row_count * row_bytes).await?;
     Ok((state.node.admit_query()?, reservation))
 }
 
@@ -113,7 +128,7 @@ pub async fn measure_recall(
     let permit = state.node.admit_query()?;
     let (recall, _body_reservation) = body.parse(parse_recall).await?;
     let ParsedRecall { vector, query_count, top_k, filter, includes_ground_truth } = recall;
-    let _reservation = reserve_result(&state, permit, query_count * top_k).await?;
+    let _reservation = reserve_result(&state, permit, &namespace, query_count * top_k, None).await?;
     let samples = state.node.measure_recall(&namespace, vector, query_count, top_k, filter).await?;
 
     let compute_mean = |get_value: fn(&RecallSample) -> f64| {
