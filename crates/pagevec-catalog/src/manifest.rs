@@ -1,4 +1,6 @@
 //! The manifest: the runs of one index publication, their deleted rows and the region tree.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use std::collections::BTreeMap;
 

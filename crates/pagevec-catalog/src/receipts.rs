@@ -1,4 +1,6 @@
 //! The record of recently committed requests, which makes a retried request take effect once.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use std::collections::VecDeque;
 

@@ -23,6 +23,8 @@ pub const SUMMARY_PART: u32 = 1;
 const MAX_ATTEMPT_COUNT: usize = 4;
 
 /// What planning needs to know about a staged part without reading its vectors.
+///
+/// The order of fields is the stored format: see `docs/format.md`.
 #[derive(Serialize, Deserialize)]
 pub struct PartSummary {
     pub rows: Extent,

@@ -1,4 +1,6 @@
 //! The catalog's types, instantiated with the row and run types of the index.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use pagevec_catalog::LogEntry;
 use pagevec_index::{Extent, RunInfo, Schema, SchemaUpdate};

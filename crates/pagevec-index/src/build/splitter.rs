@@ -1,4 +1,6 @@
 //! One level of spatial partitioning. See `journal/splitter.md`.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use pagevec_vector::{KMeans, KMeansOptions, Metric};
 use rayon::prelude::*;

@@ -40,6 +40,8 @@ impl Default for RunOptions {
 }
 
 /// What a manifest records about a run.
+///
+/// The order of fields is the stored format: see `docs/format.md`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunInfo {
     pub id: u128,

@@ -1,4 +1,6 @@
 //! The memory-resident layers of one spatial slice of a run.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

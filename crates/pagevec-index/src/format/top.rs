@@ -1,4 +1,6 @@
 //! The top layer of a run, which every query node holds.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use bytes::Bytes;
 use pagevec_vector::{CentroidTable, MAX_DIMENSION, PodVec, get_rotated_dimension};

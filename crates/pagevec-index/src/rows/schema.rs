@@ -1,4 +1,6 @@
 //! The schema of a namespace and the rules by which it may change.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use std::collections::BTreeMap;
 

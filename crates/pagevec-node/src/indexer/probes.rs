@@ -3,6 +3,8 @@
 //! The sample is the rows with the smallest id hashes, so the builders of different runs contribute to it
 //! independently. Neighbors are kept by id, so compaction leaves them valid. With a bounded sample, the
 //! upkeep per written row does not depend on the size of the namespace.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use std::hash::BuildHasher;
 

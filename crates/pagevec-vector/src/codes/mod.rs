@@ -11,6 +11,8 @@
 //! Folding `<c, y>` into the offset lets all blocks share one quantized query. That fails for a block that
 //! is far smaller than its distance from the origin, such as a cluster of near-duplicates. Such a *local*
 //! block has a more precise centroid, and the query is quantized again relative to it.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 mod centroids;
 mod encode;

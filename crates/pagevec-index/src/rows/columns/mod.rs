@@ -3,6 +3,8 @@
 //! Every scalar maps to a [`Key`], a number or a byte string that sorts as the value does. Columns store keys,
 //! or dictionary codes that sort as the keys do, so every condition becomes a range or set test on integers.
 //! Decoding validates a column, so that no later access can panic.
+//!
+//! The order of fields and variants is the stored format: see `docs/format.md`.
 
 mod attribute;
 mod dictionary;

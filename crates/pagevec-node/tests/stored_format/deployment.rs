@@ -1,0 +1,100 @@
+//! Real nodes in virtual time on a bucket in memory, which is loaded from or saved to a directory.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use object_store::ObjectStore;
+use object_store::memory::InMemory;
+use pagevec_node::cluster::MemoryNetwork;
+use pagevec_node::{IndexerConfig, Node, NodeConfig, Role};
+use pagevec_storage::{Environment, Priority, Store};
+use tokio::time::{sleep, timeout};
+use walkdir::WalkDir;
+
+use crate::rows::Fixture;
+
+const MEMORY_BYTES: u64 = 64 << 20;
+const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
+
+pub struct Deployment {
+    pub store: Store,
+    bucket: Arc<InMemory>,
+    network: Arc<MemoryNetwork>,
+    /// Draws the seeds of the nodes.
+    environment: Environment,
+}
+
+impl Deployment {
+    /// Nodes derive their ids from `seed`, so the writer and the readers of a bucket need different seeds.
+    pub fn new(seed: u64) -> Self {
+        let (bucket, environment) = (Arc::new(InMemory::new()), Environment::simulated(seed));
+        let store = Store::new(bucket.clone(), environment.clone());
+        Self { store, bucket, network: MemoryNetwork::new(Duration::from_millis(1)), environment }
+    }
+
+    /// Stores each file under `directory` with its relative path as the key.
+    pub async fn load(directory: &str) -> Self {
+        let deployment = Self::new(2);
+        let entries = WalkDir::new(directory).into_iter().map(Result::unwrap);
+        for entry in entries.filter(|entry| entry.file_type().is_file()) {
+            let key = entry.path().strip_prefix(directory).unwrap().to_str().unwrap();
+            let bytes = std::fs::read(entry.path()).unwrap();
+            deployment.store.put(key, bytes.into(), Priority::Head).await.unwrap();
+        }
+        deployment
+    }
+
+    /// Writes every object but the heartbeats to `directory`, which must not exist.
+    pub async fn save(&self, directory: &str) {
+        std::fs::create_dir(directory).unwrap_or_else(|error| panic!("cannot create {directory}: {error}"));
+        let objects: Vec<_> = self.bucket.list(None).try_collect().await.unwrap();
+        for key in objects.iter().map(|object| object.location.as_ref()) {
+            if !key.starts_with("nodes/") {
+                let (bytes, _) = self.store.get(key, Priority::Head).await.unwrap().unwrap();
+                let path = Path::new(directory).join(key);
+                std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+                std::fs::write(path, bytes).unwrap();
+            }
+        }
+    }
+
+    pub async fn start_query_node(&self) -> Arc<Node> {
+        self.start_node(Role::Query, IndexerConfig::default()).await
+    }
+
+    /// Starts an indexer with the settings of `fixture`, and thresholds that a few hundred rows reach.
+    pub async fn start_indexer(&self, fixture: &Fixture) -> Arc<Node> {
+        let config = IndexerConfig {
+            code_bits: fixture.code_bits,
+            copy_count: 1,
+            max_run_row_count: fixture.max_run_row_count,
+            min_segment_row_count: 24,
+            max_probe_count: 8,
+            max_pending_delete_count: 2,
+            flush_interval: Duration::from_secs(1),
+            gc_grace: Duration::ZERO,
+            ..IndexerConfig::default()
+        };
+        self.start_node(Role::Indexer, config).await
+    }
+
+    async fn start_node(&self, role: Role, indexer: IndexerConfig) -> Arc<Node> {
+        let seed = self.environment.random_u64();
+        let (environment, address) = (Environment::simulated(seed), format!("node-{seed}:1"));
+        let config = NodeConfig { indexer, ..NodeConfig::new(role, MEMORY_BYTES, address.clone()) };
+        let store = Store::new(self.bucket.clone(), environment.clone());
+        Node::start(config, store, environment, self.network.bind(&address)).await.unwrap()
+    }
+}
+
+/// Waits until indexing, compaction and garbage collection have ended.
+pub async fn wait_until_settled(node: &Arc<Node>, name: &str) {
+    let settled = async {
+        while !node.describe_namespace(name).await.unwrap().is_settled {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(SETTLE_TIMEOUT, settled).await.unwrap_or_else(|_| panic!("{name} has not settled"));
+}

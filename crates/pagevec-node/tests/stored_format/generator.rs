@@ -1,0 +1,31 @@
+//! Writes the fixture of the current format version.
+
+use crate::FIXTURE_DIRECTORY;
+use crate::deployment::{Deployment, wait_until_settled};
+use crate::rows::{FIXTURES, LOGGED_WRITES, STAGED_WRITE};
+
+#[tokio::test(start_paused = true)]
+#[ignore = "runs once per format version, and fails if the directory exists"]
+async fn write_fixture() {
+    let deployment = Deployment::new(1);
+    let node = deployment.start_query_node().await;
+    for fixture in &FIXTURES {
+        let indexer = deployment.start_indexer(fixture).await;
+        for write in &fixture.list_indexed_writes() {
+            node.write(fixture.name, fixture.create_request(write)).await.unwrap();
+            wait_until_settled(&node, fixture.name).await;
+        }
+        indexer.drain().await;
+        indexer.stop();
+    }
+    for fixture in &FIXTURES {
+        let name = fixture.name;
+        for write in &LOGGED_WRITES {
+            node.write(name, fixture.create_request(write)).await.unwrap();
+        }
+        let import_id = node.begin_import(name, fixture.create_schema().into(), Some(1)).await.unwrap();
+        node.put_import_part(name, import_id, 0, fixture.create_rows(&STAGED_WRITE)).await.unwrap();
+        node.begin_export(name).await.unwrap();
+    }
+    deployment.save(FIXTURE_DIRECTORY).await;
+}
