@@ -25,7 +25,7 @@ Test: 7,000 rows/s for 10 minutes into an empty namespace, on separate 8-core ma
 |---|---|---|
 | 1,024 probes, all used at each step; flushes with copies | 26 to 50 s | Flushes of up to 260,000 live rows; stopped early |
 | Sequential test in batches of 128; no copies in large flushes | Gate 1.4 to 2.3 s, or 14 to 24 s when it calibrated; neighbors 12 to 27 s | 6,445 rows/s, 467 writes refused |
-GROWTH_ROW
+| 512 probes; cheap neighbor reads; rare recalibration | Gate 1.2 to 6.7 s; neighbors 0.6 to 3.6 s | 7,040 rows/s, none refused |
 
 - The first guess was that the gate's queries were the cost. They were the smaller part. Timing each phase showed the exhaustive searches:
   the leader had read 60 GB in 265,000 requests, because at the highest effort the read plan prices bytes at almost nothing and merges ranges up

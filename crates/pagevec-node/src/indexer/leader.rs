@@ -271,7 +271,7 @@ impl Leader {
     {
         let number = self.next_task_number;
         self.next_task_number += 1;
-        let ids = Arc::new(TaskIds::new(self.job_id, number));
+        let ids = Arc::new(TaskIds::new(self.job_id, number, self.node.environment.random_u64() as u32));
         let running = run(Task {
             node: self.node.clone(),
             artifacts: self.node.open_artifacts(&self.namespace, Priority::Background),

@@ -49,8 +49,9 @@ pub struct TaskIds {
 }
 
 impl TaskIds {
-    pub fn new(job_id: u64, task_number: u32) -> Self {
-        Self { job_id, task_number, counter: AtomicU32::new(0) }
+    /// A random `first_counter` keeps namespaces with the same history from sharing ids, which checksums cover.
+    pub fn new(job_id: u64, task_number: u32, first_counter: u32) -> Self {
+        Self { job_id, task_number, counter: AtomicU32::new(first_counter) }
     }
 
     pub fn allocate(&self) -> ArtifactId {

@@ -64,7 +64,8 @@ pub struct Routes {
 impl RunSet {
     pub fn new(namespace: &str, runs: Vec<RunState>) -> Self {
         let describe_run = |run: &RunState| RunShape {
-            id: run.info.id,
+            // An artifact id is unique only within its namespace, and placements are cached by this id.
+            id: run.info.id ^ xxhash_rust::xxh3::xxh3_128(namespace.as_bytes()),
             top_bytes: run.top.memory_bytes() as u64,
             segment_bytes: run.top.segments().iter().map(|segment| segment.memory_bytes).collect(),
         };
