@@ -12,6 +12,8 @@ from .report import Report
 
 MIN_RECALL = 0.95
 MIN_SAMPLE_SIZE = 20
+# One publication has a small sample, so its mean may be this many standard errors short. The total may not.
+PUBLICATION_ERROR_MULTIPLE = 2
 
 
 def check_recall(events: list[Event], recalls: list[tuple[Event, float]], report: Report) -> None:
@@ -39,11 +41,13 @@ def check_recall(events: list[Event], recalls: list[tuple[Event, float]], report
         if len(sample) < MIN_SAMPLE_SIZE:
             continue
         mean = round(float(np.mean(list(sample.values()))), 4)
+        margin = 0.0
         if name.startswith("publication"):
+            margin = PUBLICATION_ERROR_MULTIPLE * float(np.std(list(sample.values()))) / len(sample) ** 0.5
             publication_means.append(mean)
         else:
             report.figures[f"recall@10: {namespace}, {name}"] = f"{mean} over {len(sample)} requests"
-        if mean < MIN_RECALL and name != "filtered search":
+        if mean + margin < MIN_RECALL and name != "filtered search":
             report.add_violation("recall", f"{namespace}, {name}: {mean} over {len(sample)} requests")
     if publication_means:
         figure = f"{min(publication_means)} of {len(publication_means)}"

@@ -37,6 +37,10 @@ class Scenario:
     def create_workload(self, namespace: str, generator: Generator) -> Workload:
         return Workload(Client(self.cluster.query_ports, namespace, self.events), generator, self.seed)
 
+    def load_namespace(self, workload: Workload) -> None:
+        source = random.Random(f"{self.seed} {workload.client.namespace}")
+        workload.import_rows(source, list(range(FIRST_MARKER_ID)))
+
     def repeat_step(self, index: int, step: Step) -> None:
         source = random.Random(f"{self.seed} client {index}")
         while not self.stop.is_set():
@@ -116,8 +120,8 @@ class Scenario:
     def run_scenario(self, duration_seconds: float) -> None:
         source = random.Random(self.seed)
         self.cluster.start_processes(PROCESS_NAMES)
-        for workload in self.workloads:
-            workload.import_rows(source, list(range(FIRST_MARKER_ID)))
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(self.load_namespace, self.workloads))
         self.run_clients(duration_seconds)
         self.cluster.stop_processes(PROCESS_NAMES)
         self.cluster.start_processes(PROCESS_NAMES)
