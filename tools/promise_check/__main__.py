@@ -14,9 +14,11 @@ from .report import Report
 from .scenario import Scenario
 
 
-def record_history(arguments: argparse.Namespace, output_directory: Path, report: Report) -> None:
+def record_history(
+    arguments: argparse.Namespace, max_run_rows: int, output_directory: Path, report: Report
+) -> None:
     cluster = Cluster(
-        arguments.binary_directory.resolve(), output_directory, arguments.base_port, arguments.max_run_rows
+        arguments.binary_directory.resolve(), output_directory, arguments.base_port, max_run_rows
     )
     scenario = Scenario(cluster, arguments.seed, report)
     try:
@@ -32,6 +34,25 @@ def record_history(arguments: argparse.Namespace, output_directory: Path, report
                 report.add_violation("no panic", f"{log.name}: {line}")
 
 
+def check_and_print(history_path: Path, report: Report) -> bool:
+    check_history(load_history(history_path), report)
+    check_coverage(report)
+    print(report.format_text(), flush=True)
+    return not report.violations
+
+
+def run_check(arguments: argparse.Namespace, max_run_rows: int) -> bool:
+    start, report = time.monotonic(), Report()
+    output_directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
+    print(f"--max-run-rows {max_run_rows}; logs, bucket and history: {output_directory}", flush=True)
+    record_history(arguments, max_run_rows, output_directory, report)
+    has_passed = check_and_print(output_directory / "history.jsonl", report)
+    print(f"{time.monotonic() - start:.0f} s\n", flush=True)
+    if has_passed and not arguments.keep:
+        shutil.rmtree(output_directory)
+    return has_passed
+
+
 def main() -> int:
     parser = argparse.ArgumentParser(prog="python -m tools.promise_check", description=__doc__)
     source = parser.add_mutually_exclusive_group(required=True)
@@ -43,26 +64,17 @@ def main() -> int:
     parser.add_argument(
         "--max-run-rows",
         type=int,
-        default=4000,
-        help="4000, the default, gives many runs of one segment; 100000 gives runs of several segments",
+        nargs="+",
+        default=[4000, 100000],
+        help="one run per value (default: 4000, for many runs, and 100000, for runs of several segments)",
     )
     parser.add_argument("--keep", action="store_true", help="keeps the logs and the history of a passing run")
     arguments = parser.parse_args()
-
-    start, report = time.monotonic(), Report()
-    output_directory = None
-    if arguments.history is None:
-        output_directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
-        print(f"logs, bucket and history: {output_directory}", flush=True)
-        record_history(arguments, output_directory, report)
-        arguments.history = output_directory / "history.jsonl"
-    check_history(load_history(arguments.history), report)
-    check_coverage(report)
-    report.figures["total seconds"] = round(time.monotonic() - start)
-    print(report.format_text())
-    if output_directory and not report.violations and not arguments.keep:
-        shutil.rmtree(output_directory)
-    return 1 if report.violations else 0
+    if arguments.history:
+        results = [check_and_print(arguments.history, Report())]
+    else:
+        results = [run_check(arguments, max_run_rows) for max_run_rows in arguments.max_run_rows]
+    return 0 if all(results) else 1
 
 
 if __name__ == "__main__":

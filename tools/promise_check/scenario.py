@@ -33,6 +33,10 @@ class Scenario:
             self.create_workload("euclidean_squared", Generator("euclidean_squared", has_text_ids=True)),
         ]
         self.lifecycle = self.create_workload("lifecycle", Generator("cosine_distance", has_text_ids=False))
+        self.twins = [
+            self.create_workload(f"twin-{index}", Generator("cosine_distance", has_text_ids=False))
+            for index in range(2)
+        ]
 
     def create_workload(self, namespace: str, generator: Generator) -> Workload:
         return Workload(Client(self.cluster.query_ports, namespace, self.events), generator, self.seed)
@@ -40,6 +44,15 @@ class Scenario:
     def load_namespace(self, workload: Workload) -> None:
         source = random.Random(f"{self.seed} {workload.client.namespace}")
         workload.import_rows(source, list(range(FIRST_MARKER_ID)))
+
+    def load_twins(self, source: random.Random) -> None:
+        """Equal histories give two namespaces equal run ids; unequal sizes give those runs unequal shapes."""
+        for workload, row_count in zip(self.twins, [500, 12000], strict=True):
+            body = workload.generator.generate_write(source, list(range(row_count)))
+            workload.client.call_until_success("write", "POST", "v2", body)
+            wait_until(f"indexing of {workload.client.namespace}", workload.is_indexed)
+            for _ in range(10):
+                workload.run_query(source)
 
     def repeat_step(self, index: int, step: Step) -> None:
         source = random.Random(f"{self.seed} client {index}")
@@ -120,6 +133,7 @@ class Scenario:
     def run_scenario(self, duration_seconds: float) -> None:
         source = random.Random(self.seed)
         self.cluster.start_processes(PROCESS_NAMES)
+        self.load_twins(source)
         with ThreadPoolExecutor() as pool:
             list(pool.map(self.load_namespace, self.workloads))
         self.run_clients(duration_seconds)
@@ -130,7 +144,7 @@ class Scenario:
             workload.export_rows(0)
         self.search_after_mass_deletion(source)
         live_vectors = set()
-        for workload in [*self.workloads, self.lifecycle]:
+        for workload in [*self.workloads, *self.twins, self.lifecycle]:
             # An upload that landed late is collected after the namespace's next write.
             workload.client.call_until_success(
                 "write", "POST", "v2", workload.generator.generate_write(source, [])

@@ -63,6 +63,10 @@ class Workload:
         self.client.call("versions", "GET", "v1/versions")
         time.sleep(2)
 
+    def is_indexed(self) -> bool:
+        metadata = self.client.call_until_success("metadata", "GET", "v1/metadata").response
+        return metadata["index"]["status"] == "up-to-date"
+
     def import_rows(self, source: random.Random, numbers: list[int], is_cancelled: bool = False) -> None:
         """Uploads three overlapping parts in random order, and records the publication as one event."""
         client = self.client
