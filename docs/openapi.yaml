@@ -579,7 +579,7 @@ components:
             properties:
               id: {type: string}
               role: {enum: [query, indexer, all]}
-              state: {enum: [joining, active, leaving]}
+              state: {enum: [joining, warming, active, leaving]}
               http_address: {type: string}
               rpc_address: {type: string}
               memory_bytes: {type: integer}

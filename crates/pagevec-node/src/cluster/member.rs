@@ -43,6 +43,8 @@ impl Role {
 pub enum MemberState {
     /// Loads its share of the segments and takes no traffic for them yet.
     Joining,
+    /// Takes traffic while it loads its share, because no active node could serve it meanwhile.
+    Warming,
     Active,
     /// Still serves its segments while the other nodes load them.
     Leaving,

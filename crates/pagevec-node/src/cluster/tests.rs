@@ -206,7 +206,7 @@ async fn a_timeout_cancels_the_remote_handler() {
 #[tokio::test(start_paused = true)]
 async fn a_node_of_another_bucket_is_rejected() {
     let fixture = Fixture::new();
-    let node = fixture.start_node("node").await;
+    let node = fixture.start_node("peer").await;
     let other_store = Store::new(Arc::new(InMemory::new()), Environment::simulated(2));
     let stranger = fixture.start_node_with("other", &other_store, fixture.network.bind("other:1")).await;
     let error = stranger.call(&node.local(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
@@ -218,8 +218,8 @@ async fn a_caller_with_a_wrong_proof_is_disconnected() {
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
     let fixture = Fixture::new();
-    let _node = fixture.start_node("node").await;
-    let mut stream = fixture.network.bind("other:1").connect("node:1").await.unwrap();
+    let _node = fixture.start_node("peer").await;
+    let mut stream = fixture.network.bind("other:1").connect("peer:1").await.unwrap();
     let ping_frame = [0, 0, 0, 0, 3, 1, 0, 0, 0, 0, 0, 0, 0, 0];
     stream.writer.write_all(&[&b"pagevec\x01"[..], &[0; 64], &ping_frame].concat()).await.unwrap();
     let received_bytes = stream.reader.read_to_end(&mut Vec::new()).await.unwrap();

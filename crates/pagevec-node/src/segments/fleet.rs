@@ -79,9 +79,9 @@ pub struct Fleet {
 /// The fleets of one membership. They are the same unless a node is joining or leaving.
 pub struct Fleets {
     pub members: Arc<Vec<Member>>,
-    /// The active and leaving nodes, which take the traffic.
+    /// All nodes but the joining ones. They take the traffic.
     pub serving: Arc<Fleet>,
-    /// The active and joining nodes, which load their shares before they become `serving`.
+    /// All nodes but the leaving ones. They load their shares before they become `serving`.
     pub target: Arc<Fleet>,
 }
 

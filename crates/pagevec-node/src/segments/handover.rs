@@ -110,6 +110,12 @@ impl Segments {
         if !local.role.includes(Role::Query) {
             return;
         }
+        peers.retain(|member| member.state == MemberState::Active);
+        // Nodes that start together all serve from the start. Otherwise each one that became active would
+        // move segments between the others, which are still loading.
+        if peers.is_empty() {
+            self.cluster.set_state(MemberState::Warming).await;
+        }
         let replies = self.cluster.broadcast(peers.clone(), ListNamespaces(local.id), LISTING_TIMEOUT).await;
         let mut names: BTreeSet<_> = replies.into_iter().flatten().collect();
         if names.is_empty() {
@@ -124,7 +130,6 @@ impl Segments {
             tracing::warn!(%error, "warming failed; segments will be loaded on demand");
         }
         // The load bound also moves some segments between the other nodes.
-        peers.retain(|member| member.state == MemberState::Active);
         self.cluster.broadcast(peers, WarmShares(Vec::new()), self.config.drain_timeout).await;
     }
 

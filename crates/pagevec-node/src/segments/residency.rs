@@ -266,12 +266,27 @@ impl Segments {
             }
         };
         let key = namespace.get_page_key(page.extent);
-        let can_load = || self.loader.is_loading(&key) || self.has_room(page.memory_bytes, retention);
-        if !self.loader.is_loading(&key) && !self.loader.cache.contains(&key) && can_load() {
-            self.wait_for_warming_turn(page.extent.length).await;
+        let is_needed = || {
+            !self.loader.is_loading(&key)
+                && !self.loader.cache.contains(&key)
+                && self.has_room(page.memory_bytes, retention)
+        };
+        let start_load = || self.loader.start_segment_load(namespace, page, retention, Priority::Warming);
+        if is_needed() {
+            // Only a load that starts is charged, so neither a cancelled wait nor a second waiter for the
+            // same page lowers the rate.
+            let mut next_start = self.next_warming_start.lock().await;
+            sleep_until(*next_start).await;
+            if is_needed() {
+                let seconds = page.extent.length as f64 / self.config.warming_bytes_per_second as f64;
+                *next_start = Instant::now() + Duration::from_secs_f64(seconds);
+                let load = start_load()?;
+                drop(next_start);
+                return load.await.map(drop);
+            }
         }
-        if !self.loader.cache.contains(&key) && can_load() {
-            self.loader.start_segment_load(namespace, page, retention, Priority::Warming)?.await?;
+        if self.loader.is_loading(&key) {
+            start_load()?.await?;
         }
         Ok(())
     }
@@ -286,18 +301,6 @@ impl Segments {
             Retention::Primary | Retention::Transient => usage.capacity_bytes,
         };
         protected_bytes + usage.reserved_bytes + self.loader.get_loading_bytes() + memory_bytes <= limit_bytes
-    }
-
-    async fn wait_for_warming_turn(&self, byte_count: u64) {
-        let duration =
-            Duration::from_secs_f64(byte_count as f64 / self.config.warming_bytes_per_second as f64);
-        let start = {
-            let mut next_start = self.next_warming_start.lock();
-            let start = Instant::now().max(*next_start);
-            *next_start = start + duration;
-            start
-        };
-        sleep_until(start).await;
     }
 
     /// Loads a segment that a subquery waits for. A stand-in for a query may displace second replicas;

@@ -331,7 +331,7 @@ async fn a_short_stall_of_the_network_loads_no_stand_in() {
     let fixture = Fixture::new(1.0, 1).await;
     let nodes = fixture.start_warm_nodes(5).await;
     let (expected, _) = nodes[0].run_searches().await;
-    fixture.network.isolate("node0:1");
+    fixture.network.isolate("peer0:1");
     let searches = join_all((0..20).map(|seed| nodes[0].search(seed, Strategy::LookAhead)));
     let heal = async {
         sleep(Duration::from_millis(400)).await;
@@ -341,4 +341,19 @@ async fn a_short_stall_of_the_network_loads_no_stand_in() {
     assert_eq!(results.unwrap(), expected);
     sleep(Duration::from_secs(1)).await;
     assert!(nodes.iter().all(|node| node.get_cached_bytes(Retention::Secondary) == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nodes_that_start_together_load_each_replica_once() {
+    const SHARE_SECONDS: u64 = 10;
+    let mut fixture = Fixture::new(1.0, 2).await;
+    let run_bytes = RUNS[0].state.info.memory_bytes;
+    fixture.config.warming_bytes_per_second = 2 * run_bytes / 12 / SHARE_SECONDS;
+    fixture.store.put("heads/test!head", Bytes::new(), Priority::Head).await.unwrap();
+    let start = Instant::now();
+    let nodes = join_all((0..12).map(|index| fixture.start_node(index, Role::Query))).await;
+    assert!(start.elapsed() < Duration::from_secs(SHARE_SECONDS * 3 / 2), "{:?}", start.elapsed());
+    let cached_bytes: u64 = nodes.iter().map(|node| node.segments.get_cache().usage().page_bytes).sum();
+    // A node may start one load before it has heard from all the others.
+    assert!((2 * run_bytes..2 * run_bytes * 21 / 20).contains(&cached_bytes), "{cached_bytes}");
 }
