@@ -53,7 +53,8 @@ where the gate had measured 1.000.
    the id alone. With unequal segment counts, the indexer and the query node panicked, and the second namespace had not
    settled after more than two minutes. Fixed in 24e7782.
 3. **A lost response to `POST /exports` or `/imports` leaves a job that nothing lists.** An export then delays collection and
-   erasure for three days. It happened once. The check releases such jobs by trying every version as an id.
+   erasure for three days. It happened in two runs. In one, the node was killed before it stored the pinned head, and
+   `GET /exports/ID` then gave 503 `version_retired` on every attempt. The check releases such jobs by trying every version as an id.
 4. **Builds starve on a busy machine.** They run at a low priority; a rewrite of 1,590 rows took 48 s. With a deadline of 20 s,
    erasure took up to 49 s. The check waits for erasure and prints the time, but does not assert the deadline.
 5. **`corrupt_data` for intact objects.** With 10% of the bodies damaged, 15 and 18 queries in two runs failed after four damaged

@@ -88,8 +88,9 @@ class Scenario:
         last_version = client.call_until_success("metadata", "GET", "v1/metadata").response["index_version"]
 
         def release_job(route: str) -> None:
-            job = client.send_until_answered("release", "GET", route)[0]
-            if job.status == 200 and job.response.get("state") != "done":
+            # An export whose node was killed while it began gets 503 until it is released.
+            job = client.call("release", "GET", route)
+            if job.status != 404 and job.response.get("state") != "done":
                 self.report.counts["orphaned jobs released"] += 1
                 client.send_until_answered("release", "DELETE", route)
 
