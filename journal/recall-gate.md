@@ -32,3 +32,5 @@ Test: 7,000 rows/s for 10 minutes into an empty namespace, on separate 8-core ma
   to 800 KB. Probes now use their own price, and bounds of 3.5 standard errors instead of 5.
 - A raised effort never fell again, so the first fix recalibrated whenever the gate measured 0.985. With 128 probes that happens by chance
   in every second publication. It is now tried in one task of 32.
+- The tuning target began at 0.975. At 100M rows that chose effort 18, where a query scans 158,000 codes and makes 45 calls. Effort 16
+  reaches 0.967 with 88,000 codes and 24 calls. The last point of recall is that expensive, so the target is 0.97.

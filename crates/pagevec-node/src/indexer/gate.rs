@@ -20,9 +20,9 @@ use crate::query::{Backend, ReadSet, compute_recall, read_matches};
 /// The promise. No index is published below it.
 const REQUIRED_RECALL: f64 = 0.95;
 /// The effort is raised below this recall. The margin covers the sampling error of the probes.
-const GATE_RECALL: f64 = 0.962;
+const GATE_RECALL: f64 = 0.96;
 /// Calibration takes the lowest effort that reaches this recall on the tuning probes.
-const TUNING_RECALL: f64 = 0.975;
+const TUNING_RECALL: f64 = 0.97;
 /// Probes run in batches of this size, until the mean is this many standard errors from its threshold.
 const BATCH_PROBE_COUNT: usize = 128;
 const DECISIVE_ERROR_MULTIPLE: f64 = 3.0;

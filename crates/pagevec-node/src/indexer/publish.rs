@@ -28,8 +28,6 @@ const PREPARE_TIMEOUT: Duration = Duration::from_secs(3600);
 const MAX_IDS_PER_SELECT: usize = 1_000_000;
 /// The effort is calibrated again when the row count has changed by this factor.
 const CALIBRATION_FACTOR: f64 = 1.25;
-/// A raised effort is also calibrated again at this recall, so that it falls once compaction has caught up.
-const SURPLUS_RECALL: f32 = 0.985;
 
 /// What a task's runs replace.
 pub enum Change {
@@ -61,7 +59,7 @@ pub struct Draft<'a> {
     pub job_id: u64,
     pub base: &'a Snapshot,
     pub busy_ids: FxHashSet<ArtifactId>,
-    /// Whether a surplus of recall is reason enough to calibrate.
+    /// Whether to calibrate a raised effort again, so that it falls once compaction has caught up.
     pub may_lower_effort: bool,
     pub manifest: Manifest,
     pub probes: Probes,
@@ -107,11 +105,8 @@ impl Draft<'_> {
         let (effort, calibrated_row_count) =
             self.base.head.index.map_or((DEFAULT_EFFORT, 0), |base| (base.effort, base.calibrated_row_count));
         let growth = row_count as f64 / calibrated_row_count as f64;
-        let has_surplus = self.may_lower_effort
-            && effort > DEFAULT_EFFORT
-            && self.base.head.publications.back().is_some_and(|last| last.recall >= SURPLUS_RECALL);
-        let should_calibrate =
-            has_surplus || !(1.0 / CALIBRATION_FACTOR..CALIBRATION_FACTOR).contains(&growth);
+        let should_calibrate = (self.may_lower_effort && effort > DEFAULT_EFFORT)
+            || !(1.0 / CALIBRATION_FACTOR..CALIBRATION_FACTOR).contains(&growth);
         let measurement = gate.choose_effort(&self.probes, effort, should_calibrate).await?;
 
         let phase_durations = [warm_end - start, probes_end - warm_end, probes_end.elapsed()];
