@@ -124,9 +124,10 @@ pub async fn run_benchmark(options: &BenchmarkOptions) -> Result<()> {
         &json!({"setup": setup, "check": check, "runs": reports, "headline": headline}),
     )?;
     report::print_reports(&check, &reports);
+    let empty_rss_megabytes = setup.empty_rss_megabytes.unwrap_or(f64::NAN);
     match headline {
         Some(report @ RunReport { figures, .. }) => println!(
-            "{} queries/s, recall {:.4}, p50 {:.1} ms, p99 {:.1} ms, {:.2} reads/query, {:.3} MB/query, {:.3} CPU ms/query, {} failed, RSS {:.0} B/row above empty",
+            "{} queries/s, recall {:.4}, p50 {:.1} ms, p99 {:.1} ms, {:.2} reads/query, {:.3} MB/query, {:.3} CPU ms/query, {} failed, RSS {} B/row above empty",
             format_value(figures.successful_queries_per_second.round()),
             report.get_recall(),
             figures.p50_ms,
@@ -135,7 +136,7 @@ pub async fn run_benchmark(options: &BenchmarkOptions) -> Result<()> {
             figures.megabytes_per_query,
             figures.cpu_ms_per_query,
             figures.failed_query_count,
-            (figures.query_rss_megabytes - setup.empty_rss_megabytes) * 1e6 / setup.row_count as f64,
+            format_value((figures.query_rss_megabytes - empty_rss_megabytes) * 1e6 / setup.row_count as f64),
         ),
         None => println!("no rate met the p99 limit"),
     }

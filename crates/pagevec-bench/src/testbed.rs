@@ -43,8 +43,8 @@ pub struct TestbedOptions {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct SetupFigures {
     pub row_count: u64,
-    /// The RSS of all query nodes before they had loaded any rows.
-    pub empty_rss_megabytes: f64,
+    /// The RSS of all query nodes before any rows existed. Absent if the store already had the rows.
+    pub empty_rss_megabytes: Option<f64>,
     /// Absent if the store already had the rows.
     pub load_seconds: Option<f64>,
     pub indexer_cpu_seconds: f64,
@@ -96,14 +96,15 @@ impl Testbed {
             Some(cluster.store.clone()),
             cluster.monitor.clone(),
         ));
-        let empty_rss_megabytes = cluster.monitor.read_usage(Role::Query).resident_bytes as f64 / 1e6;
-        let mut setup = SetupFigures { row_count, empty_rss_megabytes, ..SetupFigures::default() };
+        let mut setup = SetupFigures { row_count, ..SetupFigures::default() };
         match retry_request(|| target.client.count(&urls[0])).await {
             Ok((_, count)) => {
                 ensure!(count == row_count, "--store-directory has {count} rows, expected {row_count}")
             }
             Err(failure) if failure.status == Some(404) => {
                 eprintln!("loading {row_count} rows");
+                setup.empty_rss_megabytes =
+                    Some(cluster.monitor.read_usage(Role::Query).resident_bytes as f64 / 1e6);
                 let start = Instant::now();
                 load_rows(&target).await?;
                 target.wait_until_indexed().await?;
