@@ -23,7 +23,7 @@ const EXIT_COUNT: usize = 8;
 /// Beam search reads the storage blocks of the layout in pieces of up to this many records.
 const MAX_STORAGE_BLOCK_RECORD_COUNT: usize = 64;
 /// The number of edges that decide which record of a row is its primary one.
-const HOME_EDGE_COUNT: usize = 8;
+const PRIMARY_CHOICE_EDGE_COUNT: usize = 8;
 
 /// Parameters of [`write_run`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -221,20 +221,26 @@ impl<'a> RunWriter<'a> {
         for (&position, &address) in layout.records.iter().zip(&writer.record_addresses) {
             writer.row_addresses[position as usize].push(address);
         }
-        let homes: Vec<usize> =
-            (0..rows.len() as u32).into_par_iter().map(|position| writer.find_home(position)).collect();
-        writer.row_addresses.iter_mut().zip(homes).for_each(|(addresses, home)| addresses.swap(0, home));
+        let primaries: Vec<usize> = (0..rows.len() as u32)
+            .into_par_iter()
+            .map(|position| writer.choose_primary_record(position))
+            .collect();
+        writer
+            .row_addresses
+            .iter_mut()
+            .zip(primaries)
+            .for_each(|(addresses, primary)| addresses.swap(0, primary));
         writer
     }
 
     /// Returns the index of the record of `position` that has the most graph neighbors around it.
-    fn find_home(&self, position: u32) -> usize {
+    fn choose_primary_record(&self, position: u32) -> usize {
         let addresses = &self.row_addresses[position as usize];
         if addresses.len() == 1 {
             return 0;
         }
         let reach = self.count_units(position).saturating_mul(MAX_STORAGE_BLOCK_RECORD_COUNT as u32 / 2);
-        let edges = self.layout.edges.get(position).iter().take(HOME_EDGE_COUNT);
+        let edges = self.layout.edges.get(position).iter().take(PRIMARY_CHOICE_EDGE_COUNT);
         let others: SmallVec<[u32; 64]> =
             edges.flat_map(|&neighbor| self.row_addresses[neighbor as usize].iter().copied()).collect();
         let count_near =

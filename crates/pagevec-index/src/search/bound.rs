@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::math::get_sort_key;
 use super::model::Provenance;
 
-/// The bound remembers this many rows beyond its width, to rank voters and to steady the anchor.
+/// The bound remembers this many rows beyond its width, to rank voters and to steady the reference margin.
 const EXTRA_ROW_COUNT: usize = 30;
 
 /// A near row, as the walk remembers it.
@@ -22,7 +22,7 @@ pub(super) struct NearRow {
 /// Tracks the smallest squared distances seen so far.
 ///
 /// Unless it pads estimates to a true bound, it counts duplicates once. They would otherwise fill it and
-/// leave the walk with no votes and no anchor.
+/// leave the walk with no votes and no reference margin.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct DistanceBound {
     width: usize,
@@ -57,7 +57,7 @@ impl DistanceBound {
 
     /// Returns the distance beyond which a row is not remembered.
     #[inline]
-    pub fn get_horizon(&self) -> f32 {
+    pub fn get_retention_limit(&self) -> f32 {
         self.get_distance(self.width.saturating_add(EXTRA_ROW_COUNT))
     }
 
@@ -78,10 +78,10 @@ impl DistanceBound {
 
     /// Inserts rows given as their estimate, its standard error and their provenance.
     pub fn insert_rows(&mut self, rows: impl Iterator<Item = (f32, f32, Provenance)>) {
-        let (horizon, old_count) = (self.get_horizon(), self.nearest.len());
+        let (retention_limit, old_count) = (self.get_retention_limit(), self.nearest.len());
         for (estimate, error, provenance) in rows {
             let distance = self.pad_estimate(estimate, error);
-            if distance <= horizon {
+            if distance <= retention_limit {
                 self.nearest.push(NearRow { distance, provenance });
             }
         }

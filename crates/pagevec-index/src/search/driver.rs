@@ -24,7 +24,7 @@ const MIN_HOP_PROBABILITY: f32 = 0.03;
 /// When the estimates prove too optimistic, the walk repeats for this many further rows.
 const RECOVERY_ROW_COUNT: usize = 90;
 /// The query is in a deleted region if this many deleted rows per neighbor are within the bound.
-const MIN_HOLE_RATIO: usize = 8;
+const MIN_DELETED_RATIO: usize = 8;
 
 /// One search on one manifest. It can be run again on a newer log at little cost.
 #[derive(Debug)]
@@ -135,9 +135,9 @@ async fn search_ahead<B: SearchBackend>(
     let Candidates { rows: mut candidates, hidden_count, .. } =
         reranker.find_candidates(finder, row_count).await?;
     let (mut planned_count, min_gain) = (top_k, parameters.min_hop_share * row_count as f32);
-    if hidden_count / row_count >= MIN_HOLE_RATIO {
+    if hidden_count / row_count >= MIN_DELETED_RATIO {
         // At the edge of a deleted region the codes cannot tell the nearest rows from many others.
-        planned_count = row_count + RECOVERY_ROW_COUNT.min(hidden_count / MIN_HOLE_RATIO);
+        planned_count = row_count + RECOVERY_ROW_COUNT.min(hidden_count / MIN_DELETED_RATIO);
         candidates.extend(reranker.find_candidates(finder, planned_count).await?.rows);
     }
     let probabilities = compute_probabilities(&candidates, planned_count);
@@ -152,15 +152,12 @@ async fn search_ahead<B: SearchBackend>(
             candidates.iter().map(|row| compute_probability(row, bound)).sum::<f32>()
         };
         if estimate_gain(&mut candidates, reranker) >= min_gain {
-            // The rows that were read are much farther than estimated. That happens where many rows are
-            // about equally far, as behind a region that a filter excludes, and then the candidates were too few as well.
+            // The rows that were read are much farther than estimated. That happens where many rows are about
+            // equally far, as behind a region that a filter excludes. Then the candidates were too few as well.
             if hop_index == 0 && planned_count == top_k {
-                candidates.extend(
-                    reranker
-                        .find_candidates(finder, row_count.saturating_add(RECOVERY_ROW_COUNT))
-                        .await?
-                        .rows,
-                );
+                let wider =
+                    reranker.find_candidates(finder, row_count.saturating_add(RECOVERY_ROW_COUNT)).await?;
+                candidates.extend(wider.rows);
             }
         } else if reranker.count_unexpected_rows() as f32 >= min_gain.floor().max(1.0) {
             // Neighbors that were read only by chance show that the walk missed a region.

@@ -1,7 +1,7 @@
 //! How promising a cell is, from geometry and from the graph's votes. See `journal/in-memory-walk.md`.
 //!
 //! The *margin* of a cell is the cosine that a member's residual would need with the direction of the
-//! query, to be within the bound. No fixed margin separates useful cells from useless ones. The *anchor*,
+//! query, to be within the bound. No fixed margin separates useful cells from useless ones. The *reference*,
 //! the mean margin of the cells in which the nearest rows were found, does: the density of neighbors
 //! falls exponentially with the margin's excess over it. A *score* is the logarithm of that density.
 
@@ -13,16 +13,16 @@ use super::SearchParameters;
 use super::bound::DistanceBound;
 use super::math::{compute_exponential, compute_logarithm};
 
-/// An anchor starts from this margin, with the weight of this many rows.
+/// A reference starts from this margin, with the weight of this many rows.
 const PRIOR_MARGIN: f32 = 0.4;
 const PRIOR_ROW_COUNT: f32 = 4.0;
 /// A cell with a smaller margin lies within the bound as a whole, which says nothing about other cells.
 const MIN_INFORMATIVE_MARGIN: f32 = 0.05;
-/// An anchor moves this share of the way from the mean margin to a margin typical of text embeddings.
+/// A reference moves this share of the way from the mean margin to a margin typical of text embeddings.
 const BLOCK_PRIOR: Prior = Prior { share: 0.5, margin: 0.35 };
 /// The margin is lower than the true mean, because votes reach blocks whose groups are not expanded.
 const GROUP_PRIOR: Prior = Prior { share: 0.35, margin: 0.37 };
-/// What the anchors of blocks and of groups rise by in a run that gets no votes from the nearest rows.
+/// What the references of blocks and of groups rise by in a run that gets no votes from the nearest rows.
 const ISOLATED_BLOCK_MARGIN: f32 = 0.04;
 const ISOLATED_GROUP_MARGIN: f32 = 0.045;
 /// The fall of the score per unit of margin.
@@ -87,8 +87,8 @@ pub(super) struct Provenance {
 #[derive(Clone, Copy)]
 pub(super) struct Scorer {
     bound: f32,
-    block_anchor: f32,
-    group_anchor: f32,
+    block_reference: f32,
+    group_reference: f32,
     vote_weight: f32,
     /// Cells that score below this are not visited.
     pub min_score: f32,
@@ -97,7 +97,7 @@ pub(super) struct Scorer {
 impl Scorer {
     /// Creates the scorer for a walk that has scanned `matching_row_count` rows of its segment.
     pub fn new(bound: &DistanceBound, parameters: &SearchParameters, matching_row_count: u64) -> Self {
-        let compute_anchor = |get_shape: fn(&Provenance) -> &CellShape, prior: Prior| {
+        let compute_reference = |get_shape: fn(&Provenance) -> &CellShape, prior: Prior| {
             let (mut sum, mut count) = (PRIOR_MARGIN * PRIOR_ROW_COUNT, PRIOR_ROW_COUNT);
             for row in bound.get_nearest_rows() {
                 let margin = get_shape(&row.provenance).compute_margin(bound.get());
@@ -112,8 +112,8 @@ impl Scorer {
             SCANNED_ROWS_SLOPE * compute_logarithm(1.0 + rows_per_neighbor / TYPICAL_ROWS_PER_NEIGHBOR);
         Self {
             bound: bound.get(),
-            block_anchor: compute_anchor(|provenance| &provenance.block, BLOCK_PRIOR),
-            group_anchor: compute_anchor(|provenance| &provenance.group, GROUP_PRIOR),
+            block_reference: compute_reference(|provenance| &provenance.block, BLOCK_PRIOR),
+            group_reference: compute_reference(|provenance| &provenance.group, GROUP_PRIOR),
             vote_weight: parameters.vote_weight,
             min_score: if bound.is_full() { parameters.min_score + penalty } else { f32::NEG_INFINITY },
         }
@@ -122,17 +122,17 @@ impl Scorer {
     /// Adapts to a run that lacks the share `isolation` of the votes.
     pub fn isolate(self, isolation: f32) -> Self {
         Self {
-            block_anchor: self.block_anchor + ISOLATED_BLOCK_MARGIN * isolation,
-            group_anchor: self.group_anchor + ISOLATED_GROUP_MARGIN * isolation,
+            block_reference: self.block_reference + ISOLATED_BLOCK_MARGIN * isolation,
+            group_reference: self.group_reference + ISOLATED_GROUP_MARGIN * isolation,
             ..self
         }
     }
 
     /// Without a bound there are no margins, and scores only order cells by distance.
     #[inline]
-    fn score_cell(&self, cell: &CellShape, anchor: f32) -> f32 {
+    fn score_cell(&self, cell: &CellShape, reference: f32) -> f32 {
         if self.bound.is_finite() {
-            MARGIN_SLOPE * (anchor - cell.compute_margin(self.bound))
+            MARGIN_SLOPE * (reference - cell.compute_margin(self.bound))
         } else {
             -cell.mean_distance
         }
@@ -142,16 +142,16 @@ impl Scorer {
     pub fn score_block(&self, block: &CellShape, votes: f32) -> f32 {
         let bonus =
             if votes > 0.0 { self.vote_weight * compute_logarithm(1.0 + VOTE_SCALE * votes) } else { 0.0 };
-        self.score_cell(block, self.block_anchor) + bonus
+        self.score_cell(block, self.block_reference) + bonus
     }
 
     /// Scores a group, a segment or a run.
     #[inline]
     pub fn score_group(&self, group: &CellShape) -> f32 {
-        self.score_cell(group, self.group_anchor)
+        self.score_cell(group, self.group_reference)
     }
 
-    /// Returns what to add to the lowest score to visit, given the `groups` near the query with their row counts.
+    /// Returns what to add to the lowest score to visit, given the nearby `groups` and their row counts.
     pub fn compute_flatness_penalty<'a>(
         &self,
         groups: impl Iterator<Item = &'a (CellShape, u32)>,

@@ -7,7 +7,7 @@ use super::{SearchRequest, Strategy};
 
 /// The effort at which search is exhaustive. Below it, one level scans about 1.25 times the level before.
 pub const MAX_EFFORT: u8 = 40;
-/// The effort that gives a recall@10 of about 0.97 on text embeddings.
+/// The effort that gives a recall@10 of about 0.98 on a million text embeddings.
 pub const DEFAULT_EFFORT: u8 = 12;
 
 /// The share of neighbors that a calibrated effort is assumed to miss.
@@ -20,6 +20,8 @@ const FILTER_EXTRA_LEVELS: f32 = 1.5;
 const EXHAUSTIVE_ERROR_MULTIPLE: f32 = 5.0;
 
 /// The thresholds of one search. [`Search::new`](super::Search::new) derives them; studies vary them.
+///
+/// `journal/in-memory-walk.md` and `journal/read-plan.md` have the measurements behind the values.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SearchParameters {
     /// Scans every code and reads every row that the error bounds do not rule out.
@@ -58,14 +60,14 @@ impl SearchParameters {
             LEVELS_PER_LOG_MISS * compute_logarithm(CALIBRATED_MISS_SHARE / miss_share.max(1e-9));
         let effort = effort.saturating_add(extra_levels.round() as u8);
         let level = f32::from(effort) - f32::from(DEFAULT_EFFORT);
+        let scan_level = level + if request.filter.is_some() { FILTER_EXTRA_LEVELS } else { 0.0 };
         let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
         let parameters = Self {
             is_exhaustive: false,
             max_exact_bytes: 640_000,
             is_beam: request.strategy == Strategy::Beam,
             candidate_error_multiple: 2.3 + 0.05 * level.max(0.0),
-            min_score: -2.4
-                - 0.28 * (level + if request.filter.is_some() { FILTER_EXTRA_LEVELS } else { 0.0 }),
+            min_score: -2.4 - 0.28 * scan_level,
             vote_weight: 1.6,
             segment_cost: 2_000.0,
             read_cost: (0.3 * tolerance).min(0.4),

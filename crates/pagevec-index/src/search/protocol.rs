@@ -61,7 +61,7 @@ pub(super) enum Work {
     Enter,
     /// Estimates the distances of these positions, in ascending order.
     Estimate(Vec<u32>),
-    /// Finds which of these positions are live and match the filter.
+    /// Finds which of these positions are not deleted.
     Confirm(Vec<u32>),
 }
 

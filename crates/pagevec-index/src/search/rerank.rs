@@ -29,7 +29,7 @@ struct ScoredRange {
 pub(super) struct RerankCache {
     /// Keyed by artifact and part.
     ranges: FxHashMap<(u128, u32), Vec<Arc<ScoredRange>>>,
-    /// Whether a row of a run is live and matches the filter.
+    /// Whether a row of a run is live.
     confirmations: FxHashMap<RowKey, bool>,
 }
 

@@ -207,11 +207,8 @@ impl<'a> SegmentScan<'a> {
     }
 
     fn confirm_positions(&self, positions: &[u32]) -> Result<Vec<u32>, FormatError> {
-        let is_match =
-            |row: u32| self.filter.as_ref().is_none_or(|filter| filter.evaluate_word(row as usize, 1) != 0);
-        let rows = positions.iter().zip(self.find_rows(positions)?);
-        let confirmed = rows.filter(|&(&position, row)| is_match(row) && !self.data.is_deleted(position));
-        Ok(confirmed.map(|(&position, _)| position).collect())
+        self.find_rows(positions)?;
+        Ok(positions.iter().copied().filter(|&position| !self.data.is_deleted(position)).collect())
     }
 
     /// Returns the rows of the pool that are within the limit, with their ids and locations.

@@ -116,8 +116,9 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     fn visit_votes(scan: &SegmentScan, mut visit: impl FnMut(Vote)) {
         let (nearest, exits) = (scan.bound.get_nearest_rows(), &scan.segment.exits);
         if scan.query.parameters.vote_weight > 0.0 && scan.bound.is_full() {
-            let horizon = scan.bound.get_horizon();
-            let voters = scan.pool.iter().map(|(row, _)| row).filter(|row| row.squared_distance <= horizon);
+            let retention_limit = scan.bound.get_retention_limit();
+            let voters =
+                scan.pool.iter().map(|(row, _)| row).filter(|row| row.squared_distance <= retention_limit);
             voters.clone().for_each(|row| prefetch(exits.get_entries(row.row)));
             for row in voters {
                 let rank = nearest.partition_point(|other| other.distance < row.squared_distance);
@@ -131,9 +132,9 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     }
 
     fn count_votes(&mut self) {
-        let (limit, horizon) = (self.scan.get_limit(), self.scan.bound.get_horizon());
+        let (limit, retention_limit) = (self.scan.get_limit(), self.scan.bound.get_retention_limit());
         self.scan.pool.retain(|(row, _)| {
-            row.squared_distance <= horizon || limit.admits(row.squared_distance, row.error)
+            row.squared_distance <= retention_limit || limit.admits(row.squared_distance, row.error)
         });
         self.votes.fill(0.0);
         let first_block = self.scan.segment.first_block;

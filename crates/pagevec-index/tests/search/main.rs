@@ -221,6 +221,19 @@ fn recall_holds_on_uniform_vectors_of_any_dimension_offset_and_scale() {
 }
 
 #[test]
+fn routing_reaches_every_one_of_many_runs() {
+    let mut model = Model::new(Metric::Cosine, DIMENSION);
+    for first_id in (0..20_000).step_by(50) {
+        model.add_run(first_id, &GENERATOR.generate_rows(first_id..first_id + 50));
+    }
+    let queries = GENERATOR.generate_queries(0..10);
+    let filter = Some(Filter::id_in(vec![3.into(), 9_999.into(), 19_990.into()]));
+    assert_eq!(model.measure_queries(&queries, &SearchRequest { filter, ..Default::default() }).0, 1.0);
+    let exhaustive = SearchRequest { strategy: Strategy::Exhaustive, ..Default::default() };
+    assert_eq!(model.measure_queries(&queries, &exhaustive).0, 1.0);
+}
+
+#[test]
 fn small_namespaces_are_exact_with_ties_broken_by_id() {
     for metric in [Metric::Cosine, Metric::EuclideanSquared] {
         for (dimension, row_count) in [(1, 1), (1, 900), (2, 3_000), (3, 50), (16, 3_000), (768, 90)] {
