@@ -12,7 +12,8 @@ content_directory=$target_directory/dist/$name
 rm -rf "$content_directory"
 mkdir -p "$content_directory/bin"
 cp "$target_directory"/release/{pagevec,pagevec-store,pagevec-bench} "$content_directory/bin"
-git archive HEAD LICENSE README.md ARCHITECTURE.md docs deploy examples | tar --extract --directory "$content_directory"
+git archive HEAD LICENSE README.md ARCHITECTURE.md CHANGELOG.md docs journal deploy examples |
+    tar --extract --directory "$content_directory"
 
 cd "$target_directory/dist"
 tar --create --gzip --file "$name.tar.gz" --owner 0 --group 0 --sort name "$name"

@@ -76,7 +76,7 @@ pub struct Collection {
     pub kept_count: usize,
     /// Whether garbage remains whose grace period has not ended.
     pub has_waiting_garbage: bool,
-    /// Whether an uploaded log object can still be committed. Any swap decides its fate.
+    /// Whether an uploaded log object can still be committed. Any swap decides that.
     pub has_undecided_log: bool,
 }
 

@@ -25,7 +25,7 @@ pub struct Head<S, I> {
     pub index: Option<IndexPointer>,
     /// Writes that `index` does not include, oldest first.
     pub log: Vec<LogEntry>,
-    /// Long-running work whose artifacts the garbage collector must spare.
+    /// Long-running work whose artifacts the garbage collector must retain.
     pub jobs: Vec<Job<I>>,
     /// Job id and publishing version of the most recent imports, oldest first.
     pub finished_imports: VecDeque<(u64, u64)>,

@@ -22,7 +22,7 @@ const REQUIRED_RECALL: f32 = 0.95;
 
 /// What is known about a write.
 #[derive(Clone, Debug, PartialEq)]
-pub enum Fate {
+pub enum WriteStatus {
     Undecided,
     /// The client was told that it took no effect.
     Refused,
@@ -79,7 +79,7 @@ impl NamespaceModel {
 pub struct Model {
     pub namespaces: BTreeMap<String, NamespaceModel>,
     /// Indexed by marker id, less `FIRST_MARKER_ID`.
-    writes: Vec<(Write, Fate)>,
+    writes: Vec<(Write, WriteStatus)>,
     /// How often each kind of event has happened.
     pub event_counts: BTreeMap<String, u64>,
 }
@@ -108,11 +108,11 @@ impl Model {
 
     /// Returns the marker id of the write.
     pub fn register_write(&mut self, write: Write) -> u64 {
-        self.writes.push((write, Fate::Undecided));
+        self.writes.push((write, WriteStatus::Undecided));
         FIRST_MARKER_ID + self.writes.len() as u64 - 1
     }
 
-    pub fn get_fate(&mut self, marker_id: u64) -> &mut Fate {
+    pub fn get_write_status(&mut self, marker_id: u64) -> &mut WriteStatus {
         &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize].1
     }
 
@@ -207,11 +207,15 @@ impl Model {
         // A log object lists the deletes of its last request first.
         for marker_id in index.deletes().iter().rev().map(get_integer_id).filter(|id| *id >= FIRST_MARKER_ID)
         {
-            let (write, fate) = &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize];
-            assert_eq!(*fate, Fate::Undecided, "version {version} of {name} committed a decided write");
+            let (write, status) = &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize];
+            assert_eq!(
+                *status,
+                WriteStatus::Undecided,
+                "version {version} of {name} committed a decided write"
+            );
             let matched_ids = write.apply(table);
             affected_ids.extend(write.upserts.keys().chain(&write.deletes).chain(&matched_ids));
-            *fate = Fate::Committed { version, matched_ids };
+            *status = WriteStatus::Committed { version, matched_ids };
         }
         affected_ids
     }

@@ -4,7 +4,7 @@ use pagevec_index::RowId;
 use pagevec_node::{ErrorCode, Result};
 
 use crate::Simulation;
-use crate::model::Fate;
+use crate::model::WriteStatus;
 use crate::table::{Shape, Write, get_integer_id};
 
 impl Simulation {
@@ -16,9 +16,9 @@ impl Simulation {
         // No row has this id. Its delete identifies the request in a log object.
         request.deletes.push(RowId::Integer(marker_id));
         let result = self.call_node(index, async move |node| node.write(name, request).await).await;
-        let fate = self.with_model(|model| model.get_fate(marker_id).clone());
-        match (&result, fate) {
-            (Ok(outcome), Fate::Committed { version, matched_ids }) => {
+        let status = self.with_model(|model| model.get_write_status(marker_id).clone());
+        match (&result, status) {
+            (Ok(outcome), WriteStatus::Committed { version, matched_ids }) => {
                 assert_eq!(outcome.version, version, "a write to {name} reported the wrong version");
                 assert_eq!(outcome.deleted_count as usize, write.deletes.len() + 1 + matched_ids.len());
                 if let Some(reported_ids) = &outcome.matched_ids {
@@ -28,9 +28,9 @@ impl Simulation {
             }
             (Ok(outcome), _) => panic!("{name} acknowledged a write that is not in the bucket: {outcome:?}"),
             (Err(error), _) if error.code == ErrorCode::OutcomeUnknown => {}
-            (Err(error), fate) => {
-                assert_eq!(fate, Fate::Undecided, "{name} refused a committed write: {error}");
-                self.with_model(|model| *model.get_fate(marker_id) = Fate::Refused);
+            (Err(error), status) => {
+                assert_eq!(status, WriteStatus::Undecided, "{name} refused a committed write: {error}");
+                self.with_model(|model| *model.get_write_status(marker_id) = WriteStatus::Refused);
                 self.check_refusal(name, first_version, Some(shape), error);
             }
         }

@@ -1,7 +1,7 @@
 //! Getting a maintenance leader to every namespace that has work, without polling idle ones.
 //!
 //! The committer notifies an indexer after its swaps. Indexers read the heads when they start and when a
-//! node disappears, since that node may have owed a notification or led a namespace. An election only
+//! node disappears, since that node may have had a pending notification or led a namespace. An election only
 //! chooses who tries: registering the job revokes any other leader.
 
 use std::collections::BTreeSet;
@@ -34,7 +34,7 @@ const TAKEOVER_FAILURE_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Bounds the error that a jump of the wall clock causes in a sleep.
 const MAX_SLEEP: Duration = Duration::from_secs(600);
-/// A swap with an unknown outcome is looked for once more after this delay. If it lands even later, the next
+/// A swap with an unknown outcome is looked for once more after this delay. If it is applied later, the next
 /// request to its namespace finds it.
 const LATE_SWAP_DELAY: Duration = Duration::from_secs(30);
 const SCAN_CONCURRENCY: usize = 32;
@@ -42,8 +42,8 @@ const SCAN_CONCURRENCY: usize = 32;
 /// The per-namespace state of notifications, on the sending and on the receiving side.
 #[derive(Default)]
 pub struct MaintenanceSignal {
-    /// `None` while no task sends notifications, and otherwise whether one is owed.
-    is_notification_owed: Mutex<Option<bool>>,
+    /// `None` while no task sends notifications, and otherwise whether one is pending.
+    is_notification_pending: Mutex<Option<bool>>,
     is_supervised: AtomicBool,
     changed: Notify,
 }
@@ -73,12 +73,12 @@ impl Node {
 
     /// Makes sure that an indexer reads the head after this call.
     pub(crate) fn notify_indexer(self: &Arc<Self>, namespace: &Arc<Namespace>) {
-        if namespace.maintenance.is_notification_owed.lock().replace(true).is_none() {
+        if namespace.maintenance.is_notification_pending.lock().replace(true).is_none() {
             self.cluster.spawn(self.clone().send_notifications(namespace.clone()));
         }
     }
 
-    /// Notifies an indexer once a swap with an unknown outcome has had time to land.
+    /// Notifies an indexer once a swap with an unknown outcome has had time to be applied.
     pub(crate) fn notify_indexer_of_late_swap(self: &Arc<Self>, namespace: &Arc<Namespace>) {
         let (node, namespace) = (self.clone(), namespace.clone());
         self.cluster.spawn(async move {
@@ -88,17 +88,17 @@ impl Node {
     }
 
     async fn send_notifications(self: Arc<Self>, namespace: Arc<Namespace>) {
-        let is_owed = &namespace.maintenance.is_notification_owed;
+        let is_pending = &namespace.maintenance.is_notification_pending;
         loop {
             {
-                let mut is_owed = is_owed.lock();
-                if is_owed.take() != Some(true) {
+                let mut is_pending = is_pending.lock();
+                if is_pending.take() != Some(true) {
                     return;
                 }
-                *is_owed = Some(false);
+                *is_pending = Some(false);
             }
             if catch_panic("the notification", self.wake_indexer(&namespace)).await != Ok(true) {
-                *is_owed.lock() = Some(true);
+                *is_pending.lock() = Some(true);
             }
             sleep(NOTIFICATION_INTERVAL).await;
         }

@@ -140,7 +140,7 @@ impl Node {
     }
 }
 
-/// Repeats `attempt` a bounded number of times while it fails with an error that time can cure.
+/// Repeats `attempt` a bounded number of times while it fails with a transient or corruption error.
 async fn retry_transient<T, F>(
     environment: &Environment,
     delay: Duration,

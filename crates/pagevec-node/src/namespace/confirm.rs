@@ -89,7 +89,7 @@ impl Node {
     ) -> Result<Arc<StoredHead>> {
         metrics::counter!("pagevec_head_reads_total").increment(1);
         let stored = StoredHead::read(&self.store, &namespace.name, Priority::Head).await?;
-        // A swap with an unknown outcome can land after the indexers have looked for work.
+        // A swap with an unknown outcome can be applied after the indexers have looked for work.
         if stored.head.maintenance_due_ms == Some(0) && stored.head.find_maintenance_job().is_none() {
             self.notify_indexer(namespace);
         }

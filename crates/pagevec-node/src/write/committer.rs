@@ -213,15 +213,15 @@ impl Node {
             now_ms: self.environment.now_unix_ms(),
             limits: self.limits.clone(),
         };
-        let (Proposal { head, log_object, verdicts }, matched_ids) =
+        let (Proposal { head, log_object, admissions }, matched_ids) =
             self.environment.compute(move || (inputs.build_proposal(), inputs.matched_ids)).await;
         let mut matched_ids = matched_ids.unwrap_or_default();
         let version = head.version;
         let conflict = || Error::new(ErrorCode::Overloaded, "other nodes keep swapping the head first");
 
-        let stored = if verdicts.iter().any(Result::is_ok) {
+        let stored = if admissions.iter().any(Result::is_ok) {
             let mut receipts = base.receipts.clone();
-            for (index, pending) in group.iter().enumerate().filter(|(index, _)| verdicts[*index].is_ok()) {
+            for (index, pending) in group.iter().enumerate().filter(|(index, _)| admissions[*index].is_ok()) {
                 let matched_count = if index == 0 { matched_ids.len() as u32 } else { 0 };
                 let receipt = Receipt { request_id: pending.request.request_id, version, matched_count };
                 receipts.record(receipt, self.limits.retained_receipt_count);
@@ -251,12 +251,12 @@ impl Node {
             (stored, base.head.clone())
         };
         let (newest, own_head) = stored;
-        for (pending, verdict) in group.drain(..).zip(verdicts) {
+        for (pending, admission) in group.drain(..).zip(admissions) {
             let matched_ids = std::mem::take(&mut matched_ids);
             let head = matches!(*pending.request.operation, Operation::Control(_)).then(|| own_head.clone());
             let matched_count = matched_ids.len() as u32;
             let committed = Committed { version, matched_count, matched_ids: Some(matched_ids), head };
-            match verdict {
+            match admission {
                 Ok(()) => pending.send_reply(CommitReply::Committed(committed)),
                 Err(error) => pending.fail(error),
             }

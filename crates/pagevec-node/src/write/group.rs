@@ -32,7 +32,7 @@ pub struct Proposal {
     /// The content of the last entry of `head.log`, if this swap adds it.
     pub log_object: Option<Bytes>,
     /// Whether each operation was accepted.
-    pub verdicts: Vec<Result<()>>,
+    pub admissions: Vec<Result<()>>,
 }
 
 impl Group {
@@ -41,9 +41,9 @@ impl Group {
         let mut head =
             Head { version: self.base.version + 1, maintenance_due_ms: Some(0), ..(*self.base).clone() };
         let mut writes = Vec::new();
-        let mut verdicts = Vec::new();
+        let mut admissions = Vec::new();
         for (index, operation) in self.operations.iter().enumerate() {
-            verdicts.push(match &**operation {
+            admissions.push(match &**operation {
                 Operation::Control(control) => {
                     control.apply(&self.name, &mut head, self.now_ms, &self.limits)
                 }
@@ -57,7 +57,7 @@ impl Group {
             head.log.push(entry);
             bytes
         });
-        Proposal { head, log_object, verdicts }
+        Proposal { head, log_object, admissions }
     }
 
     fn admit_write(

@@ -198,12 +198,12 @@ async fn an_import_resumes_after_the_client_and_the_node_are_killed() {
 #[tokio::test]
 async fn an_import_continues_on_another_node_when_its_node_is_killed() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let (survivor, mut victim) = (Node::start(&store, &[]).await, Node::start(&store, &[]).await);
+    let (survivor, mut killed_node) = (Node::start(&store, &[]).await, Node::start(&store, &[]).await);
     let path = directory.path().join("rows.npy");
     std::fs::write(&path, encode_rows(&create_vectors(), DIMENSION)).unwrap();
     let import =
-        start_slow_import(&store, &mut create_bulk_command("import", &victim.api, "docs", &path)).await;
-    victim.child.kill().await.unwrap();
+        start_slow_import(&store, &mut create_bulk_command("import", &killed_node.api, "docs", &path)).await;
+    killed_node.child.kill().await.unwrap();
     store.configure(|settings| settings.profile = Profile::Instant);
     let output = tokio::time::timeout(TIMEOUT, import.wait_with_output()).await.unwrap().unwrap();
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));

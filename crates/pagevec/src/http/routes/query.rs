@@ -74,7 +74,7 @@ pub async fn query_namespace(
     encoder.encode_query_response(&state.codec_pool, response, reservation).await
 }
 
-/// Reserves memory for a result of `row_count` rows. A query gives up its permit while it waits, so that
+/// Reserves memory for a result of `row_count` rows. A query releases its permit while it waits, so that
 /// large queries cannot lock out small ones. `dimension` is that of the query vector, if there is one.
 async fn reserve_result(
     state: &ApiState,
