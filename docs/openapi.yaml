@@ -265,7 +265,7 @@ paths:
     post:
       operationId: beginExport
       summary: Pin the current version for export
-      x-access: read-only
+      x-access: read-write
       responses:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}
@@ -281,7 +281,7 @@ paths:
     delete:
       operationId: finishExport
       summary: Release the pinned version
-      x-access: read-only
+      x-access: read-write
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -479,7 +479,9 @@ components:
         rows_upserted: {type: integer}
         rows_deleted: {type: integer}
         upserted_ids: {$ref: "#/components/schemas/Ids"}
-        deleted_ids: {$ref: "#/components/schemas/Ids"}
+        deleted_ids:
+          $ref: "#/components/schemas/Ids"
+          description: Omitted, with a note in message, if the matches of delete_by_filter were lost with a committer
         billing: {type: object, properties: {billable_logical_bytes_written: {type: integer}}}
         performance: {type: object, properties: {server_total_ms: {type: integer}}}
     QueryRequest:

@@ -91,7 +91,7 @@ pub enum JobKind<I> {
 /// An index change and the recall measured for it before it was published.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Publication {
-    /// The version that published the change. The measurement covers versions until the next one.
+    /// The version that published the change. Versions until the next one share its index.
     pub version: u64,
     /// Wall-clock time of the publication.
     pub time_ms: u64,

@@ -13,7 +13,7 @@ pub struct WriteOutcome {
     pub upserted_count: u64,
     /// Number of ids in `deletes`, present or not, plus the rows that the delete filter matched.
     pub deleted_count: u64,
-    /// Ids that the delete filter matched. `None` if the write was committed by an attempt whose reply was lost.
+    /// Ids that the delete filter matched. `None` if there are some, but the committer's reply was lost.
     pub matched_ids: Option<Vec<RowId>>,
 }
 

@@ -42,6 +42,8 @@ struct Pending {
     attempt_count: u32,
     /// The version that a swap with this request and an unknown outcome would publish.
     undecided_version: Option<u64>,
+    /// That version again, with the ids that the delete filter matches just before it. A receipt has no ids.
+    undecided_matches: Option<(u64, Vec<RowId>)>,
     memory: OwnedSemaphorePermit,
 }
 
@@ -60,10 +62,15 @@ impl Pending {
         let version = stored.head.version;
         match stored.receipts.get_status(self.request.request_id, self.request.base_version) {
             RequestStatus::Committed(Receipt { version, matched_count, .. }) => {
+                let matched_ids = match self.undecided_matches.take() {
+                    Some((matched_version, ids)) if matched_version == version => Some(ids),
+                    _ => (matched_count == 0).then(Vec::new),
+                };
                 self.send_reply(CommitReply::Committed(Committed {
                     version,
                     matched_count,
-                    ..Committed::default()
+                    matched_ids,
+                    head: None,
                 }));
             }
             RequestStatus::Unknown if self.undecided_version.is_some() => {
@@ -100,7 +107,14 @@ pub fn register_commit_handler(node: &Arc<Node>) {
         let memory =
             memory.map_err(|_| Error::new(ErrorCode::Overloaded, "the committer's queue is full"))?;
         let (reply, receiver) = oneshot::channel();
-        let pending = Pending { request, reply, attempt_count: 0, undecided_version: None, memory };
+        let pending = Pending {
+            request,
+            reply,
+            attempt_count: 0,
+            undecided_version: None,
+            undecided_matches: None,
+            memory,
+        };
         let start_task = || {
             node.cluster.spawn(node.clone().run_committer(namespace.clone()));
             VecDeque::new()
@@ -232,6 +246,7 @@ impl Node {
             let outcome = base.swap(&self.store, &namespace.name, head, receipts).await;
             if outcome.is_err() {
                 group.iter_mut().for_each(|pending| pending.undecided_version = Some(version));
+                group[0].undecided_matches = Some((version, std::mem::take(&mut matched_ids)));
                 self.notify_indexer_of_late_swap(namespace);
             }
             metrics::counter!("pagevec_head_swaps_total").increment(1);

@@ -48,11 +48,11 @@ enum CommitReply {
 }
 
 /// The result of a committed operation.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub struct Committed {
     pub version: u64,
     matched_count: u32,
-    /// `None` if the commit was recognized from its receipt.
+    /// `None` if only a receipt tells of the commit, and the delete filter matched any row.
     matched_ids: Option<Vec<RowId>>,
     /// The head at `version`, for a control operation that was not recognized from its receipt.
     pub head: Option<Arc<Head>>,

@@ -156,9 +156,10 @@ fn describe_export(export: ExportDescription) -> Json<ExportResponse> {
     })
 }
 
+/// Needs write access, because an export delays erasure and takes one of the namespace's job slots.
 async fn begin_export(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    WriteAccess(namespace): WriteAccess,
 ) -> Result<Json<ExportResponse>, ApiError> {
     Ok(describe_export(state.node.begin_export(&namespace).await?))
 }
@@ -183,7 +184,7 @@ async fn get_export_part(
 
 async fn finish_export(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    WriteAccess(namespace): WriteAccess,
     path: JobPath,
 ) -> Result<Json<JsonValue>, ApiError> {
     let job_id = parse_job_path(path)?.job_id;

@@ -33,6 +33,8 @@ async fn keys_are_limited_by_access_and_prefix() {
     }
     reader.count_rows("b-1").await.expect_success();
     reader.upsert_row("b-1", 2).await.expect_error(403, "forbidden", "read-only");
+    let begin_export = reader.create_request(Method::POST, "/v1/namespaces/b-1/exports");
+    Reply::receive(begin_export).await.expect_error(403, "forbidden", "read-only");
     writer.upsert_row("a-1", 2).await.expect_success();
     // An existing and a missing namespace look the same to a key that covers neither.
     for namespace in ["b-1", "b-2", "a"] {

@@ -10,3 +10,4 @@ mod lifecycle;
 mod limits;
 mod openapi;
 mod support;
+mod unknown_outcomes;

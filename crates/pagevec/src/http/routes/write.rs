@@ -61,19 +61,39 @@ pub async fn write_rows(
             body[name] = count.into();
         }
     }
-    let mut id_bytes = 0;
-    if let Some((upserted_ids, mut deleted_ids)) = listed_ids {
-        deleted_ids.extend(outcome.matched_ids.into_iter().flatten());
+    let id_count = listed_ids.map_or(0, |(upserted_ids, deleted_ids)| {
+        add_affected_ids(&mut body, upserted_ids, deleted_ids, outcome.matched_ids)
+    });
+    encoder
+        .encode_response(&state.codec_pool, body, id_count * size_of::<RowId>(), Some(outcome.version))
+        .await
+}
+
+/// Adds the lists of `return_affected_ids` to `body`, and returns the number of ids in them. Without
+/// `matched_ids`, it omits `deleted_ids`, which would be incomplete.
+fn add_affected_ids(
+    body: &mut JsonValue,
+    upserted_ids: Vec<RowId>,
+    mut deleted_ids: Vec<RowId>,
+    matched_ids: Option<Vec<RowId>>,
+) -> usize {
+    if let Some(matched_ids) = matched_ids {
+        deleted_ids.extend(matched_ids);
         deleted_ids.sort_unstable();
         deleted_ids.dedup();
-        for (name, ids) in [("upserted_ids", upserted_ids), ("deleted_ids", deleted_ids)] {
-            id_bytes += size_of_val(ids.as_slice());
-            if !ids.is_empty() {
-                body[name] = ids.iter().map(RowId::to_json).collect();
-            }
+    } else {
+        deleted_ids.clear();
+        body["message"] =
+            "the write is committed, but deleted_ids is omitted: the ids that delete_by_filter \
+            matched were lost with the committer's reply"
+                .into();
+    }
+    for (name, ids) in [("upserted_ids", &upserted_ids), ("deleted_ids", &deleted_ids)] {
+        if !ids.is_empty() {
+            body[name] = ids.iter().map(RowId::to_json).collect();
         }
     }
-    encoder.encode_response(&state.codec_pool, body, id_bytes, Some(outcome.version)).await
+    upserted_ids.len() + deleted_ids.len()
 }
 
 /// Repeats a write while the log is full. A write refused for that reason has had no effect.
@@ -103,4 +123,23 @@ pub async fn update_schema(
     state.node.describe_namespace(&namespace).await?;
     state.node.write(&namespace, WriteRequest { schema, ..WriteRequest::default() }).await?;
     Ok(Json(state.node.describe_namespace(&namespace).await?.schema.to_json()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn deleted_ids_are_complete_or_omitted() {
+        let create_body = |matched_ids| {
+            let mut body = json!({});
+            add_affected_ids(&mut body, vec![9.into()], vec![5.into()], matched_ids);
+            body
+        };
+        let complete = create_body(Some(vec![1.into(), 5.into()]));
+        assert_eq!(complete, json!({"upserted_ids": [9], "deleted_ids": [1, 5]}));
+        let incomplete = create_body(None);
+        assert_eq!((incomplete.get("deleted_ids"), &incomplete["upserted_ids"]), (None, &json!([9])));
+        assert!(incomplete["message"].as_str().unwrap().contains("deleted_ids is omitted"));
+    }
 }
