@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{FutureExt, join};
+use pagevec_catalog::parse_artifact_id;
 use pagevec_node::ErrorCode;
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::sleep;
@@ -33,10 +34,11 @@ fn paused_committer_cannot_restore_a_deleted_row() {
 #[test]
 fn paused_leader_cannot_publish_after_a_takeover() {
     run_scenario(Topology::default(), async |simulation| {
-        drop(start_compaction(&simulation).await);
+        let run_id = parse_artifact_id(&start_compaction(&simulation).await.key).unwrap();
         // A task's third artifact holds the probes. The leader stores it immediately before the publication.
-        let upload =
-            simulation.intercept(|_, access, key| access == Access::Put && key.ends_with("00000002-0"));
+        let upload = simulation.intercept(move |_, access, key| {
+            access == Access::Put && parse_artifact_id(key) == Some(run_id + 2)
+        });
         let leader = upload.await.node;
         let job = simulation.get_head(NAME).find_maintenance_job();
         simulation.pause_node(leader);

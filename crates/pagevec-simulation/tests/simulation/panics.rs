@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
+use pagevec_catalog::parse_artifact_id;
 use pagevec_node::{ErrorCode, Role};
 use pagevec_simulation::{Topology, run_scenario};
 use tokio::time::Instant;
@@ -68,9 +69,12 @@ fn leader_panic_starts_another_term() {
     let topology = Topology { roles: vec![Role::Query, Role::Indexer], ..Topology::default() };
     run_scenario(topology, async |simulation| {
         upsert_rows(&simulation, 0, 0..20).await;
+        let run_upload = simulation.intercept(|_, access, key| access == Access::Put && is_data_key(key));
+        let run_id = parse_artifact_id(&run_upload.await.key).unwrap();
         // A task's second artifact is the manifest, which the leader stores from the supervisor's task.
-        let has_panicked =
-            inject_panic(&simulation, |access, key| access == Access::Put && key.ends_with("00000001-0"));
+        let has_panicked = inject_panic(&simulation, move |access, key| {
+            access == Access::Put && parse_artifact_id(key) == Some(run_id + 1)
+        });
         simulation.wait_until_settled(NAME).await;
         assert!(has_panicked.load(Ordering::Relaxed));
     });
