@@ -558,6 +558,8 @@ components:
         index_version: {type: integer}
         run_count: {type: integer}
         is_settled: {type: boolean, description: "Indexing, compaction and garbage collection have nothing to do now"}
+        open_import_ids: {type: array, items: {type: integer}}
+        open_export_ids: {type: array, items: {type: integer}}
     Publication:
       type: object
       properties:

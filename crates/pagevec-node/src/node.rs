@@ -18,7 +18,7 @@ use crate::namespace::{
 };
 use crate::query::Admission;
 use crate::segments::Segments;
-use crate::state::{StoredHead, report_missing_namespace};
+use crate::state::{JobKind, StoredHead, report_missing_namespace};
 use crate::write::register_commit_handler;
 use crate::{NamespaceDescription, NamespacePage};
 
@@ -120,6 +120,9 @@ impl Node {
         let snapshot = self.run_read(|| self.confirm_snapshot(&namespace)).await?;
         let (head, runs) = (&snapshot.head, &snapshot.index.manifest.runs);
         let unindexed_bytes = head.log.iter().map(|entry| entry.length).sum();
+        let list_job_ids = |has_kind: fn(&JobKind) -> bool| {
+            head.jobs.iter().filter(|job| has_kind(&job.kind)).map(|job| job.id).collect()
+        };
         Ok(NamespaceDescription {
             version: head.version,
             schema: snapshot.get_schema().clone(),
@@ -133,6 +136,8 @@ impl Node {
             run_count: runs.len(),
             is_settled: head.maintenance_due_ms != Some(0),
             committer_address: self.elect_committer(&namespace).http_address.to_string(),
+            open_import_ids: list_job_ids(|kind| matches!(kind, JobKind::Import(_))),
+            open_export_ids: list_job_ids(|kind| matches!(kind, JobKind::Export)),
             publications: head.publications.iter().copied().collect(),
         })
     }

@@ -116,6 +116,10 @@ pub struct NamespaceDescription {
     pub is_settled: bool,
     /// HTTP address of the node that commits the namespace's writes.
     pub committer_address: String,
+    /// Job ids of the imports that are neither published nor cancelled.
+    pub open_import_ids: Vec<u64>,
+    /// Job ids of the exports that have not been released.
+    pub open_export_ids: Vec<u64>,
     /// Recent index publications, oldest first.
     pub publications: Vec<Publication>,
 }

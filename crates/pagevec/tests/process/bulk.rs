@@ -288,3 +288,26 @@ async fn parts_arrive_in_any_order_and_the_later_part_wins() {
         json!([{"id": 7, "vector": [1.0, 2.0]}, {"id": 8, "vector": [9.0, 9.0], "a": 1}])
     );
 }
+
+#[tokio::test]
+async fn metadata_lists_open_jobs_so_that_they_can_be_released() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    let api = &node.api;
+    api.upsert_row("docs", 1).await.expect_success();
+    for kind in ["import", "export"] {
+        let path = format!("/v1/namespaces/docs/{kind}s");
+        let list_open_ids = async || {
+            api.get_path("/v2/namespaces/docs/metadata").await.expect_success()[format!("open_{kind}_ids")]
+                .take()
+        };
+        let begun =
+            Reply::receive(api.create_request(Method::POST, &path).json(&json!({}))).await.expect_success();
+        let job_id = &begun[format!("{kind}_id")];
+        assert_eq!(list_open_ids().await, json!([job_id]));
+        Reply::receive(api.create_request(Method::DELETE, &format!("{path}/{job_id}")))
+            .await
+            .expect_success();
+        assert_eq!(list_open_ids().await, json!([]));
+    }
+}

@@ -100,6 +100,8 @@ pub async fn get_metadata(
         "index_version": description.version,
         "run_count": description.run_count,
         "is_settled": description.is_settled,
+        "open_import_ids": description.open_import_ids,
+        "open_export_ids": description.open_export_ids,
     })))
 }
 
