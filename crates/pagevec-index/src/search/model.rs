@@ -33,7 +33,7 @@ const VOTE_SCALE: f32 = 20.0;
 /// shifts work from queries with a flat profile, which gain least from it, to the others.
 const TYPICAL_ROWS_PER_NEIGHBOR: f32 = 200.0;
 const SCANNED_ROWS_SLOPE: f32 = 0.5;
-/// The same across segments, from the rows per neighbor in groups that score above `PROMISING_SCORE`.
+/// The same across segments, from the rows per top-10 neighbor in groups that score above `PROMISING_SCORE`.
 /// It also lowers the score to visit for a query with fewer such rows than is typical.
 const TYPICAL_PROMISING_ROWS_PER_NEIGHBOR: f32 = 8_000.0;
 /// In a small namespace, the typical number is at most this share of all rows.
@@ -161,9 +161,11 @@ impl Scorer {
         let count_promising_rows = |(group, row_count): &(CellShape, u32)| {
             *row_count as f32 / (1.0 + compute_exponential(2.0 * (PROMISING_SCORE - self.score_group(group))))
         };
+        // The promising groups grow far more slowly than the number of neighbors.
         let typical_row_count =
             TYPICAL_PROMISING_ROWS_PER_NEIGHBOR.min(MAX_TYPICAL_SHARE * total_row_count as f32).max(1.0);
-        let ratio = groups.map(count_promising_rows).sum::<f32>() / (typical_row_count * width as f32);
+        let ratio = groups.map(count_promising_rows).sum::<f32>()
+            / (typical_row_count * 10.0 * (width as f32 / 10.0).sqrt().sqrt());
         PROMISING_ROWS_SLOPE * compute_logarithm(MIN_PROMISING_ROWS_RATIO + ratio)
     }
 

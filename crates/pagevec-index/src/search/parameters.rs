@@ -40,6 +40,8 @@ pub struct SearchParameters {
     pub vote_weight: f32,
     /// The cost of a task on one more segment, in scanned codes.
     pub segment_cost: f32,
+    /// A segment expands no more groups once a round scans less than this share of the blocks it measured.
+    pub min_block_yield: f32,
     /// A read must yield this many expected neighbors, plus one such amount per `bytes_per_read`.
     pub read_cost: f32,
     /// The number of bytes that cost as much as one read.
@@ -70,6 +72,7 @@ impl SearchParameters {
             min_score: -2.4 - 0.28 * scan_level,
             vote_weight: 1.6,
             segment_cost: 2_000.0,
+            min_block_yield: 0.03,
             read_cost: (0.3 * tolerance).min(0.4),
             // A large `top_k` would otherwise read most of the rows near the query several times over.
             bytes_per_read: 2e6 * (10.0 / request.top_k.max(10) as f32).sqrt(),

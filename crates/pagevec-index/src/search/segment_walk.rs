@@ -14,6 +14,8 @@ const FIRST_BATCH_BLOCK_COUNT: usize = 4;
 const GUIDED_BATCH_BLOCK_COUNT: usize = 16;
 /// One group is expanded per this many blocks of a batch.
 const BLOCKS_PER_EXPANDED_GROUP: usize = 4;
+/// The yield of fewer measured blocks than this does not end the expansion of groups.
+const MIN_YIELD_SAMPLE_BLOCK_COUNT: usize = 64;
 /// Initial capacities that most walks do not exceed.
 const POOL_CAPACITY: usize = 384;
 const FRONTIER_CAPACITY: usize = 512;
@@ -98,8 +100,8 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         }
     }
 
-    /// Moves the requested blocks that have a matching row to the frontier.
-    fn measure_blocks(&mut self) {
+    /// Moves the requested blocks that have a matching row to the frontier, and returns their number.
+    fn measure_blocks(&mut self) -> usize {
         let centroids = self.scan.segment.codes.centroids();
         self.requested.retain(|&block| self.scan.has_match(block));
         centroids.measure_cells(
@@ -109,7 +111,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
                 self.frontier.push((block as u32, CellShape::new(cell)));
             },
         );
-        self.requested.clear();
+        self.requested.drain(..).count()
     }
 
     /// Calls `visit` with every vote of the pool's rows. Their weights depend on the current bound.
@@ -153,7 +155,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
 
     /// Scans up to `count` blocks, and returns whether any block scored high enough.
     fn scan_best_blocks(&mut self, count: usize, scorer: &Scorer) -> bool {
-        self.measure_blocks();
+        let measured_count = self.measure_blocks();
         let score_block =
             |block: u32, shape: &CellShape| scorer.score_block(shape, self.votes[block as usize]);
         let group_ends = &self.scan.segment.group_offsets[1..];
@@ -168,6 +170,14 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         };
         let best = take_best(&mut self.frontier, count, scorer.min_score, score_block);
         let (blocks, provenances): (Vec<_>, Vec<_>) = best.into_iter().map(add_group).unzip();
+        // Groups are expanded best first, so the later ones would yield even less for their centroids.
+        let min_count = self.scan.query.parameters.min_block_yield * measured_count as f32;
+        if blocks.len() < count
+            && (blocks.len() as f32) < min_count
+            && measured_count >= MIN_YIELD_SAMPLE_BLOCK_COUNT
+        {
+            self.groups.clear();
+        }
         self.scan.scan_blocks(&blocks, &provenances);
         !blocks.is_empty()
     }
