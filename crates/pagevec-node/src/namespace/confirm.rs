@@ -26,6 +26,10 @@ const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
 const CALL_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(150);
 /// Time without a reply from the committer after which a node also reads the head itself.
 const DIRECT_READ_DELAY: Duration = Duration::from_millis(100);
+/// If the committer is slow because the store is, every node falls back at once. So the time between a node's
+/// own reads grows with the fleet, or they would keep the store slow.
+const FALLBACK_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(2500);
+const MAX_FALLBACK_INTERVAL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks for a fresh store read of a head. The reply is `None` unless it is newer than `known_version`.
@@ -62,8 +66,15 @@ impl Node {
 
     async fn read_head_through_committer(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
         let committer = self.elect_committer(&namespace);
-        if self.cluster.is_local(&committer) || self.cluster.get_health(&committer) != Health::Responsive {
+        if self.cluster.is_local(&committer) {
             return self.join_head_read(&namespace).await;
+        }
+        let interval =
+            MAX_FALLBACK_INTERVAL.min(FALLBACK_INTERVAL_PER_MEMBER * self.cluster.members().len() as u32);
+        let create_read = || self.clone().read_head(namespace.clone());
+        let own_read = namespace.fallback_reads.join(&self.cluster, interval, create_read);
+        if self.cluster.get_health(&committer) != Health::Responsive {
+            return own_read.await;
         }
         let remote_read = async {
             let known = namespace.get_newest_head();
@@ -71,15 +82,16 @@ impl Node {
             let reply = self.cluster.call(&committer, request, CALL_TIMEOUT).await?;
             Ok(namespace.observe_head(reply.unwrap_or(known)))
         };
-        race_with_fallback(remote_read, DIRECT_READ_DELAY, self.join_head_read(&namespace)).await
+        race_with_fallback(remote_read, DIRECT_READ_DELAY, own_read).await
     }
 
     async fn join_head_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
-        let create_read = || {
-            let (node, namespace) = (self.clone(), namespace.clone());
-            async move { Ok(node.read_stored_head(&namespace).await?.head.clone()) }
-        };
+        let create_read = || self.clone().read_head(namespace.clone());
         namespace.store_reads.join(&self.cluster, STORE_READ_INTERVAL, create_read).await
+    }
+
+    async fn read_head(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
+        Ok(self.read_stored_head(&namespace).await?.head.clone())
     }
 
     /// Reads the head object from the store.

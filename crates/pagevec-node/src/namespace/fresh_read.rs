@@ -10,14 +10,12 @@ use tokio::time::{Instant, sleep_until};
 use crate::cluster::Cluster;
 use crate::error::{Result, catch_panic};
 
-/// Bounds the reads that pile up while the store does not answer.
-const MAX_CONCURRENT_READS: usize = 16;
-
 /// Gives each caller the result of a read that started after its call.
 ///
 /// Reads overlap and start at a fixed pace while callers wait. A caller takes whichever eligible read
 /// ends first, so under load its delay is well below the latency of a single read.
-pub struct FreshRead<T> {
+/// At most `MAX_CONCURRENT_READS` pile up while the store does not answer.
+pub struct FreshRead<T, const MAX_CONCURRENT_READS: usize = 16> {
     schedule: Mutex<Schedule>,
     /// The result of the latest-started read that has ended, with its sequence number.
     newest_result: Mutex<Option<(u64, Result<T>)>>,
@@ -33,7 +31,7 @@ struct Schedule {
     last_start: Option<Instant>,
 }
 
-impl<T> Default for FreshRead<T> {
+impl<T, const MAX_CONCURRENT_READS: usize> Default for FreshRead<T, MAX_CONCURRENT_READS> {
     fn default() -> Self {
         Self {
             schedule: Mutex::default(),
@@ -44,7 +42,7 @@ impl<T> Default for FreshRead<T> {
     }
 }
 
-impl<T: Clone + Send + Sync + 'static> FreshRead<T> {
+impl<T: Clone + Send + Sync + 'static, const MAX_CONCURRENT_READS: usize> FreshRead<T, MAX_CONCURRENT_READS> {
     /// Joins the next read. If none is scheduled, `create_read` supplies it, and it is first polled no
     /// sooner than `interval` after the start of the previous one.
     pub async fn join<F>(

@@ -34,6 +34,8 @@ pub struct Namespace {
     /// The newest head object that this node has read or written itself.
     stored_head: Mutex<Option<Arc<StoredHead>>>,
     store_reads: Arc<FreshRead<Arc<Head>>>,
+    /// Store reads in place of a slow committer's.
+    fallback_reads: Arc<FreshRead<Arc<Head>, 3>>,
     confirmations: Arc<FreshRead<Arc<Head>>>,
     /// The newest version that is loaded for queries.
     snapshot: Mutex<Option<Arc<Snapshot>>>,
