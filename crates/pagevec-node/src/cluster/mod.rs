@@ -203,6 +203,12 @@ impl Cluster {
         self.peers.read().get(&member.id).map_or(Health::Responsive, |peer| peer.get_health())
     }
 
+    /// The number of peers with an unanswered ping that are not suspected. Peers that fell silent together are
+    /// all counted by the time the first of them is [`Health::Unresponsive`].
+    pub fn count_stalled_peers(&self) -> usize {
+        self.peers.read().values().filter(|peer| peer.is_stalled()).count()
+    }
+
     /// The members that do the work of `role`, in rendezvous order for `key`. Members that are joining
     /// or leaving follow the active ones, and suspected members come last.
     pub fn rank(&self, key: &str, role: Role) -> Vec<Member> {

@@ -63,6 +63,7 @@ struct PeerState {
     /// peer whose calls all lose to hedges is still found out.
     is_unanswered: bool,
     is_monitor_idle: bool,
+    is_ping_outstanding: bool,
 }
 
 pub struct Peer {
@@ -78,6 +79,12 @@ impl Peer {
 
     pub fn get_health(&self) -> Health {
         self.state.lock().health
+    }
+
+    /// Whether a ping is unanswered, but not yet for long enough to suspect the peer.
+    pub fn is_stalled(&self) -> bool {
+        let state = self.state.lock();
+        state.is_ping_outstanding && state.health != Health::Suspected
     }
 
     /// Whether a connection is open or being attempted.
@@ -184,6 +191,7 @@ impl Peer {
             tracing::info!(peer = %self.member.http_address, "peer is reachable again");
         }
         (state.health, state.has_received, state.is_unanswered) = (Health::Responsive, true, false);
+        state.is_ping_outstanding = false;
     }
 
     /// Returns `Ok` after retiring an idle connection, and an error if the peer stays silent.
@@ -216,7 +224,7 @@ impl Peer {
             } else if silence >= UNRESPONSIVE_SILENCE {
                 state.health = state.health.max(Health::Unresponsive);
             } else if silence == CHECK_INTERVAL {
-                state.is_unanswered = true;
+                (state.is_unanswered, state.is_ping_outstanding) = (true, true);
                 sender.send(Message::without_payload(MessageKind::Ping, 0));
             }
         }

@@ -31,6 +31,8 @@ const RELEASE_DELAY: Duration = Duration::from_secs(20);
 const STAND_IN_LIFETIME: Duration = Duration::from_secs(60);
 /// How long the pages of a candidate manifest are protected if it is never published.
 const CANDIDATE_LIFETIME: Duration = Duration::from_secs(300);
+/// Under a general shortage of CPU, the slowest node keeps changing, and extra replicas would evict each other.
+const EXTRA_REPLICA_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time between two refreshes of a namespace that subqueries trigger.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -329,7 +331,9 @@ impl Segments {
         let usage = self.loader.cache.usage();
         let owned_bytes = usage.page_bytes - usage.bytes_by_retention[Retention::Transient as usize];
         let has_room = owned_bytes + usage.reserved_bytes + page.memory_bytes <= usage.capacity_bytes;
-        if has_room && self.loader.get_loading_bytes() == 0 {
+        let (now, mut next_start) = (Instant::now(), self.next_extra_replica_start.lock());
+        if has_room && now >= *next_start && self.loader.get_loading_bytes() == 0 {
+            *next_start = now + EXTRA_REPLICA_INTERVAL;
             metrics::counter!("pagevec_segment_extra_replicas_total").increment(1);
             self.loader.start_segment_load(namespace, page, Retention::Transient, Priority::Warming).ok();
         }

@@ -9,7 +9,7 @@ use tokio::time::Instant;
 use super::fleet::Owner;
 use super::run_set::{Routes, RunSet, SegmentAddress};
 use super::subquery::MissPolicy;
-use crate::cluster::{Cluster, Health, Member, NodeId};
+use crate::cluster::{Cluster, Health, NodeId};
 
 /// The latency at which a node costs as much as two idle ones.
 const COST_DOUBLING_LATENCY: Duration = Duration::from_millis(4);
@@ -214,9 +214,7 @@ impl<'a, 'b> Router<'a, 'b> {
     /// the local node, and stand-ins that load segments would make it worse.
     pub fn is_stall_widespread(&mut self) -> bool {
         *self.is_stall_widespread.get_or_insert_with(|| {
-            let members = self.cluster.members();
-            let is_stalled = |member: &&Member| self.cluster.get_health(member) == Health::Unresponsive;
-            members.iter().filter(is_stalled).count() > (members.len() / STALLED_FLEET_DIVISOR).max(1)
+            self.cluster.count_stalled_peers() > (self.cluster.members().len() / STALLED_FLEET_DIVISOR).max(1)
         })
     }
 

@@ -30,16 +30,16 @@ struct StoredRun {
 }
 
 /// Two builds of the same rows, so that one can replace the other.
-static RUNS: LazyLock<[StoredRun; 2]> = LazyLock::new(|| [1, 2].map(build_run));
+static RUNS: LazyLock<[StoredRun; 2]> = LazyLock::new(|| [1, 2].map(|id| build_run(id, ROW_COUNT)));
 
 fn generate_vector(seed: u64) -> Vec<f32> {
     let environment = Environment::simulated(seed);
     (0..DIMENSION).map(|_| environment.random_fraction() as f32 - 0.5).collect()
 }
 
-fn build_run(id: u128) -> StoredRun {
+fn build_run(id: u128, row_count: u64) -> StoredRun {
     let mut rows = RowBatch::new(DIMENSION);
-    (0..ROW_COUNT)
+    (0..row_count)
         .for_each(|row| rows.push(RowId::Integer(row), &generate_vector(row), Attributes::default()));
     let layout = LayoutOptions { segment_row_count: 200, group_row_count: 100, ..LayoutOptions::default() };
     let parts = Mutex::new(BTreeMap::new());
@@ -356,4 +356,20 @@ async fn nodes_that_start_together_load_each_replica_once() {
     let cached_bytes: u64 = nodes.iter().map(|node| node.segments.get_cache().usage().page_bytes).sum();
     // A node may start one load before it has heard from all the others.
     assert!((2 * run_bytes..2 * run_bytes * 21 / 20).contains(&cached_bytes), "{cached_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_run_ids_in_two_namespaces_are_placed_apart() {
+    let fixture = Fixture::new(1.0, 2).await;
+    let nodes = fixture.start_warm_nodes(3).await;
+    let run = build_run(RUNS[0].state.info.id, 500);
+    for (&part, bytes) in &run.parts {
+        let key = format_part_key("other", run.state.info.id, part);
+        fixture.store.put(&key, bytes.clone(), Priority::Background).await.unwrap();
+    }
+    let other_run_set = RunSet::new("other", vec![run.state]);
+    for (run_set, expected_count) in [(&other_run_set, 500), (&*nodes[0].run_set, ROW_COUNT)] {
+        let query = SelectQuery { filter: None, mode: SelectMode::Count };
+        assert_eq!(nodes[0].segments.select(run_set, query).await.unwrap().count, expected_count);
+    }
 }
