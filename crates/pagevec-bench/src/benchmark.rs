@@ -55,7 +55,7 @@ impl Runs<'_> {
         let load = Load::start(self.testbed.target.clone(), options, &self.histories, None).await?;
         sleep_window(options.seconds).await;
         let history = load.finish().await?;
-        let dimension = self.testbed.target.dataset.dimension();
+        let dimension = self.testbed.target.dataset.get_dimension();
         let p99_ms = compute_figures(std::slice::from_ref(&history), &history.window, dimension).p99_ms;
         eprintln!("{name}: p99 {p99_ms:.1} ms at {:.0} queries/s", options.rate);
         self.names.push(name);

@@ -116,9 +116,9 @@ impl Dataset {
         let base = NpyFile::open(directory.join("base.npy"))?;
         let held_out = NpyFile::open(directory.join("queries.npy"))?;
         let queries = NpyFile::open(options.queries.clone().unwrap_or(directory.join("queries.npy")))?;
-        let spare_rows = held_out.row_count() * 3 / 4..held_out.row_count();
+        let spare_rows = held_out.get_row_count() * 3 / 4..held_out.get_row_count();
         let query_rows = match options.queries {
-            Some(_) => 0..queries.row_count(),
+            Some(_) => 0..queries.get_row_count(),
             None => TUNING_QUERY_COUNT.min(spare_rows.start / 2)..spare_rows.start,
         };
         ensure!(
@@ -127,39 +127,39 @@ impl Dataset {
             directory.display()
         );
         for file in [&held_out, &queries] {
-            let (expected, found) = (base.dimension(), file.dimension());
+            let (expected, found) = (base.get_dimension(), file.get_dimension());
             ensure!(found == expected, "the queries have dimension {found}, but base.npy has {expected}");
         }
-        let initial_row_count = options.rows.unwrap_or(base.row_count());
+        let initial_row_count = options.rows.unwrap_or(base.get_row_count());
         ensure!(
-            initial_row_count <= base.row_count(),
+            initial_row_count <= base.get_row_count(),
             "--rows exceeds the {} rows of base.npy",
-            base.row_count()
+            base.get_row_count()
         );
         let source = Source::Files { base, held_out, spare_rows, queries, query_rows };
         Ok(Self { options: options.clone(), source, initial_row_count })
     }
 
     /// The options that opened this dataset.
-    pub fn options(&self) -> &DatasetOptions {
+    pub fn get_options(&self) -> &DatasetOptions {
         &self.options
     }
 
     /// Number of rows that are loaded before a run.
-    pub fn initial_row_count(&self) -> u64 {
+    pub fn get_initial_row_count(&self) -> u64 {
         self.initial_row_count
     }
 
     /// Number of coordinates per vector.
-    pub fn dimension(&self) -> usize {
+    pub fn get_dimension(&self) -> usize {
         match &self.source {
-            Source::Generated(generator) => generator.dimension(),
-            Source::Files { base, .. } => base.dimension(),
+            Source::Generated(generator) => generator.get_dimension(),
+            Source::Files { base, .. } => base.get_dimension(),
         }
     }
 
     /// Number of distinct held-out queries.
-    pub fn query_count(&self) -> u64 {
+    pub fn get_query_count(&self) -> u64 {
         match &self.source {
             Source::Generated(_) => 1 << 60,
             Source::Files { query_rows, .. } => query_rows.end - query_rows.start,
@@ -170,7 +170,7 @@ impl Dataset {
     pub fn read_row(&self, source_row: u64) -> Result<Vec<f32>> {
         Ok(match &self.source {
             Source::Generated(generator) => generator.generate_row(source_row),
-            Source::Files { base, .. } if source_row < base.row_count() => {
+            Source::Files { base, .. } if source_row < base.get_row_count() => {
                 base.read_rows(source_row..source_row + 1)?
             }
             Source::Files { held_out, spare_rows, .. } => {
@@ -183,7 +183,7 @@ impl Dataset {
     /// Returns the vectors of `source_rows`, row-major.
     pub fn read_rows(&self, source_rows: impl IntoIterator<Item = u64>) -> Result<Vec<f32>> {
         let source_rows = source_rows.into_iter();
-        let mut vectors = Vec::with_capacity(source_rows.size_hint().0 * self.dimension());
+        let mut vectors = Vec::with_capacity(source_rows.size_hint().0 * self.get_dimension());
         for source_row in source_rows {
             vectors.extend_from_slice(&self.read_row(source_row)?);
         }
@@ -207,7 +207,7 @@ impl Dataset {
                 Ok(generator.generate_query(index, row_index))
             }
             (QueryVector::HeldOut { index, .. }, Source::Files { queries, query_rows, .. }) => {
-                let row = query_rows.start + index % self.query_count();
+                let row = query_rows.start + index % self.get_query_count();
                 Ok(queries.read_rows(row..row + 1)?)
             }
         }
@@ -235,10 +235,10 @@ impl Dataset {
                 .collect(),
             Source::Files { queries, query_rows, .. } => {
                 let vectors = queries.read_rows(query_rows.clone())?;
-                let search = ExactSearch::new(&vectors, self.dimension(), METRIC, 1);
+                let search = ExactSearch::new(&vectors, self.get_dimension(), METRIC, 1);
                 search.add_rows(
                     0,
-                    &vectors[..FILE_TOPIC_COUNT.min(self.query_count()) as usize * self.dimension()],
+                    &vectors[..FILE_TOPIC_COUNT.min(self.get_query_count()) as usize * self.get_dimension()],
                 );
                 search.into_neighbors().iter().map(|neighbors| neighbors[0].id).collect()
             }

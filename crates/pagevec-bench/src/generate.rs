@@ -28,10 +28,13 @@ pub struct GenerateOptions {
 pub fn run_generate(options: &GenerateOptions) -> Result<()> {
     let (dataset, directory) = (Dataset::open(&options.dataset)?, &options.output_directory);
     std::fs::create_dir_all(directory)?;
-    write_vectors(&directory.join("base.npy"), dataset.initial_row_count(), dataset.dimension(), |rows| {
-        dataset.read_rows(rows)
-    })?;
-    write_vectors(&directory.join("queries.npy"), options.query_count, dataset.dimension(), |indices| {
+    write_vectors(
+        &directory.join("base.npy"),
+        dataset.get_initial_row_count(),
+        dataset.get_dimension(),
+        |rows| dataset.read_rows(rows),
+    )?;
+    write_vectors(&directory.join("queries.npy"), options.query_count, dataset.get_dimension(), |indices| {
         dataset.read_queries(indices.map(|index| QueryVector::HeldOut { index, row_index: 0 }))
     })
 }

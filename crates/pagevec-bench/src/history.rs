@@ -77,12 +77,12 @@ pub struct Operation<Request, Response> {
 
 impl<Request, Response> Operation<Request, Response> {
     /// Milliseconds from the scheduled time to the response; infinite for a failure.
-    pub fn latency_ms(&self) -> f64 {
+    pub fn get_latency_ms(&self) -> f64 {
         if self.result.is_ok() { (self.finish_time - self.scheduled_time) * 1000.0 } else { f64::INFINITY }
     }
 
     /// The reported version of a successful operation.
-    pub fn version(&self) -> Option<u64> {
+    pub fn get_version(&self) -> Option<u64> {
         self.result.as_ref().ok().map(|(version, _)| *version)
     }
 }

@@ -101,13 +101,13 @@ pub struct ImportOptions {
 /// Performs one step of an import of the initial rows.
 pub async fn run_import(options: &ImportOptions) -> Result<()> {
     let target = options.remote.connect()?;
-    let row_count = target.dataset.initial_row_count();
+    let row_count = target.dataset.get_initial_row_count();
     let import = Import::resume(&target, options.import_id.clone().unwrap_or_default());
     match options.step {
         ImportStep::All => import_rows(&target, row_count, |id| id).await?,
         ImportStep::Commit => import.commit(row_count).await?,
         ImportStep::Begin => {
-            println!("{}", Import::begin(&target).await?.id());
+            println!("{}", Import::begin(&target).await?.get_id());
             return Ok(());
         }
         ImportStep::Upload => {
@@ -140,7 +140,7 @@ pub struct GroundTruthOptions {
 /// Searches a share of the initial rows exactly.
 pub fn run_ground_truth(options: &GroundTruthOptions) -> Result<()> {
     let dataset = Dataset::open(&options.dataset)?;
-    let rows = options.share.select_range(dataset.initial_row_count());
+    let rows = options.share.select_range(dataset.get_initial_row_count());
     write_binary_file(
         &options.output,
         &compute_ground_truth(&dataset, rows, options.query_count, options.neighbor_count)?,
@@ -178,7 +178,7 @@ pub async fn run_load(options: &RunOptions) -> Result<()> {
     let history = load.finish().await?;
     write_binary_file(&options.output, &history)?;
     let figures =
-        compute_figures(std::slice::from_ref(&history), &history.window, target.dataset.dimension());
+        compute_figures(std::slice::from_ref(&history), &history.window, target.dataset.get_dimension());
     for (name, value) in figures.list_values().into_iter().filter(|(_, value)| !value.is_nan()) {
         println!("{name:<34} {:>11}", report::format_value(value));
     }

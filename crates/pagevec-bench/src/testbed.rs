@@ -62,7 +62,7 @@ impl Testbed {
     /// Starts a cluster with the dataset's initial rows.
     pub async fn start(options: &TestbedOptions) -> Result<Self> {
         let dataset = Arc::new(Dataset::open(&options.dataset)?);
-        let row_count = dataset.initial_row_count();
+        let row_count = dataset.get_initial_row_count();
         ensure!(row_count > 0, "--rows must be positive");
         Self::start_with_rows(options, dataset, row_count, async |target| {
             if options.load_by_writes {

@@ -55,12 +55,12 @@ impl<'a> Import<'a> {
     }
 
     /// The id that [`Import::resume`] takes.
-    pub fn id(&self) -> &str {
+    pub fn get_id(&self) -> &str {
         &self.id
     }
 
     fn get_part_row_count(&self) -> u64 {
-        PART_BYTES / (4 * self.target.dataset.dimension() as u64 + ROW_OVERHEAD_BYTES)
+        PART_BYTES / (4 * self.target.dataset.get_dimension() as u64 + ROW_OVERHEAD_BYTES)
     }
 
     /// Returns the number of parts that hold `row_count` rows.
@@ -80,7 +80,7 @@ impl<'a> Import<'a> {
             let query_string = format!("?first_id={}", ids.start);
             Ok((
                 query_string,
-                npy::encode_rows(&dataset.read_rows(ids.map(&get_source_row))?, dataset.dimension()),
+                npy::encode_rows(&dataset.read_rows(ids.map(&get_source_row))?, dataset.get_dimension()),
             ))
         };
         self.upload_encoded_parts(parts, row_count, encode_part).await
@@ -164,7 +164,7 @@ pub async fn import_rows(
 
 /// Upserts the initial rows with their attributes, as fast as the cluster accepts them.
 pub async fn write_initial_rows(target: &Target) -> Result<()> {
-    let row_count = target.dataset.initial_row_count();
+    let row_count = target.dataset.get_initial_row_count();
     let write_batch = async |first_id: u64| {
         let ids = first_id..row_count.min(first_id + WRITE_ROW_COUNT);
         let changes: Vec<_> = ids.map(|id| Change { id, source_row: Some(id) }).collect();

@@ -76,7 +76,7 @@ struct Identity {
 }
 
 impl Identity {
-    fn topic(&self) -> u16 {
+    fn get_topic(&self) -> u16 {
         (self.domain_index * TOPICS_PER_DOMAIN + self.subtopic_index) as u16
     }
 }
@@ -99,7 +99,7 @@ impl Generator {
     }
 
     /// Number of coordinates per vector.
-    pub fn dimension(&self) -> usize {
+    pub fn get_dimension(&self) -> usize {
         self.options.dimension
     }
 
@@ -125,24 +125,27 @@ impl Generator {
 
     /// Returns the topic of a row without generating its vector.
     pub fn get_row_topic(&self, index: u64) -> u16 {
-        self.draw_row_identity(index).topic()
+        self.draw_row_identity(index).get_topic()
     }
 
     /// Returns the topic of `generate_query(index, row_index)` without generating its vector.
     pub fn get_query_topic(&self, index: u64, row_index: u64) -> u16 {
-        self.draw_query_identity(index, row_index).topic()
+        self.draw_query_identity(index, row_index).get_topic()
     }
 
     fn generate_range(&self, indices: Range<u64>, draw: impl Fn(u64) -> Identity + Sync) -> Vec<f32> {
-        let mut vectors = vec![0.0; indices.end.saturating_sub(indices.start) as usize * self.dimension()];
-        vectors.par_chunks_mut(self.dimension()).enumerate().with_min_len(64).for_each(|(offset, vector)| {
-            self.sum_terms(&draw(indices.start + offset as u64), vector);
-        });
+        let mut vectors =
+            vec![0.0; indices.end.saturating_sub(indices.start) as usize * self.get_dimension()];
+        vectors.par_chunks_mut(self.get_dimension()).enumerate().with_min_len(64).for_each(
+            |(offset, vector)| {
+                self.sum_terms(&draw(indices.start + offset as u64), vector);
+            },
+        );
         vectors
     }
 
     fn generate_vector(&self, identity: &Identity) -> Vec<f32> {
-        let mut vector = vec![0.0; self.dimension()];
+        let mut vector = vec![0.0; self.get_dimension()];
         self.sum_terms(identity, &mut vector);
         vector
     }

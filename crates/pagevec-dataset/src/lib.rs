@@ -8,7 +8,7 @@
 //! let generator = Generator::new(0);
 //! let rows = generator.generate_rows(0..1000);
 //! let queries = generator.generate_queries(0..5);
-//! let search = ExactSearch::new(&queries, generator.dimension(), Metric::Cosine, 10);
+//! let search = ExactSearch::new(&queries, generator.get_dimension(), Metric::Cosine, 10);
 //! search.add_rows(0, &rows);
 //! assert_eq!(search.into_neighbors()[4].len(), 10);
 //! ```

@@ -44,12 +44,12 @@ impl NpyFile {
     }
 
     /// Number of rows.
-    pub fn row_count(&self) -> u64 {
+    pub fn get_row_count(&self) -> u64 {
         self.row_count
     }
 
     /// Number of columns.
-    pub fn dimension(&self) -> usize {
+    pub fn get_dimension(&self) -> usize {
         self.dimension
     }
 
@@ -93,7 +93,7 @@ mod tests {
         let bytes = encode_rows(&[1.0, 2.0, 3.0, 4.0, 5.0, 6.0], 2);
         std::fs::write(&path, &bytes).unwrap();
         let file = NpyFile::open(&path).unwrap();
-        assert_eq!((file.row_count(), file.dimension()), (3, 2));
+        assert_eq!((file.get_row_count(), file.get_dimension()), (3, 2));
         assert_eq!(file.read_rows(1..3).unwrap(), [3.0, 4.0, 5.0, 6.0]);
         assert!(file.read_rows(2..4).is_err());
 

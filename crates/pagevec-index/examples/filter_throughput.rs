@@ -18,7 +18,8 @@ fn time_filter(name: &str, filter: &Filter, ids: &IdColumn, columns: &[Attribute
     let mut seconds: Vec<f64> = (0..REPEAT_COUNT)
         .map(|_| {
             let start = Instant::now();
-            let resolved = filter.resolve(ids, |name| columns.iter().find(|column| column.name() == name));
+            let resolved =
+                filter.resolve(ids, |name| columns.iter().find(|column| column.get_name() == name));
             resolved.evaluate(0..ROW_COUNT, black_box(&mut mask));
             start.elapsed().as_secs_f64()
         })
@@ -48,7 +49,11 @@ fn main() {
     let columns = AttributeColumn::build_all(&rows);
     println!("building the columns: {:.0} ns/row", start.elapsed().as_nanos() as f64 / ROW_COUNT as f64);
     for column in &columns {
-        println!("{:<36} {:6.2} B/row", column.name(), column.memory_bytes() as f64 / ROW_COUNT as f64);
+        println!(
+            "{:<36} {:6.2} B/row",
+            column.get_name(),
+            column.get_memory_bytes() as f64 / ROW_COUNT as f64
+        );
     }
 
     let ids = IdColumn::build(&(0..ROW_COUNT as u64).map(RowId::Integer).collect::<Vec<_>>());

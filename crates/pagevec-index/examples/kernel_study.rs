@@ -116,7 +116,7 @@ fn main() -> Result<(), FormatError> {
         }
     });
     for cpu in Cpu::list_supported() {
-        let (mut scanner, set) = (Scanner::new(query, &[], cpu), cpu.instruction_set());
+        let (mut scanner, set) = (Scanner::new(query, &[], cpu), cpu.get_instruction_set());
         for (source, block_count) in [("cache", 32), ("memory", BLOCK_COUNT)] {
             report(&format!("{set:?} scan from {source}, per row"), row_count, row_bytes, || {
                 scanner.scan_blocks(
@@ -130,7 +130,7 @@ fn main() -> Result<(), FormatError> {
         }
         report(&format!("{set:?} centroids from memory, per centroid"), 256, DIMENSION / 2, || {
             let groups = draw_blocks(BLOCK_COUNT - 32).map(|first| first as usize..first as usize + 32);
-            codes.centroids().measure_cells(
+            codes.get_centroids().measure_cells(
                 scanner.query(),
                 groups[..8].iter().cloned().flatten(),
                 |_, cell| _ = black_box(cell),

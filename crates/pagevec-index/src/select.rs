@@ -78,7 +78,7 @@ pub fn execute_select(query: &SelectQuery, segments: &[SegmentData]) -> Result<S
         if matches!(query.mode, SelectMode::Count | SelectMode::FirstById { limit: 0, .. }) {
             continue;
         }
-        let ids = data.segment.ids();
+        let ids = data.segment.get_ids();
         for (word_index, &word) in mask.iter().enumerate().filter(|(_, word)| **word != 0) {
             let rows = word_index * 64..ids.len().min(word_index * 64 + 64);
             let within_cutoff = match (query.mode, cutoff) {
@@ -102,10 +102,10 @@ pub fn execute_select(query: &SelectQuery, segments: &[SegmentData]) -> Result<S
     }
     let matches = candidates.into_iter().map(|(_, segment_index, row)| {
         let segment = &segments[segment_index].segment;
-        let position = segment.first_position() + row as u32;
+        let position = segment.get_first_position() + row as u32;
         SelectMatch {
-            id: segment.ids().get(row),
-            run_id: segment.run_id(),
+            id: segment.get_ids().get(row),
+            run_id: segment.get_run_id(),
             position,
             record: segment.get_record(row),
         }
@@ -123,7 +123,7 @@ fn compute_live_matches(
     filter: Option<&Filter>,
     mask: &mut Vec<u64>,
 ) -> Result<(), FormatError> {
-    let (first_position, row_count) = (data.segment.first_position(), data.segment.row_count());
+    let (first_position, row_count) = (data.segment.get_first_position(), data.segment.get_row_count());
     let all_rows = Filter::And(Vec::new());
     let filter = data.resolve_filter(filter.unwrap_or(&all_rows))?;
     filter.evaluate(0..if filter.matches_nothing() { 0 } else { row_count as usize }, mask);

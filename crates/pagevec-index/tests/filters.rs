@@ -65,7 +65,7 @@ impl Sampler {
         let present = match attribute {
             None => Some(id.clone().into()),
             Some(name) => {
-                attributes.get(&name.to_string()).and_then(|value| value.elements().last().cloned())
+                attributes.get(&name.to_string()).and_then(|value| value.get_elements().last().cloned())
             }
         };
         let absent = self.draw_scalar(attribute.unwrap_or(self.id_kind));
@@ -114,7 +114,7 @@ fn encode_columns(rows: &[(RowId, Attributes)]) -> Vec<u8> {
 
 fn evaluate_filter(filter: &Filter, (ids, columns): &Columns, first_row: usize) -> Vec<bool> {
     let get_column =
-        |name: &str| columns.iter().find(|column| column.name() == name && column.len() == ids.len());
+        |name: &str| columns.iter().find(|column| column.get_name() == name && column.len() == ids.len());
     let mut mask = Vec::new();
     filter.resolve(ids, get_column).evaluate(first_row..ids.len(), &mut mask);
     (0..mask.len() * 64).map(|index| mask[index / 64] >> (index % 64) & 1 == 1).collect()
@@ -173,12 +173,16 @@ fn typical_columns_take_few_bytes_per_row() {
         })
         .collect();
     for (column, limit) in AttributeColumn::build_all(&rows).iter().zip([4.8, 2.1, 1.1, 8.1, 4.1]) {
-        let actual = column.memory_bytes() as f64 / ROW_COUNT as f64;
-        assert!(actual <= limit, "{} takes {actual} bytes per row, expected at most {limit}", column.name());
+        let actual = column.get_memory_bytes() as f64 / ROW_COUNT as f64;
+        assert!(
+            actual <= limit,
+            "{} takes {actual} bytes per row, expected at most {limit}",
+            column.get_name()
+        );
     }
     let ids: Vec<RowId> =
         (0..ROW_COUNT as u64).map(|index| RowId::Integer((1 << 50) + index * 40_000)).collect();
-    assert!(IdColumn::build(&ids).memory_bytes() <= ROW_COUNT * 4 + size_of::<IdColumn>());
+    assert!(IdColumn::build(&ids).get_memory_bytes() <= ROW_COUNT * 4 + size_of::<IdColumn>());
 }
 
 #[test]
@@ -194,7 +198,7 @@ fn dictionaries_and_id_bounds_decide_whole_segments() {
         Filter::compare("id", Operator::Gt, Value::Uint(20)),
         Filter::id_in((0..10).chain(21..1000).map(RowId::Integer).collect()),
     ] {
-        let get_column = |name: &str| columns.iter().find(|column| column.name() == name);
+        let get_column = |name: &str| columns.iter().find(|column| column.get_name() == name);
         assert!(filter.resolve(&ids, get_column).matches_nothing(), "{filter:?}");
         assert!((!filter.clone()).resolve(&ids, get_column).matches_everything());
     }

@@ -38,10 +38,10 @@ fn check_select(create_id: impl Fn(u64) -> RowId) {
         !Filter::id_in((500..2500).map(&create_id).collect()),
     ] {
         let mut segments = Vec::new();
-        for (run, run_index) in index.view().runs().iter().zip(0..) {
+        for (run, run_index) in index.get_view().get_runs().iter().zip(0..) {
             let load_segment =
                 |segment_index| index.load_segment(run_index, segment_index, Some(&filter)).unwrap();
-            segments.extend((0..run.segments().len() as u32).map(load_segment));
+            segments.extend((0..run.get_segments().len() as u32).map(load_segment));
         }
         assert!(segments.len() > 2);
         let expected: Vec<_> =

@@ -32,7 +32,7 @@ fn start_node(index: usize, store: &Store) -> (Runtime, Arc<Cluster>) {
     let cluster = runtime.block_on(async {
         let transport = Arc::new(TcpTransport::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap());
         let config = ClusterConfig::new(Role::Query, 1 << 30, format!("node{index}"));
-        Cluster::start(config, store.clone(), store.environment().clone(), transport).await.unwrap()
+        Cluster::start(config, store.clone(), store.get_environment().clone(), transport).await.unwrap()
     });
     cluster.register(|Probe(payload)| async move { Ok(Bytes::copy_from_slice(&payload[..1024])) });
     (runtime, cluster)
@@ -65,7 +65,7 @@ fn main() {
     let store = Store::new(Arc::new(InMemory::new()), Environment::system(2));
     let nodes: Vec<_> = (0..=OWNER_COUNT).map(|index| start_node(index, &store)).collect();
     let (runtime, caller) = &nodes[0];
-    let owners: Vec<_> = nodes[1..].iter().map(|(_, cluster)| cluster.local()).collect();
+    let owners: Vec<_> = nodes[1..].iter().map(|(_, cluster)| cluster.get_local_member()).collect();
     let measure = |owners: &[Member]| {
         let start_cpu_time = read_cpu_time();
         let latencies =

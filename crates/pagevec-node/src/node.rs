@@ -105,12 +105,12 @@ impl Node {
 
     /// Returns the live nodes.
     pub fn list_members(&self) -> Arc<Vec<Member>> {
-        self.cluster.members()
+        self.cluster.get_members()
     }
 
     /// Returns the bytes of codes, graph layers, ids, columns and log that this node holds.
     pub fn get_index_memory_bytes(&self) -> u64 {
-        let usage = self.segments.get_cache().usage();
+        let usage = self.segments.get_cache().get_usage();
         usage.page_bytes + usage.reserved_bytes
     }
 
@@ -131,7 +131,7 @@ impl Node {
             approximate_row_count: snapshot.get_approximate_row_count(),
             approximate_logical_bytes: runs.iter().map(|run| run.get_live_bytes()).sum::<u64>()
                 + unindexed_bytes,
-            unindexed_row_count: snapshot.log.live_row_count(),
+            unindexed_row_count: snapshot.log.get_live_row_count(),
             unindexed_bytes,
             run_count: runs.len(),
             is_settled: head.maintenance_due_ms != Some(0),
@@ -208,7 +208,7 @@ impl Node {
     }
 
     pub(crate) fn list_members_with_role(&self, role: Role) -> Vec<Member> {
-        self.cluster.members().iter().filter(|member| member.role.includes(role)).cloned().collect()
+        self.cluster.get_members().iter().filter(|member| member.role.includes(role)).cloned().collect()
     }
 
     /// Returns the size of the log's index sections at which writes are refused. Every query node holds them.
@@ -239,7 +239,7 @@ impl Node {
         loop {
             tokio::time::sleep(CLOSE_IDLE_INTERVAL).await;
             let is_over_budget = || {
-                let usage = self.segments.get_cache().usage();
+                let usage = self.segments.get_cache().get_usage();
                 usage.reserved_bytes > usage.capacity_bytes / 2
             };
             self.namespaces.close_idle(is_over_budget, |name| self.segments.deactivate(name));

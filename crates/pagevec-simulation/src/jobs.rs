@@ -76,7 +76,7 @@ impl Simulation {
             };
             let rows = self.retry_on_random_nodes(read_part).await?;
             let check = |index| {
-                check_row(&table, &rows.ids[index], Some(rows.vector(index)), rows.attributes.get(index))
+                check_row(&table, &rows.ids[index], Some(rows.get_vector(index)), rows.attributes.get(index))
             };
             ids.extend((0..rows.len()).map(check));
         }

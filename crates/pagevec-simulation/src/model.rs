@@ -205,7 +205,8 @@ impl Model {
         let index = LogIndex::decode(&get_log_index_extent(entry), section).expect("a stored log is valid");
         let mut affected_ids = Vec::new();
         // A log object lists the deletes of its last request first.
-        for marker_id in index.deletes().iter().rev().map(get_integer_id).filter(|id| *id >= FIRST_MARKER_ID)
+        for marker_id in
+            index.get_deletes().iter().rev().map(get_integer_id).filter(|id| *id >= FIRST_MARKER_ID)
         {
             let (write, status) = &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize];
             assert_eq!(

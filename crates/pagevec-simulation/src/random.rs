@@ -15,11 +15,11 @@ impl Random {
     }
 
     pub fn draw_seed(&self) -> u64 {
-        self.0.random_u64()
+        self.0.draw_u64()
     }
 
     pub fn draw_integer(&self, range: RangeInclusive<u64>) -> u64 {
-        range.start() + self.0.random_u64() % (range.end() - range.start() + 1)
+        range.start() + self.0.draw_u64() % (range.end() - range.start() + 1)
     }
 
     pub fn draw_index(&self, length: usize) -> usize {
@@ -27,13 +27,13 @@ impl Random {
     }
 
     pub fn draw_bool(&self, probability: f64) -> bool {
-        self.0.random_fraction() < probability
+        self.0.draw_fraction() < probability
     }
 
     /// Returns a duration whose logarithm is uniform, so that short and long ones are both common.
     pub fn draw_duration(&self, milliseconds: RangeInclusive<u64>) -> Duration {
         let (low, high) = (*milliseconds.start() as f64, *milliseconds.end() as f64);
-        Duration::from_millis((low * (high / low).powf(self.0.random_fraction())) as u64)
+        Duration::from_millis((low * (high / low).powf(self.0.draw_fraction())) as u64)
     }
 
     pub fn choose<T: Clone>(&self, options: &[T]) -> T {

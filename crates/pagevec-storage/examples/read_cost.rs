@@ -42,8 +42,8 @@ async fn send_queries(store: &Store, query_rate: u32, seconds: u32, length: u64)
         let store = store.clone();
         queries.spawn(async move {
             let reads = (0..READS_PER_QUERY).map(|_| async {
-                let key = format!("{}/part", store.environment().random_u64() % OBJECT_COUNT);
-                let start = store.environment().random_u64() % (OBJECT_BYTES - length);
+                let key = format!("{}/part", store.get_environment().draw_u64() % OBJECT_COUNT);
+                let start = store.get_environment().draw_u64() % (OBJECT_BYTES - length);
                 store.get_range(&key, start..start + length, Priority::Query).await
             });
             futures::future::try_join_all(reads).await.map(drop)

@@ -83,7 +83,7 @@ impl Environment {
     }
 
     /// Returns 64 random bits, from a cryptographic generator unless simulated.
-    pub fn random_u64(&self) -> u64 {
+    pub fn draw_u64(&self) -> u64 {
         match &*self.0 {
             Kind::System { .. } => rand::rng().next_u64(),
             Kind::Simulated { generator, .. } => generator.lock().next_u64(),
@@ -91,22 +91,22 @@ impl Environment {
     }
 
     /// Returns 128 random bits, for unique ids.
-    pub fn random_u128(&self) -> u128 {
-        u128::from(self.random_u64()) << 64 | u128::from(self.random_u64())
+    pub fn draw_u128(&self) -> u128 {
+        u128::from(self.draw_u64()) << 64 | u128::from(self.draw_u64())
     }
 
     /// Returns a uniform value in `[0, 1)`.
-    pub fn random_fraction(&self) -> f64 {
-        (self.random_u64() >> 11) as f64 / (1u64 << 53) as f64
+    pub fn draw_fraction(&self) -> f64 {
+        (self.draw_u64() >> 11) as f64 / (1u64 << 53) as f64
     }
 
     /// Returns a uniform duration between 0.5 and 1.5 times `mean`.
     pub fn add_jitter(&self, mean: Duration) -> Duration {
-        mean.mul_f64(0.5 + self.random_fraction())
+        mean.mul_f64(0.5 + self.draw_fraction())
     }
 
     /// Returns the wall clock. It can jump in either direction, so safety must not depend on it.
-    pub fn now_unix_ms(&self) -> u64 {
+    pub fn get_unix_time_ms(&self) -> u64 {
         match &*self.0 {
             Kind::System { .. } => {
                 SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
@@ -209,10 +209,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn simulated_environment_follows_the_seed_and_the_paused_clock() {
         let environment = Environment::simulated(5);
-        assert_eq!(environment.random_u128(), Environment::simulated(5).random_u128());
+        assert_eq!(environment.draw_u128(), Environment::simulated(5).draw_u128());
         tokio::time::sleep(Duration::from_secs(10)).await;
         environment.set_clock_offset_ms(-3_000);
-        assert_eq!(environment.now_unix_ms(), SIMULATED_START_UNIX_MS + 7_000);
+        assert_eq!(environment.get_unix_time_ms(), SIMULATED_START_UNIX_MS + 7_000);
     }
 
     #[tokio::test(start_paused = true)]

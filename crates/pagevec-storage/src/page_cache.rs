@@ -177,7 +177,7 @@ impl<K: Clone + Eq + Hash + Send + 'static> PageCache<K> {
     }
 
     /// Returns the current memory accounting.
-    pub fn usage(&self) -> PageCacheUsage {
+    pub fn get_usage(&self) -> PageCacheUsage {
         let state = self.0.lock();
         PageCacheUsage { page_count: state.pages.len(), ..state.usage }
     }

@@ -19,13 +19,13 @@ impl Store {
     pub async fn verify_conditional_writes(&self) -> Result<(), StoreError> {
         let mut keys = Vec::new();
         let result = loop {
-            let key = format!("{DIRECTORY}/{:032x}", self.environment().random_u128());
+            let key = format!("{DIRECTORY}/{:032x}", self.get_environment().draw_u128());
             let result = self.race_creates_and_updates(&key).await;
             keys.push(key);
             if keys.len() == MAX_RACE_COUNT || !result.as_ref().is_err_and(StoreError::is_transient) {
                 break result;
             }
-            tokio::time::sleep(self.environment().add_jitter(RACE_RETRY_DELAY)).await;
+            tokio::time::sleep(self.get_environment().add_jitter(RACE_RETRY_DELAY)).await;
         };
         if result.as_ref().is_err_and(StoreError::is_transient) {
             return result;

@@ -78,7 +78,7 @@ impl Store {
     }
 
     /// Returns the environment that the store was created with.
-    pub fn environment(&self) -> &Environment {
+    pub fn get_environment(&self) -> &Environment {
         &self.0.environment
     }
 

@@ -14,12 +14,12 @@ use pagevec_store::{ShardOptions, StoreOptions, TestStore};
 
 async fn connect(endpoint: String, bucket: &str, credentials: Credentials) -> Result<Store, StoreError> {
     let environment = Environment::system(1);
-    let url = format!("s3://{bucket}/contract/{:016x}", environment.random_u64());
+    let url = format!("s3://{bucket}/contract/{:016x}", environment.draw_u64());
     Store::connect(&StoreConfig::new(url, Some(endpoint), credentials), environment).await
 }
 
 async fn connect_to_test_store(server: &TestStore, bucket: &str) -> Result<Store, StoreError> {
-    connect(server.endpoint(), bucket, Credentials::from_keys("test", "test")).await
+    connect(server.get_endpoint(), bucket, Credentials::from_keys("test", "test")).await
 }
 
 async fn list_keys(
@@ -112,7 +112,8 @@ async fn check_listings(store: &Store) {
 
     let before = store.list("listing", None, Some(1), Head).await.unwrap().remove(0);
     assert!(
-        before.size == 3 && before.last_modified_ms.abs_diff(store.environment().now_unix_ms()) < 3_600_000
+        before.size == 3
+            && before.last_modified_ms.abs_diff(store.get_environment().get_unix_time_ms()) < 3_600_000
     );
     store.put(&keys[0], "xyz".into(), Background).await.unwrap();
     assert_ne!(store.list("listing", None, Some(1), Head).await.unwrap()[0].version, before.version);

@@ -28,9 +28,9 @@ async fn evicts_the_lowest_class_and_then_the_least_recently_used() {
     assert!(cache.set_retention(&0, Retention::Transient));
     load_page(&cache, 4, Retention::Transient).await;
     assert_eq!(list_cached_keys(&cache), [1, 3, 4]);
-    assert_eq!(cache.usage().bytes_by_retention, [20, 10, 0]);
+    assert_eq!(cache.get_usage().bytes_by_retention, [20, 10, 0]);
     cache.retain(|key| *key == 3);
-    assert_eq!((cache.usage().page_bytes, cache.usage().page_count), (10, 1));
+    assert_eq!((cache.get_usage().page_bytes, cache.get_usage().page_count), (10, 1));
 }
 
 #[tokio::test]
@@ -49,10 +49,10 @@ async fn reservation_displaces_pages_until_it_is_dropped() {
     load_page(&cache, 0, Retention::Primary).await;
     let reservation = cache.reserve(25);
     load_page(&cache, 1, Retention::Primary).await;
-    assert_eq!(cache.usage().page_count, 0);
+    assert_eq!(cache.get_usage().page_count, 0);
     drop(reservation);
     load_page(&cache, 1, Retention::Primary).await;
-    assert_eq!((list_cached_keys(&cache), cache.usage().reserved_bytes), (vec![1], 0));
+    assert_eq!((list_cached_keys(&cache), cache.get_usage().reserved_bytes), (vec![1], 0));
 }
 
 #[tokio::test(start_paused = true)]
@@ -69,7 +69,7 @@ async fn concurrent_callers_share_one_load_and_its_error() {
         assert!(results.await.into_iter().all(|result| result.map(|page| *page) == expected));
         assert_eq!(load_count.swap(0, Ordering::Relaxed), 1);
     }
-    assert_eq!(cache.usage().bytes_by_retention, [0, 0, 10]);
+    assert_eq!(cache.get_usage().bytes_by_retention, [0, 0, 10]);
 }
 
 #[tokio::test(start_paused = true)]

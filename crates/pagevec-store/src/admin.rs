@@ -35,7 +35,7 @@ pub(crate) trait ShardCall: Serialize + for<'a> Deserialize<'a> {
     where
         Self: Clone,
     {
-        join_all((0..service.shards.shard_count()).map(|index| self.clone().send(service, index))).await
+        join_all((0..service.shards.get_shard_count()).map(|index| self.clone().send(service, index))).await
     }
 }
 
@@ -96,7 +96,7 @@ pub(crate) async fn handle_request(service: &Arc<Service>, mut request: Request)
     match (request.method(), request.uri().path()) {
         (&Method::GET, "/_admin/stats") => create_json_response(&collect_stats(service).await),
         (&Method::GET, "/_admin/config") => {
-            let shard_index = service.shards.local_index().unwrap_or(0);
+            let shard_index = service.shards.get_local_index().unwrap_or(0);
             create_json_response(&PatchSettings::default().send(service, shard_index).await?)
         }
         (&Method::POST, "/_admin/config") => {

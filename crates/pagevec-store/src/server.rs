@@ -77,12 +77,12 @@ impl TestStore {
     }
 
     /// The bound address.
-    pub fn address(&self) -> SocketAddr {
+    pub fn get_address(&self) -> SocketAddr {
         self.address
     }
 
     /// The URL to give to an S3 client, such as `http://127.0.0.1:9000`.
-    pub fn endpoint(&self) -> String {
+    pub fn get_endpoint(&self) -> String {
         format!("http://{}", self.address)
     }
 
@@ -114,7 +114,7 @@ pub fn run(options: StoreOptions) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let (mut interrupt, mut terminate) =
                 (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-            println!("listening on {}", store.address());
+            println!("listening on {}", store.get_address());
             tokio::select! {
                 _ = interrupt.recv() => Ok(()),
                 _ = terminate.recv() => Ok(()),

@@ -66,7 +66,7 @@ impl Service {
     /// Reports this shard's demand to the first shard forever, and applies the returned plans. While the
     /// first shard is unreachable, the last plan stays in force.
     pub(crate) async fn exchange_demand(self: Arc<Self>) {
-        let Some(shard_index) = self.shards.local_index() else { return };
+        let Some(shard_index) = self.shards.get_local_index() else { return };
         loop {
             tokio::time::sleep(REPORT_INTERVAL).await;
             let prefix_demand = self.limiter.lock().take_demand(Instant::now());

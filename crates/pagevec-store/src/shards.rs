@@ -41,17 +41,17 @@ impl Shards {
         Ok(Self { options, client: Client::builder(TokioExecutor::new()).build(connector) })
     }
 
-    pub(crate) fn shard_count(&self) -> usize {
+    pub(crate) fn get_shard_count(&self) -> usize {
         self.options.shards.len().max(1)
     }
 
     /// `None` on a gateway.
-    pub(crate) fn local_index(&self) -> Option<usize> {
+    pub(crate) fn get_local_index(&self) -> Option<usize> {
         self.options.shard_index
     }
 
     pub(crate) fn is_local(&self, shard_index: usize) -> bool {
-        self.local_index() == Some(shard_index)
+        self.get_local_index() == Some(shard_index)
     }
 
     pub(crate) fn proxies_reads(&self) -> bool {
@@ -69,7 +69,7 @@ impl Shards {
     /// Hashes whole keys rather than prefixes, so that there can be more shards than prefixes.
     pub(crate) fn find_owner(&self, key: &str) -> usize {
         let hash = xxh3_64(self.find_colocated_prefix(key).unwrap_or(key).as_bytes());
-        (hash % self.shard_count() as u64) as usize
+        (hash % self.get_shard_count() as u64) as usize
     }
 
     pub(crate) fn get_address(&self, shard_index: usize) -> &str {

@@ -33,7 +33,7 @@ impl Cpu {
 
     /// The instruction set that this value proves to be supported.
     #[inline]
-    pub fn instruction_set(self) -> InstructionSet {
+    pub fn get_instruction_set(self) -> InstructionSet {
         self.0
     }
 

@@ -57,7 +57,7 @@ impl ExactScorer {
             #[inline(always)]
             || match self.metric {
                 Metric::Cosine => {
-                    let (dot, squared_norm) = match self.cpu.instruction_set() {
+                    let (dot, squared_norm) = match self.cpu.get_instruction_set() {
                         InstructionSet::Portable => {
                             sum_products(&self.query, vector, |left, right, sum| left * right + sum)
                         }

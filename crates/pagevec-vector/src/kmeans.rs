@@ -43,19 +43,19 @@ impl KMeans {
     ///
     /// `weights` has one entry per row and only affects balancing. Identical rows always share a cluster.
     pub fn train(matrix: &QuantizedMatrix, weights: &[u32], options: &KMeansOptions) -> (Self, Vec<u32>) {
-        let (row_count, cluster_count) = (matrix.row_count(), options.cluster_count);
+        let (row_count, cluster_count) = (matrix.get_row_count(), options.cluster_count);
         let mut random = Xoshiro256PlusPlus::seed_from_u64(options.seed);
         let seeds = rand::seq::index::sample(&mut random, row_count, cluster_count.min(row_count)).into_vec();
         let mut members: Vec<Vec<u32>> =
             seeds.iter().cycle().take(cluster_count).map(|&row| vec![row as u32]).collect();
         let mut model = Self {
-            centroids: vec![0.0; cluster_count * matrix.dimension()],
+            centroids: vec![0.0; cluster_count * matrix.get_dimension()],
             biases: vec![0.0; cluster_count],
         };
         let total_weight: u64 = weights.iter().map(|&weight| u64::from(weight)).sum();
         let mut labels = Vec::new();
         for iteration in 0..=options.iteration_count {
-            let centroids = model.centroids.par_chunks_mut(matrix.dimension()).zip(&members);
+            let centroids = model.centroids.par_chunks_mut(matrix.get_dimension()).zip(&members);
             centroids
                 .with_min_len((8 * TASK_ROW_COUNT * cluster_count).div_ceil(row_count))
                 .for_each(|(centroid, members)| matrix.compute_mean(members, centroid));
@@ -65,7 +65,7 @@ impl KMeans {
                     let capacity = (total_weight as f64 * f64::from(max_load) / cluster_count as f64).ceil();
                     model.assign_balanced(matrix, weights, capacity as u64)
                 }
-                _ => model.prepare(matrix.dimension()).assign(matrix),
+                _ => model.prepare(matrix.get_dimension()).assign(matrix),
             };
             if std::mem::replace(&mut labels, new_labels) == labels || iteration == options.iteration_count {
                 break;
@@ -81,18 +81,18 @@ impl KMeans {
     }
 
     /// Returns the number of clusters.
-    pub fn cluster_count(&self) -> usize {
+    pub fn get_cluster_count(&self) -> usize {
         self.biases.len()
     }
 
     /// Packs the centroids, whose length is `dimension`, for assignment.
     pub fn prepare(&self, dimension: usize) -> ClusterAssigner {
-        let matrix = QuantizedMatrix::from_fn(self.cluster_count(), dimension, |cluster, values| {
+        let matrix = QuantizedMatrix::from_fn(self.get_cluster_count(), dimension, |cluster, values| {
             values.copy_from_slice(&self.centroids[cluster * dimension..][..dimension]);
         });
-        let centroids = PackedMatrix::new(&matrix, &(0..self.cluster_count() as u32).collect::<Vec<_>>());
+        let centroids = PackedMatrix::new(&matrix, &(0..self.get_cluster_count() as u32).collect::<Vec<_>>());
         let mut biases = self.biases.clone();
-        biases.resize(centroids.lane_count(), 0.0);
+        biases.resize(centroids.get_lane_count(), 0.0);
         ClusterAssigner { centroids, biases }
     }
 
@@ -112,35 +112,35 @@ impl KMeans {
     /// Raises the bias of each cluster above `capacity` until its excess rows prefer their next choice.
     fn assign_balanced(&mut self, matrix: &QuantizedMatrix, weights: &[u32], capacity: u64) -> Vec<u32> {
         self.biases.iter_mut().for_each(|bias| *bias *= BIAS_DECAY);
-        let choices = self.prepare(matrix.dimension()).rank_clusters::<CHOICE_COUNT>(matrix);
-        let choice_count = CHOICE_COUNT.min(self.cluster_count());
-        let mut increments = vec![0.0; self.cluster_count()];
+        let choices = self.prepare(matrix.get_dimension()).rank_clusters::<CHOICE_COUNT>(matrix);
+        let choice_count = CHOICE_COUNT.min(self.get_cluster_count());
+        let mut increments = vec![0.0; self.get_cluster_count()];
         let mut labels = vec![0; choices.len()];
         // Per cluster: its rows, ordered by how much farther their second choice is.
-        let mut margins = vec![Vec::new(); self.cluster_count()];
+        let mut margins = vec![Vec::new(); self.get_cluster_count()];
         for round in 0..=BALANCE_ROUND_COUNT {
             margins.iter_mut().for_each(Vec::clear);
             for (row, choices) in choices.iter().enumerate() {
                 let (mut best, mut second) = (Neighbor::NONE, Neighbor::NONE);
                 for choice in &choices[..choice_count] {
                     let biased = Neighbor::new(
-                        choice.distance() + increments[choice.index() as usize],
-                        choice.index(),
+                        choice.get_distance() + increments[choice.get_index() as usize],
+                        choice.get_index(),
                     );
                     (best, second) = (best.min(biased), second.min(best.max(biased)));
                 }
-                labels[row] = best.index();
-                margins[best.index() as usize]
-                    .push(Neighbor::new(second.distance() - best.distance(), row as u32));
+                labels[row] = best.get_index();
+                margins[best.get_index() as usize]
+                    .push(Neighbor::new(second.get_distance() - best.get_distance(), row as u32));
             }
             let mut is_balanced = true;
             for (margins, increment) in margins.iter_mut().zip(&mut increments) {
                 let load: u64 =
-                    margins.iter().map(|margin| u64::from(weights[margin.index() as usize])).sum();
+                    margins.iter().map(|margin| u64::from(weights[margin.get_index() as usize])).sum();
                 if load > capacity && round < BALANCE_ROUND_COUNT {
                     let excess_count = (margins.len() as u64 * (load - capacity)).div_ceil(load) as usize;
                     let last_index = margins.len() - 1;
-                    *increment += margins.select_nth_unstable(excess_count.min(last_index)).1.distance();
+                    *increment += margins.select_nth_unstable(excess_count.min(last_index)).1.get_distance();
                     is_balanced = false;
                 }
             }
@@ -163,12 +163,12 @@ pub struct ClusterAssigner {
 impl ClusterAssigner {
     /// Returns the cluster of each row of `matrix`.
     pub fn assign(&self, matrix: &QuantizedMatrix) -> Vec<u32> {
-        self.rank_clusters::<1>(matrix).iter().map(|[nearest]| nearest.index()).collect()
+        self.rank_clusters::<1>(matrix).iter().map(|[nearest]| nearest.get_index()).collect()
     }
 
     /// Returns the `COUNT` best clusters of each row, best first, with their biased distances.
     fn rank_clusters<const COUNT: usize>(&self, matrix: &QuantizedMatrix) -> Vec<[Neighbor; COUNT]> {
-        let rows: Vec<u32> = (0..matrix.row_count() as u32).collect();
+        let rows: Vec<u32> = (0..matrix.get_row_count() as u32).collect();
         let mut rankings = vec![[Neighbor::NONE; COUNT]; rows.len()];
         rankings.par_chunks_mut(TASK_ROW_COUNT).zip(rows.par_chunks(TASK_ROW_COUNT)).for_each(
             |(rankings, rows)| {

@@ -16,7 +16,7 @@ pub struct PodVec<T>(pub Vec<T>);
 
 impl<T> PodVec<T> {
     /// Returns the heap bytes that the elements occupy.
-    pub fn memory_bytes(&self) -> usize {
+    pub fn get_memory_bytes(&self) -> usize {
         size_of_val(self.0.as_slice())
     }
 }

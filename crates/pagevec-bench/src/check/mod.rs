@@ -85,25 +85,25 @@ enum Finding {
 ///
 /// Returns the model in which each write with an unknown outcome commits when it was first observed.
 pub fn check_histories<'a>(histories: &'a [History], dataset: &Dataset) -> Result<(CheckReport, Model<'a>)> {
-    let model = Model::new(histories, dataset.initial_row_count(), |_| None);
+    let model = Model::new(histories, dataset.get_initial_row_count(), |_| None);
     let mut report =
         CheckReport { unknown_write_count: model.unknown_writes.len(), ..CheckReport::default() };
     let mut findings = Vec::new();
     for history in histories {
-        ensure!(history.dataset == *dataset.options(), "the histories have different dataset options");
+        ensure!(history.dataset == *dataset.get_options(), "the histories have different dataset options");
         check_version_order(history, &mut report.violations);
         check_lookups(history, &model, &mut findings, &mut report);
         let checker = AnswerChecker::new(history, dataset, &model)?;
         let results: Result<Vec<_>> =
             history.queries.par_iter().map(|query| checker.check_query(query)).collect();
         findings.extend(results?.into_iter().flatten());
-        report.answer_count += history.queries.iter().filter_map(Operation::version).count();
-        report.acknowledged_write_count += history.writes.iter().filter_map(Operation::version).count();
+        report.answer_count += history.queries.iter().filter_map(Operation::get_version).count();
+        report.acknowledged_write_count += history.writes.iter().filter_map(Operation::get_version).count();
     }
     check_equal_answers(histories, &mut report);
     let commit_versions =
         resolve_unknown_writes(model.unknown_writes.len(), findings, &mut report.violations);
-    let model = Model::new(histories, dataset.initial_row_count(), |index| commit_versions[index]);
+    let model = Model::new(histories, dataset.get_initial_row_count(), |index| commit_versions[index]);
     check_counts(histories, &model, &mut report.violations);
     Ok((report, model))
 }
@@ -114,7 +114,9 @@ fn check_version_order(history: &History, violations: &mut Violations) {
         operations: &[Operation<Request, Response>],
         is_write: bool,
     ) -> impl Iterator<Item = (f64, f64, u64, bool)> {
-        operations.iter().filter_map(move |it| Some((it.send_time, it.finish_time, it.version()?, is_write)))
+        operations
+            .iter()
+            .filter_map(move |it| Some((it.send_time, it.finish_time, it.get_version()?, is_write)))
     }
     let mut operations: Vec<_> = list_versions(&history.writes, true)
         .chain(list_versions(&history.queries, false))

@@ -96,9 +96,9 @@ pub fn compute_ground_truth(
 ) -> Result<GroundTruth> {
     let queries =
         dataset.read_queries((0..query_count).map(|index| QueryVector::HeldOut { index, row_index: 0 }))?;
-    let search = ExactSearch::new(&queries, dataset.dimension(), METRIC, top_k);
+    let search = ExactSearch::new(&queries, dataset.get_dimension(), METRIC, top_k);
     search_rows(dataset, &search, rows.clone(), |_, _| true)?;
-    Ok(GroundTruth { dataset: dataset.options().clone(), rows, neighbors: search.into_neighbors() })
+    Ok(GroundTruth { dataset: dataset.get_options().clone(), rows, neighbors: search.into_neighbors() })
 }
 
 /// Reads partial results and checks that they cover every initial row once.
@@ -109,7 +109,7 @@ fn read_ground_truth(paths: &[PathBuf], dataset: &Dataset) -> Result<Vec<GroundT
     let mut next_row = 0;
     for part in &parts {
         ensure!(
-            part.dataset == *dataset.options(),
+            part.dataset == *dataset.get_options(),
             "the ground truth is for another dataset: {:?}",
             part.dataset
         );
@@ -121,7 +121,7 @@ fn read_ground_truth(paths: &[PathBuf], dataset: &Dataset) -> Result<Vec<GroundT
         next_row = part.rows.end;
     }
     ensure!(
-        parts.is_empty() || next_row == dataset.initial_row_count(),
+        parts.is_empty() || next_row == dataset.get_initial_row_count(),
         "the ground truth ends at row {next_row}"
     );
     Ok(parts)
@@ -182,7 +182,7 @@ pub fn measure_recall(
     });
     for batch in answers.chunks(QUERY_BATCH_LENGTH) {
         let queries = dataset.read_queries(batch.iter().map(|scored| scored.vector))?;
-        let search = ExactSearch::new(&queries, dataset.dimension(), METRIC, query_options.top_k);
+        let search = ExactSearch::new(&queries, dataset.get_dimension(), METRIC, query_options.top_k);
         let accepts = |query_index: usize, source_row| {
             model.get_live_id(source_row, batch[query_index].version).is_some_and(|id| {
                 filter.as_ref().is_none_or(|filter| filter.matches(id, &dataset.get_attributes(source_row)))
@@ -205,7 +205,7 @@ pub fn measure_recall(
         let source_row_count = model.get_totals(batch[batch.len() - 1].version).1;
         search_rows(dataset, &search, first_unsearched_row..source_row_count, accepts)?;
         for ((scored, query), expected) in
-            batch.iter().zip(queries.chunks(dataset.dimension())).zip(search.into_neighbors())
+            batch.iter().zip(queries.chunks(dataset.get_dimension())).zip(search.into_neighbors())
         {
             let source_rows = scored
                 .answer
@@ -213,7 +213,8 @@ pub fn measure_recall(
                 .iter()
                 .filter_map(|hit| model.get_state(hit.id, scored.version).source_row);
             let rows = dataset.read_rows(source_rows)?;
-            let distances = rows.chunks(dataset.dimension()).map(|row| METRIC.compute_distance(query, row));
+            let distances =
+                rows.chunks(dataset.get_dimension()).map(|row| METRIC.compute_distance(query, row));
             let recall = compute_recall(&expected, distances);
             report.by_class.entry(scored.class).or_default().add(recall);
             if scored.class == QueryClass::HeldOut {

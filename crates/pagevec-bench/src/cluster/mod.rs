@@ -240,7 +240,7 @@ impl Cluster {
     /// Cuts a node off from the other nodes and the store, or reconnects it. Requires proxies.
     pub fn set_isolated(&self, node_index: usize, is_isolated: bool) -> Result<()> {
         anyhow::ensure!(self.options.proxies, "isolating a node requires --proxies");
-        let pid = self.get_process(node_index)?.pid();
+        let pid = self.get_process(node_index)?.get_pid();
         self.network.set_isolation(is_isolated.then(|| Isolation::new(node_index, pid)).transpose()?);
         Ok(())
     }

@@ -113,7 +113,7 @@ impl Process {
     }
 
     /// The process id.
-    pub fn pid(&self) -> u32 {
+    pub fn get_pid(&self) -> u32 {
         self.monitor.0.lock()[self.index].child.id()
     }
 

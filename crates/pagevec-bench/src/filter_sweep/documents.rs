@@ -37,7 +37,7 @@ pub fn format_custodian(custodian: u16) -> String {
 
 /// Returns the `count` nearest topics of each of `vectors`, nearest first.
 pub fn rank_topics(dataset: &Dataset, vectors: &[f32], count: usize) -> Result<Vec<Vec<u16>>> {
-    let search = ExactSearch::new(vectors, dataset.dimension(), METRIC, count);
+    let search = ExactSearch::new(vectors, dataset.get_dimension(), METRIC, count);
     search.add_rows(0, &dataset.read_rows(0..TOPIC_COUNT.into())?);
     Ok(search
         .into_neighbors()
@@ -48,7 +48,7 @@ pub fn rank_topics(dataset: &Dataset, vectors: &[f32], count: usize) -> Result<V
 
 /// Splits the initial rows into chunks for parallel work.
 pub fn list_chunks(dataset: &Dataset) -> Vec<Range<u64>> {
-    let row_count = dataset.initial_row_count();
+    let row_count = dataset.get_initial_row_count();
     (0..row_count)
         .step_by(CHUNK_ROW_COUNT as usize)
         .map(|first| first..row_count.min(first + CHUNK_ROW_COUNT))

@@ -142,7 +142,7 @@ async fn measure_case(
     let mut random = StdRng::seed_from_u64(0);
     let topic_rankings = rank_topics(dataset, &vectors, TOPIC_COUNT.into())?;
     let mut requests = Vec::new();
-    for (vector, topics) in vectors.chunks(dataset.dimension()).zip(&topic_rankings) {
+    for (vector, topics) in vectors.chunks(dataset.get_dimension()).zip(&topic_rankings) {
         let condition =
             choose_condition(&mut Context { topics, row_count: documents.len() as u64, random: &mut random });
         requests.push(Request { vector: vector.to_vec(), condition, answer: None });
@@ -226,7 +226,7 @@ fn measure_recalls(
 ) -> Result<Vec<f64>> {
     let requests: Vec<&Request> = cases.iter().flatten().collect();
     let vectors: Vec<f32> = requests.iter().flat_map(|request| &request.vector).copied().collect();
-    let search = ExactSearch::new(&vectors, dataset.dimension(), METRIC, top_k);
+    let search = ExactSearch::new(&vectors, dataset.get_dimension(), METRIC, top_k);
     let accepts = |index: usize, id: u64| (requests[index].condition.matches)(id, &documents[id as usize]);
     list_chunks(dataset).into_par_iter().try_for_each(|ids| {
         dataset.read_rows(ids.clone()).map(|rows| search.add_filtered_rows(ids.start, &rows, accepts))

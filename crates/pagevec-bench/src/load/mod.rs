@@ -150,8 +150,10 @@ impl Scheduler {
 
     fn spawn_query(&mut self, time: f64, hot_topic: usize) {
         let dataset = &self.recorder.target.dataset;
-        let has_changing_topics = dataset.options().drift_rows.or(dataset.options().late_topic_row).is_some();
-        let row_index = if has_changing_topics { self.recorder.writer.lock().next_source_row() } else { 0 };
+        let has_changing_topics =
+            dataset.get_options().drift_rows.or(dataset.get_options().late_topic_row).is_some();
+        let row_index =
+            if has_changing_topics { self.recorder.writer.lock().get_next_source_row() } else { 0 };
         let vector = QueryVector::HeldOut {
             index: self.selector.select_query(&mut self.random, hot_topic),
             row_index,

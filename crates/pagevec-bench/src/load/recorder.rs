@@ -42,8 +42,8 @@ impl Recorder {
         earlier_histories: &[History],
     ) -> Result<Self> {
         Ok(Self {
-            history: Mutex::new(History::new(target.dataset.options().clone(), options.clone())),
-            writer: Mutex::new(Writer::new(target.dataset.initial_row_count(), earlier_histories)),
+            history: Mutex::new(History::new(target.dataset.get_options().clone(), options.clone())),
+            writer: Mutex::new(Writer::new(target.dataset.get_initial_row_count(), earlier_histories)),
             query_fields: options.encode_fields().context("invalid --filter or --query-fields")?,
             query_permits: Semaphore::new(MAX_QUERIES_IN_FLIGHT),
             target,

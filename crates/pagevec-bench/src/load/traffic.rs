@@ -30,7 +30,7 @@ impl QuerySelector {
         };
         Ok(Self {
             traffic: options.traffic,
-            query_count: dataset.query_count(),
+            query_count: dataset.get_query_count(),
             stride: options.client_count,
             next_index: skipped_query_count * options.client_count + options.client_index,
             zipf: WeightedIndex::new((1..=groups.len()).map(|rank| 1.0 / rank as f64)).ok(),

@@ -41,7 +41,7 @@ impl Writer {
     }
 
     /// The lowest source row that no write has used.
-    pub fn next_source_row(&self) -> u64 {
+    pub fn get_next_source_row(&self) -> u64 {
         self.next_source_row
     }
 

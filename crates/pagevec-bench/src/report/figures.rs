@@ -113,9 +113,9 @@ pub fn compute_figures(histories: &[History], window: &Window, dimension: usize)
     let sum_per_query =
         |values: &mut dyn Iterator<Item = u64>| values.sum::<u64>() as f64 / work.len() as f64;
     let [p50_ms, p99_ms, p999_ms] =
-        compute_percentiles(queries.iter().map(|query| query.latency_ms()), [0.5, 0.99, 0.999]);
+        compute_percentiles(queries.iter().map(|query| query.get_latency_ms()), [0.5, 0.99, 0.999]);
     let [write_p50_ms, write_p99_ms] =
-        compute_percentiles(writes.iter().map(|write| write.latency_ms()), [0.5, 0.99]);
+        compute_percentiles(writes.iter().map(|write| write.get_latency_ms()), [0.5, 0.99]);
     let compute_p99 = |values: &mut dyn Iterator<Item = f64>| compute_percentiles(values, [0.99])[0];
     let acknowledged = writes.iter().filter(|write| write.result.is_ok()).flat_map(|write| &write.request);
     let row_rate = acknowledged.clone().count() as f64 / seconds;
@@ -197,7 +197,7 @@ pub fn compute_figures(histories: &[History], window: &Window, dimension: usize)
         p99_ms,
         p999_ms,
         successful_p99_ms: compute_p99(
-            &mut queries.iter().map(|query| query.latency_ms()).filter(|latency| latency.is_finite()),
+            &mut queries.iter().map(|query| query.get_latency_ms()).filter(|latency| latency.is_finite()),
         ),
     }
 }

@@ -49,7 +49,7 @@ impl RunReport {
         output_directory: &Path,
     ) -> Result<Self> {
         let window = intersect_windows(histories)?;
-        timeline::write_timeline(histories, &window, dataset.dimension(), output_directory, name)?;
+        timeline::write_timeline(histories, &window, dataset.get_dimension(), output_directory, name)?;
         let queries = histories.iter().flat_map(|history| &history.queries);
         let mut vectors = FxHashSet::default();
         let held_out = queries.filter(|query| query.request.class == QueryClass::HeldOut);
@@ -69,7 +69,7 @@ impl RunReport {
         }
         Ok(Self {
             name: name.into(),
-            figures: compute_figures(histories, &window, dataset.dimension()),
+            figures: compute_figures(histories, &window, dataset.get_dimension()),
             recall: measure_recall(histories, dataset, model, options)?,
             repeated_query_count: held_out.filter(|query| !vectors.insert(query.request.vector)).count(),
             failures,

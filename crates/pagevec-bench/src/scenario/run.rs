@@ -115,7 +115,7 @@ impl Run {
         compute_figures(
             std::slice::from_ref(&self.recorder.history.lock()),
             window,
-            self.target.dataset.dimension(),
+            self.target.dataset.get_dimension(),
         )
     }
 
@@ -126,7 +126,7 @@ impl Run {
             std::slice::from_ref(&history),
             window,
             seconds,
-            self.target.dataset.dimension(),
+            self.target.dataset.get_dimension(),
         );
         timeline.iter().map(|figures| figures.p99_ms).collect()
     }

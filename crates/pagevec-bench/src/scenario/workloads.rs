@@ -148,7 +148,8 @@ async fn measure_reads(run: &Run, target: &Arc<Target>) -> Result<f64> {
     let load = Load::start(target.clone(), &options, &earlier_histories, None).await?;
     sleep_window(options.seconds).await;
     let histories = [load.finish().await?];
-    Ok(compute_figures(&histories, &histories[0].window, target.dataset.dimension()).reported_reads_per_query)
+    Ok(compute_figures(&histories, &histories[0].window, target.dataset.get_dimension())
+        .reported_reads_per_query)
 }
 
 /// Sustained ingest for one phase. Afterwards the reads are compared with a bulk build of the same rows.
@@ -191,8 +192,8 @@ pub async fn grow_namespace(run: &mut Run) -> Result<()> {
 pub async fn delete_neighborhoods(run: &mut Run) -> Result<()> {
     let dataset = run.target.dataset.clone();
     // At most a tenth of the rows is deleted.
-    let query_count = (dataset.initial_row_count() / 10 / DELETED_NEIGHBOR_COUNT as u64).max(1);
-    let rows = 0..dataset.initial_row_count();
+    let query_count = (dataset.get_initial_row_count() / 10 / DELETED_NEIGHBOR_COUNT as u64).max(1);
+    let rows = 0..dataset.get_initial_row_count();
     let ground_truth = compute_ground_truth(&dataset, rows, query_count, DELETED_NEIGHBOR_COUNT)?;
     run.add_event(format!("delete {query_count} neighborhoods"));
     let recorder = &run.recorder;
@@ -218,7 +219,7 @@ pub async fn compact_with_small_indexer(run: &mut Run) -> Result<()> {
     run.stop_load().await?;
     let memory_bytes = (run.options.cluster.indexer_memory_mib << 20) as f64;
     let data_bytes =
-        run.target.dataset.initial_row_count() as f64 * run.target.dataset.dimension() as f64 * 4.0;
+        run.target.dataset.get_initial_row_count() as f64 * run.target.dataset.get_dimension() as f64 * 4.0;
     run.require_at_least("vector bytes, relative to the indexer's memory", data_bytes / memory_bytes, 10.0);
     let peak_bytes = run.target.monitor.read_usage(Role::Indexer).peak_process_bytes as f64;
     run.require_at_most("peak RSS of the indexer, relative to its memory", peak_bytes / memory_bytes, 1.0);

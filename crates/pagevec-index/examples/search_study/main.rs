@@ -83,7 +83,7 @@ impl Dataset {
             });
             let query_sets = vec![generator.generate_queries(queries)];
             return Ok(Self {
-                dimension: generator.dimension(),
+                dimension: generator.get_dimension(),
                 rows: generator.generate_rows(rows),
                 query_sets,
                 deleted_ids: RoaringTreemap::new(),
@@ -92,7 +92,7 @@ impl Dataset {
         let base = NpyFile::open(base)?;
         let query_sets = arguments.queries.iter().map(|path| NpyFile::open(path)?.read_rows(queries.clone()));
         Ok(Self {
-            dimension: base.dimension(),
+            dimension: base.get_dimension(),
             rows: base.read_rows(rows)?,
             query_sets: query_sets.collect::<Result<_, _>>()?,
             deleted_ids: RoaringTreemap::new(),
@@ -138,14 +138,14 @@ fn build_index(arguments: &Arguments, dataset: &Dataset) -> Result<MemoryIndex> 
         }
         start = end;
     }
-    let runs = index.view().runs();
+    let runs = index.get_view().get_runs();
     println!(
         "{} runs, {} segments, {} log rows; bytes per row: {:.1} in segments, {:.2} in tops, {:.0} stored",
         runs.len(),
-        runs.iter().map(|run| run.segments().len()).sum::<usize>(),
+        runs.iter().map(|run| run.get_segments().len()).sum::<usize>(),
         row_count - start,
         memory_bytes as f64 / start as f64,
-        runs.iter().map(|run| run.memory_bytes()).sum::<usize>() as f64 / start as f64,
+        runs.iter().map(|run| run.get_memory_bytes()).sum::<usize>() as f64 / start as f64,
         stored_bytes as f64 / start as f64,
     );
     for first in (start..row_count).step_by(arguments.log_object_row_count) {

@@ -128,7 +128,7 @@ fn measure_query(
     let backend = MeteredBackend { index, counters: Default::default() };
     let start_ns = read_cpu_ns();
     let output = block_on(
-        Search::with_parameters(index.view().clone(), request, parameters).run(index.log(), &backend),
+        Search::with_parameters(index.get_view().clone(), request, parameters).run(index.get_log(), &backend),
     )?;
     let total_ns = read_cpu_ns() - start_ns;
     let Counters { owner_ns, transfer_ns, reply_bytes } = backend.counters;

@@ -96,12 +96,12 @@ impl<T: Copy + Default + Send + Sync> Adjacency<T> {
     }
 
     /// Returns the concatenation of all lists.
-    pub fn values(&self) -> &[T] {
+    pub fn get_values(&self) -> &[T] {
         &self.values
     }
 
     /// Returns the concatenation of all lists, mutably.
-    pub(super) fn values_mut(&mut self) -> &mut [T] {
+    pub(super) fn get_values_mut(&mut self) -> &mut [T] {
         &mut self.values
     }
 

@@ -52,10 +52,10 @@ impl<'a> ScanBlocks<'a> {
             iteration_count: 4,
             seed: options.seed,
         };
-        let all_rows = list_indexes(vectors.row_count());
+        let all_rows = list_indexes(vectors.get_row_count());
         let mut blocks = partitioner.partition_rows(&all_rows);
-        let input_rows = blocks.values().to_vec();
-        blocks.values_mut().copy_from_slice(&all_rows);
+        let input_rows = blocks.get_values().to_vec();
+        blocks.get_values_mut().copy_from_slice(&all_rows);
         let matrix = Frame::fit(vectors, &all_rows).quantize_rows(vectors, &input_rows);
         let mut scan_blocks = Self { matrix, input_rows, blocks, partitioner };
         (0..CENTROID_PASS_COUNT).for_each(|_| scan_blocks.reassign_by_centroids());
@@ -78,7 +78,7 @@ impl<'a> ScanBlocks<'a> {
             rows.filter(move |&&row| graph.squared_radii[row as usize] >= min_squared_radius)
                 .map(move |&row| (row, query))
         });
-        self.matrix = QuantizedMatrix::from_fn(row_count, self.matrix.dimension(), |row, values| {
+        self.matrix = QuantizedMatrix::from_fn(row_count, self.matrix.get_dimension(), |row, values| {
             let queries = queries.get(row as u32);
             let weight = SMOOTHING_SHARE / (queries.len() + 1) as f32;
             values.fill(0.0);
@@ -130,7 +130,7 @@ impl<'a> ScanBlocks<'a> {
                 }
                 labels.extend(self.choose_blocks(&centroids, block, &candidates));
             });
-        self.apply_labels(labels.values());
+        self.apply_labels(labels.get_values());
     }
 
     /// Smaller blocks are dissolved: they cost as much memory and ranking time as full ones.
@@ -144,13 +144,13 @@ impl<'a> ScanBlocks<'a> {
         let nearest =
             find_nearest_rows(&PackedMatrix::new(&self.matrix, rows), &centroids.matrix, candidates, 1);
         let labels = rows.iter().zip(nearest).map(|(&row, nearest)| {
-            let target = candidates[nearest.index() as usize];
+            let target = candidates[nearest.get_index() as usize];
             let must_stay = if self.is_large_enough(block) {
                 // The partitioner quantizes each node in its own frame, so it resolves what this matrix cannot.
-                nearest.distance() <= 64.0 * self.matrix.estimate_squared_error(row)
+                nearest.get_distance() <= 64.0 * self.matrix.estimate_squared_error(row)
             } else {
                 // An outlier would move the target's centroid away from all its other rows.
-                nearest.distance() > 64.0 * centroids.squared_radii[target as usize]
+                nearest.get_distance() > 64.0 * centroids.squared_radii[target as usize]
             };
             if must_stay { block } else { target }
         });
@@ -159,7 +159,7 @@ impl<'a> ScanBlocks<'a> {
 
     /// Moves each entry of `blocks.values()` to the block in `labels`, and splits blocks that became too large.
     fn apply_labels(&mut self, labels: &[u32]) {
-        let rows = self.blocks.values();
+        let rows = self.blocks.get_values();
         let blocks = Adjacency::group_pairs(self.blocks.len(), rows.len(), |index| {
             [(labels[index as usize], rows[index as usize])]
         });

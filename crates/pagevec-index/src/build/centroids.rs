@@ -18,7 +18,7 @@ pub struct Centroids {
 impl Centroids {
     /// Computes the centroid of the `rows` in each list of `blocks`.
     pub fn new(rows: &QuantizedMatrix, blocks: &Adjacency) -> Self {
-        let matrix = QuantizedMatrix::from_fn(blocks.len(), rows.dimension(), |block, centroid| {
+        let matrix = QuantizedMatrix::from_fn(blocks.len(), rows.get_dimension(), |block, centroid| {
             rows.compute_mean(blocks.get(block as u32), centroid);
         });
         let squared_radii = (0..blocks.len() as u32).into_par_iter().with_min_len(256).map(|block| {
@@ -39,7 +39,7 @@ impl Centroids {
         process_block: impl Fn(u32, &[u32]) -> Vec<u32> + Sync,
     ) -> Vec<u32> {
         let count = count.min(targets.len());
-        let blocks = list_indexes(self.matrix.row_count());
+        let blocks = list_indexes(self.matrix.get_row_count());
         let outputs = blocks.par_chunks(TASK_BLOCK_COUNT).map(|blocks| {
             // Blocks that are near in the hierarchy come first, which tightens the selection early.
             let mut targets = targets.to_vec();
@@ -50,7 +50,7 @@ impl Centroids {
             let neighborhoods = blocks.par_iter().zip(nearest.par_chunks(count)).with_min_len(4);
             let outputs = neighborhoods.map(|(&block, nearest)| {
                 let neighborhood: Vec<u32> =
-                    nearest.iter().map(|target| targets[target.index() as usize]).collect();
+                    nearest.iter().map(|target| targets[target.get_index() as usize]).collect();
                 process_block(block, &neighborhood)
             });
             outputs.collect::<Vec<_>>().concat()

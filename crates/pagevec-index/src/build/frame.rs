@@ -17,7 +17,7 @@ pub struct Vectors<'a> {
 }
 
 impl Vectors<'_> {
-    pub fn row_count(&self) -> usize {
+    pub fn get_row_count(&self) -> usize {
         self.values.len() / self.dimension
     }
 
@@ -60,7 +60,7 @@ impl Frame {
         Self { center, gain: magnitude.map_or(1.0, f32::recip) }
     }
 
-    pub fn dimension(&self) -> usize {
+    pub fn get_dimension(&self) -> usize {
         self.center.len()
     }
 

@@ -18,7 +18,7 @@ const TASK_ROW_COUNT: usize = 512;
 
 /// Returns the edges of each row of `matrix`, nearest first. The graph is strongly connected.
 pub fn build_graph(matrix: &QuantizedMatrix, neighbors: &Adjacency, degree: usize) -> Adjacency {
-    let row_count = matrix.row_count();
+    let row_count = matrix.get_row_count();
     // A third of the degree is left for reverse edges.
     let forward_degree = degree - degree / 3;
     let forward = Adjacency::from_fn(row_count, TASK_ROW_COUNT, Vec::new, |candidates, row, edges| {
@@ -26,7 +26,7 @@ pub fn build_graph(matrix: &QuantizedMatrix, neighbors: &Adjacency, degree: usiz
         prune_candidates(matrix, candidates, forward_degree, edges);
     });
     let sources = Adjacency::group_pairs(row_count, row_count, |row| {
-        forward.get(row).iter().map(move |edge: &Neighbor| (edge.index(), row))
+        forward.get(row).iter().map(move |edge: &Neighbor| (edge.get_index(), row))
     });
     let edges =
         Adjacency::from_fn(row_count, TASK_ROW_COUNT, <(Vec<_>, Vec<_>)>::default, |scratch, row, edges| {
@@ -34,10 +34,10 @@ pub fn build_graph(matrix: &QuantizedMatrix, neighbors: &Adjacency, degree: usiz
             reverse.clear();
             for &source in sources.get(row) {
                 let source_edges = forward.get(source);
-                if !forward.get(row).iter().any(|edge| edge.index() == source)
-                    && let Some(rank) = source_edges.iter().position(|edge| edge.index() == row)
+                if !forward.get(row).iter().any(|edge| edge.get_index() == source)
+                    && let Some(rank) = source_edges.iter().position(|edge| edge.get_index() == row)
                 {
-                    reverse.push((rank, Neighbor::new(source_edges[rank].distance(), source)));
+                    reverse.push((rank, Neighbor::new(source_edges[rank].get_distance(), source)));
                 }
             }
             // Rank goes before distance, so that an outlier gets an edge from its own nearest neighbor.
@@ -47,7 +47,7 @@ pub fn build_graph(matrix: &QuantizedMatrix, neighbors: &Adjacency, degree: usiz
                 forward.get(row).iter().copied().chain(reverse.iter().map(|&(_, edge)| edge)).take(degree),
             );
             merged.sort_unstable();
-            edges.extend(merged.iter().map(|edge: &Neighbor| edge.index()));
+            edges.extend(merged.iter().map(|edge: &Neighbor| edge.get_index()));
         });
     drop((forward, sources));
     repair_reachability(&edges)
@@ -83,14 +83,14 @@ fn prune_candidates(matrix: &QuantizedMatrix, candidates: &[u32], degree: usize,
     // The distance from each candidate to the nearest selected one.
     let mut occlusions = [f32::INFINITY; CANDIDATE_COUNT];
     edges.retain_mut(|edge| {
-        let index = edge.index() as usize;
+        let index = edge.get_index() as usize;
         // Duplicates of the row occlude each other, but a search for them needs edges between them.
         let is_duplicate_edge =
-            edge.distance() == 0.0 && (index % 8 == 1 || index >= CANDIDATE_COUNT - FAR_CANDIDATE_COUNT);
-        let is_selected = is_duplicate_edge || ALPHA * occlusions[index] > edge.distance();
+            edge.get_distance() == 0.0 && (index % 8 == 1 || index >= CANDIDATE_COUNT - FAR_CANDIDATE_COUNT);
+        let is_selected = is_duplicate_edge || ALPHA * occlusions[index] > edge.get_distance();
         if is_selected {
             occlusions = std::array::from_fn(|other| occlusions[other].min(distances[index][other]));
-            *edge = Neighbor::new(edge.distance(), candidates[index]);
+            *edge = Neighbor::new(edge.get_distance(), candidates[index]);
         }
         is_selected
     });

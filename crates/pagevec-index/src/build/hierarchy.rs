@@ -17,7 +17,7 @@ pub struct Hierarchy {
 
 /// Clusters `blocks` of the rows of `matrix` by their centroids, weighted by their sizes.
 pub fn build_hierarchy(matrix: &QuantizedMatrix, blocks: &Adjacency, options: &LayoutOptions) -> Hierarchy {
-    let dimension = matrix.dimension();
+    let dimension = matrix.get_dimension();
     let mut centroids = vec![0.0; blocks.len() * dimension];
     centroids.par_chunks_mut(dimension).enumerate().with_min_len(16).for_each(|(block, centroid)| {
         matrix.compute_mean(blocks.get(block as u32), centroid);

@@ -82,9 +82,9 @@ pub struct Layout {
 pub fn build_layout(vectors: &[f32], dimension: usize, metric: Metric, options: &LayoutOptions) -> Layout {
     let vectors = Vectors { values: vectors, dimension, metric };
     assert!(
-        (1..=MAX_RUN_ROW_COUNT).contains(&vectors.row_count()),
+        (1..=MAX_RUN_ROW_COUNT).contains(&vectors.get_row_count()),
         "row count {} is outside 1..={MAX_RUN_ROW_COUNT}",
-        vectors.row_count()
+        vectors.get_row_count()
     );
     let mut scan = ScanBlocks::new(vectors, options);
     let graph = neighbors::find_neighbors(&scan.matrix, &scan.blocks);
@@ -94,12 +94,12 @@ pub fn build_layout(vectors: &[f32], dimension: usize, metric: Metric, options: 
 
     // From here on, rows are named by their positions.
     let mut blocks = scan.blocks.select_lists(&hierarchy.block_order);
-    let order = blocks.values().iter().map(|&row| scan.input_rows[row as usize]).collect();
+    let order = blocks.get_values().iter().map(|&row| scan.input_rows[row as usize]).collect();
     drop(scan);
-    let positions = invert_permutation(blocks.values());
+    let positions = invert_permutation(blocks.get_values());
     let [edges, neighbors] =
-        [edges, graph.lists].map(|lists| lists.renumber_vertices(blocks.values(), &positions));
-    blocks.values_mut().iter_mut().zip(0..).for_each(|(row, position)| *row = position);
+        [edges, graph.lists].map(|lists| lists.renumber_vertices(blocks.get_values(), &positions));
+    blocks.get_values_mut().iter_mut().zip(0..).for_each(|(row, position)| *row = position);
     let (record_block_offsets, records) =
         storage::build_storage_blocks(&neighbors, &blocks, options.copy_count).into_parts();
     Layout {

@@ -41,7 +41,7 @@ pub struct NeighborGraph {
 /// A row probes a block by being multiplied with its rows; the distances update the lists at both ends. The
 /// first probes are the blocks with the nearest centroids. Later ones hold the neighbors of its neighbors.
 pub fn find_neighbors(matrix: &QuantizedMatrix, blocks: &Adjacency) -> NeighborGraph {
-    let row_count = matrix.row_count();
+    let row_count = matrix.get_row_count();
     let lists = NeighborLists::new(matrix);
     lists.probe_blocks(blocks, blocks);
     if blocks.len() > 1 {
@@ -81,9 +81,9 @@ fn choose_probes_by_centroid(matrix: &QuantizedMatrix, blocks: &Adjacency) -> Ad
             &others,
             probe_count,
         );
-        nearest.iter().map(|nearest| others[nearest.index() as usize]).collect()
+        nearest.iter().map(|nearest| others[nearest.get_index() as usize]).collect()
     });
-    let indexes = invert_permutation(blocks.values());
+    let indexes = invert_permutation(blocks.get_values());
     Adjacency::from_fn(
         indexes.len(),
         8 * TASK_ROW_COUNT,
@@ -142,7 +142,7 @@ struct NeighborLists<'a> {
 
 impl<'a> NeighborLists<'a> {
     fn new(matrix: &'a QuantizedMatrix) -> Self {
-        let rows = (0..matrix.row_count()).into_par_iter().with_min_len(TASK_ROW_COUNT);
+        let rows = (0..matrix.get_row_count()).into_par_iter().with_min_len(TASK_ROW_COUNT);
         let create_entry =
             |_| (Mutex::new([Neighbor::NONE; LIST_LENGTH]), AtomicU32::new(f32::MAX.to_bits()));
         let (lists, limits) = rows.map(create_entry).unzip();
@@ -153,7 +153,7 @@ impl<'a> NeighborLists<'a> {
     fn visit_rows(&self, row: u32, count: usize, mut visit: impl FnMut(usize, u32)) {
         let list = self.lock_list(row);
         let entries = list[..count].iter().take_while(|&&entry| entry != Neighbor::NONE);
-        entries.enumerate().for_each(|(rank, entry)| visit(rank, entry.index() ^ row));
+        entries.enumerate().for_each(|(rank, entry)| visit(rank, entry.get_index() ^ row));
     }
 
     /// Compares the rows of each block with its `probing_rows`.
@@ -171,7 +171,7 @@ impl<'a> NeighborLists<'a> {
         let is_own_block = rows[0] == columns[0];
         let get_column_limit = |&column: &u32| if is_own_block { -1.0 } else { self.get_limit(column) };
         let mut column_limits: Vec<f32> = columns.iter().map(get_column_limit).collect();
-        column_limits.resize(packed.lane_count(), 0.0);
+        column_limits.resize(packed.get_lane_count(), 0.0);
         let (mut lanes, mut updates) = (Vec::new(), Vec::new());
         packed.visit_distances(
             self.matrix,
@@ -185,10 +185,10 @@ impl<'a> NeighborLists<'a> {
                 list_indexes_within_limits(distances, &column_limits, row_limit, &mut lanes);
                 for &lane in &lanes {
                     let entry = Neighbor::new(distances[lane], row ^ columns[lane]);
-                    if entry.distance() <= column_limits[lane] {
+                    if entry.get_distance() <= column_limits[lane] {
                         column_limits[lane] = self.insert_entries(columns[lane], [entry]);
                     }
-                    if entry.distance() <= row_limit {
+                    if entry.get_distance() <= row_limit {
                         updates.push((row, entry));
                     }
                 }
@@ -227,7 +227,7 @@ impl<'a> NeighborLists<'a> {
         for entry in entries {
             entry.insert_into(&mut list);
         }
-        let limit = list[LIST_LENGTH - 1].distance();
+        let limit = list[LIST_LENGTH - 1].get_distance();
         self.limits[row as usize].store(limit.to_bits(), Ordering::Relaxed);
         limit
     }

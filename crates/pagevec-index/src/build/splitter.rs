@@ -29,7 +29,7 @@ impl Splitter {
     /// The largest child exceeds the mean size by 5% plus the sampling error.
     pub fn train(sample: &[f32], dimension: usize, metric: Metric, child_count: usize, seed: u64) -> Self {
         let vectors = Vectors { values: sample, dimension, metric };
-        let rows = list_indexes(vectors.row_count());
+        let rows = list_indexes(vectors.get_row_count());
         let frame = Frame::fit(vectors, &rows);
         let matrix = frame.quantize_rows(vectors, &rows);
         let options =
@@ -73,7 +73,7 @@ impl Splitter {
     ) -> Self {
         let sizes = count_labels(labels, child_count);
         let mut children: Vec<Vec<u32>> =
-            (0..model.cluster_count() as u32).map(|cluster| vec![cluster]).collect();
+            (0..model.get_cluster_count() as u32).map(|cluster| vec![cluster]).collect();
         for spare_child in (0..child_count).filter(|&child| sizes[child] == 0) {
             let largest = (0..children.len()).max_by_key(|&cluster| sizes[cluster] / children[cluster].len());
             children[largest.unwrap_or(0)].push(spare_child as u32);
@@ -82,7 +82,7 @@ impl Splitter {
     }
 
     /// Returns the number of children.
-    pub fn child_count(&self) -> usize {
+    pub fn get_child_count(&self) -> usize {
         self.child_count
     }
 
@@ -90,8 +90,8 @@ impl Splitter {
     ///
     /// Identical vectors share a child, unless the sample had so many of them that they fill several.
     pub fn assign(&self, vectors: &[f32]) -> Vec<u32> {
-        let vectors = Vectors { values: vectors, dimension: self.frame.dimension(), metric: self.metric };
-        self.assign_rows(vectors, &list_indexes(vectors.row_count()))
+        let vectors = Vectors { values: vectors, dimension: self.frame.get_dimension(), metric: self.metric };
+        self.assign_rows(vectors, &list_indexes(vectors.get_row_count()))
     }
 
     /// Returns the child of each of `rows`.

@@ -293,12 +293,12 @@ fn every_duplicate_is_two_edges_from_another_vector() {
 #[test]
 fn layout_matches_the_recorded_hash() {
     let layout = build_layout(&generate_rows(40_000, 68, 8), 68, Metric::Cosine, &create_options());
-    let values = [&layout.order, &layout.block_offsets, layout.edges.values(), &layout.records].concat();
+    let values = [&layout.order, &layout.block_offsets, layout.edges.get_values(), &layout.records].concat();
     assert_eq!(xxhash_rust::xxh3::xxh3_64(bytemuck::cast_slice(&values)), 7_968_315_294_195_091_871);
 }
 
 fn count_rows_per_child(splitter: &Splitter, rows: &[f32]) -> Vec<usize> {
-    count_labels(&splitter.assign(rows), splitter.child_count())
+    count_labels(&splitter.assign(rows), splitter.get_child_count())
 }
 
 #[test]

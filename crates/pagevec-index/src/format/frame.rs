@@ -24,7 +24,7 @@ pub struct Extent {
 
 impl Extent {
     /// Returns the offset after the last byte.
-    pub fn end(&self) -> u64 {
+    pub fn get_end(&self) -> u64 {
         self.offset.saturating_add(self.length)
     }
 
@@ -32,13 +32,13 @@ impl Extent {
     pub fn contains(&self, other: &Extent) -> bool {
         (self.artifact_id, self.part) == (other.artifact_id, other.part)
             && self.offset <= other.offset
-            && other.end() <= self.end()
+            && other.get_end() <= self.get_end()
     }
 }
 
 /// Stored bytes are corrupt, cut, misplaced or inconsistent with each other.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
-#[error("invalid bytes {}..{} of part {} of artifact {:032x}: {message}", extent.offset, extent.end(), extent.part, extent.artifact_id)]
+#[error("invalid bytes {}..{} of part {} of artifact {:032x}: {message}", extent.offset, extent.get_end(), extent.part, extent.artifact_id)]
 pub struct FormatError {
     /// The bytes that were being decoded.
     pub extent: Extent,

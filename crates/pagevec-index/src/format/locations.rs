@@ -101,9 +101,9 @@ impl RecordLocations {
         start..start + 1 + usize::from(self.counts[row])
     }
 
-    pub(super) fn memory_bytes(&self) -> usize {
-        self.counts.memory_bytes()
-            + self.entries.memory_bytes()
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        self.counts.get_memory_bytes()
+            + self.entries.get_memory_bytes()
             + 4 * self.counts.len().div_ceil(CHECKPOINT_ROW_COUNT)
     }
 }

@@ -65,14 +65,14 @@ pub fn write_log(id: u128, rows: &RowBatch, deletes: &[RowId], metric: Metric) -
     let EncodedSegment { mut segment, large_columns, .. } = content.encode();
     let (mut column_frames, mut body_bytes) = (Vec::new(), record_bytes);
     for column in large_columns {
-        let frame = encode_page(FrameKind::Column, &column, column.memory_bytes());
+        let frame = encode_page(FrameKind::Column, &column, column.get_memory_bytes());
         let extent = Extent { artifact_id: id, part: 0, offset: body_bytes, length: frame.len() as u64 };
-        segment.large_columns.push((column.name().to_owned(), extent));
-        body_bytes = extent.end();
+        segment.large_columns.push((column.get_name().to_owned(), extent));
+        body_bytes = extent.get_end();
         column_frames.push(frame);
     }
 
-    let capacity = segment.memory_bytes() + body_bytes as usize;
+    let capacity = segment.get_memory_bytes() + body_bytes as usize;
     let page = LogPage { segment, deletes: deletes.to_vec(), record_bytes };
     let mut bytes = encode_page(FrameKind::LogIndex, &page, capacity);
     space.base_offset = bytes.len() as u64;
@@ -106,31 +106,31 @@ impl LogIndex {
             decode_page(FrameKind::LogIndex, extent, &bytes)?;
         segment.finish_decoding(extent)?;
         FormatError::ensure(segment.first_position == 0, extent, "the first position is not 0")?;
-        segment.space.base_offset = extent.end();
+        segment.space.base_offset = extent.get_end();
         for (_, column) in &mut segment.large_columns {
-            column.offset = column.offset.saturating_add(extent.end());
+            column.offset = column.offset.saturating_add(extent.get_end());
         }
-        let records = Extent { offset: extent.end(), length: record_bytes, ..*extent };
+        let records = Extent { offset: extent.get_end(), length: record_bytes, ..*extent };
         Ok(Self { segment: Arc::new(segment), deletes, records })
     }
 
     /// Returns the upserted rows. There may be none.
-    pub fn segment(&self) -> &Arc<Segment> {
+    pub fn get_segment(&self) -> &Arc<Segment> {
         &self.segment
     }
 
     /// Returns the deleted ids.
-    pub fn deletes(&self) -> &[RowId] {
+    pub fn get_deletes(&self) -> &[RowId] {
         &self.deletes
     }
 
     /// Returns the range of all records, one per row in the order of positions. It may be empty.
-    pub fn records(&self) -> Extent {
+    pub fn get_records(&self) -> Extent {
         self.records
     }
 
     /// Returns the bytes that the decoded index section occupies.
-    pub fn memory_bytes(&self) -> usize {
-        self.segment.memory_bytes() + self.deletes.iter().map(RowId::memory_bytes).sum::<usize>()
+    pub fn get_memory_bytes(&self) -> usize {
+        self.segment.get_memory_bytes() + self.deletes.iter().map(RowId::get_memory_bytes).sum::<usize>()
     }
 }

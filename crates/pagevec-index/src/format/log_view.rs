@@ -34,13 +34,14 @@ pub struct LogView {
 impl LogView {
     /// Appends the next log object, in amortized time logarithmic in the log's size per row.
     pub fn push(&mut self, index: Arc<LogIndex>) {
-        let (entry_index, segment) = (self.entries.len() as u32, index.segment());
-        let upserts =
-            (0..segment.row_count()).map(|row| (segment.ids().get(row as usize), Some((entry_index, row))));
+        let (entry_index, segment) = (self.entries.len() as u32, index.get_segment());
+        let upserts = (0..segment.get_row_count())
+            .map(|row| (segment.get_ids().get(row as usize), Some((entry_index, row))));
         let mut level: FxHashMap<RowId, NewestRow> =
-            index.deletes().iter().map(|id| (id.clone(), None)).chain(upserts).collect();
+            index.get_deletes().iter().map(|id| (id.clone(), None)).chain(upserts).collect();
         let superseded: Vec<(u32, u32)> = level.keys().filter_map(|id| self.find_id(id).flatten()).collect();
-        self.live_row_count = self.live_row_count + u64::from(segment.row_count()) - superseded.len() as u64;
+        self.live_row_count =
+            self.live_row_count + u64::from(segment.get_row_count()) - superseded.len() as u64;
         let entries = Arc::make_mut(&mut self.entries);
         for (entry_index, position) in superseded {
             Arc::make_mut(&mut entries[entry_index as usize].superseded).insert(position);
@@ -65,7 +66,7 @@ impl LogView {
     }
 
     /// Returns each id that [`Self::masks`] once, in ascending order.
-    pub fn masked_ids(&self) -> Vec<RowId> {
+    pub fn list_masked_ids(&self) -> Vec<RowId> {
         let mut ids: Vec<RowId> = self.levels.iter().flat_map(|level| level.keys().cloned()).collect();
         ids.sort_unstable();
         ids.dedup();
@@ -73,12 +74,12 @@ impl LogView {
     }
 
     /// Returns the log objects in commit order.
-    pub fn entries(&self) -> &[LogEntry] {
+    pub fn get_entries(&self) -> &[LogEntry] {
         &self.entries
     }
 
     /// Returns the number of log rows that are not superseded.
-    pub fn live_row_count(&self) -> u64 {
+    pub fn get_live_row_count(&self) -> u64 {
         self.live_row_count
     }
 }

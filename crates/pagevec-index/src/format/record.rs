@@ -33,7 +33,7 @@ impl RecordContent<'_> {
         begin_frame(if is_primary { FrameKind::PrimaryRecord } else { FrameKind::CopyRecord }, output);
         output.extend(self.position.to_le_bytes());
         output.extend(edge_count.to_le_bytes());
-        output.extend_from_slice(bytemuck::cast_slice(self.rows.vector(self.row_index)));
+        output.extend_from_slice(bytemuck::cast_slice(self.rows.get_vector(self.row_index)));
         output.extend_from_slice(bytemuck::cast_slice(self.edges));
         append_value(&self.get_tail(), output);
         output.resize(start + extent.length as usize, 0);

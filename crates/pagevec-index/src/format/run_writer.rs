@@ -115,7 +115,7 @@ pub fn write_run_with_layout(
         segments,
         record_part_lengths,
     };
-    let top_page = pages.append_page(FrameKind::RunTop, &top, top.memory_bytes());
+    let top_page = pages.append_page(FrameKind::RunTop, &top, top.get_memory_bytes());
     pages.emit_part();
     RunInfo {
         id,
@@ -141,16 +141,16 @@ impl PageWriter<'_> {
         EncodedSegment { mut segment, large_columns, .. }: EncodedSegment,
     ) -> SegmentInfo {
         for column in large_columns {
-            let page = self.append_page(FrameKind::Column, &column, column.memory_bytes());
-            segment.large_columns.push((column.name().to_owned(), page));
+            let page = self.append_page(FrameKind::Column, &column, column.get_memory_bytes());
+            segment.large_columns.push((column.get_name().to_owned(), page));
         }
         segment.large_columns.shrink_to_fit();
         SegmentInfo {
-            page: self.append_page(FrameKind::Segment, &segment, segment.memory_bytes()),
+            page: self.append_page(FrameKind::Segment, &segment, segment.get_memory_bytes()),
             first_position: segment.first_position,
-            row_count: segment.row_count(),
+            row_count: segment.get_row_count(),
             first_block: segment.first_block,
-            memory_bytes: segment.memory_bytes() as u64,
+            memory_bytes: segment.get_memory_bytes() as u64,
         }
     }
 
@@ -180,11 +180,11 @@ struct RunWriter<'a> {
     space: RecordSpace,
     /// The unpadded record length of each position.
     record_bytes: Vec<u32>,
-    /// The address of each entry of `Layout::records`.
+    /// The address of each entry of `Layout::get_records`.
     record_addresses: Vec<u32>,
     /// The addresses of each position, the primary record first.
     row_addresses: Vec<Addresses>,
-    /// Parts as ranges of `Layout::records`.
+    /// Parts as ranges of `Layout::get_records`.
     parts: Vec<Range<usize>>,
     /// The address and unit count of each piece of a storage block.
     storage_blocks: Vec<[u32; 2]>,
@@ -301,7 +301,7 @@ impl<'a> RunWriter<'a> {
     }
 
     fn measure_part(&self, part: usize) -> u64 {
-        self.get_record_extent(self.parts[part].end - 1).end()
+        self.get_record_extent(self.parts[part].end - 1).get_end()
     }
 
     fn encode_record_part(&self, part: usize) -> Vec<u8> {

@@ -81,11 +81,11 @@ impl Segment {
         let ensure = |is_valid: bool, message: &str| FormatError::ensure(is_valid, extent, message);
         self.page = *extent;
         ensure(self.codes.is_valid(), "the codes are malformed")?;
-        let (row_count, dimension) = (self.row_count() as usize, self.codes.dimension());
+        let (row_count, dimension) = (self.get_row_count() as usize, self.codes.get_dimension());
         ensure(self.space.is_valid(extent.artifact_id), "the record address space is malformed")?;
-        ensure(self.first_position.checked_add(self.row_count()).is_some(), "the positions overflow")?;
+        ensure(self.first_position.checked_add(self.get_row_count()).is_some(), "the positions overflow")?;
         ensure(self.origin.is_empty() || self.origin.len() == dimension, "the origin has a wrong dimension")?;
-        let has_valid_offsets = are_valid_offsets(&self.group_offsets, self.codes.block_count());
+        let has_valid_offsets = are_valid_offsets(&self.group_offsets, self.codes.get_block_count());
         let has_valid_centroids =
             self.groups.is_valid(dimension) && self.groups.len() + 1 == self.group_offsets.len();
         ensure(has_valid_offsets && has_valid_centroids, "the groups are malformed")?;
@@ -97,22 +97,22 @@ impl Segment {
     }
 
     /// Returns the id of the run or log object.
-    pub fn run_id(&self) -> u128 {
+    pub fn get_run_id(&self) -> u128 {
         self.space.artifact_id
     }
 
     /// Returns the position in the run of row 0.
-    pub fn first_position(&self) -> u32 {
+    pub fn get_first_position(&self) -> u32 {
         self.first_position
     }
 
     /// Returns the number of rows, deleted ones included.
-    pub fn row_count(&self) -> u32 {
-        self.codes.row_count()
+    pub fn get_row_count(&self) -> u32 {
+        self.codes.get_row_count()
     }
 
     /// Returns the id of each row.
-    pub fn ids(&self) -> &IdColumn {
+    pub fn get_ids(&self) -> &IdColumn {
         &self.ids
     }
 
@@ -129,30 +129,33 @@ impl Segment {
     }
 
     /// Returns the pages of the columns that `filter` needs and that are not part of the segment.
-    pub fn large_columns(&self, filter: &Filter) -> Vec<Extent> {
+    pub fn list_large_columns(&self, filter: &Filter) -> Vec<Extent> {
         self.select_large_columns(filter).map(|(_, extent)| *extent).collect()
     }
 
     fn select_large_columns<'a>(&'a self, filter: &'a Filter) -> impl Iterator<Item = &'a (String, Extent)> {
-        let names = if self.large_columns.is_empty() { BTreeSet::new() } else { filter.attribute_names() };
+        let names =
+            if self.large_columns.is_empty() { BTreeSet::new() } else { filter.list_attribute_names() };
         self.large_columns.iter().filter(move |(name, _)| names.contains(name.as_str()))
     }
 
     /// Returns the bytes that the decoded segment occupies.
-    pub fn memory_bytes(&self) -> usize {
-        let group_bytes =
-            self.origin.memory_bytes() + self.groups.memory_bytes() + self.group_offsets.memory_bytes();
-        let row_bytes =
-            self.codes.memory_bytes() + self.exits.entries.memory_bytes() + self.ids.memory_bytes();
-        let location_bytes = self.locations.memory_bytes() + self.storage_blocks.memory_bytes();
-        let column_bytes: usize = self.columns.iter().map(AttributeColumn::memory_bytes).sum();
+    pub fn get_memory_bytes(&self) -> usize {
+        let group_bytes = self.origin.get_memory_bytes()
+            + self.groups.get_memory_bytes()
+            + self.group_offsets.get_memory_bytes();
+        let row_bytes = self.codes.get_memory_bytes()
+            + self.exits.entries.get_memory_bytes()
+            + self.ids.get_memory_bytes();
+        let location_bytes = self.locations.get_memory_bytes() + self.storage_blocks.get_memory_bytes();
+        let column_bytes: usize = self.columns.iter().map(AttributeColumn::get_memory_bytes).sum();
         let directory_bytes = size_of_val(self.large_columns.as_slice());
         size_of::<Self>() + group_bytes + row_bytes + location_bytes + column_bytes + directory_bytes
     }
 }
 
 impl AttributeColumn {
-    /// Verifies and decodes a page that [`Segment::large_columns`] names.
+    /// Verifies and decodes a page that [`Segment::list_large_columns`] names.
     pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
         decode_page(FrameKind::Column, extent, &bytes)
     }
@@ -164,7 +167,7 @@ pub struct SegmentData {
     pub segment: Arc<Segment>,
     /// Deleted positions of the run; a row is deleted if any bitmap has it.
     pub deleted: Vec<Arc<RoaringBitmap>>,
-    /// The decoded [`Segment::large_columns`] of the request's filter.
+    /// The decoded [`Segment::list_large_columns`] of the request's filter.
     pub columns: Vec<Arc<AttributeColumn>>,
 }
 
@@ -185,7 +188,8 @@ impl SegmentData {
         let segment = &self.segment;
         let find_column = |name: &str| {
             let mut columns = segment.columns.iter().chain(self.columns.iter().map(Arc::as_ref));
-            columns.find(|column| column.name() == name && column.len() == segment.row_count() as usize)
+            columns
+                .find(|column| column.get_name() == name && column.len() == segment.get_row_count() as usize)
         };
         match segment.select_large_columns(filter).find(|(name, _)| find_column(name).is_none()) {
             Some((name, extent)) => Err(FormatError::new(extent, format!("column {name:?} is not loaded"))),

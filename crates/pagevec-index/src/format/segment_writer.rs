@@ -50,7 +50,7 @@ impl SegmentContent<'_> {
                 rotated.clear();
                 for &row_index in &self.order[get_offset_range(&self.block_offsets, block)] {
                     let start = rotated.len();
-                    rotation.append_rotated(self.rows.vector(row_index as usize), &mut rotated);
+                    rotation.append_rotated(self.rows.get_vector(row_index as usize), &mut rotated);
                     rotated[start..].iter_mut().zip(&origin).for_each(|(value, origin)| *value -= origin);
                 }
                 let summary = CellSummary::from_rows(&rotated, dimension);
@@ -91,7 +91,7 @@ impl SegmentContent<'_> {
         }
         let mut sample = Vec::new();
         for &row_index in self.order.iter().step_by(self.order.len().div_ceil(SAMPLE_ROW_COUNT)) {
-            rotation.append_rotated(self.rows.vector(row_index as usize), &mut sample);
+            rotation.append_rotated(self.rows.get_vector(row_index as usize), &mut sample);
         }
         choose_origin(&CellSummary::from_rows(&sample, get_rotated_dimension(self.rows.dimension)))
     }
@@ -100,11 +100,11 @@ impl SegmentContent<'_> {
     fn build_columns(&self) -> (Vec<AttributeColumn>, Vec<AttributeColumn>) {
         let attributes = self.order.iter().map(|&row_index| &self.rows.attributes[row_index as usize]);
         let mut columns = AttributeColumn::build_all(attributes);
-        columns.sort_by_key(AttributeColumn::memory_bytes);
+        columns.sort_by_key(AttributeColumn::get_memory_bytes);
         let budget = INLINE_COLUMN_BYTES_PER_ROW * self.order.len() + INLINE_COLUMN_FIXED_BYTES;
         let mut total_bytes = 0;
         columns.into_iter().partition(|column| {
-            total_bytes += column.memory_bytes();
+            total_bytes += column.get_memory_bytes();
             total_bytes <= budget
         })
     }

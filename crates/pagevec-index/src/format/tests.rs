@@ -42,7 +42,7 @@ impl StoredRun {
     }
 
     fn get_bytes(&self, extent: &Extent) -> Bytes {
-        self.parts[&extent.part].slice(extent.offset as usize..extent.end() as usize)
+        self.parts[&extent.part].slice(extent.offset as usize..extent.get_end() as usize)
     }
 
     fn decode_top(&self) -> RunTop {
@@ -51,7 +51,9 @@ impl StoredRun {
 }
 
 fn sort_rows(rows: &RowBatch) -> BTreeMap<&RowId, (&[f32], &Attributes)> {
-    (0..rows.len()).map(|index| (&rows.ids[index], (rows.vector(index), &rows.attributes[index]))).collect()
+    (0..rows.len())
+        .map(|index| (&rows.ids[index], (rows.get_vector(index), &rows.attributes[index])))
+        .collect()
 }
 
 #[test]
@@ -59,29 +61,29 @@ fn a_run_of_several_parts_round_trips() {
     let rows = create_rows(0..9_000, 4_000);
     let run = StoredRun::write(&rows, 512);
     let top = run.decode_top();
-    assert!(top.record_parts().len() > 1 && top.segments().len() > 1);
+    assert!(top.list_record_parts().len() > 1 && top.get_segments().len() > 1);
     assert!(run.parts.keys().copied().eq(0..=run.info.top.part));
     assert_eq!(run.info.stored_bytes, run.parts.values().map(|part| part.len() as u64).sum::<u64>());
     let mut decoded = RowBatch::new(DIMENSION);
-    for part in top.record_parts() {
+    for part in top.list_record_parts() {
         decoded.append(decode_primary_rows(&part, &run.get_bytes(&part), DIMENSION).unwrap().1);
     }
     assert!(decoded.len() == rows.len() && sort_rows(&decoded) == sort_rows(&rows));
-    for info in top.segments() {
+    for info in top.get_segments() {
         let segment = Arc::new(Segment::decode(&info.page, run.get_bytes(&info.page)).unwrap());
-        assert!(segment.memory_bytes().abs_diff(info.memory_bytes as usize) < 200);
+        assert!(segment.get_memory_bytes().abs_diff(info.memory_bytes as usize) < 200);
         for row in 0..info.row_count {
             let record = segment.get_record(row as usize);
             let (positions, rows) = decode_rows(&record, &run.get_bytes(&record), DIMENSION).unwrap();
             assert_eq!(
                 (positions, &rows.ids[0]),
-                (vec![info.first_position + row], &segment.ids().get(row as usize))
+                (vec![info.first_position + row], &segment.get_ids().get(row as usize))
             );
         }
         let filter = Filter::compare("text", Operator::Eq, "absent");
         assert!(SegmentData::new(segment.clone()).resolve_filter(&filter).is_err());
-        let page = segment.large_columns(&filter)[0];
-        assert_eq!(AttributeColumn::decode(&page, run.get_bytes(&page)).unwrap().name(), "text");
+        let page = segment.list_large_columns(&filter)[0];
+        assert_eq!(AttributeColumn::decode(&page, run.get_bytes(&page)).unwrap().get_name(), "text");
     }
 }
 
@@ -104,12 +106,12 @@ fn log_objects_round_trip() {
     for row_count in [0, 1, 700] {
         let (rows, deletes) = (create_rows(0..row_count, 100), [RowId::from("gone")]);
         let (index, bytes) = create_log(1, &rows, &deletes);
-        let records = index.records();
+        let records = index.get_records();
         let decoded =
-            decode_rows(&records, &bytes[records.offset as usize..records.end() as usize], DIMENSION)
+            decode_rows(&records, &bytes[records.offset as usize..records.get_end() as usize], DIMENSION)
                 .unwrap();
         assert!(decoded.0.into_iter().eq(0..row_count as u32) && sort_rows(&decoded.1) == sort_rows(&rows));
-        assert_eq!(index.deletes(), deletes);
+        assert_eq!(index.get_deletes(), deletes);
     }
 }
 
@@ -126,11 +128,11 @@ proptest! {
             snapshots.push((view.clone(), newest.clone()));
         }
         for (view, newest) in snapshots {
-            prop_assert!(view.masked_ids().iter().eq(newest.keys()) && newest.keys().all(|id| view.masks(id)));
-            prop_assert_eq!(view.live_row_count() as usize, newest.values().flatten().count());
-            for (entry_index, entry) in view.entries().iter().enumerate() {
-                for position in 0..entry.index.segment().row_count() {
-                    let is_newest = newest[&entry.index.segment().ids().get(position as usize)] == Some((entry_index, position));
+            prop_assert!(view.list_masked_ids().iter().eq(newest.keys()) && newest.keys().all(|id| view.masks(id)));
+            prop_assert_eq!(view.get_live_row_count() as usize, newest.values().flatten().count());
+            for (entry_index, entry) in view.get_entries().iter().enumerate() {
+                for position in 0..entry.index.get_segment().get_row_count() {
+                    let is_newest = newest[&entry.index.get_segment().get_ids().get(position as usize)] == Some((entry_index, position));
                     prop_assert_eq!(entry.superseded.contains(position), !is_newest);
                 }
             }
@@ -147,13 +149,13 @@ struct AlteredRun(Bytes);
 impl AlteredRun {
     fn get_bytes(&self, extent: &Extent) -> Bytes {
         let length = self.0.len() as u64;
-        self.0.slice(extent.offset.min(length) as usize..extent.end().min(length) as usize)
+        self.0.slice(extent.offset.min(length) as usize..extent.get_end().min(length) as usize)
     }
 
     /// Decodes every page and record, by a filtered search for all rows.
     fn search(&self, strategy: Strategy) -> Result<SearchOutput, FormatError> {
         let top = RunTop::decode(&SMALL_RUN.info.top, self.get_bytes(&SMALL_RUN.info.top))?;
-        for part in top.record_parts() {
+        for part in top.list_record_parts() {
             decode_rows(&part, &self.get_bytes(&part), DIMENSION)?;
         }
         let index = Arc::new(IndexView::new(Metric::Cosine, DIMENSION, vec![Arc::new(top)]));
@@ -179,9 +181,10 @@ impl SearchBackend for AlteredRun {
         query: Arc<ScanQuery>,
         tasks: Vec<SegmentTask>,
     ) -> Result<Vec<ScanReply>, FormatError> {
-        let page = SMALL_RUN.decode_top().segments()[0].page;
+        let page = SMALL_RUN.decode_top().get_segments()[0].page;
         let mut data = SegmentData::new(Arc::new(Segment::decode(&page, self.get_bytes(&page))?));
-        data.columns = self.load_columns(data.segment.large_columns(query.filter().unwrap())).await?;
+        data.columns =
+            self.load_columns(data.segment.list_large_columns(query.get_filter().unwrap())).await?;
         Ok(vec![execute_scan(
             &query,
             &tasks.into_iter().map(|task| (task, data.clone())).collect::<Vec<_>>(),
@@ -226,11 +229,11 @@ proptest! {
         changes in prop::collection::vec((any::<prop::sample::Index>(), any::<u8>(), any::<bool>()), 1..4),
         strategy in prop::sample::select(vec![crate::Strategy::LookAhead, crate::Strategy::Beam, crate::Strategy::Exhaustive]),
     ) {
-        let segment_page = SMALL_RUN.decode_top().segments()[0].page;
+        let segment_page = SMALL_RUN.decode_top().get_segments()[0].page;
         let record = Segment::decode(&segment_page, SMALL_RUN.get_bytes(&segment_page)).unwrap().get_record(0);
         let page = [SMALL_RUN.info.top, segment_page, record][page_index];
         let mut bytes = SMALL_RUN.parts[&0].to_vec();
-        let frame = &mut bytes[page.offset as usize..page.end() as usize];
+        let frame = &mut bytes[page.offset as usize..page.get_end() as usize];
         for (index, value, is_near_start) in changes {
             frame[index.index(if is_near_start { frame.len().min(500) } else { frame.len() })] = value;
         }

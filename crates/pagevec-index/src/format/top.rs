@@ -68,37 +68,39 @@ impl RunTop {
     }
 
     /// Returns the id of the run.
-    pub fn run_id(&self) -> u128 {
+    pub fn get_run_id(&self) -> u128 {
         self.space.artifact_id
     }
 
     /// Returns the number of rows, deleted ones included.
-    pub fn row_count(&self) -> u32 {
+    pub fn get_row_count(&self) -> u32 {
         self.segments.last().map_or(0, |segment| segment.first_position + segment.row_count)
     }
 
     /// Returns the segments in the order of their positions.
-    pub fn segments(&self) -> &[SegmentInfo] {
+    pub fn get_segments(&self) -> &[SegmentInfo] {
         &self.segments
     }
 
     /// Returns the index of the segment that holds `position`, if the run has that position.
     pub fn find_segment(&self, position: u32) -> Option<usize> {
         let index = self.segments.partition_point(|segment| segment.first_position <= position);
-        index.checked_sub(1).filter(|_| position < self.row_count())
+        index.checked_sub(1).filter(|_| position < self.get_row_count())
     }
 
     /// Returns ranges of whole records that together hold every record of the run.
-    pub fn record_parts(&self) -> Vec<Extent> {
+    pub fn list_record_parts(&self) -> Vec<Extent> {
         let parts = (0..).zip(self.record_part_lengths.iter());
-        parts.map(|(part, &length)| Extent { artifact_id: self.run_id(), part, offset: 0, length }).collect()
+        parts
+            .map(|(part, &length)| Extent { artifact_id: self.get_run_id(), part, offset: 0, length })
+            .collect()
     }
 
     /// Returns the bytes that the decoded top occupies.
-    pub fn memory_bytes(&self) -> usize {
+    pub fn get_memory_bytes(&self) -> usize {
         let centroid_bytes =
-            self.origin.memory_bytes() + self.cells.memory_bytes() + self.groups.memory_bytes();
-        let segment_bytes = self.segment_offsets.memory_bytes() + size_of_val(self.segments.as_slice());
-        size_of::<Self>() + centroid_bytes + segment_bytes + self.record_part_lengths.memory_bytes()
+            self.origin.get_memory_bytes() + self.cells.get_memory_bytes() + self.groups.get_memory_bytes();
+        let segment_bytes = self.segment_offsets.get_memory_bytes() + size_of_val(self.segments.as_slice());
+        size_of::<Self>() + centroid_bytes + segment_bytes + self.record_part_lengths.get_memory_bytes()
     }
 }

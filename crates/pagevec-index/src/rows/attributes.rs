@@ -44,17 +44,17 @@ impl Attributes {
     }
 
     /// The size of the names and values, which limits and billing count.
-    pub fn logical_bytes(&self) -> usize {
-        self.iter().map(|(name, value)| name.len() + value.logical_bytes()).sum()
+    pub fn get_logical_bytes(&self) -> usize {
+        self.iter().map(|(name, value)| name.len() + value.get_logical_bytes()).sum()
     }
 
     /// Estimated bytes of memory that the attributes occupy, heap included.
-    pub fn memory_bytes(&self) -> usize {
-        let element_count: usize = self.iter().map(|(_, value)| value.elements().len()).sum();
+    pub fn get_memory_bytes(&self) -> usize {
+        let element_count: usize = self.iter().map(|(_, value)| value.get_elements().len()).sum();
         size_of::<Self>()
             + self.0.capacity() * size_of::<(String, Value)>()
             + element_count * size_of::<Value>()
-            + self.logical_bytes()
+            + self.get_logical_bytes()
     }
 
     fn find_index(&self, name: &str) -> Result<usize, usize> {

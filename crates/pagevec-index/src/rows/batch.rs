@@ -34,7 +34,7 @@ impl RowBatch {
         self.ids.is_empty()
     }
 
-    pub fn vector(&self, index: usize) -> &[f32] {
+    pub fn get_vector(&self, index: usize) -> &[f32] {
         &self.vectors[index * self.dimension..][..self.dimension]
     }
 
@@ -99,15 +99,15 @@ impl RowBatch {
     }
 
     /// Estimated bytes of memory that the rows occupy.
-    pub fn memory_bytes(&self) -> usize {
+    pub fn get_memory_bytes(&self) -> usize {
         size_of_val(self.vectors.as_slice())
-            + self.ids.iter().map(RowId::memory_bytes).sum::<usize>()
-            + self.attributes.iter().map(Attributes::memory_bytes).sum::<usize>()
+            + self.ids.iter().map(RowId::get_memory_bytes).sum::<usize>()
+            + self.attributes.iter().map(Attributes::get_memory_bytes).sum::<usize>()
     }
 
     /// Encodes the batch for transfer: header, postcard body, and an XXH3 checksum of both.
     pub fn encode(&self) -> Vec<u8> {
-        let mut bytes = Vec::with_capacity(self.memory_bytes() + 64);
+        let mut bytes = Vec::with_capacity(self.get_memory_bytes() + 64);
         bytes.extend_from_slice(Self::HEADER);
         postcard::to_io(self, &mut bytes).expect("a row batch is serializable");
         let checksum = xxhash_rust::xxh3::xxh3_64(&bytes);

@@ -29,7 +29,7 @@ pub enum IdType {
 }
 
 impl RowId {
-    pub fn id_type(&self) -> IdType {
+    pub fn get_id_type(&self) -> IdType {
         match self {
             Self::Integer(_) => IdType::Integer,
             Self::Uuid(_) => IdType::Uuid,
@@ -38,7 +38,7 @@ impl RowId {
     }
 
     /// Bytes of memory that the id occupies, heap included.
-    pub fn memory_bytes(&self) -> usize {
+    pub fn get_memory_bytes(&self) -> usize {
         size_of::<Self>() + if let Self::Text(text) = self { text.len() } else { 0 }
     }
 
@@ -51,7 +51,7 @@ impl RowId {
                 ensure_input!(length <= MAX_ID_BYTES, "id has {length} bytes, the limit is {MAX_ID_BYTES}");
             }
             _ => {
-                let actual = self.id_type();
+                let actual = self.get_id_type();
                 ensure_input!(actual == id_type, "id has type {actual}, but the namespace has {id_type} ids");
             }
         }

@@ -72,14 +72,14 @@ pub struct AttributeType {
 
 impl Value {
     /// The elements of an array, or the scalar itself as the only element.
-    pub fn elements(&self) -> &[Value] {
+    pub fn get_elements(&self) -> &[Value] {
         match self {
             Self::Array(elements) => elements,
             scalar => std::slice::from_ref(scalar),
         }
     }
 
-    pub(super) fn elements_mut(&mut self) -> &mut [Value] {
+    pub(super) fn get_elements_mut(&mut self) -> &mut [Value] {
         match self {
             Self::Array(elements) => elements,
             scalar => std::slice::from_mut(scalar),
@@ -91,7 +91,7 @@ impl Value {
     }
 
     /// The type of a scalar, or `None` for an array.
-    pub fn scalar_type(&self) -> Option<ScalarType> {
+    pub fn get_scalar_type(&self) -> Option<ScalarType> {
         Some(match self {
             Self::Bool(_) => ScalarType::Bool,
             Self::Int(_) => ScalarType::Int,
@@ -105,13 +105,13 @@ impl Value {
     }
 
     /// The size of the value's content, which limits and billing count.
-    pub fn logical_bytes(&self) -> usize {
+    pub fn get_logical_bytes(&self) -> usize {
         match self {
             Self::Bool(_) => 1,
             Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::Datetime(_) => 8,
             Self::Uuid(_) => 16,
             Self::Text(text) => text.len(),
-            Self::Array(elements) => elements.iter().map(|element| element.logical_bytes().max(1)).sum(),
+            Self::Array(elements) => elements.iter().map(|element| element.get_logical_bytes().max(1)).sum(),
         }
     }
 
@@ -122,11 +122,11 @@ impl Value {
             "expected {expected}, got {}",
             abbreviate_text(&self)
         );
-        self.elements_mut().iter_mut().try_for_each(|element| element.conform_scalar(expected.scalar))
+        self.get_elements_mut().iter_mut().try_for_each(|element| element.conform_scalar(expected.scalar))
     }
 
     pub(super) fn conform_scalar(&mut self, expected: ScalarType) -> Result<(), InvalidInput> {
-        if self.scalar_type() != Some(expected) {
+        if self.get_scalar_type() != Some(expected) {
             *self = self.convert_scalar(expected)?;
         }
         match *self {

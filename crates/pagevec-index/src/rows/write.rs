@@ -58,7 +58,7 @@ impl WriteRequest {
     fn infer_initial_schema(&self) -> Result<Schema, InvalidInput> {
         let first_id = self.upserts.ids.first();
         let dimension = self.schema.dimension.or(first_id.map(|_| self.upserts.dimension));
-        let id_type = self.schema.id_type.or(first_id.map(RowId::id_type));
+        let id_type = self.schema.id_type.or(first_id.map(RowId::get_id_type));
         let (Some(dimension), Some(id_type)) = (dimension, id_type) else {
             return Err(InvalidInput::new(
                 "the first write to a namespace must upsert a row, or declare the id and vector types in its schema",
@@ -89,7 +89,7 @@ fn infer_attributes(schema: &mut Schema, rows: &[Attributes]) -> Result<(), Inva
     for (row_index, attributes) in rows.iter().enumerate() {
         for (name, value) in attributes.iter().filter(|(name, _)| !schema.attributes.contains_key(*name)) {
             let (scalar, ..) = inferred.entry(name).or_insert((None, value.is_array(), row_index));
-            for element_type in value.elements().iter().filter_map(Value::scalar_type) {
+            for element_type in value.get_elements().iter().filter_map(Value::get_scalar_type) {
                 *scalar = Some(scalar.map_or(element_type, |scalar| scalar.widen_with(element_type)));
             }
         }
@@ -104,21 +104,21 @@ fn infer_attributes(schema: &mut Schema, rows: &[Attributes]) -> Result<(), Inva
 
 fn conform_row(schema: &Schema, rows: &mut RowBatch, index: usize) -> Result<(), InvalidInput> {
     rows.ids[index].conform(schema.id_type)?;
-    schema.check_vector(rows.vector(index))?;
+    schema.check_vector(rows.get_vector(index))?;
     let attributes = &mut rows.attributes[index];
     for (name, value) in attributes.iter_mut() {
         let declared = schema.attributes[name];
         value
             .conform(declared.attribute_type)
             .map_err(|error| error.with_context(format_args!("attribute {name:?}")))?;
-        let length = value.elements().iter().map(Value::logical_bytes).max().unwrap_or(0);
+        let length = value.get_elements().iter().map(Value::get_logical_bytes).max().unwrap_or(0);
         ensure_input!(
             !declared.filterable || length <= MAX_FILTERABLE_STRING_BYTES,
             "attribute {name:?} has a string of {length} bytes, the limit is {MAX_FILTERABLE_STRING_BYTES} unless \
              the schema declares it with filterable: false"
         );
     }
-    let size = attributes.logical_bytes();
+    let size = attributes.get_logical_bytes();
     ensure_input!(
         size <= MAX_ROW_ATTRIBUTE_BYTES,
         "attributes have {size} bytes, the limit is {MAX_ROW_ATTRIBUTE_BYTES}"

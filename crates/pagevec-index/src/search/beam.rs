@@ -25,10 +25,10 @@ pub(super) async fn search_beam<B: SearchBackend>(reranker: &mut Reranker<'_, B>
     let Context { index, log, request, backend } = reranker.context;
     let (query, list_size) = (reranker.query.clone(), request.top_k);
     let mut log_scan = LogScan::new(Candidates::new(query.bound.clone()));
-    log_scan.extend(log, index.runs().len(), &query, backend).await?;
+    log_scan.extend(log, index.get_runs().len(), &query, backend).await?;
     reranker.output.add_scan_work(&log_scan.found.work);
     let mut frontier = reranker.register_candidates(log_scan.found.rows);
-    let entry_count = ENTRY_SEGMENT_COUNT.min(index.runs().len());
+    let entry_count = ENTRY_SEGMENT_COUNT.min(index.get_runs().len());
     let mut tasks = Router::new(index, &query.rotated)?.choose_segments(
         entry_count,
         &Candidates::new(query.bound.clone()),

@@ -40,7 +40,7 @@ impl DistanceBound {
     }
 
     /// Returns the number of nearest rows that the bound encloses once it is full.
-    pub fn width(&self) -> usize {
+    pub fn get_width(&self) -> usize {
         self.width
     }
 

@@ -50,7 +50,7 @@ impl Search {
         mut request: SearchRequest,
         parameters: SearchParameters,
     ) -> Self {
-        let has_dimension = request.vector.len() == index.dimension() && index.dimension() > 0;
+        let has_dimension = request.vector.len() == index.get_dimension() && index.get_dimension() > 0;
         let finder = has_dimension.then(|| Finder::new(&index, &mut request));
         Self { index, request, parameters, finder, cache: RerankCache::default() }
     }
@@ -65,16 +65,19 @@ impl Search {
         backend: &B,
     ) -> Result<SearchOutput, B::Error> {
         let (index, request) = (&*self.index, &self.request);
-        let row_count = index.row_count() + log.live_row_count();
+        let row_count = index.get_row_count() + log.get_live_row_count();
         if request.top_k == 0 || row_count == 0 {
             return Ok(SearchOutput::default());
         }
         let Some(finder) = &mut self.finder else {
-            let message =
-                format!("the query has dimension {}, the index {}", request.vector.len(), index.dimension());
+            let message = format!(
+                "the query has dimension {}, the index {}",
+                request.vector.len(),
+                index.get_dimension()
+            );
             return Err(FormatError::new(&Default::default(), message).into());
         };
-        let is_small = row_count * (4 * index.dimension() as u64 + RECORD_OVERHEAD_BYTES)
+        let is_small = row_count * (4 * index.get_dimension() as u64 + RECORD_OVERHEAD_BYTES)
             <= self.parameters.max_exact_bytes;
         let mut parameters = if is_small { self.parameters.make_exhaustive() } else { self.parameters };
         if parameters.is_beam {

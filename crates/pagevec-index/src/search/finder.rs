@@ -48,9 +48,10 @@ impl Finder {
     /// Prepares the query of `request`, whose vector has the dimension of `index`, and takes its filter.
     pub fn new(index: &IndexView, request: &mut SearchRequest) -> Self {
         let mut rotated = PodVec::default();
-        Rotation::new(index.metric(), index.dimension()).append_rotated(&request.vector, &mut rotated);
+        Rotation::new(index.get_metric(), index.get_dimension())
+            .append_rotated(&request.vector, &mut rotated);
         let limit =
-            convert_to_squared_distance(index.metric(), request.distance_limit.unwrap_or(f32::INFINITY));
+            convert_to_squared_distance(index.get_metric(), request.distance_limit.unwrap_or(f32::INFINITY));
         Self {
             rotated: Arc::new(rotated),
             filter: request.filter.take().map(Arc::new),
@@ -82,7 +83,7 @@ impl Finder {
         loop {
             let query = self.create_query(parameters, width);
             let is_cached =
-                |walk: &CachedWalk| walk.parameters == parameters && walk.runs.bound.width() == width;
+                |walk: &CachedWalk| walk.parameters == parameters && walk.runs.bound.get_width() == width;
             let walk_index = match self.walks.iter().position(is_cached) {
                 Some(walk_index) => walk_index,
                 None => {
@@ -95,14 +96,14 @@ impl Finder {
             if !walk.log.is_prefix_of(log) {
                 walk.log = LogScan::new(walk.runs.clone());
             }
-            walk.log.extend(log, index.runs().len(), &query, backend).await?;
+            walk.log.extend(log, index.get_runs().len(), &query, backend).await?;
 
             let mut found = walk.log.found.clone();
             work.add_scan_work(&found.work);
             found.prune(&query);
             let is_cut = found.rows.len() >= parameters.get_max_candidate_count(width);
             let is_visible = |row: &Candidate| {
-                !is_masked(request, log, (row.source as usize) < index.runs().len(), &row.id)
+                !is_masked(request, log, (row.source as usize) < index.get_runs().len(), &row.id)
             };
             // Duplicates are cut off at `width` rows, so masking some of those may hide others that are live.
             let mut ties = found

@@ -25,9 +25,9 @@ impl LogScan {
 
     /// Returns whether a fresh scan of `log` would pass through this state.
     pub fn is_prefix_of(&self, log: &LogView) -> bool {
-        self.objects.len() <= log.entries().len()
-            && self.objects.iter().zip(log.entries()).all(|((index, positions), entry)| {
-                index.records() == entry.index.records()
+        self.objects.len() <= log.get_entries().len()
+            && self.objects.iter().zip(log.get_entries()).all(|((index, positions), entry)| {
+                index.get_records() == entry.index.get_records()
                     && !positions.iter().any(|&position| entry.superseded.contains(position))
             })
     }
@@ -40,9 +40,11 @@ impl LogScan {
         query: &ScanQuery,
         backend: &B,
     ) -> Result<(), B::Error> {
-        let entries = &log.entries()[self.objects.len()..];
-        let extents: Vec<Vec<_>> = match query.filter() {
-            Some(filter) => entries.iter().map(|entry| entry.index.segment().large_columns(filter)).collect(),
+        let entries = &log.get_entries()[self.objects.len()..];
+        let extents: Vec<Vec<_>> = match query.get_filter() {
+            Some(filter) => {
+                entries.iter().map(|entry| entry.index.get_segment().list_large_columns(filter)).collect()
+            }
             None => Vec::new(),
         };
         let has_large_columns = extents.iter().any(|extents| !extents.is_empty());
@@ -51,11 +53,11 @@ impl LogScan {
         let (mut columns, mut column_counts) = (columns.into_iter(), extents.iter().map(Vec::len));
         let mut scanners = Scanners::new(&query.rotated);
         for entry in entries {
-            let mut data = SegmentData::new(entry.index.segment().clone());
+            let mut data = SegmentData::new(entry.index.get_segment().clone());
             data.columns.extend(columns.by_ref().take(column_counts.next().unwrap_or(0)));
             data.deleted.extend((!entry.superseded.is_empty()).then(|| entry.superseded.clone()));
             let mut positions = Vec::new();
-            if data.segment.row_count() > 0 {
+            if data.segment.get_row_count() > 0 {
                 let mut scan = SegmentScan::new(query, &data, self.found.bound.clone(), &mut scanners)?;
                 scan.scan_all_blocks();
                 positions.extend(scan.pool.iter().map(|(row, _)| row.row));

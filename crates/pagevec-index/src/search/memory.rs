@@ -56,11 +56,11 @@ impl MemoryIndex {
         }
     }
 
-    pub fn view(&self) -> &Arc<IndexView> {
+    pub fn get_view(&self) -> &Arc<IndexView> {
         &self.view
     }
 
-    pub fn log(&self) -> &LogView {
+    pub fn get_log(&self) -> &LogView {
         &self.log
     }
 
@@ -71,20 +71,21 @@ impl MemoryIndex {
         let store_part = |part, bytes: Vec<u8>| {
             _ = parts.lock().expect("no writer panics").insert((id, part), bytes.into())
         };
-        let info = write_run(id, rows, self.view.metric(), options, &store_part);
+        let info = write_run(id, rows, self.view.get_metric(), options, &store_part);
         let top = RunTop::decode(&info.top, self.get_bytes(&info.top)?)?;
         let decode = |page: Extent| Ok(Arc::new(Segment::decode(&page, self.get_bytes(&page)?)?));
-        let segments = top.segments().iter().map(|segment| decode(segment.page)).collect::<Result<_, _>>()?;
+        let segments =
+            top.get_segments().iter().map(|segment| decode(segment.page)).collect::<Result<_, _>>()?;
         self.runs.push(MemoryRun { segments, deleted: Arc::default() });
-        let tops = self.view.runs().iter().cloned().chain([Arc::new(top)]).collect();
-        self.view = Arc::new(IndexView::new(self.view.metric(), self.view.dimension(), tops));
+        let tops = self.view.get_runs().iter().cloned().chain([Arc::new(top)]).collect();
+        self.view = Arc::new(IndexView::new(self.view.get_metric(), self.view.get_dimension(), tops));
         Ok(info)
     }
 
     /// Appends a log object.
     pub fn add_log(&mut self, rows: &RowBatch, deletes: &[RowId]) -> Result<(), FormatError> {
         self.artifact_count += 1;
-        let (bytes, length) = write_log(self.artifact_count, rows, deletes, self.view.metric());
+        let (bytes, length) = write_log(self.artifact_count, rows, deletes, self.view.get_metric());
         let extent = Extent { artifact_id: self.artifact_count, part: 0, offset: 0, length };
         self.parts.insert((extent.artifact_id, 0), bytes.into());
         self.log.push(Arc::new(LogIndex::decode(&extent, self.get_bytes(&extent)?)?));
@@ -95,9 +96,9 @@ impl MemoryIndex {
     pub fn delete_from_runs(&mut self, is_deleted: impl Fn(&RowId) -> bool) {
         for run in &mut self.runs {
             for segment in &run.segments {
-                let rows =
-                    (0..segment.row_count()).filter(|&row| is_deleted(&segment.ids().get(row as usize)));
-                Arc::make_mut(&mut run.deleted).extend(rows.map(|row| segment.first_position() + row));
+                let rows = (0..segment.get_row_count())
+                    .filter(|&row| is_deleted(&segment.get_ids().get(row as usize)));
+                Arc::make_mut(&mut run.deleted).extend(rows.map(|row| segment.get_first_position() + row));
             }
         }
     }
@@ -107,9 +108,9 @@ impl MemoryIndex {
         let part = self
             .parts
             .get(&(extent.artifact_id, extent.part))
-            .filter(|part| extent.end() <= part.len() as u64);
+            .filter(|part| extent.get_end() <= part.len() as u64);
         let part = part.ok_or_else(|| FormatError::new(extent, "no such bytes are stored"))?;
-        Ok(part.slice(extent.offset as usize..extent.end() as usize))
+        Ok(part.slice(extent.offset as usize..extent.get_end() as usize))
     }
 
     /// Runs a fresh search to completion.
@@ -127,7 +128,7 @@ impl MemoryIndex {
         let run = &self.runs[run_index as usize];
         let mut data = SegmentData::new(run.segments[segment_index as usize].clone());
         data.deleted.push(run.deleted.clone());
-        for page in filter.map_or(Vec::new(), |filter| data.segment.large_columns(filter)) {
+        for page in filter.map_or(Vec::new(), |filter| data.segment.list_large_columns(filter)) {
             data.columns.push(Arc::new(AttributeColumn::decode(&page, self.get_bytes(&page)?)?));
         }
         Ok(data)
@@ -144,7 +145,7 @@ impl SearchBackend for MemoryIndex {
     ) -> Result<Vec<ScanReply>, FormatError> {
         let mut owners = vec![Vec::new(); self.owner_count as usize];
         for task in tasks.into_iter().rev() {
-            let data = self.load_segment(task.run_index, task.segment_index, query.filter())?;
+            let data = self.load_segment(task.run_index, task.segment_index, query.get_filter())?;
             owners[((task.run_index * 7 + task.segment_index) % self.owner_count) as usize]
                 .push((task, data));
         }

@@ -107,7 +107,7 @@ impl Scorer {
             }
             (1.0 - prior.share) * (sum / count) + prior.share * prior.margin
         };
-        let rows_per_neighbor = matching_row_count as f32 / bound.width() as f32;
+        let rows_per_neighbor = matching_row_count as f32 / bound.get_width() as f32;
         let penalty =
             SCANNED_ROWS_SLOPE * compute_logarithm(1.0 + rows_per_neighbor / TYPICAL_ROWS_PER_NEIGHBOR);
         Self {

@@ -23,7 +23,7 @@ pub struct ScanQuery {
 
 impl ScanQuery {
     /// Returns the filter, whose large columns the segments' data must include.
-    pub fn filter(&self) -> Option<&Filter> {
+    pub fn get_filter(&self) -> Option<&Filter> {
         self.filter.as_deref()
     }
 
@@ -43,7 +43,7 @@ impl ScanQuery {
 pub struct SegmentTask {
     /// The index of the run in the [`IndexView`](super::IndexView).
     pub run_index: u32,
-    /// The index in [`RunTop::segments`](crate::RunTop::segments).
+    /// The index in [`RunTop::get_segments`](crate::RunTop::get_segments).
     pub segment_index: u32,
     pub(super) work: Work,
 }

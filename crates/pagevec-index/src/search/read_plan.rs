@@ -141,7 +141,7 @@ impl<'a> ReadPlanner<'a> {
         let byte_cost = self.parameters.read_cost / self.parameters.bytes_per_read;
         let (mut value, mut best) = (0.0, (f32::NEG_INFINITY, first));
         for (last, location) in self.locations.iter().enumerate().skip(first) {
-            let length = location.extent.end().wrapping_sub(start.offset);
+            let length = location.extent.get_end().wrapping_sub(start.offset);
             let is_same_part =
                 (location.extent.artifact_id, location.extent.part) == (start.artifact_id, start.part);
             if last > first && (!is_same_part || length > self.parameters.max_range_bytes.into()) {
@@ -171,7 +171,7 @@ impl<'a> ReadPlanner<'a> {
             let start = locations.find(|location| !release(location))?.extent;
             let end =
                 locations.rfind(|location| !release(location)).map_or(start, |location| location.extent);
-            Some(Extent { length: end.end() - start.offset, ..start })
+            Some(Extent { length: end.get_end() - start.offset, ..start })
         };
         ranges.into_iter().filter_map(trim).collect()
     }

@@ -100,16 +100,16 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     }
 
     fn is_run(&self, source: u32) -> bool {
-        (source as usize) < self.context.index.runs().len()
+        (source as usize) < self.context.index.get_runs().len()
     }
 
     pub fn get_space(&self, source: u32) -> RecordSpace {
-        match self.context.index.runs().get(source as usize) {
+        match self.context.index.get_runs().get(source as usize) {
             Some(run) => run.space,
             None => {
-                self.context.log.entries()[source as usize - self.context.index.runs().len()]
+                self.context.log.get_entries()[source as usize - self.context.index.get_runs().len()]
                     .index
-                    .segment()
+                    .get_segment()
                     .space
             }
         }
@@ -119,7 +119,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     pub fn get_exact_bound(&self) -> f32 {
         let distance = self.nearest.get(self.context.request.top_k - 1).map(|(row, _)| row.distance);
         convert_to_squared_distance(
-            self.context.index.metric(),
+            self.context.index.get_metric(),
             distance.or(self.context.request.distance_limit).unwrap_or(f32::INFINITY),
         )
     }
@@ -152,7 +152,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             self.output.read_bytes += extent.length;
             let range =
                 self.cache.find_range(extent).ok_or_else(|| FormatError::new(extent, "were not received"))?;
-            let (source, offsets) = (sources[&extent.artifact_id], extent.offset..extent.end());
+            let (source, offsets) = (sources[&extent.artifact_id], extent.offset..extent.get_end());
             self.read_keys.reserve(range.records.len());
             for &(position, distance, offset) in
                 range.records.iter().filter(|record| offsets.contains(&record.2))
@@ -177,10 +177,10 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             return Ok(());
         }
         let received = self.context.backend.read(missing.clone()).await?;
-        let scorer = ExactScorer::new(self.context.index.metric(), &self.context.request.vector);
+        let scorer = ExactScorer::new(self.context.index.get_metric(), &self.context.request.vector);
         for (extent, bytes) in missing.into_iter().zip(received) {
             let mut records = Vec::new();
-            read_records(&extent, &bytes, self.context.index.dimension(), |record| {
+            read_records(&extent, &bytes, self.context.index.get_dimension(), |record| {
                 records.push((
                     record.position,
                     scorer.compute_distance(record.vector_bytes),
@@ -211,7 +211,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             }
             let (record, is_candidate) = (self.get_record(&row)?, self.candidate_keys.contains(&row.key));
             let id = record.decode_id()?;
-            let fails_filter = match self.query.filter().filter(|_| !is_candidate) {
+            let fails_filter = match self.query.get_filter().filter(|_| !is_candidate) {
                 Some(filter) => !filter.matches(&id, &record.decode_id_and_attributes()?.1),
                 None => false,
             };
@@ -275,7 +275,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
 
     fn get_record(&self, row: &ScoredRow) -> Result<Record<'_>, FormatError> {
         let range = &self.ranges[row.range as usize];
-        Record::read(&range.extent, &range.bytes, row.offset as usize, self.context.index.dimension())
+        Record::read(&range.extent, &range.bytes, row.offset as usize, self.context.index.get_dimension())
     }
 
     /// Returns the graph neighbors of the nearest rows whose key `is_selected`, less those already known.

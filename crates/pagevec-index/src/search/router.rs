@@ -35,24 +35,24 @@ pub struct IndexView {
 impl IndexView {
     /// Creates the view. A [`SegmentTask`] names a run by its index in `runs`.
     pub fn new(metric: Metric, dimension: usize, runs: Vec<Arc<RunTop>>) -> Self {
-        let row_count = runs.iter().map(|run| u64::from(run.row_count())).sum();
+        let row_count = runs.iter().map(|run| u64::from(run.get_row_count())).sum();
         Self { metric, dimension, runs, row_count }
     }
 
-    pub fn metric(&self) -> Metric {
+    pub fn get_metric(&self) -> Metric {
         self.metric
     }
 
-    pub fn dimension(&self) -> usize {
+    pub fn get_dimension(&self) -> usize {
         self.dimension
     }
 
-    pub fn runs(&self) -> &[Arc<RunTop>] {
+    pub fn get_runs(&self) -> &[Arc<RunTop>] {
         &self.runs
     }
 
     /// Returns the number of rows in the runs, deleted ones included.
-    pub fn row_count(&self) -> u64 {
+    pub fn get_row_count(&self) -> u64 {
         self.row_count
     }
 }
@@ -120,7 +120,7 @@ impl<'a> Router<'a> {
 
     /// Records votes for blocks of run `run_index`.
     pub fn add_votes(&mut self, run_index: u32, votes: &[Vote]) {
-        let segments = self.index.runs[run_index as usize].segments();
+        let segments = self.index.runs[run_index as usize].get_segments();
         for vote in votes {
             let end = segments.partition_point(|segment| segment.first_block <= vote.block);
             self.votes.entry((run_index, end.saturating_sub(1) as u32)).or_default().push(*vote);
@@ -146,7 +146,7 @@ impl<'a> Router<'a> {
         if bound.is_full() {
             let groups = self.frontier.iter().flat_map(|(_, groups)| groups).chain(&self.chosen_groups);
             parameters.min_score +=
-                scorer.compute_flatness_penalty(groups, bound.width(), self.index.row_count);
+                scorer.compute_flatness_penalty(groups, bound.get_width(), self.index.row_count);
             scorer.min_score = parameters.min_score;
         }
         let mut ranks = Vec::new();
@@ -159,7 +159,7 @@ impl<'a> Router<'a> {
             }
             let votes: f32 = self.votes.get(key).into_iter().flatten().map(|vote| vote.weight).sum();
             let gain = scorer.isolate(get_isolation(key.0)).estimate_segment_gain(groups, votes);
-            let row_count = self.index.runs[key.0 as usize].segments()[key.1 as usize].row_count;
+            let row_count = self.index.runs[key.0 as usize].get_segments()[key.1 as usize].row_count;
             if gain >= parameters.segment_cost.min(MAX_SEGMENT_COST_SHARE * row_count as f32) {
                 ranks.push((get_sort_key(-gain), index));
             }

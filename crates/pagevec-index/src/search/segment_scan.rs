@@ -55,7 +55,7 @@ impl<'a> Scanners<'a> {
     }
 
     fn prepare_scanner(&mut self, segment: &Segment) -> Result<&mut Scanner, FormatError> {
-        let has_dimension = segment.codes.dimension() == self.rotated.len();
+        let has_dimension = segment.codes.get_dimension() == self.rotated.len();
         FormatError::ensure(has_dimension, &segment.page, "the segment and the query differ in dimension")?;
         let create_scanner = || Scanner::new(self.rotated, &segment.origin, Cpu::detect());
         Ok(match segment.origin.is_empty() {
@@ -91,7 +91,7 @@ impl<'a> SegmentScan<'a> {
         bound: DistanceBound,
         scanners: &'a mut Scanners,
     ) -> Result<Self, FormatError> {
-        let filter = query.filter().map(|filter| data.resolve_filter(filter)).transpose()?;
+        let filter = query.get_filter().map(|filter| data.resolve_filter(filter)).transpose()?;
         let filter = filter.filter(|filter| !filter.matches_everything());
         let (segment, scanner) = (&*data.segment, scanners.prepare_scanner(&data.segment)?);
         Ok(Self {
@@ -100,7 +100,7 @@ impl<'a> SegmentScan<'a> {
             scanner,
             data,
             filter,
-            ties: TieLimit::new(bound.width()),
+            ties: TieLimit::new(bound.get_width()),
             bound,
             pool: Vec::new(),
             estimates: Vec::new(),
@@ -157,7 +157,7 @@ impl<'a> SegmentScan<'a> {
             select_matching_rows,
             &mut self.estimates,
         );
-        let first_position = self.segment.first_position();
+        let first_position = self.segment.get_first_position();
         for row in self.estimates.drain(..) {
             if self.data.is_deleted(first_position + row.row) {
                 self.deleted_estimates.push(row.squared_distance);
@@ -174,7 +174,7 @@ impl<'a> SegmentScan<'a> {
 
     /// Scans every block, in batches that start small so that the bound tightens early.
     pub fn scan_all_blocks(&mut self) {
-        let blocks: Vec<u32> = (0..self.segment.codes.block_count() as u32).collect();
+        let blocks: Vec<u32> = (0..self.segment.codes.get_block_count() as u32).collect();
         let (mut remaining, mut batch_size) = (blocks.as_slice(), 1);
         while !remaining.is_empty() {
             let (batch, rest) = remaining.split_at(batch_size.min(remaining.len()));
@@ -186,8 +186,8 @@ impl<'a> SegmentScan<'a> {
     fn find_rows(&self, positions: &[u32]) -> Result<Vec<u32>, FormatError> {
         let segment = self.segment;
         let rows: Vec<u32> =
-            positions.iter().map(|position| position.wrapping_sub(segment.first_position())).collect();
-        let are_inside = rows.iter().all(|&row| row < segment.row_count());
+            positions.iter().map(|position| position.wrapping_sub(segment.get_first_position())).collect();
+        let are_inside = rows.iter().all(|&row| row < segment.get_row_count());
         FormatError::ensure(are_inside, &segment.page, "a task names a position outside of the segment")?;
         Ok(rows)
     }
@@ -215,7 +215,7 @@ impl<'a> SegmentScan<'a> {
     pub fn collect_candidates(&mut self) -> Vec<Candidate> {
         let (segment, limit, parameters) = (self.segment, self.get_limit(), &self.query.parameters);
         self.pool.retain(|(row, _)| limit.admits(row.squared_distance, row.error));
-        let max_count = parameters.get_max_candidate_count(self.bound.width());
+        let max_count = parameters.get_max_candidate_count(self.bound.get_width());
         keep_smallest(&mut self.pool, max_count, |(row, _)| {
             (get_sort_key(row.squared_distance - row.error), row.row)
         });
@@ -229,8 +229,8 @@ impl<'a> SegmentScan<'a> {
             }
             Candidate {
                 source: 0,
-                position: segment.first_position() + row.row,
-                id: segment.ids().get(row.row as usize),
+                position: segment.get_first_position() + row.row,
+                id: segment.get_ids().get(row.row as usize),
                 estimate: row.squared_distance,
                 error: row.error,
                 provenance,
@@ -239,7 +239,7 @@ impl<'a> SegmentScan<'a> {
             }
         };
         let mut candidates = self.pool.iter().map(create_candidate).collect();
-        limit_candidates(&mut candidates, parameters, self.bound.width());
+        limit_candidates(&mut candidates, parameters, self.bound.get_width());
         candidates
     }
 }

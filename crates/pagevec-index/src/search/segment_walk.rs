@@ -40,7 +40,7 @@ pub(super) struct SegmentWalk<'a, 'b> {
 
 impl<'a, 'b> SegmentWalk<'a, 'b> {
     pub fn new(scan: &'a mut SegmentScan<'b>, incoming_votes: &'a [Vote]) -> Self {
-        let (table, block_count) = (&scan.segment.groups, scan.segment.codes.block_count());
+        let (table, block_count) = (&scan.segment.groups, scan.segment.codes.get_block_count());
         let mut groups = Vec::with_capacity(table.len());
         table.measure_cells(scan.scanner.query(), 0..table.len(), |group, cell| {
             groups.push((group as u32, CellShape::new(cell)));
@@ -102,7 +102,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
 
     /// Moves the requested blocks that have a matching row to the frontier, and returns their number.
     fn measure_blocks(&mut self) -> usize {
-        let centroids = self.scan.segment.codes.centroids();
+        let centroids = self.scan.segment.codes.get_centroids();
         self.requested.retain(|&block| self.scan.has_match(block));
         centroids.measure_cells(
             self.scan.scanner.query(),
@@ -124,7 +124,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
             voters.clone().for_each(|row| prefetch(exits.get_entries(row.row)));
             for row in voters {
                 let rank = nearest.partition_point(|other| other.distance < row.squared_distance);
-                let mut weight = compute_voter_weight(rank, scan.bound.width());
+                let mut weight = compute_voter_weight(rank, scan.bound.get_width());
                 for block in exits.get_blocks(row.row) {
                     visit(Vote { block, weight });
                     weight *= EXIT_DECAY;

@@ -32,7 +32,7 @@ impl Candidates {
     pub fn prune(&mut self, query: &ScanQuery) {
         let limit = query.get_candidate_limit(self.bound.get());
         self.rows.retain(|row| limit.admits(row.estimate, row.error));
-        limit_candidates(&mut self.rows, &query.parameters, self.bound.width());
+        limit_candidates(&mut self.rows, &query.parameters, self.bound.get_width());
     }
 }
 
@@ -83,7 +83,7 @@ pub(super) async fn run_stage<B: SearchBackend>(
     replies.sort_unstable_by_key(|reply| (reply.run_index, reply.segment_index));
     if !replies.iter().map(|reply| (reply.run_index, reply.segment_index)).eq(keys.iter().copied()) {
         let message = format!("{} scan replies do not match their {} tasks", replies.len(), keys.len());
-        return Err(FormatError::new(&index.runs()[keys[0].0 as usize].page, message).into());
+        return Err(FormatError::new(&index.get_runs()[keys[0].0 as usize].page, message).into());
     }
     work.scan_stages += 1;
     work.segment_task_count += keys.len() as u32;
@@ -103,7 +103,7 @@ pub(super) fn create_row_tasks(
     keys.sort_unstable();
     keys.dedup();
     let find_segment = |&(run_index, position): &RowKey| {
-        (run_index, index.runs()[run_index as usize].find_segment(position))
+        (run_index, index.get_runs()[run_index as usize].find_segment(position))
     };
     let create_task = |keys: &[RowKey]| match find_segment(&keys[0]) {
         (run_index, Some(segment_index)) => {
@@ -112,7 +112,7 @@ pub(super) fn create_row_tasks(
         }
         (run_index, None) => {
             let message = format!("a record names position {}, which the run does not have", keys[0].1);
-            Err(FormatError::new(&index.runs()[run_index as usize].page, message))
+            Err(FormatError::new(&index.get_runs()[run_index as usize].page, message))
         }
     };
     keys.chunk_by(|left, right| find_segment(left) == find_segment(right)).map(create_task).collect()

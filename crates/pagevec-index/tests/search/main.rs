@@ -110,7 +110,7 @@ fn deleted_and_overwritten_rows_are_never_returned() {
         let mut ids: BTreeSet<u64> = nearest.iter().map(|neighbor| neighbor.id).collect();
         if index % 2 == 0 {
             let flushed_ids: BTreeSet<u64> =
-                ids.extract_if(..29_000, |&id| !model.index.log().masks(&id.into())).collect();
+                ids.extract_if(..29_000, |&id| !model.index.get_log().masks(&id.into())).collect();
             model.delete_from_runs(|id| flushed_ids.contains(&id));
         }
         model.add_log(0, &[], &Vec::from_iter(ids));
@@ -147,8 +147,9 @@ fn a_second_run_equals_a_fresh_search_and_repeats_no_work() {
     model.delete_from_runs(|id| id < 29_000 && id % 7 == 0);
     for (step, query) in (0..).zip(GENERATOR.generate_queries(600..630).chunks(DIMENSION)) {
         let request = create_request(query, 10);
-        let mut search = Search::new(model.index.view().clone(), request.clone(), DEFAULT_EFFORT);
-        let mut run_again = |model: &Model| block_on(search.run(model.index.log(), &model.index)).unwrap();
+        let mut search = Search::new(model.index.get_view().clone(), request.clone(), DEFAULT_EFFORT);
+        let mut run_again =
+            |model: &Model| block_on(search.run(model.index.get_log(), &model.index)).unwrap();
         let count_traffic = |model: &Model| {
             [&model.index.traffic.call_count, &model.index.traffic.read_count]
                 .map(|count| count.load(Ordering::Relaxed))

@@ -41,7 +41,7 @@ impl Model {
 
     /// Each row has `residue` = id % 1000, and a `text` too large to be a column of the segment.
     fn record_rows(&mut self, first_id: u64, vectors: &[f32]) -> RowBatch {
-        let mut batch = RowBatch::new(self.index.view().dimension());
+        let mut batch = RowBatch::new(self.index.get_view().get_dimension());
         for (id, vector) in (first_id..).zip(vectors.chunks(batch.dimension)) {
             let mut attributes = Attributes::default();
             attributes.insert("residue", Value::from((id % 1_000) as i64));
@@ -70,7 +70,7 @@ impl Model {
     }
 
     pub fn search_exactly(&self, request: &SearchRequest) -> Vec<Neighbor> {
-        let metric = self.index.view().metric();
+        let metric = self.index.get_view().get_metric();
         let mut neighbors: Vec<Neighbor> = (self.rows.iter())
             .filter(|&(&id, (_, attributes))| {
                 request.excluded_id != Some(id.into())
@@ -102,7 +102,10 @@ impl Model {
         for hit in &output.hits {
             let (vector, attributes) =
                 self.rows.get(&get_integer_id(&hit.id)).expect("a deleted row was returned");
-            assert_eq!(hit.distance, self.index.view().metric().compute_distance(&request.vector, vector));
+            assert_eq!(
+                hit.distance,
+                self.index.get_view().get_metric().compute_distance(&request.vector, vector)
+            );
             assert!(request.filter.as_ref().is_none_or(|filter| filter.matches(&hit.id, attributes)));
             assert_eq!(hit.vector.as_ref(), request.include_vector.then_some(vector));
             assert_eq!(hit.attributes.as_ref(), request.include_attributes.then_some(attributes));
@@ -113,7 +116,7 @@ impl Model {
 
     /// Returns the mean recall and the mean number of reads of `template` with each of the row-major `queries`.
     pub fn measure_queries(&self, queries: &[f32], template: &SearchRequest) -> (f64, f64) {
-        let queries = queries.chunks(self.index.view().dimension());
+        let queries = queries.chunks(self.index.get_view().get_dimension());
         let (count, mut recall_sum, mut read_count) = (queries.len() as f64, 0.0, 0);
         for query in queries {
             let (output, recall) =

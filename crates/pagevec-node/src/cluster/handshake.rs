@@ -103,7 +103,7 @@ async fn read_array<const LENGTH: usize>(stream: &mut Stream) -> io::Result<[u8;
 fn generate_nonce(environment: &Environment) -> Nonce {
     let mut nonce = Nonce::default();
     for word in nonce.as_chunks_mut().0 {
-        *word = environment.random_u64().to_le_bytes();
+        *word = environment.draw_u64().to_le_bytes();
     }
     nonce
 }

@@ -43,7 +43,7 @@ impl Cluster {
         let cluster = self.clone();
         self.register(move |Announce(member)| {
             cluster.update_directory(|directory| directory.record_announcement(member));
-            std::future::ready(Ok(cluster.local()))
+            std::future::ready(Ok(cluster.get_local_member()))
         });
         // Each node writes before it lists, so of two nodes that start together at least one sees the
         // other and announces itself.
@@ -84,8 +84,8 @@ impl Cluster {
     }
 
     async fn announce(self: &Arc<Self>) {
-        let peers = self.members().iter().filter(|member| !self.is_local(member)).cloned().collect();
-        let replies = self.broadcast(peers, Announce(self.local()), ANNOUNCEMENT_TIMEOUT).await;
+        let peers = self.get_members().iter().filter(|member| !self.is_local(member)).cloned().collect();
+        let replies = self.broadcast(peers, Announce(self.get_local_member()), ANNOUNCEMENT_TIMEOUT).await;
         self.update_directory(|directory| {
             replies.into_iter().for_each(|member| directory.record_announcement(member));
         });
@@ -94,7 +94,7 @@ impl Cluster {
     async fn send_heartbeats(self: Arc<Self>) {
         loop {
             // Jitter spreads the requests of nodes that started together.
-            sleep(self.heartbeat_interval.mul_f64(0.9 + 0.2 * self.environment.random_fraction())).await;
+            sleep(self.heartbeat_interval.mul_f64(0.9 + 0.2 * self.environment.draw_fraction())).await;
             if let Err(error) = self.run_heartbeat_round().await {
                 tracing::warn!(%error, "heartbeat failed; the membership is kept as it is");
             }
@@ -113,7 +113,7 @@ impl Cluster {
     /// Stores the current record of the local node, and deletes its earlier records.
     async fn write_heartbeat(&self) -> Result<(), Error> {
         let mut writer = self.heartbeat_writer.lock().await;
-        let local = self.local();
+        let local = self.get_local_member();
         let key = format_heartbeat_key(&local);
         if local.state != MemberState::Left {
             if !writer.keys.contains(&key) {
@@ -145,7 +145,7 @@ impl Cluster {
         let mut directory = self.directory.lock();
         update(&mut directory);
         let members = directory.list_members();
-        if *self.members() != members {
+        if *self.get_members() != members {
             tracing::debug!(member_count = members.len(), "membership changed");
             metrics::gauge!("pagevec_cluster_members").set(members.len() as f64);
             *self.members.write() = Arc::new(members);

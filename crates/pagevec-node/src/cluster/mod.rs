@@ -85,7 +85,7 @@ impl Cluster {
     ) -> Result<Arc<Self>, Error> {
         let rpc_address = transport.get_address();
         let local = Member {
-            id: NodeId(environment.random_u64()),
+            id: NodeId(environment.draw_u64()),
             role: config.role,
             state: MemberState::Joining,
             memory_bytes: config.memory_bytes,
@@ -178,7 +178,7 @@ impl Cluster {
     }
 
     /// The current record of the local node.
-    pub fn local(&self) -> Member {
+    pub fn get_local_member(&self) -> Member {
         self.directory.lock().local.clone()
     }
 
@@ -187,14 +187,14 @@ impl Cluster {
     }
 
     /// The live nodes, the local one and suspected ones included, in the same order on every node.
-    pub fn members(&self) -> Arc<Vec<Member>> {
+    pub fn get_members(&self) -> Arc<Vec<Member>> {
         self.members.read().clone()
     }
 
-    /// Waits until [`Self::members`] has changed since it returned `known`.
+    /// Waits until [`Self::get_members`] has changed since it returned `known`.
     pub async fn wait_for_membership_change(&self, known: &Arc<Vec<Member>>) {
         let change = self.members_changed.notified();
-        if Arc::ptr_eq(known, &self.members()) {
+        if Arc::ptr_eq(known, &self.get_members()) {
             change.await;
         }
     }
@@ -214,7 +214,7 @@ impl Cluster {
     pub fn rank(&self, key: &str, role: Role) -> Vec<Member> {
         let key_hash = xxh3_64(key.as_bytes());
         let mut members: Vec<_> =
-            self.members().iter().filter(|member| member.role.includes(role)).cloned().collect();
+            self.get_members().iter().filter(|member| member.role.includes(role)).cloned().collect();
         members.sort_by_cached_key(|member| self.compute_rank_key(member, key_hash));
         members
     }
@@ -222,7 +222,7 @@ impl Cluster {
     /// The first member of [`Self::rank`], cheap enough to compute for every query.
     pub fn elect(&self, key: &str, role: Role) -> Option<Member> {
         let key_hash = xxh3_64(key.as_bytes());
-        let members = self.members();
+        let members = self.get_members();
         let mut best = None;
         for member in members.iter().filter(|member| member.role.includes(role)) {
             // The health is looked up only for a member that could win.

@@ -156,7 +156,7 @@ impl Peer {
             }
             sleep(reconnect_delay).await;
             reconnect_delay = (2 * reconnect_delay).min(MAX_RECONNECT_DELAY);
-            if !cluster.members().iter().any(|member| member.id == self.member.id) {
+            if !cluster.get_members().iter().any(|member| member.id == self.member.id) {
                 // If the peer becomes a member again, it starts with a clean record.
                 let mut state = self.state.lock();
                 *state = PeerState { last_call_id: state.last_call_id, ..PeerState::default() };

@@ -49,7 +49,7 @@ impl Fixture {
     ) -> Arc<Cluster> {
         let config = ClusterConfig::new(Role::All, 1 << 30, format!("{name}:80"));
         let cluster =
-            Cluster::start(config, store.clone(), store.environment().clone(), transport).await.unwrap();
+            Cluster::start(config, store.clone(), store.get_environment().clone(), transport).await.unwrap();
         let running_handler_count = self.running_handler_count.clone();
         cluster.register(move |request: Echo| {
             running_handler_count.fetch_add(1, Ordering::Relaxed);
@@ -86,8 +86,8 @@ async fn nodes_that_start_together_agree_and_then_stay_silent() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(20).await;
     for node in &nodes {
-        assert_eq!(node.members().len(), 20);
-        assert_eq!(node.members(), nodes[0].members());
+        assert_eq!(node.get_members().len(), 20);
+        assert_eq!(node.get_members(), nodes[0].get_members());
         assert_eq!(node.elect("key", Role::Query).as_ref(), nodes[0].rank("key", Role::Query).first());
     }
     sleep(Duration::from_secs(1)).await;
@@ -96,7 +96,7 @@ async fn nodes_that_start_together_agree_and_then_stay_silent() {
     assert_eq!(fixture.network.get_delivered_bytes(), delivered_bytes);
     assert_eq!(fixture.count_heartbeats().await, 20);
     // The idle connections have been closed, which must not count as a failure.
-    nodes[0].call(&nodes[1].local(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap();
+    nodes[0].call(&nodes[1].get_local_member(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -104,10 +104,10 @@ async fn a_leave_takes_effect_at_once() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(3).await;
     nodes[2].leave().await;
-    assert_eq!(nodes[0].members().len(), 2);
+    assert_eq!(nodes[0].get_members().len(), 2);
     assert_eq!(fixture.count_heartbeats().await, 2);
     sleep(EXPIRY_DELAY).await;
-    assert_eq!(nodes[0].members().len(), 2);
+    assert_eq!(nodes[0].get_members().len(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -117,9 +117,9 @@ async fn a_silent_node_expires_and_its_heartbeat_is_deleted() {
     fixture.network.isolate("peer2:1");
     nodes[2].stop();
     sleep(Duration::from_secs(10)).await;
-    assert_eq!(nodes[0].members().len(), 3);
+    assert_eq!(nodes[0].get_members().len(), 3);
     sleep(EXPIRY_DELAY).await;
-    assert_eq!(nodes[0].members().len(), 2);
+    assert_eq!(nodes[0].get_members().len(), 2);
     assert_eq!(fixture.count_heartbeats().await, 2);
 }
 
@@ -129,13 +129,14 @@ async fn a_refused_connection_removes_the_node_at_once() {
     let nodes = fixture.start_nodes(2).await;
     fixture.network.unbind("peer1:1");
     nodes[1].stop();
-    let error = nodes[0].call(&nodes[1].local(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
+    let error =
+        nodes[0].call(&nodes[1].get_local_member(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::NodeUnreachable);
     sleep(Duration::from_millis(100)).await;
-    assert_eq!(nodes[0].members().len(), 1);
+    assert_eq!(nodes[0].get_members().len(), 1);
     // The next listing shows the node's last heartbeat for the first time.
     sleep(Duration::from_secs(6)).await;
-    assert_eq!(nodes[0].members().len(), 1);
+    assert_eq!(nodes[0].get_members().len(), 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -145,9 +146,9 @@ async fn a_restarted_node_replaces_its_predecessor() {
     fixture.network.isolate("peer1:1");
     nodes[1].stop();
     let successor = fixture.start_node_with("peer1", &fixture.store, fixture.network.bind("peer1:2")).await;
-    assert_eq!(successor.local().slot, nodes[1].local().slot);
-    assert_eq!(nodes[0].members().len(), 2);
-    assert!(nodes[0].members().contains(&successor.local()));
+    assert_eq!(successor.get_local_member().slot, nodes[1].get_local_member().slot);
+    assert_eq!(nodes[0].get_members().len(), 2);
+    assert!(nodes[0].get_members().contains(&successor.get_local_member()));
     sleep(Duration::from_secs(6)).await;
     assert_eq!(fixture.count_heartbeats().await, 2);
 }
@@ -157,14 +158,14 @@ async fn a_one_way_partition_fails_calls_early_and_a_probe_recovers() {
     for (source, destination) in [("peer0:1", "peer1:1"), ("peer1:1", "peer0:1")] {
         let fixture = Fixture::new();
         let nodes = fixture.start_nodes(2).await;
-        let peer = nodes[1].local();
+        let peer = nodes[1].get_local_member();
         fixture.network.block_link(source, destination);
         let start = Instant::now();
         let error = nodes[0].call(&peer, create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
         assert_eq!(error.code, ErrorCode::NodeUnreachable);
         assert!(start.elapsed() < Duration::from_secs(1), "{:?}", start.elapsed());
         for key in ["a", "b", "c", "d"] {
-            assert_eq!(nodes[0].elect(key, Role::Query), Some(nodes[0].local()));
+            assert_eq!(nodes[0].elect(key, Role::Query), Some(nodes[0].get_local_member()));
         }
         sleep(EXPIRY_DELAY).await;
         assert_eq!(nodes[0].get_health(&peer), Health::Suspected);
@@ -178,7 +179,7 @@ async fn a_one_way_partition_fails_calls_early_and_a_probe_recovers() {
 async fn a_long_call_survives_a_short_partition() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(2).await;
-    let peer = nodes[1].local();
+    let peer = nodes[1].get_local_member();
     let call = nodes[0].call(&peer, create_echo(Duration::from_secs(300)), Duration::from_secs(600));
     let partition = async {
         sleep(Duration::from_secs(100)).await;
@@ -196,7 +197,8 @@ async fn a_long_call_survives_a_short_partition() {
 async fn a_timeout_cancels_the_remote_handler() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(2).await;
-    let error = nodes[0].call(&nodes[1].local(), create_echo(10 * TIMEOUT), TIMEOUT).await.unwrap_err();
+    let error =
+        nodes[0].call(&nodes[1].get_local_member(), create_echo(10 * TIMEOUT), TIMEOUT).await.unwrap_err();
     assert!(error.message.contains("did not answer test.echo within 10s"), "{error}");
     assert_eq!(fixture.running_handler_count.load(Ordering::Relaxed), 1);
     sleep(Duration::from_millis(10)).await;
@@ -209,7 +211,8 @@ async fn a_node_of_another_bucket_is_rejected() {
     let node = fixture.start_node("peer").await;
     let other_store = Store::new(Arc::new(InMemory::new()), Environment::simulated(2));
     let stranger = fixture.start_node_with("other", &other_store, fixture.network.bind("other:1")).await;
-    let error = stranger.call(&node.local(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
+    let error =
+        stranger.call(&node.get_local_member(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
     assert!(error.message.contains("does not know cluster/secret"), "{error}");
 }
 
@@ -234,7 +237,7 @@ async fn tcp_carries_small_and_large_messages_concurrently() {
         let transport = TcpTransport::bind(([127, 0, 0, 1], 0).into(), None).await.unwrap();
         nodes.push(fixture.start_node_with(name, &fixture.store, Arc::new(transport)).await);
     }
-    let (caller, peer) = (&nodes[0], &nodes[1].local());
+    let (caller, peer) = (&nodes[0], &nodes[1].get_local_member());
     let calls = (0..200_usize).map(|index| async move {
         let payload = Bytes::from(vec![index as u8; if index % 100 == 0 { 8 << 20 } else { index * 500 }]);
         let request = Echo { payload: payload.clone(), delay: Duration::ZERO };
@@ -248,11 +251,11 @@ async fn a_store_outage_expires_nobody() {
     let bucket = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
     let fixture = Fixture { store: Store::new(bucket.clone(), Environment::simulated(1)), ..Fixture::new() };
     let nodes = fixture.start_nodes(5).await;
-    let members = nodes[0].members();
+    let members = nodes[0].get_members();
     // Listings still succeed, and show no new heartbeat.
     for put_delay in [Duration::from_secs(3600), Duration::ZERO] {
         bucket.config_mut(|config| config.wait_put_per_call = put_delay);
         let change = tokio::time::timeout(4 * EXPIRY_DELAY, nodes[0].wait_for_membership_change(&members));
-        assert!(change.await.is_err(), "{:?}", nodes[0].members());
+        assert!(change.await.is_err(), "{:?}", nodes[0].get_members());
     }
 }

@@ -34,11 +34,11 @@ pub struct Size {
 }
 
 impl Size {
-    pub fn of_run(run: &Run) -> Self {
+    pub fn from_run(run: &Run) -> Self {
         Self { row_count: run.get_live_count(), byte_count: run.get_live_bytes() }
     }
 
-    pub fn of_sources(sources: &[Source]) -> Self {
+    pub fn from_sources(sources: &[Source]) -> Self {
         sources.iter().map(|source| source.size).sum()
     }
 

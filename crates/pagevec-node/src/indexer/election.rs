@@ -68,7 +68,7 @@ impl Node {
     /// Returns the holder of the maintenance job, if it is a member.
     fn find_job_holder(&self, head: &Head) -> Option<Member> {
         let (_, leader_id) = head.find_maintenance_job()?;
-        self.cluster.members().iter().find(|member| member.id.0 == leader_id).cloned()
+        self.cluster.get_members().iter().find(|member| member.id.0 == leader_id).cloned()
     }
 
     /// Makes sure that an indexer reads the head after this call.
@@ -133,7 +133,7 @@ impl Node {
             match catch_panic("the maintenance leader", check).await.flatten() {
                 Ok(Some(due_ms)) => {
                     let get_delay =
-                        || Duration::from_millis(due_ms.saturating_sub(self.environment.now_unix_ms()));
+                        || Duration::from_millis(due_ms.saturating_sub(self.environment.get_unix_time_ms()));
                     while !get_delay().is_zero()
                         && timeout(get_delay().min(MAX_SLEEP), signal.wait()).await.is_err()
                     {
@@ -162,7 +162,7 @@ impl Node {
         failure_count: &mut u32,
     ) -> Result<Option<u64>> {
         let head = self.confirm_head(namespace).await?;
-        if head.maintenance_due_ms.is_none_or(|due_ms| due_ms > self.environment.now_unix_ms()) {
+        if head.maintenance_due_ms.is_none_or(|due_ms| due_ms > self.environment.get_unix_time_ms()) {
             return Ok(head.maintenance_due_ms);
         }
         let holder = self.find_job_holder(&head).filter(|_| *failure_count < TAKEOVER_FAILURE_COUNT);
@@ -183,7 +183,7 @@ impl Node {
     /// Scans the heads at startup and whenever a member disappears, and again for the swaps that were in flight.
     pub(crate) async fn watch_for_orphaned_namespaces(self: Arc<Self>) {
         loop {
-            let known = self.cluster.members();
+            let known = self.cluster.get_members();
             let mut departure = pin!(self.wait_for_departure(known));
             self.scan_heads_until_success().await;
             if timeout(LATE_SWAP_DELAY, &mut departure).await.is_err() {
@@ -197,7 +197,7 @@ impl Node {
         let list_ids = |members: &[Member]| members.iter().map(|member| member.id).collect::<BTreeSet<_>>();
         loop {
             self.cluster.wait_for_membership_change(&known).await;
-            let members = self.cluster.members();
+            let members = self.cluster.get_members();
             if !list_ids(&known).is_subset(&list_ids(&members)) {
                 return;
             }

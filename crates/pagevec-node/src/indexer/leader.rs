@@ -68,7 +68,7 @@ pub struct Leader {
 impl Leader {
     /// Maintains `namespace` until it is settled. An error ends the term and abandons its tasks.
     pub async fn run_term(node: &Arc<Node>, namespace: &Arc<Namespace>) -> Result<()> {
-        let control = Control::BeginMaintenance { leader_id: node.cluster.local().id.0 };
+        let control = Control::BeginMaintenance { leader_id: node.cluster.get_local_member().id.0 };
         let job_id = node.commit_control(namespace, control).await?.version;
         let head = node.confirm_head(namespace).await?;
         if head.schema.is_none() {
@@ -129,7 +129,7 @@ impl Leader {
     /// Returns when to look again, or `None` once the namespace is settled.
     async fn start_due_work(&mut self) -> Result<Option<Instant>> {
         let (head, snapshot) = self.confirm().await?;
-        let (now, now_ms) = (Instant::now(), self.node.environment.now_unix_ms());
+        let (now, now_ms) = (Instant::now(), self.node.environment.get_unix_time_ms());
         if let Some(job) =
             head.jobs.iter().find(|job| job.expires_at_ms.is_some_and(|time_ms| time_ms <= now_ms))
         {
@@ -203,8 +203,8 @@ impl Leader {
             return Some(flush_time);
         }
         let (flushed_version, oldest_ms) = (get_epoch(last.id), first.time_ms);
-        let change = Change::Flush { flushed_version, ids: snapshot.log.masked_ids(), oldest_ms };
-        let (sources, row_count) = (Source::list_log(snapshot).collect(), snapshot.log.live_row_count());
+        let change = Change::Flush { flushed_version, ids: snapshot.log.list_masked_ids(), oldest_ms };
+        let (sources, row_count) = (Source::list_log(snapshot).collect(), snapshot.log.get_live_row_count());
         self.spawn_task(snapshot, change, |mut task| {
             // Under heavy writes the run is soon merged, and copies would quadruple the upload that writers wait for.
             if is_large {
@@ -231,7 +231,7 @@ impl Leader {
             let sources =
                 list_import_sources(&task.artifacts, job_id, part_count, task.node.indexer.memory_bytes / 8)
                     .await?;
-            let row_count = Size::of_sources(&sources).row_count;
+            let row_count = Size::from_sources(&sources).row_count;
             task.run(sources, Vec::new(), false, row_count).await
         });
     }
@@ -271,7 +271,7 @@ impl Leader {
     {
         let number = self.next_task_number;
         self.next_task_number += 1;
-        let ids = Arc::new(TaskIds::new(self.job_id, number, self.node.environment.random_u64() as u32));
+        let ids = Arc::new(TaskIds::new(self.job_id, number, self.node.environment.draw_u64() as u32));
         let running = run(Task {
             node: self.node.clone(),
             artifacts: self.node.open_artifacts(&self.namespace, Priority::Background),

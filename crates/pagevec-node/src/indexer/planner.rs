@@ -50,7 +50,7 @@ pub fn plan_compactions(
         }
     }
     let measure =
-        |indexes: &[usize]| indexes.iter().map(|&index| Size::of_run(&manifest.runs[index])).sum::<Size>();
+        |indexes: &[usize]| indexes.iter().map(|&index| Size::from_run(&manifest.runs[index])).sum::<Size>();
     let plan_region = |(region, mut indexes): (&[u16], Vec<usize>)| {
         indexes.sort_by_key(|&index| std::cmp::Reverse(manifest.runs[index].get_live_count()));
         let descendant_row_count = descendant_row_counts.get(region);

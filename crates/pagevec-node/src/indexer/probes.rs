@@ -39,7 +39,7 @@ pub struct Probe {
 
 impl Probe {
     pub fn from_row(rows: &RowBatch, index: usize) -> Self {
-        Self { id: rows.ids[index].clone(), vector: rows.vector(index).to_vec(), neighbors: Vec::new() }
+        Self { id: rows.ids[index].clone(), vector: rows.get_vector(index).to_vec(), neighbors: Vec::new() }
     }
 
     /// Returns the distance up to which `neighbors` is complete, or `None` if it must be searched anew.

@@ -151,7 +151,7 @@ impl Draft<'_> {
             }
             &Change::Import { job_id, part_count } => {
                 if self.base.index.live_row_count > 0 {
-                    let now_ms = self.node.environment.now_unix_ms();
+                    let now_ms = self.node.environment.get_unix_time_ms();
                     let summaries = read_summaries(self.artifacts, job_id, part_count);
                     pin_mut!(summaries);
                     let mut ids = Vec::new();

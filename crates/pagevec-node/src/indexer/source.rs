@@ -48,8 +48,8 @@ impl Source {
     pub fn from_run(index: &LoadedIndex, run_index: usize) -> Self {
         let run = &index.manifest.runs[run_index];
         let extents =
-            if run.get_live_count() > 0 { index.tops[run_index].top.record_parts() } else { Vec::new() };
-        Self { encoding: Encoding::Records, extents, deletes: run.deletes.clone(), size: Size::of_run(run) }
+            if run.get_live_count() > 0 { index.tops[run_index].top.list_record_parts() } else { Vec::new() };
+        Self { encoding: Encoding::Records, extents, deletes: run.deletes.clone(), size: Size::from_run(run) }
     }
 
     /// Describes a single extent of `row_count` rows, of which `excluded` are not live.
@@ -62,9 +62,14 @@ impl Source {
 
     /// Returns one source per log entry, without the rows that later entries supersede.
     pub fn list_log(snapshot: &Snapshot) -> impl Iterator<Item = Self> {
-        snapshot.log.entries().iter().zip(&snapshot.head.log).map(|(loaded, entry)| {
+        snapshot.log.get_entries().iter().zip(&snapshot.head.log).map(|(loaded, entry)| {
             let superseded = RoaringBitmap::clone(&loaded.superseded);
-            Self::from_extent(Encoding::Records, loaded.index.records(), entry.row_count.into(), superseded)
+            Self::from_extent(
+                Encoding::Records,
+                loaded.index.get_records(),
+                entry.row_count.into(),
+                superseded,
+            )
         })
     }
 

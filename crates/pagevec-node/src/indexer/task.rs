@@ -123,7 +123,7 @@ impl Task {
         is_push_down: bool,
     ) -> BoxFuture<'a, Result<()>> {
         async move {
-            let size = Size::of_sources(&sources);
+            let size = Size::from_sources(&sources);
             if size.row_count == 0 {
                 return Ok(());
             }
@@ -158,7 +158,7 @@ impl Task {
     async fn build_run(&self, bounds: &Bounds, sources: Vec<Source>, region: RegionPath) -> Result<()> {
         let config = &self.node.indexer.config;
         // Copies save reads only where a query finds several of its neighbors in the same run.
-        let row_count = Size::of_sources(&sources).row_count;
+        let row_count = Size::from_sources(&sources).row_count;
         let copy_count = match self.index.manifest.count_live_rows(&region) / row_count {
             0..4 => self.max_copy_count,
             4..12 => self.max_copy_count.min(1),
@@ -200,7 +200,7 @@ impl Task {
                 return None;
             }
             let splitter = Splitter::train(&sample, dimension, metric, child_count.into(), 0);
-            let mut row_counts = vec![0; splitter.child_count()];
+            let mut row_counts = vec![0; splitter.get_child_count()];
             splitter.assign(&sample).into_iter().for_each(|child| row_counts[child as usize] += 1);
             row_counts
                 .iter()
@@ -212,12 +212,12 @@ impl Task {
         };
         let id = self.ids.allocate();
         self.artifacts.put_sealed(id, 0, &splitter).await?;
-        Ok(Region { splitter_id: Some(id), child_count: splitter.child_count() as u16 })
+        Ok(Region { splitter_id: Some(id), child_count: splitter.get_child_count() as u16 })
     }
 
     /// Returns about `sample_count` vectors, evenly spaced over evenly spaced `pieces`.
     async fn sample_vectors(&self, pieces: &[Source], sample_count: u64) -> Result<Vec<f32>> {
-        let total = Size::of_sources(pieces).row_count;
+        let total = Size::from_sources(pieces).row_count;
         let piece_step =
             (pieces.len() as u64 / MIN_SAMPLE_EXTENT_COUNT).min(total / sample_count.max(1)).max(1);
         let row_step = (total / piece_step / sample_count.max(1)).max(1) as usize;
@@ -242,7 +242,7 @@ impl Task {
             let assignment = if self.is_urgent { None } else { Some(node.assign_worker().await) };
             let worker = assignment
                 .as_ref()
-                .map_or_else(|| node.cluster.local(), |assignment| assignment.worker.clone());
+                .map_or_else(|| node.cluster.get_local_member(), |assignment| assignment.worker.clone());
             let request = create_request(TaskInput {
                 namespace: self.artifacts.namespace.clone(),
                 output_id: self.ids.allocate(),

@@ -72,7 +72,7 @@ impl Rpc for PartitionRows {
 impl Node {
     pub(super) async fn build_run(self: Arc<Self>, task: BuildRun) -> Result<Option<BuiltRun>> {
         let BuildRun { input, metric, options, sampling } = task;
-        let byte_count = Size::of_sources(&input.sources).estimate_build_bytes(input.dimension);
+        let byte_count = Size::from_sources(&input.sources).estimate_build_bytes(input.dimension);
         let memory = self.indexer.reserve_memory(byte_count, input.is_urgent).await;
         let (artifacts, rows) = self.read_task_input(&input).await?;
         if rows.is_empty() {
@@ -93,7 +93,7 @@ impl Node {
             metrics::counter!("pagevec_built_rows_total").increment(rows.len() as u64);
             BuiltRun {
                 info,
-                logical_bytes: rows.memory_bytes() as u64,
+                logical_bytes: rows.get_memory_bytes() as u64,
                 probe_candidates: sampling.draw(&rows),
             }
         };
@@ -109,7 +109,7 @@ impl Node {
         let PartitionRows { input, region } = task;
         let _memory = self
             .indexer
-            .reserve_memory(5 * Size::of_sources(&input.sources).byte_count / 2, input.is_urgent)
+            .reserve_memory(5 * Size::from_sources(&input.sources).byte_count / 2, input.is_urgent)
             .await;
         let (artifacts, rows) = self.read_task_input(&input).await?;
         let splitter: Option<Splitter> = match region.splitter_id {
@@ -135,7 +135,7 @@ impl Node {
         let priority = if input.is_urgent { Priority::Warming } else { Priority::Background };
         let artifacts = Artifacts { store: self.store.clone(), namespace: input.namespace.clone(), priority };
         let mut rows = RowBatch::new(input.dimension);
-        rows.vectors.reserve_exact(Size::of_sources(&input.sources).row_count as usize * input.dimension);
+        rows.vectors.reserve_exact(Size::from_sources(&input.sources).row_count as usize * input.dimension);
         self.read_sources(&artifacts, input.sources.clone(), &mut rows).await?;
         Ok((artifacts, rows))
     }
@@ -180,7 +180,7 @@ fn encode_children(
     for (child, indexes) in (0..).zip(row_indexes).filter(|(_, indexes)| !indexes.is_empty()) {
         let mut batch = RowBatch::new(rows.dimension);
         for index in indexes {
-            batch.push(rows.ids[index].clone(), rows.vector(index), rows.attributes[index].clone());
+            batch.push(rows.ids[index].clone(), rows.get_vector(index), rows.attributes[index].clone());
         }
         if parts.last().is_none_or(|part| part.len() as u64 >= PART_BYTES) {
             parts.push(Vec::new());

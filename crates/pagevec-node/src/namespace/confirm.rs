@@ -54,12 +54,13 @@ pub fn register_head_handlers(node: &Arc<Node>) {
 impl Node {
     /// Returns the node that should swap the head of `namespace`.
     pub(crate) fn elect_committer(&self, namespace: &Namespace) -> Member {
-        self.cluster.elect(&namespace.name, Role::Query).unwrap_or_else(|| self.cluster.local())
+        self.cluster.elect(&namespace.name, Role::Query).unwrap_or_else(|| self.cluster.get_local_member())
     }
 
     /// Returns a version at least as new as every version that was published before this call.
     pub(crate) async fn confirm_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
-        let interval = MIN_CALL_INTERVAL.max(CALL_INTERVAL_PER_MEMBER * self.cluster.members().len() as u32);
+        let interval =
+            MIN_CALL_INTERVAL.max(CALL_INTERVAL_PER_MEMBER * self.cluster.get_members().len() as u32);
         let create_read = || self.clone().read_head_through_committer(namespace.clone());
         namespace.confirmations.join(&self.cluster, interval, create_read).await
     }
@@ -70,7 +71,7 @@ impl Node {
             return self.join_head_read(&namespace).await;
         }
         let interval =
-            MAX_FALLBACK_INTERVAL.min(FALLBACK_INTERVAL_PER_MEMBER * self.cluster.members().len() as u32);
+            MAX_FALLBACK_INTERVAL.min(FALLBACK_INTERVAL_PER_MEMBER * self.cluster.get_members().len() as u32);
         let create_read = || self.clone().read_head(namespace.clone());
         let own_read = namespace.fallback_reads.join(&self.cluster, interval, create_read);
         if self.cluster.get_health(&committer) != Health::Responsive {

@@ -66,7 +66,7 @@ impl Snapshot {
 
     /// An unindexed overwrite or delete still counts the row that it masks.
     pub fn get_approximate_row_count(&self) -> u64 {
-        self.index.live_row_count + self.log.live_row_count()
+        self.index.live_row_count + self.log.get_live_row_count()
     }
 }
 
@@ -224,7 +224,7 @@ impl Node {
                 }
                 let decode = |bytes| ready(RunTop::decode(&extent, bytes).map_err(Error::from));
                 let top = Arc::new(artifacts.read_decoded(extent, decode).await?);
-                let _reservation = self.segments.get_cache().reserve(top.memory_bytes() as u64);
+                let _reservation = self.segments.get_cache().reserve(top.get_memory_bytes() as u64);
                 Ok::<_, Error>(Arc::new(ReservedTop { top, _reservation }))
             })
             .buffered(LOAD_CONCURRENCY)
@@ -277,7 +277,7 @@ impl Node {
         } else {
             store_read.await?
         };
-        let _reservation = self.segments.get_cache().reserve(index.memory_bytes() as u64);
+        let _reservation = self.segments.get_cache().reserve(index.get_memory_bytes() as u64);
         Ok(Arc::new(ReservedLog { index: Arc::new(index), _reservation }))
     }
 }

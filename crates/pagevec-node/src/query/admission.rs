@@ -68,7 +68,7 @@ impl Admission {
             let message = format!("the node is running its current limit of {} queries", state.limit);
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
-        if state.running_count >= JOINING_LIMIT && cluster.local().state < MemberState::Active {
+        if state.running_count >= JOINING_LIMIT && cluster.get_local_member().state < MemberState::Active {
             let message =
                 format!("the node is still loading its segments, and {JOINING_LIMIT} queries are running");
             return Err(Error::new(ErrorCode::Overloaded, message));

@@ -52,7 +52,7 @@ fn collect_statistics(
         store_read_bytes,
         read_rounds,
         scanned_code_count,
-        unindexed_row_count: snapshot.log.live_row_count(),
+        unindexed_row_count: snapshot.log.get_live_row_count(),
         approximate_row_count: snapshot.get_approximate_row_count(),
     }
 }

@@ -72,7 +72,7 @@ impl Node {
             let rows = matches.into_iter().zip(attributes).enumerate().map(|(index, (found, attributes))| {
                 FoundRow {
                     id: found.id,
-                    vector: request.include_vector.then(|| batch.vector(index).to_vec()),
+                    vector: request.include_vector.then(|| batch.get_vector(index).to_vec()),
                     attributes: request.include_attributes.then_some(attributes),
                 }
             });
@@ -99,8 +99,8 @@ impl Node {
             snapshot.get_schema().conform_filter(filter)?;
         }
         let log_query = SelectQuery { filter, mode };
-        let log_segments = try_join_all(snapshot.log.entries().iter().map(|entry| async {
-            let segment = entry.index.segment().clone();
+        let log_segments = try_join_all(snapshot.log.get_entries().iter().map(|entry| async {
+            let segment = entry.index.get_segment().clone();
             let mut data =
                 self.segments.load_segment_data(&namespace.name, segment, log_query.filter.as_ref()).await?;
             data.deleted.push(entry.superseded.clone());
@@ -115,11 +115,11 @@ impl Node {
                 let run_filter = match log_query.filter {
                     // A lookup by id then need not send every id of the log to every owner.
                     Some(Filter::IdIn(set)) => {
-                        Filter::id_in(set.ids().iter().filter(|id| !log.masks(id)).cloned().collect())
+                        Filter::id_in(set.get_ids().iter().filter(|id| !log.masks(id)).cloned().collect())
                     }
-                    filter => {
-                        Filter::And(filter.into_iter().chain([!Filter::id_in(log.masked_ids())]).collect())
-                    }
+                    filter => Filter::And(
+                        filter.into_iter().chain([!Filter::id_in(log.list_masked_ids())]).collect(),
+                    ),
                 };
                 (log_reply, run_filter)
             })

@@ -77,7 +77,7 @@ impl Segments {
 
     /// Whether the node has loaded its share and is not leaving.
     pub fn is_warm(&self) -> bool {
-        self.cluster.local().state == MemberState::Active
+        self.cluster.get_local_member().state == MemberState::Active
     }
 
     /// Has the other nodes load the local share, and then leaves the cluster.
@@ -95,18 +95,18 @@ impl Segments {
 
     /// The other query nodes, if the local node affects placement.
     fn list_affected_peers(&self) -> Vec<Member> {
-        let is_query_node = self.cluster.local().role.includes(Role::Query);
+        let is_query_node = self.cluster.get_local_member().role.includes(Role::Query);
         let is_affected = |member: &&Member| {
             is_query_node
                 && member.role.includes(Role::Query)
                 && member.state != MemberState::Leaving
                 && !self.cluster.is_local(member)
         };
-        self.cluster.members().iter().filter(is_affected).cloned().collect()
+        self.cluster.get_members().iter().filter(is_affected).cloned().collect()
     }
 
     async fn take_over_share(self: &Arc<Self>) {
-        let (local, mut peers) = (self.cluster.local(), self.list_affected_peers());
+        let (local, mut peers) = (self.cluster.get_local_member(), self.list_affected_peers());
         if !local.role.includes(Role::Query) {
             return;
         }

@@ -98,7 +98,8 @@ impl Segments {
         environment: Environment,
         config: SegmentsConfig,
     ) -> Arc<Self> {
-        let fleets = Fleets::new(cluster.members(), cluster.local(), config.replica_count, None);
+        let fleets =
+            Fleets::new(cluster.get_members(), cluster.get_local_member(), config.replica_count, None);
         let segments = Arc::new(Self {
             loader: Arc::new(PageLoader::new(cluster.clone(), store, config.memory_bytes)),
             cluster,
@@ -173,10 +174,15 @@ impl Segments {
     fn get_routes(&self, run_set: &RunSet) -> Arc<Routes> {
         let fleets = {
             let mut fleets = self.fleets.lock();
-            let members = self.cluster.members();
+            let members = self.cluster.get_members();
             if !Arc::ptr_eq(&fleets.members, &members) {
                 let replica_count = self.config.replica_count;
-                *fleets = Arc::new(Fleets::new(members, self.cluster.local(), replica_count, Some(&fleets)));
+                *fleets = Arc::new(Fleets::new(
+                    members,
+                    self.cluster.get_local_member(),
+                    replica_count,
+                    Some(&fleets),
+                ));
             }
             fleets.clone()
         };

@@ -67,7 +67,7 @@ impl From<&SegmentInfo> for SegmentPage {
 
 /// The columns that `filter` needs and that are not part of `segment`.
 pub fn list_large_columns(segment: &Segment, filter: Option<&Filter>) -> Vec<Extent> {
-    filter.map(|filter| segment.large_columns(filter)).unwrap_or_default()
+    filter.map(|filter| segment.list_large_columns(filter)).unwrap_or_default()
 }
 
 pub type SegmentLoad = Shared<BoxFuture<'static, Result<Arc<Segment>>>>;
@@ -155,7 +155,7 @@ impl PageLoader {
         self.cluster.spawn(async move {
             let read = loader.read_page(&namespace, page.extent, priority, |extent, bytes| {
                 let segment = Segment::decode(extent, bytes)?;
-                let memory_bytes = segment.memory_bytes() as u64;
+                let memory_bytes = segment.get_memory_bytes() as u64;
                 Ok((segment, memory_bytes))
             });
             let result = loader.cache.get_or_load(key, retention, page.memory_bytes, read).await;
@@ -195,7 +195,7 @@ impl PageLoader {
         try_join_all(extents.into_iter().map(|extent| {
             let read = self.read_page(namespace, extent, Priority::Query, |extent, bytes| {
                 let column = AttributeColumn::decode(extent, bytes)?;
-                let memory_bytes = column.memory_bytes() as u64;
+                let memory_bytes = column.get_memory_bytes() as u64;
                 Ok((column, memory_bytes))
             });
             self.cache.get_or_load(namespace.get_page_key(extent), Retention::Transient, extent.length, read)
@@ -216,7 +216,7 @@ impl PageLoader {
         retry_on_corruption(is_corrupt, || async {
             let bytes =
                 self.store.get_range(&key, extent.offset..extent.offset + extent.length, priority).await?;
-            self.store.environment().compute(move || decode(&extent, bytes)).await
+            self.store.get_environment().compute(move || decode(&extent, bytes)).await
         })
         .await
     }

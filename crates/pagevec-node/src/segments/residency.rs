@@ -73,7 +73,7 @@ impl Segments {
         }
         let (name, cache) = (&run_set.namespace.name, &self.loader.cache);
         loop {
-            let members = self.cluster.members();
+            let members = self.cluster.get_members();
             let share = self.compute_share(run_set);
             let mut protected_keys =
                 scopeguard::guard(Vec::new(), |keys| self.demote_later(name, keys, CANDIDATE_LIFETIME));
@@ -128,7 +128,7 @@ impl Segments {
     async fn maintain_share(self: Arc<Self>, mut updates: watch::Receiver<Arc<RunSet>>) {
         let mut is_new_manifest = false;
         loop {
-            let members = self.cluster.members();
+            let members = self.cluster.get_members();
             let run_set = updates.borrow_and_update().clone();
             let share = Arc::new(self.compute_share(&run_set));
             let has_released = self.replace_share(&run_set, &share);
@@ -296,7 +296,7 @@ impl Segments {
     /// Whether a page fits without evicting one of its own class. Background loads that evicted their
     /// own class would reload each other forever.
     fn has_room(&self, memory_bytes: u64, retention: Retention) -> bool {
-        let usage = self.loader.cache.usage();
+        let usage = self.loader.cache.get_usage();
         let protected_bytes: u64 = usage.bytes_by_retention[retention as usize..].iter().sum();
         let limit_bytes = match retention {
             Retention::Secondary => (usage.capacity_bytes as f64 * (1.0 + MEMORY_FILL_RATIO) / 2.0) as u64,
@@ -328,7 +328,7 @@ impl Segments {
 
     /// Loads a hot segment into memory that no owned page needs, one segment at a time.
     pub(super) fn add_extra_replica(&self, namespace: &Namespace, page: SegmentPage) {
-        let usage = self.loader.cache.usage();
+        let usage = self.loader.cache.get_usage();
         let owned_bytes = usage.page_bytes - usage.bytes_by_retention[Retention::Transient as usize];
         let has_room = owned_bytes + usage.reserved_bytes + page.memory_bytes <= usage.capacity_bytes;
         let (now, mut next_start) = (Instant::now(), self.next_extra_replica_start.lock());

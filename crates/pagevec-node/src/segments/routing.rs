@@ -214,7 +214,8 @@ impl<'a, 'b> Router<'a, 'b> {
     /// the local node, and stand-ins that load segments would make it worse.
     pub fn is_stall_widespread(&mut self) -> bool {
         *self.is_stall_widespread.get_or_insert_with(|| {
-            self.cluster.count_stalled_peers() > (self.cluster.members().len() / STALLED_FLEET_DIVISOR).max(1)
+            self.cluster.count_stalled_peers()
+                > (self.cluster.get_members().len() / STALLED_FLEET_DIVISOR).max(1)
         })
     }
 

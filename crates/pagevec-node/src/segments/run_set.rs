@@ -66,8 +66,8 @@ impl RunSet {
         let describe_run = |run: &RunState| RunShape {
             // An artifact id is unique only within its namespace, and placements are cached by this id.
             id: run.info.id ^ xxhash_rust::xxh3::xxh3_128(namespace.as_bytes()),
-            top_bytes: run.top.memory_bytes() as u64,
-            segment_bytes: run.top.segments().iter().map(|segment| segment.memory_bytes).collect(),
+            top_bytes: run.top.get_memory_bytes() as u64,
+            segment_bytes: run.top.get_segments().iter().map(|segment| segment.memory_bytes).collect(),
         };
         Self {
             namespace: Namespace::new(namespace),
@@ -90,7 +90,7 @@ impl RunSet {
     }
 
     pub(super) fn get_segment(&self, address: SegmentAddress) -> &SegmentInfo {
-        &self.runs[address.run_index].top.segments()[address.segment_index]
+        &self.runs[address.run_index].top.get_segments()[address.segment_index]
     }
 
     pub(super) fn get_page_key(&self, address: SegmentAddress) -> PageKey {

@@ -37,7 +37,7 @@ impl Operation for ScanQuery {
     type Output = ScanReply;
 
     fn get_filter(&self) -> Option<&Filter> {
-        self.filter()
+        self.get_filter()
     }
 
     fn is_long(&self) -> bool {
@@ -100,7 +100,7 @@ pub struct RunDeletes {
 pub struct SubqueryItem<T> {
     pub task: T,
     pub page: SegmentPage,
-    /// An index into [`Subquery::runs`].
+    /// An index into [`Subquery::get_runs`].
     pub run_index: usize,
     pub miss_policy: MissPolicy,
 }

@@ -34,7 +34,7 @@ static RUNS: LazyLock<[StoredRun; 2]> = LazyLock::new(|| [1, 2].map(|id| build_r
 
 fn generate_vector(seed: u64) -> Vec<f32> {
     let environment = Environment::simulated(seed);
-    (0..DIMENSION).map(|_| environment.random_fraction() as f32 - 0.5).collect()
+    (0..DIMENSION).map(|_| environment.draw_fraction() as f32 - 0.5).collect()
 }
 
 fn build_run(id: u128, row_count: u64) -> StoredRun {
@@ -111,7 +111,7 @@ impl TestNode {
     }
 
     fn get_cached_bytes(&self, retention: Retention) -> u64 {
-        self.segments.get_cache().usage().bytes_by_retention[retention as usize]
+        self.segments.get_cache().get_usage().bytes_by_retention[retention as usize]
     }
 }
 
@@ -140,7 +140,7 @@ impl Fixture {
 
     /// The node opens the namespace only when `Segments` asks for it.
     async fn start_node(&self, index: usize, role: Role) -> TestNode {
-        let (store, environment) = (self.store.clone(), self.store.environment().clone());
+        let (store, environment) = (self.store.clone(), self.store.get_environment().clone());
         let config = ClusterConfig::new(role, self.config.memory_bytes, format!("peer{index}:80"));
         let transport = self.network.bind(&format!("peer{index}:1"));
         let cluster = Cluster::start(config, store.clone(), environment.clone(), transport).await.unwrap();
@@ -262,7 +262,7 @@ async fn a_prepared_run_displaces_second_replicas_and_starts_warm() {
     nodes[0].assert_warm_searches(&expected).await;
 
     sleep(Duration::from_secs(30)).await;
-    let cached_bytes: u64 = nodes.iter().map(|node| node.segments.get_cache().usage().page_bytes).sum();
+    let cached_bytes: u64 = nodes.iter().map(|node| node.segments.get_cache().get_usage().page_bytes).sum();
     assert_eq!(cached_bytes, 2 * RUNS[1].state.info.memory_bytes);
 }
 
@@ -353,7 +353,7 @@ async fn nodes_that_start_together_load_each_replica_once() {
     let start = Instant::now();
     let nodes = join_all((0..12).map(|index| fixture.start_node(index, Role::Query))).await;
     assert!(start.elapsed() < Duration::from_secs(SHARE_SECONDS * 3 / 2), "{:?}", start.elapsed());
-    let cached_bytes: u64 = nodes.iter().map(|node| node.segments.get_cache().usage().page_bytes).sum();
+    let cached_bytes: u64 = nodes.iter().map(|node| node.segments.get_cache().get_usage().page_bytes).sum();
     // A node may start one load before it has heard from all the others.
     assert!((2 * run_bytes..2 * run_bytes * 21 / 20).contains(&cached_bytes), "{cached_bytes}");
 }

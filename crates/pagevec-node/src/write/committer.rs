@@ -97,7 +97,9 @@ pub fn register_commit_handler(node: &Arc<Node>) {
         let namespace = node.namespaces.open(&request.namespace)?;
         let byte_count = match &*request.operation {
             Operation::Write(write) => {
-                REQUEST_OVERHEAD_BYTES + write.upserts.memory_bytes() + size_of_val(write.deletes.as_slice())
+                REQUEST_OVERHEAD_BYTES
+                    + write.upserts.get_memory_bytes()
+                    + size_of_val(write.deletes.as_slice())
             }
             // Indexing must be able to publish while writes fill the queue.
             Operation::Control(_) => 0,
@@ -222,9 +224,9 @@ impl Node {
             base: base.head.clone(),
             operations: group.iter().map(|pending| pending.request.operation.clone()).collect(),
             matched_ids: self.match_delete_filter(namespace, &base.head, &group[0].request.operation).await,
-            log_nonce: self.environment.random_u64(),
+            log_nonce: self.environment.draw_u64(),
             log_byte_limit: self.get_log_byte_limit(),
-            now_ms: self.environment.now_unix_ms(),
+            now_ms: self.environment.get_unix_time_ms(),
             limits: self.limits.clone(),
         };
         let (Proposal { head, log_object, admissions }, matched_ids) =

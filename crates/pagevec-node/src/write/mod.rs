@@ -87,7 +87,7 @@ impl Node {
     /// Commits `operation` at most once, through as many committers as it takes.
     async fn commit(&self, namespace: &Arc<Namespace>, operation: Operation) -> Result<Committed> {
         let operation = Arc::new(operation);
-        let request_id = self.environment.random_u64();
+        let request_id = self.environment.draw_u64();
         let deadline = Instant::now() + self.limits.write_timeout;
         let mut base_version = namespace.get_newest_head().version;
         // Once an attempt has ended without an outcome, it can still be committed at any time. From then

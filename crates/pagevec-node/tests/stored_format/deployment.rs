@@ -81,7 +81,7 @@ impl Deployment {
     }
 
     async fn start_node(&self, role: Role, indexer: IndexerConfig) -> Arc<Node> {
-        let seed = self.environment.random_u64();
+        let seed = self.environment.draw_u64();
         let (environment, address) = (Environment::simulated(seed), format!("node-{seed}:1"));
         let config = NodeConfig { indexer, ..NodeConfig::new(role, MEMORY_BYTES, address.clone()) };
         let store = Store::new(self.bucket.clone(), environment.clone());

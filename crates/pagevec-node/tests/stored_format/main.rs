@@ -33,7 +33,7 @@ fn apply_write(table: &mut Table, fixture: &Fixture, write: &Write) {
 
 fn add_rows(table: &mut Table, rows: &RowBatch) {
     for (index, id) in rows.ids.iter().enumerate() {
-        table.insert(id.clone(), (rows.vector(index).to_vec(), rows.attributes[index].clone()));
+        table.insert(id.clone(), (rows.get_vector(index).to_vec(), rows.attributes[index].clone()));
     }
 }
 

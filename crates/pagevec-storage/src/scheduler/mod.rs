@@ -70,7 +70,7 @@ impl Scheduler {
         Self {
             environment,
             in_flight_bytes: Priority::ALL
-                .map(|priority| Semaphore::new(priority.max_in_flight_bytes() as usize)),
+                .map(|priority| Semaphore::new(priority.get_max_in_flight_bytes() as usize)),
             state: Mutex::new(state),
             telemetry: Telemetry::new(),
         }
@@ -132,7 +132,7 @@ impl Scheduler {
     }
 
     async fn wait_for_rate_limit(&self, request: &Request<'_>, deadline: Instant) -> Result<(), StoreError> {
-        let deferral_end = Instant::now() + request.priority.max_deferral();
+        let deferral_end = Instant::now() + request.priority.get_max_deferral();
         loop {
             let now = Instant::now();
             let (delay, is_deferred) = {
@@ -236,7 +236,7 @@ impl Scheduler {
 
     pub fn check_admission(&self) -> Result<(), StoreError> {
         let result =
-            self.state.lock().admission.check_query(Instant::now(), || self.environment.random_fraction());
+            self.state.lock().admission.check_query(Instant::now(), || self.environment.draw_fraction());
         self.telemetry.refused_queries.increment(result.is_err().into());
         result
     }

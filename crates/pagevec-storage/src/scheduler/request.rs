@@ -29,7 +29,7 @@ impl Priority {
         ["head", "query", "warming", "background"][self as usize]
     }
 
-    pub(super) fn max_in_flight_bytes(self) -> u32 {
+    pub(super) fn get_max_in_flight_bytes(self) -> u32 {
         match self {
             Self::Head | Self::Warming => 128 << 20,
             Self::Query | Self::Background => 256 << 20,
@@ -37,7 +37,7 @@ impl Priority {
     }
 
     /// How long a request yields to others on a throttled prefix before it joins their queue.
-    pub(super) fn max_deferral(self) -> Duration {
+    pub(super) fn get_max_deferral(self) -> Duration {
         match self {
             Self::Head | Self::Query => Duration::ZERO,
             Self::Warming => Duration::from_secs(2),
@@ -93,7 +93,9 @@ impl Request<'_> {
         match self.priority {
             // Large commits must not delay head reads and heartbeats. The write queues bound their bytes.
             Priority::Head => MIN_CHARGE_BYTES as u32,
-            priority => self.byte_count.clamp(MIN_CHARGE_BYTES, priority.max_in_flight_bytes().into()) as u32,
+            priority => {
+                self.byte_count.clamp(MIN_CHARGE_BYTES, priority.get_max_in_flight_bytes().into()) as u32
+            }
         }
     }
 

@@ -62,16 +62,16 @@ impl Fleet {
     }
 
     fn draw_index(&self, count: usize) -> usize {
-        self.environment.random_u64() as usize % count
+        self.environment.draw_u64() as usize % count
     }
 
     fn decide_response(&self, prefix: usize) -> (Result<(), StoreError>, usize) {
         let (mut model, now) = (self.model.lock(), Instant::now());
         model.request_count += 1;
-        let is_slow = self.environment.random_fraction() < model.tail_fraction;
+        let is_slow = self.environment.draw_fraction() < model.tail_fraction;
         let latency_ms = 20 + self.draw_index(61) + if is_slow { 200 + self.draw_index(801) } else { 0 };
         if let Some((fraction, error)) = &model.failure
-            && self.environment.random_fraction() < *fraction
+            && self.environment.draw_fraction() < *fraction
         {
             return (Err(error.clone()), latency_ms);
         }

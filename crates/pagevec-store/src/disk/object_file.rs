@@ -76,7 +76,7 @@ impl StagingFile {
         Ok(Self { file: NamedTempFile::new_in(directory)?, hasher: Box::default(), size: 0 })
     }
 
-    pub(crate) fn size(&self) -> u64 {
+    pub(crate) fn get_size(&self) -> u64 {
         self.size
     }
 

@@ -90,7 +90,7 @@ impl Exchange<'_> {
                     .with_message(format!("partNumber must be in {PART_NUMBERS:?}, got {text}"))
             })?;
         let file = self.receive_body().await?;
-        let (etag, size) = (file.compute_etag(), file.size());
+        let (etag, size) = (file.compute_etag(), file.get_size());
         let part = Arc::new(Part { path: file.into_path(), etag: etag.clone(), size });
         self.access_parts(|parts| parts.insert(part_number, part))?;
         Ok(hyper::Response::builder().header(header::ETAG, etag).body(Body::default())?)

@@ -59,8 +59,8 @@ impl Exchange<'_> {
             }
             file = Some(extended_file);
         };
-        self.admission.record_event(&self.key, |counters| counters.write_bytes += file.size());
-        let transfer_time = self.admission.settings.profile.compute_transfer_time(file.size());
+        self.admission.record_event(&self.key, |counters| counters.write_bytes += file.get_size());
+        let transfer_time = self.admission.settings.profile.compute_transfer_time(file.get_size());
         self.response_time += transfer_time;
         Ok(file)
     }

@@ -183,7 +183,7 @@ async fn reads_during_overwrites_return_one_version() {
 #[tokio::test]
 async fn truncated_upload_stores_nothing() {
     let (store, client) = start_store();
-    let mut stream = tokio::net::TcpStream::connect(store.address()).await.unwrap();
+    let mut stream = tokio::net::TcpStream::connect(store.get_address()).await.unwrap();
     stream
         .write_all(b"PUT /pagevec/key HTTP/1.1\r\nHost: test\r\nContent-Length: 10\r\n\r\nhalf")
         .await
@@ -199,7 +199,11 @@ async fn unsupported_requests_are_refused() {
     put_keys(&client, &["key"]).await;
     assert_error_contains(client.copy(&"key".into(), &"copy".into()).await, "NotImplemented");
     for (path, expected_status) in [("/pagevec/key?acl", 501), ("/other/key", 404), ("/pagevec/%ff", 400)] {
-        assert_eq!(reqwest::get(store.endpoint() + path).await.unwrap().status(), expected_status, "{path}");
+        assert_eq!(
+            reqwest::get(store.get_endpoint() + path).await.unwrap().status(),
+            expected_status,
+            "{path}"
+        );
     }
 }
 
@@ -210,7 +214,7 @@ async fn stats_count_requests_and_bytes_by_prefix() {
     client.get_range(&"a/b/key".into(), 10..40).await.unwrap();
     client.head(&"a/b/key".into()).await.unwrap();
     list_keys(&client, "a").await.unwrap();
-    reqwest::Client::new().delete(store.endpoint() + "/pagevec/a/b/key").send().await.unwrap();
+    reqwest::Client::new().delete(store.get_endpoint() + "/pagevec/a/b/key").send().await.unwrap();
     let stats = fetch_stats(&store).await;
     let expected =
         Counters { read_count: 2, read_bytes: 30, write_count: 2, write_bytes: 100, ..Counters::default() };

@@ -27,7 +27,7 @@ fn create_client(endpoint: &str) -> AmazonS3 {
 
 fn start_store() -> (TestStore, AmazonS3) {
     let store = TestStore::start(StoreOptions::default()).unwrap();
-    let client = create_client(&store.endpoint());
+    let client = create_client(&store.get_endpoint());
     (store, client)
 }
 
@@ -60,7 +60,7 @@ async fn list_keys(client: &AmazonS3, directory: &str) -> object_store::Result<V
 
 async fn post_config(store: &TestStore, patch: serde_json::Value) -> reqwest::Response {
     reqwest::Client::new()
-        .post(format!("{}/_admin/config", store.endpoint()))
+        .post(format!("{}/_admin/config", store.get_endpoint()))
         .json(&patch)
         .send()
         .await
@@ -68,7 +68,7 @@ async fn post_config(store: &TestStore, patch: serde_json::Value) -> reqwest::Re
 }
 
 async fn fetch_stats(store: &TestStore) -> Stats {
-    reqwest::get(format!("{}/_admin/stats", store.endpoint())).await.unwrap().json().await.unwrap()
+    reqwest::get(format!("{}/_admin/stats", store.get_endpoint())).await.unwrap().json().await.unwrap()
 }
 
 /// Polls `condition` for at most 30 seconds.

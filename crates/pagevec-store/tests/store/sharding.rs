@@ -36,7 +36,7 @@ fn generate_keys(directory: &str) -> Vec<String> {
 async fn shards_and_gateways_behave_as_one_bucket() {
     for (entry_index, proxy_reads) in [(1, false), (SHARD_COUNT, false), (SHARD_COUNT, true)] {
         let stores = start_shards(proxy_reads);
-        let client = create_client(&stores[entry_index].endpoint());
+        let client = create_client(&stores[entry_index].get_endpoint());
         api::check_reads(&client).await;
         api::check_conditional_writes(&client).await;
         api::check_listing(&client).await;
@@ -49,7 +49,7 @@ async fn shards_and_gateways_behave_as_one_bucket() {
 async fn admin_requests_cover_all_shards() {
     let stores = start_shards(false);
     let gateway = &stores[SHARD_COUNT];
-    let client = create_client(&gateway.endpoint());
+    let client = create_client(&gateway.get_endpoint());
     let keys = generate_keys("data");
     put_keys(&client, &keys).await;
     assert!(stores[..SHARD_COUNT].iter().all(|shard| shard.get_stats().total.write_count > 0));
@@ -69,10 +69,10 @@ async fn admin_requests_cover_all_shards() {
 async fn lost_shard_fails_listings_except_colocated_ones() {
     let mut stores = start_shards(false);
     let gateway = stores.pop().unwrap();
-    let client = create_client(&gateway.endpoint());
+    let client = create_client(&gateway.get_endpoint());
     put_keys(&client, &generate_keys("cluster/nodes")).await;
     let empty_index = stores.iter().position(|shard| shard.get_stats().total.write_count == 0).unwrap();
-    let lost_address = stores.remove(empty_index).address().to_string();
+    let lost_address = stores.remove(empty_index).get_address().to_string();
 
     assert_eq!(list_keys(&client, "cluster/nodes").await.unwrap(), generate_keys("cluster/nodes"));
     assert_error_contains(list_keys(&client, "cluster").await, &lost_address);

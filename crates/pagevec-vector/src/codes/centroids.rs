@@ -141,8 +141,8 @@ impl CentroidTable {
     }
 
     /// Returns the heap bytes in use.
-    pub fn memory_bytes(&self) -> usize {
-        self.headers.memory_bytes() + self.codes.memory_bytes()
+    pub fn get_memory_bytes(&self) -> usize {
+        self.headers.get_memory_bytes() + self.codes.get_memory_bytes()
     }
 
     /// Calls `visit` with the index and the distance from `query` of each cell in `indexes`.

@@ -92,7 +92,7 @@ impl BlockCodes {
             scales[1] = planes[1].pack_scalars(words_per_row);
             self.second_plane.extend(&planes[1].words);
         }
-        let first_row = self.row_count();
+        let first_row = self.get_row_count();
         self.first_plane.truncate(first_row as usize * words_per_row);
         for tile in planes[0].words.chunks(TILE_ROW_COUNT * words_per_row) {
             for word_index in 0..words_per_row {

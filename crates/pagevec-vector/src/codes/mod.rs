@@ -97,17 +97,17 @@ impl BlockCodes {
     }
 
     /// Returns the dimension of the rotated vectors.
-    pub fn dimension(&self) -> usize {
+    pub fn get_dimension(&self) -> usize {
         self.dimension
     }
 
     /// Returns the number of blocks.
-    pub fn block_count(&self) -> usize {
+    pub fn get_block_count(&self) -> usize {
         self.blocks.len()
     }
 
     /// Returns the number of rows.
-    pub fn row_count(&self) -> u32 {
+    pub fn get_row_count(&self) -> u32 {
         self.blocks.last().map_or(0, |block| block.first_row + block.row_count)
     }
 
@@ -124,17 +124,17 @@ impl BlockCodes {
     }
 
     /// Returns the centroid of each block.
-    pub fn centroids(&self) -> &CentroidTable {
+    pub fn get_centroids(&self) -> &CentroidTable {
         &self.centroids
     }
 
     /// Returns the heap bytes in use.
-    pub fn memory_bytes(&self) -> usize {
-        let plane_bytes = self.first_plane.memory_bytes() + self.second_plane.memory_bytes();
+    pub fn get_memory_bytes(&self) -> usize {
+        let plane_bytes = self.first_plane.get_memory_bytes() + self.second_plane.get_memory_bytes();
         plane_bytes
-            + self.blocks.memory_bytes()
-            + self.centroids.memory_bytes()
-            + self.corrections.memory_bytes()
+            + self.blocks.get_memory_bytes()
+            + self.centroids.get_memory_bytes()
+            + self.corrections.get_memory_bytes()
     }
 
     /// Returns whether deserialized codes are well formed. Other methods may panic if they are not.

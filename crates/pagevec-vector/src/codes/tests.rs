@@ -26,7 +26,7 @@ impl Sample {
             let center = draw_near(&vec![0.0; dimension], 1.0);
             let start = rows.len();
             (0..row_count).for_each(|_| rotation.append_rotated(&draw_near(&center, spread), &mut rows));
-            codes.push_block(&rows[start..], &CellSummary::from_rows(&rows[start..], codes.dimension()));
+            codes.push_block(&rows[start..], &CellSummary::from_rows(&rows[start..], codes.get_dimension()));
             if query.is_empty() {
                 rotation.append_rotated(&draw_near(&center, spread), &mut query);
             }
@@ -36,7 +36,7 @@ impl Sample {
     }
 
     fn scan(&self, cpu: Cpu, limit: ScanLimit, mask: u64) -> Vec<Estimate> {
-        let blocks: Vec<u32> = (0..self.codes.block_count() as u32).collect();
+        let blocks: Vec<u32> = (0..self.codes.get_block_count() as u32).collect();
         let mut estimates = Vec::new();
         Scanner::new(&self.query, &[], cpu).scan_blocks(
             &self.codes,
@@ -81,7 +81,7 @@ fn reported_errors_bound_the_true_errors() {
         for (spread, code_bits) in [(1.0, 1), (1.0, 2), (0.3, 2), (0.01, 1), (1e-4, 2), (0.0, 2)] {
             let sample = Sample::generate(dimension, spread, code_bits);
             let estimates = sample.scan(Cpu::detect(), NO_LIMIT, u64::MAX);
-            assert_eq!(estimates.len(), sample.codes.row_count() as usize);
+            assert_eq!(estimates.len(), sample.codes.get_row_count() as usize);
             let scores =
                 estimates.iter().map(|row| (row.squared_distance - sample.get_distance(row.row)) / row.error);
             let context = format!("dimension {dimension}, spread {spread}, {code_bits} bits");
@@ -124,7 +124,7 @@ fn instruction_sets_agree_bit_for_bit() {
 fn cell_distances_are_within_their_errors() {
     let sample = Sample::generate(384, 0.5, 1);
     let query = QuantizedQuery::new(&sample.query, &[], Cpu::detect());
-    sample.codes.centroids().measure_cells(&query, 0..sample.codes.block_count(), |block, cell| {
+    sample.codes.get_centroids().measure_cells(&query, 0..sample.codes.get_block_count(), |block, cell| {
         let rows = sample.codes.get_block_rows(block);
         let summary =
             CellSummary::from_rows(&sample.rows[rows.start as usize * 384..rows.end as usize * 384], 384);

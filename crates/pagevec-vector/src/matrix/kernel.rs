@@ -24,7 +24,7 @@ pub type PanelProducts = [[i32; LANE_COUNT]; TILE_ROW_COUNT];
 /// Transposes 16 rows of equal length into a panel at the end of `panels`.
 pub fn append_panel(cpu: Cpu, rows: [&[i8]; LANE_COUNT], panels: &mut Vec<Quads>) {
     let rows = rows.map(|row| bytemuck::cast_slice::<i8, u8>(row).as_chunks::<QUAD_LENGTH>().0);
-    let first_quad = match cpu.instruction_set() {
+    let first_quad = match cpu.get_instruction_set() {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: `cpu` proves AVX-512 support.
         InstructionSet::Avx512 => unsafe { x86::append_panel_avx512(&rows, panels) },
@@ -37,7 +37,7 @@ pub fn append_panel(cpu: Cpu, rows: [&[i8]; LANE_COUNT], panels: &mut Vec<Quads>
 /// Returns what [`multiply_tile`] adds to every product of a row whose codes sum to `code_sum`.
 #[inline(always)]
 pub fn get_product_offset(cpu: Cpu, code_sum: i32) -> i32 {
-    if cpu.instruction_set() == InstructionSet::Avx2 { 0 } else { COLUMN_OFFSET * code_sum }
+    if cpu.get_instruction_set() == InstructionSet::Avx2 { 0 } else { COLUMN_OFFSET * code_sum }
 }
 
 /// Multiplies `rows` with `products.len()` consecutive panels. Codes must not be -128.
@@ -50,7 +50,7 @@ pub fn multiply_tile(
     let quad_count = rows[0].len() / QUAD_LENGTH;
     assert_eq!(panels.len(), products.len() * quad_count);
     let rows = rows.map(|row| &row.as_chunks::<QUAD_LENGTH>().0[..quad_count]);
-    match cpu.instruction_set() {
+    match cpu.get_instruction_set() {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: `cpu` proves AVX-512 support, and the lengths were checked above.
         InstructionSet::Avx512 => unsafe {

@@ -62,12 +62,12 @@ impl QuantizedMatrix {
     }
 
     /// Returns the number of rows.
-    pub fn row_count(&self) -> usize {
+    pub fn get_row_count(&self) -> usize {
         self.factors.len()
     }
 
     /// Returns the number of values in a row.
-    pub fn dimension(&self) -> usize {
+    pub fn get_dimension(&self) -> usize {
         self.dimension
     }
 

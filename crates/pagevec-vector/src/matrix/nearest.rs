@@ -18,13 +18,13 @@ impl Neighbor {
 
     /// Returns the distance.
     #[inline(always)]
-    pub fn distance(self) -> f32 {
+    pub fn get_distance(self) -> f32 {
         f32::from_bits((self.0 >> 32) as u32)
     }
 
     /// Returns the index.
     #[inline(always)]
-    pub fn index(self) -> u32 {
+    pub fn get_index(self) -> u32 {
         self.0 as u32
     }
 
@@ -68,9 +68,9 @@ pub fn find_nearest_rows(
     }
     // Each column appends to a buffer of twice `count` entries, and halves it when it is full.
     let capacity = (2 * count).min(candidates.len() + 1);
-    let mut buffers = vec![Neighbor::NONE; columns.column_count() * capacity];
-    let mut lengths = vec![0; columns.column_count()];
-    let mut limits = vec![f32::MAX; columns.lane_count()];
+    let mut buffers = vec![Neighbor::NONE; columns.get_column_count() * capacity];
+    let mut lengths = vec![0; columns.get_column_count()];
+    let mut limits = vec![f32::MAX; columns.get_lane_count()];
     let mut accepted_columns = Vec::new();
     columns.visit_distances(
         matrix,
@@ -83,13 +83,13 @@ pub fn find_nearest_rows(
                 buffer[lengths[column]] = Neighbor::new(distances[column], index as u32);
                 lengths[column] += 1;
                 if lengths[column] == capacity {
-                    limits[column] = buffer.select_nth_unstable(count - 1).1.distance();
+                    limits[column] = buffer.select_nth_unstable(count - 1).1.get_distance();
                     lengths[column] = count;
                 }
             }
         },
     );
-    let mut nearest = Vec::with_capacity(columns.column_count() * count);
+    let mut nearest = Vec::with_capacity(columns.get_column_count() * count);
     for (buffer, length) in buffers.chunks_mut(capacity).zip(lengths) {
         buffer[..length].select_nth_unstable(count - 1).0.sort_unstable();
         nearest.extend_from_slice(&buffer[..count]);
@@ -98,7 +98,7 @@ pub fn find_nearest_rows(
 }
 
 fn find_nearest_row(columns: &PackedMatrix, matrix: &QuantizedMatrix, candidates: &[u32]) -> Vec<Neighbor> {
-    let mut nearest = vec![Neighbor::NONE; columns.column_count()];
+    let mut nearest = vec![Neighbor::NONE; columns.get_column_count()];
     columns.visit_distances(
         matrix,
         candidates,

@@ -39,17 +39,17 @@ impl PackedMatrix {
     }
 
     /// Returns the number of columns.
-    pub fn column_count(&self) -> usize {
+    pub fn get_column_count(&self) -> usize {
         self.column_count
     }
 
     /// Returns the number of columns, rounded up to whole panels.
-    pub fn lane_count(&self) -> usize {
+    pub fn get_lane_count(&self) -> usize {
         self.scales.len()
     }
 
     /// Calls `visit` with each index into `rows` and the squared distances from that row of `matrix` to the
-    /// columns, padded with infinity to [`Self::lane_count`].
+    /// columns, padded with infinity to [`Self::get_lane_count`].
     ///
     /// Distances are non-negative, exactly symmetric and equal on every instruction set. Mark `visit`
     /// `#[inline(always)]` to have it vectorized.
@@ -61,11 +61,11 @@ impl PackedMatrix {
         mut visit: impl FnMut(usize, &[f32]),
     ) {
         assert_eq!(matrix.stride, self.quad_count * QUAD_LENGTH, "matrices must have equal dimensions");
-        let panel_count = self.lane_count() / LANE_COUNT;
+        let panel_count = self.get_lane_count() / LANE_COUNT;
         // Tiles of equal width: 5 panels are faster as 3 + 2 than as 4 + 1.
         let tile_width = panel_count.div_ceil(panel_count.div_ceil(MAX_TILE_PANEL_COUNT).max(1)).max(1);
         let mut products = vec![[[0; LANE_COUNT]; TILE_ROW_COUNT]; panel_count];
-        let mut distances = vec![0.0; self.lane_count()];
+        let mut distances = vec![0.0; self.get_lane_count()];
         self.cpu.vectorize(
             #[inline(always)]
             || {
@@ -109,7 +109,7 @@ impl PackedMatrix {
 
 /// Replaces `indexes` with each `i` for which `distances[i] <= max(limits[i], common_limit)`.
 ///
-/// Both slices have the length [`PackedMatrix::lane_count`].
+/// Both slices have the length [`PackedMatrix::get_lane_count`].
 #[inline(always)]
 pub fn list_indexes_within_limits(
     distances: &[f32],

@@ -12,7 +12,7 @@ fn quantize_rows(values: &[f32], dimension: usize, cpu: Cpu) -> QuantizedMatrix 
 }
 
 fn compute_all_distances(matrix: &QuantizedMatrix) -> Vec<Vec<f32>> {
-    let rows: Vec<u32> = (0..matrix.row_count() as u32).collect();
+    let rows: Vec<u32> = (0..matrix.get_row_count() as u32).collect();
     let mut all_distances = Vec::new();
     PackedMatrix::new(matrix, &rows).visit_distances(matrix, &rows, |_, distances| {
         assert!(distances[rows.len()..].iter().all(|distance| distance.is_infinite()));

@@ -76,7 +76,7 @@ async fn run_workload(
     let query_nodes = &cluster.nodes[..arguments.cluster.query_nodes.into()];
     let clients = query_nodes.iter().map(|node| node.create_client()).collect::<anyhow::Result<Vec<_>>>()?;
     let generator = Generator::new(0);
-    let dimension = generator.dimension();
+    let dimension = generator.get_dimension();
 
     println!("Loading and indexing {} generated vectors of {dimension} dimensions", arguments.rows);
     let rows = generator.generate_rows(0..arguments.rows);

@@ -58,7 +58,7 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
             let store = TestStore::start(options)?;
             let serve = async {
                 let stop = process::listen_for_stop()?;
-                process::announce_url(&store.endpoint());
+                process::announce_url(&store.get_endpoint());
                 stop.await;
                 Ok(())
             };

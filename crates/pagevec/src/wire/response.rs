@@ -45,12 +45,12 @@ impl WireRows {
             let id_bytes = if let RowId::Text(id) = &row.id {
                 id.len()
             } else {
-                Value::from(row.id.clone()).logical_bytes()
+                Value::from(row.id.clone()).get_logical_bytes()
             };
             let attributes = row.attributes.iter().filter(|(name, _)| self.projection.includes_field(name));
             id_bytes
                 + row.vector.as_deref().map_or(0, size_of_val)
-                + attributes.map(|(name, value)| name.len() + value.logical_bytes()).sum::<usize>()
+                + attributes.map(|(name, value)| name.len() + value.get_logical_bytes()).sum::<usize>()
         };
         self.rows.iter().map(compute_row_bytes).sum()
     }

@@ -53,7 +53,7 @@ impl AttributeBudget {
 
     fn charge_value(&mut self, name: &str, value: &Value) -> Result<(), String> {
         self.decoded_bytes +=
-            size_of::<String>() + name.len() + size_of_val(value.elements()) + value.logical_bytes();
+            size_of::<String>() + name.len() + size_of_val(value.get_elements()) + value.get_logical_bytes();
         if self.decoded_bytes > MAX_DECODED_ATTRIBUTE_BYTES {
             return Err(format!(
                 "the decoded attributes exceed the limit of {MAX_DECODED_ATTRIBUTE_BYTES} bytes per request"

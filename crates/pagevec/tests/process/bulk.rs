@@ -23,7 +23,7 @@ fn create_bulk_command(subcommand: &str, api: &Api, namespace: &str, location: i
 
 fn allow_bucket_access<'a>(command: &'a mut Command, store: &TestStore) -> &'a mut Command {
     command
-        .args(["--endpoint", &store.endpoint()])
+        .args(["--endpoint", &store.get_endpoint()])
         .envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")])
 }
 
@@ -136,7 +136,7 @@ async fn imports_an_object_only_with_explicit_credentials() {
     let node = Node::start(&store, &[]).await;
     for key in ["rows.npy", "in/rows.npx", "in/rows.npy", "in/rows.npy.bak"] {
         let body = if key.ends_with(".npy") { encode_rows(&create_vectors(), DIMENSION) } else { vec![0] };
-        Reply::receive(node.api.http.put(format!("{}/pagevec/{key}", store.endpoint())).body(body))
+        Reply::receive(node.api.http.put(format!("{}/pagevec/{key}", store.get_endpoint())).body(body))
             .await
             .expect_success();
     }

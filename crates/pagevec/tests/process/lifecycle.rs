@@ -24,7 +24,7 @@ async fn write_rows(api: &Api, generator: &Generator, ids: std::ops::Range<u64>,
 /// Returns the version and the rows of searches with and without a filter, a lookup and a count.
 async fn collect_answers(api: &Api, generator: &Generator) -> Vec<Json> {
     let searches = generator.generate_queries(0..20);
-    let searches = searches.chunks(generator.dimension()).enumerate().map(|(index, vector)| {
+    let searches = searches.chunks(generator.get_dimension()).enumerate().map(|(index, vector)| {
         let filter = (index % 2 == 0).then(|| json!(["matter", "Eq", index % 7]));
         json!({"rank_by": ["vector", "ANN", vector], "top_k": 10, "filters": filter, "include_attributes": true})
     });

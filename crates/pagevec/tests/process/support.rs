@@ -28,7 +28,7 @@ pub fn create_command() -> Command {
 
 pub fn create_serve_command(store: &TestStore, flags: &[&str]) -> Command {
     let mut command = create_command();
-    command.args(["serve", "--store", "s3://pagevec/test", "--endpoint", &store.endpoint()]).args(flags);
+    command.args(["serve", "--store", "s3://pagevec/test", "--endpoint", &store.get_endpoint()]).args(flags);
     command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
     command.envs([
         ("PAGEVEC_LISTEN", "127.0.0.1:0"),

@@ -133,8 +133,8 @@ impl<'a> PseudoQueries<'a> {
     /// Returns a factor on the gains in each block that falls with its size, because a record in a large block
     /// lengthens the ranges of more queries.
     fn compute_discounts(&self, holders: &Adjacency) -> Vec<f32> {
-        let sizes = count_labels(holders.values(), self.block_count);
-        let mean_size = holders.values().len() as f32 / self.block_count as f32;
+        let sizes = count_labels(holders.get_values(), self.block_count);
+        let mean_size = holders.get_values().len() as f32 / self.block_count as f32;
         sizes.iter().map(|&size| (size as f32 / mean_size + 0.1).sqrt().sqrt().recip()).collect()
     }
 }

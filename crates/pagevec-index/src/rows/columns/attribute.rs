@@ -55,7 +55,10 @@ impl AttributeColumn {
             row_count += 1;
         }
         let is_filterable = |value: &Value| {
-            value.elements().iter().all(|element| element.logical_bytes() <= MAX_FILTERABLE_STRING_BYTES)
+            value
+                .get_elements()
+                .iter()
+                .all(|element| element.get_logical_bytes() <= MAX_FILTERABLE_STRING_BYTES)
         };
         (entries_by_name.into_iter())
             .filter(|(_, entries)| entries.iter().all(|(_, value)| is_filterable(value)))
@@ -65,7 +68,7 @@ impl AttributeColumn {
 
     /// `entries` has the row index and value of each row that has the attribute, in row order.
     fn build<'a>(name: &str, entries: &[(usize, &'a Value)], row_count: usize) -> Self {
-        let iterate_keys = |value: &'a Value| value.elements().iter().filter_map(Key::from_value);
+        let iterate_keys = |value: &'a Value| value.get_elements().iter().filter_map(Key::from_value);
         let keys = entries.iter().flat_map(|&(_, value)| iterate_keys(value));
         let mut code_by_key: FxHashMap<Key, u64> =
             keys.clone().map(|key| (key, Self::MISSING_CODE)).collect();
@@ -107,7 +110,7 @@ impl AttributeColumn {
         (code_count == self.codes.len()).then_some(self)
     }
 
-    pub fn name(&self) -> &str {
+    pub fn get_name(&self) -> &str {
         &self.name
     }
 
@@ -120,12 +123,12 @@ impl AttributeColumn {
         self.len() == 0
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    pub fn get_memory_bytes(&self) -> usize {
         size_of::<Self>()
             + self.name.len()
-            + self.dictionary.memory_bytes()
-            + self.codes.memory_bytes()
-            + self.code_counts.memory_bytes()
+            + self.dictionary.get_memory_bytes()
+            + self.codes.get_memory_bytes()
+            + self.code_counts.get_memory_bytes()
             + size_of_val(self.checkpoints.as_slice())
     }
 

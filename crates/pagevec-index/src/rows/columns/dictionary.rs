@@ -21,7 +21,7 @@ impl Dictionary {
     pub fn new(sorted_keys: &[Key<'_>], code_count: usize) -> Self {
         let listed = Self::Listed(KeyArray::new(sorted_keys));
         let estimate_bytes = |dictionary: &Self| {
-            dictionary.memory_bytes() + code_count * PackedIntegers::choose_width_bytes(dictionary.len())
+            dictionary.get_memory_bytes() + code_count * PackedIntegers::choose_width_bytes(dictionary.len())
         };
         Self::create_linear(sorted_keys)
             .filter(|linear| estimate_bytes(linear) < estimate_bytes(&listed))
@@ -43,9 +43,9 @@ impl Dictionary {
         }
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    pub fn get_memory_bytes(&self) -> usize {
         match self {
-            Self::Listed(keys) => keys.memory_bytes(),
+            Self::Listed(keys) => keys.get_memory_bytes(),
             Self::Linear { .. } => 0,
         }
     }

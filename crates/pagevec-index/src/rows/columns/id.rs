@@ -31,9 +31,9 @@ impl IdColumn {
     /// Panics if the ids differ in type, which validation against a schema rules out.
     pub fn build<'a>(ids: impl IntoIterator<Item = &'a RowId>) -> Self {
         let mut ids = ids.into_iter().peekable();
-        let id_type = ids.peek().map_or(IdType::Integer, |id| id.id_type());
+        let id_type = ids.peek().map_or(IdType::Integer, |id| id.get_id_type());
         let keys: Vec<Key> = ids
-            .inspect(|id| assert_eq!(id.id_type(), id_type, "a column has ids of one type"))
+            .inspect(|id| assert_eq!(id.get_id_type(), id_type, "a column has ids of one type"))
             .map(Key::from_id)
             .collect();
         let first = (0..keys.len()).min_by_key(|&index| keys[index]).unwrap_or(0);
@@ -69,10 +69,10 @@ impl IdColumn {
         }
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    pub fn get_memory_bytes(&self) -> usize {
         size_of::<Self>()
-            + self.keys.memory_bytes()
-            + self.fingerprints.as_ref().map_or(0, PackedIntegers::memory_bytes)
+            + self.keys.get_memory_bytes()
+            + self.fingerprints.as_ref().map_or(0, PackedIntegers::get_memory_bytes)
     }
 
     /// An id in a form that sorts as ids do and needs no allocation.

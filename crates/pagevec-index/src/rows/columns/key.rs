@@ -112,11 +112,11 @@ impl KeyArray {
         }
     }
 
-    pub fn memory_bytes(&self) -> usize {
+    pub fn get_memory_bytes(&self) -> usize {
         match self {
-            Self::Numbers(numbers) => numbers.memory_bytes(),
+            Self::Numbers(numbers) => numbers.get_memory_bytes(),
             Self::FixedBytes { bytes, .. } => bytes.len(),
-            Self::VariableBytes { offsets, bytes } => offsets.memory_bytes() + bytes.len(),
+            Self::VariableBytes { offsets, bytes } => offsets.get_memory_bytes() + bytes.len(),
         }
     }
 

@@ -80,8 +80,8 @@ impl PackedIntegers {
         match_width!(self, values => values.len(), length => *length as usize)
     }
 
-    pub fn memory_bytes(&self) -> usize {
-        match_width!(self, values => values.memory_bytes(), _ => 0)
+    pub fn get_memory_bytes(&self) -> usize {
+        match_width!(self, values => values.get_memory_bytes(), _ => 0)
     }
 
     /// The smallest value.

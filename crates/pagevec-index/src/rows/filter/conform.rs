@@ -42,8 +42,8 @@ impl Validator<'_> {
             }
             Filter::Not(child) => self.conform_node(child, depth + 1),
             Filter::IdIn(set) => {
-                if set.ids().iter().any(|id| id.id_type() != self.schema.id_type) {
-                    *filter = Filter::id_in(self.conform_ids(set.ids().iter().cloned().map(Ok))?);
+                if set.get_ids().iter().any(|id| id.get_id_type() != self.schema.id_type) {
+                    *filter = Filter::id_in(self.conform_ids(set.get_ids().iter().cloned().map(Ok))?);
                 }
                 Ok(())
             }
@@ -88,13 +88,13 @@ impl Validator<'_> {
                 "operator needs an array, got type {attribute_type}"
             );
         }
-        self.value_count += operand.elements().len();
+        self.value_count += operand.get_elements().len();
         ensure_input!(
             self.value_count <= MAX_FILTER_VALUE_COUNT,
             "more than {MAX_FILTER_VALUE_COUNT} values"
         );
         operand
-            .elements_mut()
+            .get_elements_mut()
             .iter_mut()
             .try_for_each(|element| element.conform_scalar(attribute_type.scalar))
     }
@@ -102,9 +102,9 @@ impl Validator<'_> {
     /// Rewrites a list of ids as an [`IdSet`](super::IdSet), whose lookup table all segments share.
     fn conform_id_condition(&mut self, operator: Operator, operand: &Value) -> Result<Filter, InvalidInput> {
         ensure_input!(!requires_array_attribute(operator), "operator needs an array attribute");
-        self.id_count += operand.elements().len();
+        self.id_count += operand.get_elements().len();
         ensure_input!(self.id_count <= MAX_FILTER_ID_COUNT, "more than {MAX_FILTER_ID_COUNT} ids");
-        let mut ids = self.conform_ids(operand.elements().iter().cloned().map(RowId::try_from))?;
+        let mut ids = self.conform_ids(operand.get_elements().iter().cloned().map(RowId::try_from))?;
         Ok(match operator {
             Operator::In => Filter::id_in(ids),
             Operator::NotIn => !Filter::id_in(ids),

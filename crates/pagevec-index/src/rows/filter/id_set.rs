@@ -25,7 +25,7 @@ impl IdSet {
         Self { ids, fingerprints: OnceLock::new() }
     }
 
-    pub fn ids(&self) -> &[RowId] {
+    pub fn get_ids(&self) -> &[RowId] {
         &self.ids
     }
 

@@ -116,12 +116,12 @@ impl Filter {
     }
 
     /// The attributes whose columns evaluation needs.
-    pub fn attribute_names(&self) -> BTreeSet<&str> {
+    pub fn list_attribute_names(&self) -> BTreeSet<&str> {
         match self {
             Self::And(children) | Self::Or(children) => {
-                children.iter().flat_map(Self::attribute_names).collect()
+                children.iter().flat_map(Self::list_attribute_names).collect()
             }
-            Self::Not(child) => child.attribute_names(),
+            Self::Not(child) => child.list_attribute_names(),
             Self::Compare { attribute, .. } if attribute != ID_FIELD => BTreeSet::from([attribute.as_str()]),
             Self::Compare { .. } | Self::IdIn(_) => BTreeSet::new(),
         }
@@ -148,7 +148,7 @@ fn compare_values(actual: Option<&Value>, operator: Operator, operand: Option<&V
     let (test, is_negated) = operator.decompose();
     let is_match = match (test, actual, operand) {
         (Test::Member, Some(actual), Some(operand)) => {
-            actual.elements().iter().any(|element| operand.elements().contains(element))
+            actual.get_elements().iter().any(|element| operand.get_elements().contains(element))
         }
         (Test::Member, ..) => actual == operand,
         (Test::Less, ..) => actual.partial_cmp(&operand) == Some(Ordering::Less),

@@ -87,7 +87,7 @@ fn resolve_id_test<'a>(column: &'a IdColumn, test: Test, operand: &'a Value) -> 
         (low, high) if low == high => Node::Id(column, low, low.compute_fingerprint()),
         (low, high) => Node::IdRange(column, low, high),
     };
-    let nodes = operand.elements().iter().filter_map(Key::from_value).map(|key| match test {
+    let nodes = operand.get_elements().iter().filter_map(Key::from_value).map(|key| match test {
         Test::Member => create_range(key, key),
         Test::LessOrEqual => create_range(min, key),
         Test::Less => create_range(key, max).negate_if(true),
@@ -103,7 +103,8 @@ fn resolve_attribute_test<'a>(column: &'a AttributeColumn, test: Test, operand: 
     let Some(operand) = operand else {
         return create_range(AttributeColumn::MISSING_CODE, AttributeColumn::MISSING_CODE);
     };
-    let searches = operand.elements().iter().filter_map(Key::from_value).map(|key| column.search_code(key));
+    let searches =
+        operand.get_elements().iter().filter_map(Key::from_value).map(|key| column.search_code(key));
     if test != Test::Member {
         let nodes = searches.map(|search| match search {
             Ok(code) if test == Test::LessOrEqual => create_range(AttributeColumn::MISSING_CODE, code),

@@ -40,7 +40,7 @@ pub(super) fn sum_table_entries(
     assert!(
         tile.row_count <= TILE_ROW_COUNT && tile.words.len() >= tables.len() * tile.row_count + TILE_PADDING
     );
-    match cpu.instruction_set() {
+    match cpu.get_instruction_set() {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: `cpu` proves support for the instruction set, and the tile's padding is asserted above.
         InstructionSet::Avx512 => unsafe { avx512::sum_table_entries(tile, tables, next, sums) },
@@ -65,7 +65,7 @@ pub(super) fn sum_table_entries(
 #[inline]
 pub(super) fn compute_nibble_dot(cpu: Cpu, codes: &[u8], values: &[i8]) -> i32 {
     let (codes, values) = (codes.as_chunks::<64>().0, values.as_chunks::<128>().0);
-    match cpu.instruction_set() {
+    match cpu.get_instruction_set() {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: `cpu` proves support for the instruction set.
         InstructionSet::Avx512 => unsafe { avx512::compute_nibble_dot(codes, values) },
@@ -89,7 +89,7 @@ pub(super) fn compute_nibble_dot(cpu: Cpu, codes: &[u8], values: &[i8]) -> i32 {
 #[inline]
 pub(super) fn sum_selected_values(cpu: Cpu, words: &[u32], values: &[i8]) -> i32 {
     #[cfg(target_arch = "x86_64")]
-    if cpu.instruction_set() == InstructionSet::Avx512 {
+    if cpu.get_instruction_set() == InstructionSet::Avx512 {
         // SAFETY: `cpu` proves support for the instruction set.
         return unsafe { avx512::sum_selected_values(words.as_chunks().0, values.as_chunks().0) };
     }
@@ -110,7 +110,7 @@ pub(super) fn sum_selected_values(cpu: Cpu, words: &[u32], values: &[i8]) -> i32
 /// Returns a mask of the `values` that are not above `limit`.
 #[inline]
 pub(super) fn select_at_most(cpu: Cpu, values: &[f32; TILE_ROW_COUNT], limit: f32) -> u64 {
-    match cpu.instruction_set() {
+    match cpu.get_instruction_set() {
         #[cfg(target_arch = "x86_64")]
         // SAFETY: `cpu` proves support for the instruction set, which includes AVX2.
         InstructionSet::Avx512 | InstructionSet::Avx2 => unsafe { avx2::select_at_most(values, limit) },

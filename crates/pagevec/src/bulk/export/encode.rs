@@ -127,10 +127,10 @@ fn convert_values(attribute_type: AttributeType, values: &[Option<&Value>]) -> a
     }
     let elements = convert_scalars(
         attribute_type.scalar,
-        values.iter().flatten().flat_map(|value| value.elements()).map(Some),
+        values.iter().flatten().flat_map(|value| value.get_elements()).map(Some),
     )?;
     let offsets = OffsetBuffer::from_lengths(
-        values.iter().map(|value| value.map_or(0, |value| value.elements().len())),
+        values.iter().map(|value| value.map_or(0, |value| value.get_elements().len())),
     );
     let nulls = NullBuffer::from_iter(values.iter().map(Option::is_some));
     Ok(Arc::new(ListArray::try_new(create_element_field(&elements), offsets, elements, Some(nulls))?))

@@ -172,7 +172,7 @@ fn remove_overwritten_rows(rows: &mut RowBatch) -> Vec<usize> {
 
 /// Halves `rows` until each piece occupies at most `max_bytes`, which also bounds its encoded size.
 fn split_rows(mut rows: RowBatch, max_bytes: usize) -> Vec<RowBatch> {
-    if rows.len() <= 1 || rows.memory_bytes() <= max_bytes {
+    if rows.len() <= 1 || rows.get_memory_bytes() <= max_bytes {
         return vec![rows];
     }
     let (middle, dimension) = (rows.len() / 2, rows.dimension);

@@ -33,7 +33,7 @@ pub async fn write_rows(
     let has_only_deletes = upserts.is_empty() && schema.dimension.is_none() && schema.id_type.is_none();
     let written_bytes = size_of_val(upserts.vectors.as_slice())
         + (upserts.len() + deletes.len()) * size_of::<u64>()
-        + upserts.attributes.iter().map(|attributes| attributes.logical_bytes()).sum::<usize>();
+        + upserts.attributes.iter().map(|attributes| attributes.get_logical_bytes()).sum::<usize>();
     let listed_ids = write.returns_affected_ids.then(|| (upserts.ids.clone(), deletes.clone()));
 
     let result = if write.waits_for_backlog {
