@@ -16,6 +16,10 @@ const CALIBRATED_MISS_SHARE: f32 = 0.03;
 const LEVELS_PER_LOG_MISS: f32 = 5.0;
 /// A filter leaves fewer rows to vote, and the effort is calibrated without filters.
 const FILTER_EXTRA_LEVELS: f32 = 1.5;
+/// Filtered candidates are closer together in distance, so over 1% of those queries would hop. They read
+/// more in the first round instead, and a hop must promise more.
+const FILTER_MISS_FACTOR: f32 = 0.6;
+const FILTER_HOP_FACTOR: f32 = 2.5;
 /// Standard errors that an exhaustive search allows on either side of an estimate.
 const EXHAUSTIVE_ERROR_MULTIPLE: f32 = 5.0;
 
@@ -62,7 +66,10 @@ impl SearchParameters {
             LEVELS_PER_LOG_MISS * compute_logarithm(CALIBRATED_MISS_SHARE / miss_share.max(1e-9));
         let effort = effort.saturating_add(extra_levels.round() as u8);
         let level = f32::from(effort) - f32::from(DEFAULT_EFFORT);
-        let scan_level = level + if request.filter.is_some() { FILTER_EXTRA_LEVELS } else { 0.0 };
+        let (scan_level, miss_factor, hop_factor) = match request.filter {
+            Some(_) => (level + FILTER_EXTRA_LEVELS, FILTER_MISS_FACTOR, FILTER_HOP_FACTOR),
+            None => (level, 1.0, 1.0),
+        };
         let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
         let parameters = Self {
             is_exhaustive: false,
@@ -77,8 +84,8 @@ impl SearchParameters {
             // A large `top_k` would otherwise read most of the rows near the query several times over.
             bytes_per_read: 2e6 * (10.0 / request.top_k.max(10) as f32).sqrt(),
             max_range_bytes: 800_000,
-            max_miss_share: (0.04 * tolerance).min(0.1),
-            min_hop_share: (0.2 * tolerance).min(0.3),
+            max_miss_share: miss_factor * (0.04 * tolerance).min(0.1),
+            min_hop_share: hop_factor * (0.2 * tolerance).min(0.3),
         };
         let is_exhaustive = effort >= MAX_EFFORT || request.strategy == Strategy::Exhaustive;
         if is_exhaustive { parameters.make_exhaustive() } else { parameters }
