@@ -59,5 +59,12 @@ Two bugs were caught by one seed in 300, so the seeds of `cargo test` are a smok
 | Review | One corrupt head ended the indexers' scan, and hid the work of other namespaces |
 | Review | Import parts are conditional PUTs at the head priority. Two of 64 MB filled its in-flight budget, and blocked head reads and heartbeats |
 
+The seeds 200,000 to 299,999 then passed, at the commit "Find late swaps, and stop reloading bitmaps into a full cache". No seed
+has violated a safety check.
+
+The simulation missed one bug, which was found outside it: two namespaces with the same history had equal run ids, and shared a
+cached placement. The workload sends only a tenth of its requests to the second namespace, so their histories rarely match. A scenario now
+gives two namespaces the same history.
+
 One limit is accepted: an upload that lands after the last collection stays until the namespace's next write. Finding it would
 take periodic listings of idle namespaces.

@@ -202,3 +202,15 @@ fn page_cache_stays_within_its_budget() {
         },
     );
 }
+
+#[test]
+fn namespaces_with_the_same_history_share_no_cached_state() {
+    run_scenario(Topology::default(), async |simulation| {
+        for (name, row_count) in [(NAME, 10), ("other", 45)] {
+            simulation.write(0, name, SHAPE, simulation.generate_upserts(SHAPE, 0..row_count)).await.unwrap();
+            simulation.wait_until_settled(name).await;
+            simulation.assert_readable(name).await;
+        }
+        simulation.assert_readable(NAME).await;
+    });
+}
