@@ -59,7 +59,8 @@ Two bugs were caught by one seed in 300, so the seeds of `cargo test` are a smok
 | Review | One corrupt head ended the indexers' scan, and hid the work of other namespaces |
 | Review | Import parts are conditional PUTs at the head priority. Two of 64 MB filled its in-flight budget, and blocked head reads and heartbeats |
 
-The seeds 200,000 to 299,999 then passed, at the commit "Find late swaps, and stop reloading bitmaps into a full cache". No seed
+The seeds 200,000 to 299,999 then passed at the commit "Find late swaps, and stop reloading bitmaps into a full cache", with
+3.2 million acknowledged writes and 9.0 million checked reads. 4,000 further seeds passed after later changes to the indexer. No seed
 has violated a safety check.
 
 The simulation missed one bug, which was found outside it: two namespaces with the same history had equal run ids, and shared a
