@@ -38,7 +38,9 @@ def write_matrices():
     np.concatenate([np.array(VECTORS.shape, np.int32), VECTORS.view(np.int32).ravel()]).tofile("matrix.fbin")
     for codec in ["none", "snappy", "gzip", "brotli", "lz4", "zstd"]:
         pq.write_table(pa.table({"vector": list(VECTORS)}), f"matrix_{codec}.parquet", compression=codec)
-    pd.DataFrame({"vector": list(VECTORS)}, index=[5, 1, 4, 9, 2, 3]).to_parquet("matrix_unnamed_index.parquet")
+    pd.DataFrame({"vector": list(VECTORS)}, index=[5, 1, 4, 9, 2, 3]).to_parquet(
+        "matrix_unnamed_index.parquet"
+    )
 
 
 def write_tables():
@@ -46,17 +48,26 @@ def write_tables():
     frame.to_parquet("table_pandas.parquet")
     frame.to_json("table_pandas.jsonl", orient="records", lines=True, date_format="iso")
     compression = {"method": "gzip", "mtime": 0}
-    frame.to_json("table_pandas.jsonl.gz", orient="records", lines=True, date_format="iso", compression=compression)
+    frame.to_json(
+        "table_pandas.jsonl.gz", orient="records", lines=True, date_format="iso", compression=compression
+    )
     frame["matter"] = frame["matter"].astype("category")
     frame["sent"] = frame["sent"].dt.as_unit("ns").dt.tz_localize("UTC").dt.tz_convert("Asia/Tokyo")
-    frame.drop(columns="id").set_index(pd.RangeIndex(10, 21, 2, name="id")).to_parquet("table_pandas_index.parquet")
+    frame.drop(columns="id").set_index(pd.RangeIndex(10, 21, 2, name="id")).to_parquet(
+        "table_pandas_index.parquet"
+    )
 
     frame = pl.DataFrame({"id": IDS, "vector": VECTORS, **COLUMNS})
     frame.with_columns(pl.col("matter").cast(pl.Categorical)).write_parquet("table_polars.parquet")
     frame.write_ndjson("table_polars.jsonl")
 
     for name, vector_type, dtype, options in [
-        ("fixed_f16", pa.list_(pa.float16(), 4), np.float16, {"row_group_size": 4, "data_page_version": "2.0"}),
+        (
+            "fixed_f16",
+            pa.list_(pa.float16(), 4),
+            np.float16,
+            {"row_group_size": 4, "data_page_version": "2.0"},
+        ),
         ("large_f64", pa.large_list(pa.float64()), np.float64, {"use_deprecated_int96_timestamps": True}),
     ]:
         vectors = pa.array(list(VECTORS.astype(dtype))).cast(vector_type)
