@@ -59,4 +59,4 @@ The test compares every estimate with the true distance, in units of the reporte
 
 - Bits allotted by principal component. Embeddings are anisotropic enough that this might halve the error, but a query would need a
   matrix product per distinct basis, so the basis would have to be shared by a whole namespace.
-- NEON. ARM runs the portable scan, which is about 17 times slower from cache than AVX-512.
+- NEON. ARM runs the portable scan, which is about 20 times slower from cache than AVX-512.

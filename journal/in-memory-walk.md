@@ -101,6 +101,9 @@ Questions look just like those queries and do need the width: with the penalty t
 halfway toward a typical margin gave part of it back. The default effort is set by them, which is why ordinary queries get 0.98
 where 0.97 would do. The constants came from coordinate descent on these sets; the 384-dimension corpus was never used for it.
 
+The penalty first divided the promising rows by `top_k`. That widened large queries for nothing: top 100 scanned 135k codes instead of
+37k. It now divides by the fourth root, which gives 71k.
+
 ## 6. Duplicates
 
 With 8,000 copies of one vector near the query, recall was 0.93: the copies filled the list of nearest rows, so no ordinary row
@@ -113,6 +116,33 @@ walk widens.
 A graph over the groups of all runs would have to be rebuilt with every manifest. The router scans one 4-bit centroid per run
 and descends to segments and groups only for the best, a fixed factor ahead of the segments that it has chosen. That is linear
 in the number of runs, with the small constant in `docs/search.md`. No graph was built for comparison.
+
+## 8. Growth with the number of rows
+
+Codes for recall 0.98 in one run of real rows, interpolated between effort levels, before the change of section 5:
+
+| Rows | With votes | Centroids only |
+|---|---|---|
+| 62,500 | 6.1k | 5.5k |
+| 250,000 | 10.0k | 11.1k |
+| 1,000,000 | 15.1k | 23.4k |
+| Exponent of the row count | 0.33 | 0.52 |
+
+Votes cut the exponent, but only within a run. Beyond one run the scan grows faster: at the default effort, 4M generated rows in 4 runs
+took 51k codes for recall 0.948, where 1M in one run took 15k for 0.970. The penalty of section 5 then helped the walk without votes
+most. At 1M rows and recall 0.984 it needs 26k codes, against 19k with votes.
+
+## 9. Centroids cost more than codes at 100M rows
+
+The tuning counted codes and tasks, but a profile at 100M rows in 84 runs had the code scan at 4% of the CPU and the ranking of
+centroids at over 20%: many groups passed their threshold and then had no block that passed its own. A segment now stops expanding
+groups once a round scans under 3% of the blocks that it measured. On 1M generated rows in 4 runs, limits of 1, 3 and 6% cost 0.0008,
+0.0008 and 0.0015 of recall. That set has too few segments to show the gain in CPU, which was not measured alone.
+
+## 10. Effort
+
+Two levels multiply the codes by 1.4 to 1.6: levels 8, 10, 12 and 14 scanned 8.5k, 12.1k, 18.6k and 29.6k for recall 0.944, 0.969,
+0.984 and 0.990.
 
 ## Not tried
 
