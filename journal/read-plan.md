@@ -64,7 +64,7 @@ With a normal scan the hop is insurance: two more effort levels gain more (0.988
 because that would add reads to every query to save a round in one of 400.
 
 With 1-bit codes 4.2% of the queries hopped. The probabilities had a flat prior, but there are more rows just outside the bound
-than just inside, so a low estimate is more often too low than too high. They now include that shift.
+than just inside, so a low estimate is more often too low than too high. They now include that shift, and 0.4% hop (other thresholds changed in between).
 
 Inside one matter over 1% of the queries hopped, which set their p99. With a filter, a hop now needs 2.5 times the gain and the first
 round allows 0.6 times the misses. Those two factors were chosen, not swept.
