@@ -7,7 +7,7 @@
 //!
 //! let store = TestStore::start(StoreOptions::default())?;
 //! store.configure(|settings| settings.error_rate = 0.1);
-//! assert!(store.endpoint().starts_with("http://127.0.0.1:"));
+//! assert!(store.get_endpoint().starts_with("http://127.0.0.1:"));
 //! # anyhow::Ok(())
 //! ```
 
