@@ -120,7 +120,7 @@ fn build_index(arguments: &Arguments, dataset: &Dataset) -> Result<MemoryIndex> 
         block_row_count,
         ..Default::default()
     };
-    let options = RunOptions { code_bits: arguments.code_bits, layout };
+    let options = RunOptions { code_bits: arguments.code_bits, layout, ..RunOptions::default() };
     let (dimension, row_count) = (dataset.dimension, arguments.row_count as usize);
     let mut index = MemoryIndex::new(Metric::Cosine, dimension);
     let (mut start, mut memory_bytes, mut stored_bytes) = (0, 0, 0);

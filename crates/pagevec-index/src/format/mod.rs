@@ -18,7 +18,7 @@ pub use log::{LogIndex, write_log};
 pub use log_view::{LogEntry, LogView};
 pub(crate) use record::{Record, read_records};
 pub use record::{decode_primary_rows, decode_rows};
-pub use run_writer::{RunInfo, RunOptions, write_run, write_run_with_layout};
+pub use run_writer::{RunInfo, RunOptions, write_run};
 pub use segment::{Segment, SegmentData};
 pub use top::{RunTop, SegmentInfo};
 

@@ -16,8 +16,9 @@ use super::{Addresses, Extent, RecordSpace, RunTop, SegmentInfo, get_offset_rang
 use crate::RowBatch;
 use crate::build::{Layout, LayoutOptions, build_layout};
 
-/// A part holds up to `1 << PART_SHIFT` bytes, unless a single page or record is larger.
-const PART_SHIFT: u8 = 25;
+/// Bounds on the size of a part, unless a single page or record is larger. Both are powers of two.
+const MIN_PART_BYTES: usize = 1 << 20;
+const MAX_PART_BYTES: usize = 32 << 20;
 /// Exit blocks per row. See `journal/in-memory-walk.md`.
 const EXIT_COUNT: usize = 8;
 /// Beam search reads the storage blocks of the layout in pieces of up to this many records.
@@ -31,11 +32,20 @@ pub struct RunOptions {
     /// Bits per dimension of the in-memory codes: 1 or 2.
     pub code_bits: u8,
     pub layout: LayoutOptions,
+    /// Memory for the parts that are being encoded or wait in `emit`. Below 128 MiB, parts are smaller.
+    pub buffer_bytes: usize,
 }
 
 impl Default for RunOptions {
     fn default() -> Self {
-        Self { code_bits: 2, layout: LayoutOptions::default() }
+        Self { code_bits: 2, layout: LayoutOptions::default(), buffer_bytes: 1 << 30 }
+    }
+}
+
+impl RunOptions {
+    /// Returns the size that parts are filled to: a power of two of which four fit into `buffer_bytes`.
+    pub fn get_part_bytes(&self) -> usize {
+        1 << (self.buffer_bytes / 4).clamp(MIN_PART_BYTES, MAX_PART_BYTES).ilog2()
     }
 }
 
@@ -64,25 +74,20 @@ pub fn write_run(
     options: &RunOptions,
     emit: &(dyn Fn(u32, Vec<u8>) + Sync),
 ) -> RunInfo {
-    let layout = build_layout(&rows.vectors, rows.dimension, metric, &options.layout);
-    write_run_with_layout(id, rows, metric, options.code_bits, &layout, emit)
-}
-
-/// Like [`write_run`], for a `layout` that is already built.
-pub fn write_run_with_layout(
-    id: u128,
-    rows: &RowBatch,
-    metric: Metric,
-    code_bits: u8,
-    layout: &Layout,
-    emit: &(dyn Fn(u32, Vec<u8>) + Sync),
-) -> RunInfo {
-    let writer = RunWriter::new(id, rows, layout);
+    let layout = &build_layout(&rows.vectors, rows.dimension, metric, &options.layout);
+    let part_bytes = options.get_part_bytes();
+    let writer = RunWriter::new(id, rows, layout, part_bytes);
     let last_part = writer.parts.len() - 1;
-    (0..last_part).into_par_iter().for_each(|part| emit(part as u32, writer.encode_record_part(part)));
+    let task_count = (options.buffer_bytes / part_bytes).max(1).min(last_part);
+    (0..task_count).into_par_iter().for_each(|first_part| {
+        for part in (first_part..last_part).step_by(task_count) {
+            emit(part as u32, writer.encode_record_part(part));
+        }
+    });
     let mut pages = PageWriter {
         id,
         part: last_part as u32,
+        part_bytes,
         bytes: writer.encode_record_part(last_part),
         emit,
         emitted_bytes: 0,
@@ -92,7 +97,7 @@ pub fn write_run_with_layout(
     let (mut segments, mut groups) = (Vec::new(), Vec::new());
     let segment_indexes: Vec<usize> = (0..layout.segment_offsets.len() - 1).collect();
     for indexes in segment_indexes.chunks(rayon::current_num_threads()) {
-        let encode = |&index: &usize| writer.encode_segment(index, metric, code_bits);
+        let encode = |&index: &usize| writer.encode_segment(index, metric, options.code_bits);
         for mut encoded in indexes.par_iter().map(encode).collect::<Vec<_>>() {
             groups.append(&mut encoded.groups);
             segments.push(pages.append_segment(encoded));
@@ -130,6 +135,7 @@ pub fn write_run_with_layout(
 struct PageWriter<'a> {
     id: u128,
     part: u32,
+    part_bytes: usize,
     bytes: Vec<u8>,
     emit: &'a (dyn Fn(u32, Vec<u8>) + Sync),
     emitted_bytes: u64,
@@ -156,7 +162,7 @@ impl PageWriter<'_> {
 
     fn append_page(&mut self, kind: FrameKind, page: &impl Serialize, capacity: usize) -> Extent {
         let mut frame = encode_page(kind, page, capacity);
-        if !self.bytes.is_empty() && self.bytes.len() + frame.len() > 1 << PART_SHIFT {
+        if !self.bytes.is_empty() && self.bytes.len() + frame.len() > self.part_bytes {
             self.emit_part();
         }
         let (offset, length) = (self.bytes.len() as u64, frame.len() as u64);
@@ -193,12 +199,12 @@ struct RunWriter<'a> {
 }
 
 impl<'a> RunWriter<'a> {
-    fn new(artifact_id: u128, rows: &'a RowBatch, layout: &'a Layout) -> Self {
+    fn new(artifact_id: u128, rows: &'a RowBatch, layout: &'a Layout, part_bytes: usize) -> Self {
         let blocks = (0..).zip(layout.block_offsets.windows(2));
         let mut writer = Self {
             rows,
             layout,
-            space: RecordSpace { artifact_id, unit_shift: 0, offset_bits: PART_SHIFT, base_offset: 0 },
+            space: RecordSpace { artifact_id, unit_shift: 0, offset_bits: 0, base_offset: 0 },
             record_bytes: Vec::new(),
             record_addresses: Vec::new(),
             row_addresses: vec![Addresses::new(); rows.len()],
@@ -210,7 +216,7 @@ impl<'a> RunWriter<'a> {
         writer.record_bytes =
             positions.map(|position| writer.get_content(position).measure_bytes() as u32).collect();
         let largest_record = writer.record_bytes.iter().max().copied().unwrap_or(1);
-        let part_shift = PART_SHIFT.max(largest_record.next_power_of_two().ilog2() as u8);
+        let part_shift = part_bytes.max(largest_record as usize).next_power_of_two().ilog2() as u8;
         // The smallest unit, from 4 bytes up, with which every address fits in 32 bits.
         let unit_shift = (2..part_shift).find(|&unit_shift| writer.assign_addresses(unit_shift, part_shift));
         assert!(

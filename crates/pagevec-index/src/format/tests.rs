@@ -37,7 +37,13 @@ impl StoredRun {
         let parts = Mutex::new(BTreeMap::new());
         let emit =
             |part, bytes: Vec<u8>| assert!(parts.lock().unwrap().insert(part, Bytes::from(bytes)).is_none());
-        let info = write_run(RUN_ID, rows, Metric::Cosine, &RunOptions { code_bits: 2, layout }, &emit);
+        let info = write_run(
+            RUN_ID,
+            rows,
+            Metric::Cosine,
+            &RunOptions { code_bits: 2, layout, ..RunOptions::default() },
+            &emit,
+        );
         Self { info, parts: parts.into_inner().unwrap() }
     }
 

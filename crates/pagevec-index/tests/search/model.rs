@@ -55,7 +55,9 @@ impl Model {
     pub fn add_run(&mut self, first_id: u64, vectors: &[f32]) {
         let layout = LayoutOptions { segment_row_count: 4_096, group_row_count: 1_024, ..Default::default() };
         let batch = self.record_rows(first_id, vectors);
-        self.index.add_run(&batch, &RunOptions { code_bits: self.code_bits, layout }).unwrap();
+        self.index
+            .add_run(&batch, &RunOptions { code_bits: self.code_bits, layout, ..RunOptions::default() })
+            .unwrap();
     }
 
     pub fn add_log(&mut self, first_id: u64, vectors: &[f32], deletes: &[u64]) {

@@ -102,10 +102,14 @@ impl Indexer {
         permits
     }
 
+    /// Returns the memory for the objects that one task has in flight.
+    fn get_transfer_bytes(&self) -> u64 {
+        MAX_TRANSFER_BYTES.min(self.memory_bytes / 24)
+    }
+
     /// Returns how many objects of `byte_count` one task transfers at a time.
     fn get_transfer_concurrency(&self, byte_count: u64) -> usize {
-        (MAX_TRANSFER_BYTES.min(self.memory_bytes / 24) / byte_count.max(1))
-            .clamp(1, MAX_TRANSFER_CONCURRENCY) as usize
+        (self.get_transfer_bytes() / byte_count.max(1)).clamp(1, MAX_TRANSFER_CONCURRENCY) as usize
     }
 }
 

@@ -10,6 +10,7 @@ use pagevec_storage::{seal, unseal};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
+use super::Indexer;
 use super::capacity::Size;
 use crate::Node;
 use crate::artifacts::Artifacts;
@@ -81,6 +82,16 @@ impl Source {
                 Size { row_count: share(self.size.row_count), byte_count: share(self.size.byte_count) };
             Self { encoding: self.encoding, extents: vec![extent], deletes: self.deletes.clone(), size }
         })
+    }
+}
+
+impl Indexer {
+    /// Returns the peak memory of [`Node::read_sources`] beside its output.
+    pub(super) fn estimate_read_bytes(&self, sources: &[Source]) -> u64 {
+        let lengths = sources.iter().flat_map(|source| &source.extents).map(|extent| extent.length);
+        let longest = lengths.clone().max().unwrap_or(0);
+        // An extent exists twice while its ranges are joined, and again while it is decoded.
+        2 * lengths.sum::<u64>().min(longest * self.get_transfer_concurrency(longest) as u64)
     }
 }
 

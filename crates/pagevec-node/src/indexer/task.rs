@@ -32,6 +32,8 @@ const MAX_CHILD_COUNT: u16 = 256;
 const CHILD_LOAD: f64 = 0.6;
 const SAMPLE_ROWS_PER_CHILD: u64 = 512;
 const MIN_SAMPLE_ROW_COUNT: u64 = 32_768;
+/// Share of the leader's memory that a sample may take.
+const SAMPLE_MEMORY_SHARE: f64 = 0.2;
 /// Import parts may be ordered by topic, so a sample is drawn from many of them.
 const MIN_SAMPLE_EXTENT_COUNT: u64 = 64;
 /// If one child gets this share of the sample, the rows are too similar to be divided by geometry.
@@ -166,7 +168,7 @@ impl Task {
         };
         let segment_row_count = bounds.capacity.segment_row_count;
         let layout = LayoutOptions { segment_row_count, copy_count, ..LayoutOptions::default() };
-        let options = RunOptions { code_bits: config.code_bits, layout };
+        let options = RunOptions { code_bits: config.code_bits, layout, ..RunOptions::default() };
         let (metric, sampling) = (self.schema.metric, bounds.sampling);
         let create_request = |input| BuildRun { input, metric, options: options.clone(), sampling };
         if let Some(built) = self.call_worker(sources, create_request).await? {
@@ -190,11 +192,20 @@ impl Task {
     async fn divide_region(&self, pieces: &[Source], load: f64) -> Result<Region> {
         let child_count = ((load / CHILD_LOAD).ceil() as u16).clamp(MIN_CHILD_COUNT, MAX_CHILD_COUNT);
         let (dimension, metric) = (self.schema.dimension, self.schema.metric);
-        let memory_row_count = self.node.indexer.memory_bytes / 16 / (4 * dimension as u64);
+        let indexer = &self.node.indexer;
+        // A sampled row is held as `f32` and, during training, as 8-bit codes.
+        let row_bytes = 5 * dimension as u64;
+        let memory_row_count = (indexer.memory_bytes as f64 * SAMPLE_MEMORY_SHARE) as u64 / row_bytes;
         let sample_count =
             (SAMPLE_ROWS_PER_CHILD * u64::from(child_count)).max(MIN_SAMPLE_ROW_COUNT).min(memory_row_count);
-        let sample = self.sample_vectors(pieces, sample_count).await?;
+        let chunks = self.choose_sample_chunks(pieces, sample_count);
+        let estimate_chunk_bytes =
+            |chunk: &Vec<Source>| Size::from_sources(chunk).byte_count + indexer.estimate_read_bytes(chunk);
+        let chunk_bytes = chunks.iter().map(estimate_chunk_bytes).max().unwrap_or(0);
+        let memory = indexer.reserve_memory(sample_count * row_bytes + chunk_bytes, self.is_urgent).await;
+        let sample = self.sample_vectors(chunks, sample_count).await?;
         let train = move || {
+            let _memory = memory;
             let sample_count = sample.len() / dimension;
             if sample_count < child_count.into() {
                 return None;
@@ -215,18 +226,33 @@ impl Task {
         Ok(Region { splitter_id: Some(id), child_count: splitter.get_child_count() as u16 })
     }
 
-    /// Returns about `sample_count` vectors, evenly spaced over evenly spaced `pieces`.
-    async fn sample_vectors(&self, pieces: &[Source], sample_count: u64) -> Result<Vec<f32>> {
+    /// Returns evenly spaced `pieces` with at least `sample_count` rows, in groups that are read at once.
+    fn choose_sample_chunks(&self, pieces: &[Source], sample_count: u64) -> Vec<Vec<Source>> {
         let total = Size::from_sources(pieces).row_count;
         let piece_step =
             (pieces.len() as u64 / MIN_SAMPLE_EXTENT_COUNT).min(total / sample_count.max(1)).max(1);
-        let row_step = (total / piece_step / sample_count.max(1)).max(1) as usize;
         let chosen = pieces.iter().step_by(piece_step as usize).cloned().collect();
-        let mut sample = Vec::new();
-        for chunk in group_sources(chosen, MAX_PARTITION_BYTES.min(self.node.indexer.memory_bytes / 16)) {
-            let mut rows = RowBatch::new(self.schema.dimension);
+        group_sources(chosen, MAX_PARTITION_BYTES.min(self.node.indexer.memory_bytes / 16))
+    }
+
+    /// Returns at most `sample_count` vectors, evenly spaced over `chunks`.
+    async fn sample_vectors(&self, chunks: Vec<Vec<Source>>, sample_count: u64) -> Result<Vec<f32>> {
+        let dimension = self.schema.dimension;
+        let total = chunks.iter().map(|chunk| Size::from_sources(chunk).row_count).sum::<u64>().max(1);
+        let mut sample = Vec::with_capacity(sample_count.min(total) as usize * dimension);
+        let mut seen_count = 0;
+        for chunk in chunks {
+            let mut rows = RowBatch::new(dimension);
+            rows.vectors.reserve_exact(Size::from_sources(&chunk).row_count as usize * dimension);
             self.node.read_sources(&self.artifacts, chunk, &mut rows).await?;
-            sample.extend(rows.vectors.chunks(rows.dimension).step_by(row_step).flatten());
+            for vector in rows.vectors.chunks(dimension) {
+                seen_count += 1;
+                if ((sample.len() / dimension) as u64)
+                    < (seen_count * sample_count).div_ceil(total).min(sample_count)
+                {
+                    sample.extend_from_slice(vector);
+                }
+            }
         }
         Ok(sample)
     }

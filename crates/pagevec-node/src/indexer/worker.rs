@@ -22,7 +22,7 @@ use crate::artifacts::Artifacts;
 use crate::cluster::Rpc;
 use crate::error::Result;
 
-/// Approximate size of the objects that tasks write.
+/// Approximate size of the objects that a partitioning writes.
 const PART_BYTES: u64 = 32 << 20;
 
 /// What both tasks need.
@@ -71,8 +71,14 @@ impl Rpc for PartitionRows {
 
 impl Node {
     pub(super) async fn build_run(self: Arc<Self>, task: BuildRun) -> Result<Option<BuiltRun>> {
-        let BuildRun { input, metric, options, sampling } = task;
-        let byte_count = Size::from_sources(&input.sources).estimate_build_bytes(input.dimension);
+        let BuildRun { input, metric, mut options, sampling } = task;
+        options.buffer_bytes = self.indexer.get_transfer_bytes() as usize;
+        let (size, part_bytes) = (Size::from_sources(&input.sources), options.get_part_bytes() as u64);
+        // Reading, building and writing follow each other. Parts are encoded while others are uploaded.
+        let output_bytes = size.byte_count * (1 + options.layout.copy_count as u64);
+        let write_bytes = output_bytes.min(2 * options.buffer_bytes as u64);
+        let transfer_bytes = self.indexer.estimate_read_bytes(&input.sources).max(write_bytes);
+        let byte_count = size.estimate_build_bytes(input.dimension).max(size.byte_count + transfer_bytes);
         let memory = self.indexer.reserve_memory(byte_count, input.is_urgent).await;
         let (artifacts, rows) = self.read_task_input(&input).await?;
         if rows.is_empty() {
@@ -100,17 +106,16 @@ impl Node {
         let parts = stream::poll_fn(move |context| receiver.poll_recv(context));
         let (built, ()) = futures::try_join!(
             async { Ok(self.compute_for_task(input.is_urgent, build).await) },
-            self.upload_parts(&artifacts, input.output_id, parts)
+            self.upload_parts(&artifacts, input.output_id, part_bytes, parts)
         )?;
         Ok(Some(built))
     }
 
     pub(super) async fn partition_rows(self: Arc<Self>, task: PartitionRows) -> Result<Vec<(u16, Source)>> {
         let PartitionRows { input, region } = task;
-        let _memory = self
-            .indexer
-            .reserve_memory(5 * Size::from_sources(&input.sources).byte_count / 2, input.is_urgent)
-            .await;
+        let row_bytes = Size::from_sources(&input.sources).byte_count;
+        let byte_count = row_bytes + self.indexer.estimate_read_bytes(&input.sources).max(2 * row_bytes);
+        let _memory = self.indexer.reserve_memory(byte_count, input.is_urgent).await;
         let (artifacts, rows) = self.read_task_input(&input).await?;
         let splitter: Option<Splitter> = match region.splitter_id {
             Some(id) => Some(artifacts.read_sealed(id, 0).await?),
@@ -126,8 +131,13 @@ impl Node {
             encode_children(&key_artifacts, id, &rows, &children, region.child_count)
         };
         let (parts, sources) = self.compute_for_task(input.is_urgent, partition).await;
-        self.upload_parts(&artifacts, id, stream::iter((0..).zip(parts.into_iter().map(Bytes::from))))
-            .await?;
+        self.upload_parts(
+            &artifacts,
+            id,
+            PART_BYTES,
+            stream::iter((0..).zip(parts.into_iter().map(Bytes::from))),
+        )
+        .await?;
         Ok(sources)
     }
 
@@ -155,9 +165,10 @@ impl Node {
         &self,
         artifacts: &Artifacts,
         id: ArtifactId,
+        part_bytes: u64,
         parts: impl futures::Stream<Item = (u32, Bytes)>,
     ) -> Result<()> {
-        let concurrency = self.indexer.get_transfer_concurrency(PART_BYTES);
+        let concurrency = self.indexer.get_transfer_concurrency(part_bytes);
         parts
             .map(Ok)
             .try_for_each_concurrent(concurrency, |(part, bytes)| artifacts.put(id, part, bytes))
@@ -179,11 +190,13 @@ fn encode_children(
     let mut sources = Vec::new();
     for (child, indexes) in (0..).zip(row_indexes).filter(|(_, indexes)| !indexes.is_empty()) {
         let mut batch = RowBatch::new(rows.dimension);
+        batch.vectors.reserve_exact(indexes.len() * rows.dimension);
         for index in indexes {
             batch.push(rows.ids[index].clone(), rows.get_vector(index), rows.attributes[index].clone());
         }
         if parts.last().is_none_or(|part| part.len() as u64 >= PART_BYTES) {
-            parts.push(Vec::new());
+            // Untouched capacity takes no memory, whereas growing the part would copy it.
+            parts.push(Vec::with_capacity(rows.get_memory_bytes().min(2 * PART_BYTES as usize)));
         }
         let part = parts.len() - 1;
         let offset = parts[part].len() as u64;

@@ -44,7 +44,13 @@ fn build_run(id: u128, row_count: u64) -> StoredRun {
     let layout = LayoutOptions { segment_row_count: 200, group_row_count: 100, ..LayoutOptions::default() };
     let parts = Mutex::new(BTreeMap::new());
     let emit = |part, bytes: Vec<u8>| drop(parts.lock().insert(part, Bytes::from(bytes)));
-    let info = write_run(id, &rows, Metric::EuclideanSquared, &RunOptions { code_bits: 2, layout }, &emit);
+    let info = write_run(
+        id,
+        &rows,
+        Metric::EuclideanSquared,
+        &RunOptions { code_bits: 2, layout, ..RunOptions::default() },
+        &emit,
+    );
     let parts = parts.into_inner();
     let top = Arc::new(RunTop::decode(&info.top, slice_part(&parts, &info.top)).unwrap());
     StoredRun { state: RunState { top, info, deletes: Deletes::default() }, parts }

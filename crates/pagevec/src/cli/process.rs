@@ -48,6 +48,22 @@ pub fn announce_url(url: &str) {
     let _ = writeln!(std::io::stdout(), "{LISTENING_PREFIX}{url}");
 }
 
+/// Starts a thread that returns freed memory to the operating system, more often the smaller `memory_bytes` is.
+///
+/// The allocator waits a second and for further activity, so that the buffers of several finished tasks stay
+/// resident beside those of the current one. See `journal/indexer-memory.md`.
+pub fn start_releasing_memory(memory_bytes: u64) -> std::io::Result<()> {
+    const MEMORY_BYTES_PER_MS: u64 = 16 << 20;
+    let interval = std::time::Duration::from_millis((memory_bytes / MEMORY_BYTES_PER_MS).clamp(10, 1_000));
+    let release_forever = move || {
+        loop {
+            std::thread::sleep(interval);
+            mimalloc::collect(true);
+        }
+    };
+    std::thread::Builder::new().name("pagevec-release".to_owned()).spawn(release_forever).map(drop)
+}
+
 /// Returns the memory of the machine, or of the container if that is less.
 pub fn get_available_memory_bytes() -> u64 {
     let mut system = sysinfo::System::new();

@@ -14,6 +14,8 @@ use pagevec_storage::{Credentials, StoreConfig};
 use super::process::{LogArguments, get_available_memory_bytes};
 use crate::http::ApiKeys;
 
+/// Each thread keeps a few MB of allocator pages. See `journal/indexer-memory.md`.
+const INDEXER_BYTES_PER_THREAD: u64 = 64 << 20;
 /// More I/O threads than this only add wake-ups; distance work has its own pool.
 const MAX_IO_THREAD_COUNT: NonZeroUsize = NonZeroUsize::new(8).unwrap();
 
@@ -25,7 +27,7 @@ pub struct ServeArguments {
     /// Memory for the index, or for index builds [default: half of the machine's memory]
     #[arg(long, env = "PAGEVEC_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
-    /// Threads for distance work and for index builds [default: the CPU count]
+    /// Threads for distance work and for index builds [default: the CPU count; on an indexer, at most one per 64 MiB of --memory]
     #[arg(long, env = "PAGEVEC_THREADS", value_name = "COUNT")]
     threads: Option<NonZeroUsize>,
     /// Exit at the end of stdin, so that the node does not outlive its parent
@@ -166,7 +168,11 @@ struct IndexArguments {
 
 impl ServeArguments {
     pub fn get_thread_count(&self) -> NonZeroUsize {
-        self.threads.or_else(|| std::thread::available_parallelism().ok()).unwrap_or(NonZeroUsize::MIN)
+        let mut default_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        if let (RoleName::Indexer, Some(memory)) = (self.role, self.memory) {
+            default_count = default_count.min((memory.as_u64() / INDEXER_BYTES_PER_THREAD) as usize);
+        }
+        self.threads.or(NonZeroUsize::new(default_count)).unwrap_or(NonZeroUsize::MIN)
     }
 
     pub fn get_io_thread_count(&self) -> NonZeroUsize {
