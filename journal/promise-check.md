@@ -69,3 +69,9 @@ where the gate had measured 1.000.
   runs with 100,000.
 - Two imports of unequal size did not reproduce finding 2, because their run ids depend on a race with the indexer. Two
   namespaces with one write each do: that step panics at 4212f91.
+
+## After the fixes
+
+Findings 1 to 3 are fixed: `deleted_ids` is complete or omitted with a message, and the metadata lists open jobs. At 17f0817 the check
+passed with both run sizes, over 1,458 and 1,496 versions. Mean recall was 0.975 to 0.982, and 0.964 to 0.968 with filters. The lowest of 132
+publications scored 0.946 on its small sample, which the check's allowance of two standard errors accepts.
