@@ -44,8 +44,8 @@ and 0.956 with 2.8 reads and approximate distances.
 | Tuning LanceDB to pagevec's recall, and also running its cheapest settings | Only one of them | At 171 B per row its cheapest setting serves 1,102 queries/s instead of 833, at recall 0.955 |
 | The load generator on the measured vCPUs | On other vCPUs | LanceDB's client cannot be separated from it |
 
-Rounds 2 and 3 at 640 B per row ran beside a release build, while the host took 4 to 8% of the CPU time. Both systems lost
-about a third. A repetition at `4212f91` was stopped, because another build saturated the machine: pagevec had reached 3,194
+Rounds 2 and 3 at 640 B per row ran beside a release build, while the host took 4 to 8% of the CPU time. Each system lost
+about 40% in one of them. A repetition at `4212f91` was stopped, because another build saturated the machine: pagevec had reached 3,194
 and 1,541 queries/s, and LanceDB 321 and at least 353. No undisturbed series exists.
 
 At 171 B per row pagevec scans 50,000 codes instead of 20,000 and needs 3.6 ms of CPU time. This is why its lead falls to about 2x.
