@@ -59,3 +59,9 @@ At commit 986fa87, all 20 cases had the right rows and row counts, on 1M real an
   Without ten matches the walk had no bound, and so measured the centroid of every block.
 - A lookup by id took a median of 121 ms, as it confirmed the head before it read the record. It now overlaps the two, and took 63 ms
   on a different dataset (1M rows of 128 dimensions).
+
+## The second read round under a filter
+
+Inside one matter, more than 1% of the queries hopped, which put p99 at 169 to 180 ms in five cases (3M rows, 384 dimensions, one copy). A
+filtered query now needs 2.5 times the gain to hop, and its first round allows 0.6 times the misses. The two factors were chosen, not swept.
+The same cases then had a p99 of 102 to 119 ms, at up to one more read where both runs were recorded, and recall 0.974 or more.
