@@ -73,7 +73,13 @@ pub fn plan_compactions(
         indexes.drain(..if is_push_down { 0 } else { first });
         Some(Compaction { region: region.to_vec(), run_indexes: indexes, is_push_down })
     };
-    run_indexes_by_region.into_iter().filter_map(plan_region).collect()
+    let mut compactions: Vec<_> = run_indexes_by_region.into_iter().filter_map(plan_region).collect();
+    // Only the first few may start. Every query searches the root's runs. Among the other regions the oldest run
+    // goes first, or else regions that keep falling due would starve the rest past the erasure deadline.
+    compactions.sort_by_key(|compaction| {
+        (!compaction.region.is_empty(), compaction.run_indexes.iter().min().copied())
+    });
+    compactions
 }
 
 fn needs_rewrite(run: &Run, erasure_cutoff_ms: u64) -> bool {
@@ -132,6 +138,13 @@ mod tests {
         assert_eq!(plan_leaf(&[1400, 300], &[]), [(vec![0, 1], true)]);
         assert_eq!(plan(&create_manifest(&[(&[0], 500), (&[1], 500), (&[], 150)]), &[]), []);
         assert_eq!(plan(&create_manifest(&[(&[0], 500), (&[1], 500), (&[], 151)]), &[]), [(vec![2], true)]);
+    }
+
+    #[test]
+    fn orders_the_root_first_and_then_the_oldest_run() {
+        let mut manifest = create_manifest(&[(&[1], 500), (&[0], 500), (&[], 10)]);
+        manifest.runs.iter_mut().for_each(|run| run.deletes.oldest_ms = Some(0));
+        assert_eq!(plan(&manifest, &[]), [(vec![2], false), (vec![0], false), (vec![1], false)]);
     }
 
     #[test]
