@@ -2,8 +2,8 @@
 
 ## Problem
 
-An indexer should build and compact data ten times larger than its `--memory`, and stay within it. **At commit `b1dcbef` it
-completes the build, but exceeds the budget.**
+An indexer should build and compact data ten times larger than its `--memory`, and stay within it. At commit `b1dcbef` it
+completed the build, but exceeded the budget, and its compactions never finished a pass.
 
 ```sh
 pagevec-bench scenario small-indexer -- --dataset data/real --query-nodes 4 --serve-arg=--copies=0
@@ -21,8 +21,13 @@ The data is 1M real embeddings (3.07 GB), the indexer has `--memory` 290 MiB (30
 | Runs after 5.5 minutes | 224, in steps of about 55 |
 | 90% of the initial objects collected | Not within 6 minutes, when the run was stopped; its history was not checked |
 
-## Open
+## Two causes
 
-- The excess was not attributed. An idle indexer has 28 MB. Per-thread build buffers, allocator slack and probe state are candidates.
-- Compactions were published about every 2 s, so one pass over 62 runs takes three times this erasure deadline. The run count
-  grew meanwhile. The default deadline of 30 days was not tried.
+- **Memory:** allocator retention and the thread count. `indexer-memory.md` has the changes.
+- **Starvation.** The first guess was that compaction was merely too slow for a deadline of 40 s. But with the `instant` profile the indexer
+  built 7.7 million rows, the data more than six times over, and the initial objects were still there. Compactions started in the order of
+  their regions, and the first regions fell due again before the last ones had a turn. That would have broken the erasure deadline on any
+  overloaded indexer. The region with the oldest run now goes first.
+
+At `731afa4`, with the default three copies, the scenario passes: peak RSS is 0.72 of the budget, the initial objects are collected after
+232 s, recall is 0.979, and the history has no violation. The run count still jumps by about 55 when the root passes its rows to its children.
