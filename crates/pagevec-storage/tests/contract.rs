@@ -133,6 +133,20 @@ async fn test_store_meets_the_contract() {
     check_contract(&connect_to_test_store(&server, "pagevec").await.unwrap()).await;
 }
 
+/// S3 behaves this way and MinIO does not, so it is not part of the contract.
+#[tokio::test]
+async fn an_update_of_a_missing_object_is_a_conflict() {
+    let server = TestStore::start(StoreOptions::default()).unwrap();
+    let in_memory_store = Store::new(Arc::new(InMemory::new()), Environment::system(1));
+    for store in [in_memory_store, connect_to_test_store(&server, "pagevec").await.unwrap()] {
+        let SwapOutcome::Applied(version) = swap_head(&store, "1", None).await else {
+            panic!("create failed")
+        };
+        assert_eq!(store.swap("missing", "2".into(), Some(&version)).await, SwapOutcome::Conflict);
+        assert_eq!(store.get("missing", Head).await, Ok(None));
+    }
+}
+
 #[tokio::test]
 #[ignore = "requires an S3 server at PAGEVEC_TEST_ENDPOINT"]
 async fn external_store_meets_the_contract() {
