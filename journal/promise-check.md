@@ -75,3 +75,7 @@ where the gate had measured 1.000.
 Findings 1 to 3 are fixed: `deleted_ids` is complete or omitted with a message, and the metadata lists open jobs. At 17f0817 the check
 passed with both run sizes, over 1,458 and 1,496 versions. Mean recall was 0.975 to 0.982, and 0.964 to 0.968 with filters. The lowest of 132
 publications scored 0.946 on its small sample, which the check's allowance of two standard errors accepts.
+
+At 731afa4 it passed again, over 1,510 and 1,545 versions, with no publication below 0.95. A first attempt at that commit ended without a verdict:
+in both runs the store process disappeared, with no message, during its first pause. The shell that had started them in the background exited at
+that moment, which is the likely cause. The same seeds then passed in the foreground.
