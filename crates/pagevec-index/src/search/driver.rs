@@ -9,7 +9,7 @@ use super::read_plan::{ReadPlanner, compute_probabilities, compute_probability};
 use super::rerank::{RerankCache, Reranker};
 use super::walk::Candidates;
 use super::{IndexView, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
-use crate::{FormatError, LogView};
+use crate::{FormatError, LogView, RowId};
 
 /// About what a record holds besides its vector: the frame, the edges and the id.
 const RECORD_OVERHEAD_BYTES: u64 = 128;
@@ -55,6 +55,32 @@ impl Search {
         Self { index, request, parameters, finder, cache: RerankCache::default() }
     }
 
+    /// Does only the in-memory part of [`Self::run`], which a later call of that reuses. Returns the ids of the
+    /// candidates and the scan work. Does nothing unless the search reads ahead in one round.
+    pub async fn find_candidates<B: SearchBackend>(
+        &mut self,
+        log: &LogView,
+        backend: &B,
+    ) -> Result<(Vec<RowId>, SearchOutput), B::Error> {
+        let (parameters, mut work) = (self.get_parameters(log), SearchOutput::default());
+        let is_look_ahead = !parameters.is_beam && !parameters.is_exhaustive && self.request.top_k > 0;
+        let Some(finder) = self.finder.as_mut().filter(|_| is_look_ahead) else {
+            return Ok((Vec::new(), work));
+        };
+        let context = Context { index: &self.index, log, request: &self.request, backend };
+        let row_count = self.request.top_k.max(MIN_WALK_ROW_COUNT);
+        let found = finder.find_candidates(&context, parameters, row_count, &mut work).await?;
+        Ok((found.rows.into_iter().map(|row| row.id).collect(), work))
+    }
+
+    /// A small namespace is searched exhaustively.
+    fn get_parameters(&self, log: &LogView) -> SearchParameters {
+        let row_count = self.index.get_row_count() + log.get_live_row_count();
+        let byte_count = row_count * (4 * self.index.get_dimension() as u64 + RECORD_OVERHEAD_BYTES);
+        let is_small = byte_count <= self.parameters.max_exact_bytes;
+        if is_small { self.parameters.make_exhaustive() } else { self.parameters }
+    }
+
     /// Returns the nearest rows of the runs and `log`.
     ///
     /// The future may be dropped at any point. A later call, with the same deletes behind `backend` and the
@@ -64,6 +90,7 @@ impl Search {
         log: &LogView,
         backend: &B,
     ) -> Result<SearchOutput, B::Error> {
+        let mut parameters = self.get_parameters(log);
         let (index, request) = (&*self.index, &self.request);
         let row_count = index.get_row_count() + log.get_live_row_count();
         if request.top_k == 0 || row_count == 0 {
@@ -77,9 +104,6 @@ impl Search {
             );
             return Err(FormatError::new(&Default::default(), message).into());
         };
-        let is_small = row_count * (4 * index.get_dimension() as u64 + RECORD_OVERHEAD_BYTES)
-            <= self.parameters.max_exact_bytes;
-        let mut parameters = if is_small { self.parameters.make_exhaustive() } else { self.parameters };
         if parameters.is_beam {
             let list =
                 &SearchRequest { top_k: request.top_k.saturating_mul(BEAM_LIST_FACTOR), ..request.clone() };

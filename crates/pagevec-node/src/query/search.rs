@@ -10,6 +10,7 @@ use std::sync::Arc;
 use futures::future::{Either, select};
 use pagevec_index::{Search, SearchOutput, SearchRequest};
 use pagevec_storage::Priority;
+use tokio::sync::oneshot;
 
 use super::{Backend, ReadSet, collect_statistics};
 use crate::error::Result;
@@ -24,6 +25,10 @@ pub(super) fn create_search(snapshot: &Snapshot, mut request: SearchRequest) -> 
         schema.conform_filter(filter)?;
     }
     Ok(Search::new(snapshot.index.view.clone(), request, snapshot.get_effort()))
+}
+
+fn has_same_index(left: &Snapshot, right: &Snapshot) -> bool {
+    left.head.index == right.head.index && left.head.schema == right.head.schema
 }
 
 impl Node {
@@ -50,7 +55,7 @@ impl Node {
         request: &SearchRequest,
         reads: &ReadSet,
     ) -> Result<(Arc<Snapshot>, SearchOutput)> {
-        let confirmation = pin!(self.confirm_snapshot(namespace));
+        let confirmation = self.confirm_snapshot(namespace);
         // A request that the known schema refuses may still be valid at the confirmed version.
         let mut speculation = namespace
             .get_snapshot()
@@ -58,7 +63,21 @@ impl Node {
         let confirmed = match &mut speculation {
             None => confirmation.await?,
             Some((search, known)) => {
-                let output = pin!(self.run_search(search, known, reads));
+                let (walk_guard, walk_end) = oneshot::channel::<()>();
+                let backend = self.create_backend(known, reads);
+                let output = pin!(async {
+                    search.find_candidates(&known.log, &backend).await?;
+                    drop(walk_guard);
+                    search.run(&known.log, &backend).await
+                });
+                // A walk holds for any log, but is reused only once it is complete.
+                let confirmation = pin!(async {
+                    let confirmed = confirmation.await?;
+                    if has_same_index(known, &confirmed) {
+                        _ = walk_end.await;
+                    }
+                    Result::Ok(confirmed)
+                });
                 let (confirmed, output) = match select(confirmation, output).await {
                     Either::Left((confirmed, running)) => (confirmed?, Either::Left(running)),
                     Either::Right((output, confirmation)) => {
@@ -72,11 +91,8 @@ impl Node {
             }
         };
         metrics::counter!("pagevec_queries_brought_forward_total").increment(1);
-        let has_same_index = |known: &Snapshot| {
-            known.head.index == confirmed.head.index && known.head.schema == confirmed.head.schema
-        };
         let mut search = match speculation {
-            Some((search, known)) if has_same_index(&known) => search,
+            Some((search, known)) if has_same_index(&known, &confirmed) => search,
             _ => create_search(&confirmed, request.clone())?,
         };
         let output = self.run_search(&mut search, &confirmed, reads).await?;
@@ -89,8 +105,10 @@ impl Node {
         snapshot: &Snapshot,
         reads: &ReadSet,
     ) -> Result<SearchOutput> {
-        let backend =
-            Backend { segments: &self.segments, run_set: &snapshot.index.run_set, first_run_index: 0, reads };
-        search.run(&snapshot.log, &backend).await
+        search.run(&snapshot.log, &self.create_backend(snapshot, reads)).await
+    }
+
+    fn create_backend<'a>(&'a self, snapshot: &'a Snapshot, reads: &'a ReadSet) -> Backend<'a> {
+        Backend { segments: &self.segments, run_set: &snapshot.index.run_set, first_run_index: 0, reads }
     }
 }

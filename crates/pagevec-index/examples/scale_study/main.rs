@@ -1,0 +1,51 @@
+//! Measures the in-memory walk on more generated rows than a disk has room for, for `docs/scale.md`.
+//!
+//! `build` stores only the top layers and the segments, 240 bytes per row. `measure` loads them and prints one
+//! table row per line of standard input. A line holds `effort` and fields of `SearchParameters` as `name=value`.
+//!
+//! ```text
+//! cargo run --release --example scale_study -- build /tmp/study --row-count 10000000
+//! printf 'effort=12\neffort=14\n' | cargo run --release --example scale_study -- measure /tmp/study
+//! ```
+
+mod build;
+mod measure;
+
+use anyhow::Result;
+use bytes::Bytes;
+use clap::Parser;
+use pagevec_index::Extent;
+use serde::{Deserialize, Serialize};
+
+/// The server's allocator, whose huge pages matter for random access.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Far from the queries that the benchmarks send.
+const FIRST_QUERY_INDEX: u64 = 1 << 50;
+const TOP_K: usize = 10;
+const TRUTH_FILE_NAME: &str = "truth";
+
+#[derive(Parser)]
+enum Command {
+    Build(build::Arguments),
+    Measure(measure::Arguments),
+}
+
+/// The file of one run.
+#[derive(Serialize, Deserialize)]
+struct Pages {
+    top: (Extent, Bytes),
+    segments: Vec<(Extent, Bytes)>,
+}
+
+fn format_run_file_name(run_index: usize) -> String {
+    format!("run-{run_index}")
+}
+
+fn main() -> Result<()> {
+    match Command::parse() {
+        Command::Build(arguments) => build::build_directory(&arguments),
+        Command::Measure(arguments) => measure::measure_variants(&arguments),
+    }
+}
