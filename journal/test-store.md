@@ -62,6 +62,43 @@ avoids that and keeps one network hop. For 3,000 reads of 250 KB, a gateway used
 three runs, and 0.87, 0.58 and 0.49 s with `--proxy-reads`, which is why that flag is off.
 
 Giving each shard 1/N of a prefix's limit would allow one hot key only 110 reads/s on 50 shards. A central token bucket
-would add a round trip to each request. Shards therefore report demand every 200 ms and divide the limit in proportion.
+would add a round trip to each request. Shards therefore report demand periodically and divide the limit in proportion.
 On a simulated clock, ten unevenly loaded shards admit 5,500 reads/s within 20, and one shard alone can use the whole
 limit. Sharding is tested with processes on one machine.
+
+## Data on disk, and a tail at 100 million rows
+
+In the first run with 100M rows (120 one-core shards, each with 11 GB on 4 GB of memory and 110 reads/s of 190 KB), 0.4% of
+one node's reads took over 300 ms. We gave eight shards that data and that load, four with one core and four with two, and
+read from ten machines with `store_load`. Each row below is 26,400 reads in 30 s, in the order that they ran. The profile's own
+p99 is 82 ms at this size.
+
+| Store | Variation | Highest steal | Median client's p99 | Over 100 ms | Over 150 ms | Over 300 ms |
+|---|---|---|---|---|---|---|
+| New | Reads of 3 KB | 27% | 87 ms | 85 | 0 | 0 |
+| New | A 32 MB upload per shard every 4 s | 31% | 110 ms | 624 | 41 | 0 |
+| New | `tcp_rto_min_us` at its default instead of 10 ms | 14% | 91 ms | 61 | 1 | 0 |
+| New | | 5% | 91 ms | 61 | 1 | 0 |
+| Old | | 17% | 94 ms | 135 | 24 | 0 |
+| Old | Uploads | 18% | 97 ms | 280 | 12 | 0 |
+| New | Device read-ahead of 8 MiB | 9% | 91 ms | 42 | 0 | 0 |
+
+**We did not reproduce the 0.4% with these disks**, and the differences between the rows follow the steal more than the
+code. A client with 30% steal had a p99 of 133 ms in a minute in which the others had 98 to 107 ms. The two shards with 22% steal counted
+0.8 and 1.7% of their reads as 10 ms late, and the other six none. We had expected the disk to be the cause. What we did find:
+
+- **A slow disk broke the old store.** It probed both ends of a range, which started read-ahead, and then read the range after
+  the simulated latency. With the disk capped at 130 operations/s, its median read took 20 to 24 s on each of four shards. The new
+  one submits exactly the range when the request arrives, and waits for it on the blocking pool: p99 87 to 91 ms on two shards. (Its
+  turn on the other two was spoiled by the old process's backlog.) At 250 operations/s both kept the profile. The old probe could
+  also miss a hole in the middle of a range, and `sendfile` then blocked the only network thread.
+- **The first shard was twice as busy as the others.** 120 shards sent it 600 demand reports per second, and each cost a pass over
+  all reports. With simulated reports it was 50% busy against 25%, and its p99 was 96 to 98 ms against 91 to 93. At 50 reports per
+  second it is 27% busy. One shard in 120 serves 0.8% of the reads, so on a machine with steal this may have been the tail.
+- **One busy link has a tail of its own.** With all 110 reads/s from one client, 0.1% took over 90 to 780 ms, depending on the pair of
+  machines, while the shards counted no read 50 ms late. The test machines' tunnel is itself TCP. Spread over ten clients, none of 52,800 reads
+  took 300 ms.
+- **`tcp_rto_min_us=10000` was useless.** The tunnel loses nothing: over 90% of the retransmissions were reported as duplicates.
+- **A second core does not help.** A one-core shard is 20 to 25% busy at this load, the tunnel included.
+
+The store now counts its late reads, so that a run can tell these causes apart.

@@ -27,8 +27,10 @@ type HttpClient = Client<HttpConnector, Full<Bytes>>;
 /// Load generator for pagevec-store
 #[derive(Parser)]
 struct Arguments {
-    /// URL of the bucket, such as http://127.0.0.1:9000/pagevec
-    bucket_url: String,
+    /// URL of the bucket, such as http://127.0.0.1:9000/pagevec. Reads are spread over several stores
+    /// that all have the objects
+    #[arg(required = true)]
+    bucket_urls: Vec<String>,
     /// Objects of 32 MB
     #[arg(long, default_value_t = 64)]
     object_count: usize,
@@ -51,7 +53,8 @@ struct Arguments {
 
 impl Arguments {
     fn format_url(&self, object_index: usize) -> String {
-        format!("{}/{:02}/load-{object_index}", self.bucket_url, object_index % PREFIX_COUNT)
+        let bucket_url = &self.bucket_urls[rand::random_range(0..self.bucket_urls.len())];
+        format!("{bucket_url}/{:02}/load-{object_index}", object_index % PREFIX_COUNT)
     }
 }
 
@@ -103,6 +106,9 @@ fn read_objects(
     print!("{} reads:", latencies.len());
     for percentile in [0.0, 1.0, 50.0, 99.0, 99.9] {
         print!(" p{percentile} {:.1?}", latencies[(latencies.len() as f64 * percentile / 100.0) as usize]);
+    }
+    for bound in [100, 150, 300].map(Duration::from_millis) {
+        print!(", {} over {bound:?}", latencies.iter().filter(|latency| **latency > bound).count());
     }
     println!();
     Ok(())

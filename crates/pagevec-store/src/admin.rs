@@ -87,7 +87,12 @@ impl ShardCall for DemandReport {
 
     async fn execute(self, service: &Arc<Service>) -> Result<PartitionPlan> {
         let settings = service.get_settings();
-        Ok(service.partitioner.lock().accept_report(self, &settings, Instant::now()))
+        Ok(service.partitioner.lock().accept_report(
+            self,
+            service.shards.get_shard_count(),
+            &settings,
+            Instant::now(),
+        ))
     }
 }
 
@@ -122,10 +127,15 @@ async fn serve_call<C: ShardCall>(service: &Arc<Service>, mut request: Request) 
 
 async fn collect_stats(service: &Arc<Service>) -> Stats {
     let mut stats = Stats::default();
-    for (shard_index, reply) in GetStats.broadcast(service).await.into_iter().enumerate() {
+    let mut addresses = service.shards.list_addresses();
+    for reply in GetStats.broadcast(service).await {
+        let address = addresses.next();
         match reply {
-            Ok(reply) => stats.merge(&reply),
-            Err(_) => stats.unreachable_shards.push(service.shards.get_address(shard_index).to_owned()),
+            Ok(reply) => {
+                stats.merge(&reply);
+                stats.shards.extend(address.map(|address| (address, reply.total)));
+            }
+            Err(_) => stats.unreachable_shards.extend(address),
         }
     }
     stats

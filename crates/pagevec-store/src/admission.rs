@@ -1,12 +1,12 @@
 //! Counting, throttling and failing of requests.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use crate::error::{ErrorCode, Result};
 use crate::service::Service;
 use crate::settings::Access;
-use crate::stats::get_prefix;
+use crate::stats::{LATENESS_THRESHOLDS, get_prefix};
 use crate::{Counters, Outage, Settings};
 
 /// The context of one request.
@@ -28,6 +28,14 @@ impl<'a> Admission<'a> {
         let mut counters = Counters::default();
         update(&mut counters);
         self.service.stats.lock().add(key, &self.client, &counters);
+    }
+
+    /// Counts a read whose first bytes were ready `lateness` after the time that the profile drew.
+    pub(crate) fn record_read_lateness(&self, key: &str, lateness: Duration) {
+        let late_read_counts = LATENESS_THRESHOLDS.map(|threshold| u64::from(lateness > threshold));
+        if late_read_counts[0] > 0 {
+            self.record_event(key, |counters| counters.late_read_counts = late_read_counts);
+        }
     }
 
     /// Returns true, and counts a fault, with probability `rate` if faults apply to `key`.
@@ -64,5 +72,21 @@ impl<'a> Admission<'a> {
             return Err(ErrorCode::InternalError.with_message("injected by error_rate"));
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::StoreOptions;
+
+    #[test]
+    fn a_late_read_counts_at_every_threshold_that_it_exceeds() {
+        let service = Service::open(StoreOptions::default()).unwrap();
+        let admission = Admission::new(&service, "client".into());
+        for milliseconds in [0, 10, 11, 51, 5_000] {
+            admission.record_read_lateness("prefix/key", Duration::from_millis(milliseconds));
+        }
+        assert_eq!(service.get_stats().prefixes["prefix/"].late_read_counts, [3, 2, 1]);
     }
 }

@@ -96,7 +96,7 @@ impl Limiter {
 mod tests {
     use super::*;
     use crate::Profile;
-    use crate::partitions::{DemandReport, Partitioner, REPORT_INTERVAL};
+    use crate::partitions::{DemandReport, Partitioner, compute_report_interval};
 
     /// Offers each `(shard_index, key, reads per millisecond)` on a simulated clock and returns the admitted
     /// reads in each second.
@@ -117,10 +117,10 @@ mod tests {
                     .filter(|_| limiters[*shard_index].admit_request(settings, key, Access::Read, now))
                     .count();
             }
-            if (millisecond as u128 + 1).is_multiple_of(REPORT_INTERVAL.as_millis()) {
+            if (millisecond as u128 + 1).is_multiple_of(compute_report_interval(shard_count).as_millis()) {
                 for (shard_index, limiter) in limiters.iter_mut().enumerate() {
                     let report = DemandReport { shard_index, prefix_demand: limiter.take_demand(now) };
-                    limiter.plan = partitioner.accept_report(report, settings, now);
+                    limiter.plan = partitioner.accept_report(report, shard_count, settings, now);
                 }
             }
         }

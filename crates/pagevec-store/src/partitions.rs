@@ -11,10 +11,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::settings::{Access, Settings};
 
-/// The time between the reports of one shard.
-pub(crate) const REPORT_INTERVAL: Duration = Duration::from_millis(200);
-/// After this time without a report, a shard's share of the limits is released.
-const REPORT_LIFETIME: Duration = Duration::from_secs(1);
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
+/// Each report costs the first shard a pass over all reports, on the thread that also serves reads.
+const MAX_REPORTS_PER_SECOND: u32 = 50;
+/// After this many intervals without a report, a shard's share of the limits is released.
+const REPORT_LIFETIME_INTERVALS: u32 = 5;
+
+/// Returns the time between the reports of one shard.
+pub(crate) fn compute_report_interval(shard_count: usize) -> Duration {
+    (Duration::from_secs(shard_count as u64) / MAX_REPORTS_PER_SECOND).max(MIN_REPORT_INTERVAL)
+}
 
 /// Offered requests per second, indexed by [`Access`].
 pub(crate) type Rates = [f64; 2];
@@ -71,6 +77,7 @@ pub(crate) struct PartitionPlan {
 
 #[derive(Default)]
 pub(crate) struct Partitioner {
+    /// By shard, with their expiry.
     reports: BTreeMap<usize, (Instant, Demand)>,
     split_points: SplitPoints,
     overloaded_since: BTreeMap<String, Instant>,
@@ -80,11 +87,13 @@ impl Partitioner {
     pub(crate) fn accept_report(
         &mut self,
         report: DemandReport,
+        shard_count: usize,
         settings: &Settings,
         now: Instant,
     ) -> PartitionPlan {
-        self.reports.retain(|_, (time, _)| now.duration_since(*time) < REPORT_LIFETIME);
-        self.reports.insert(report.shard_index, (now, report.prefix_demand.clone()));
+        self.reports.retain(|_, (expiry, _)| now < *expiry);
+        let expiry = now + compute_report_interval(shard_count) * REPORT_LIFETIME_INTERVALS;
+        self.reports.insert(report.shard_index, (expiry, report.prefix_demand.clone()));
         let mut prefix_demand = Demand::new();
         for (prefix, rates) in self.reports.values().flat_map(|(_, demand)| demand) {
             add_demand(&mut prefix_demand, prefix, *rates);

@@ -8,6 +8,7 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, IoSlice};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::pin::Pin;
 use std::sync::Arc;
@@ -33,19 +34,25 @@ pub(crate) struct FileQueue(Arc<Mutex<VecDeque<FilePosition>>>);
 
 impl FileQueue {
     /// Returns the next body frame of this connection: `1..=CHUNK_BYTES` bytes of `file` at `offset`.
+    ///
+    /// The range must be in the page cache (see [`load_range`]), or `sendfile` blocks a network thread.
     pub(crate) async fn create_chunk(
         &self,
         file: &Arc<File>,
         offset: u64,
         length: usize,
     ) -> io::Result<Bytes> {
-        // `sendfile` would block a network thread on a page cache miss. Probing both ends finds most.
-        if system::is_cached(file, offset) && system::is_cached(file, offset + length as u64 - 1) {
+        if cfg!(target_os = "linux") {
             self.0.lock().push_back((file.clone(), offset));
             return Ok(Bytes::from_static(&PLACEHOLDER[..length]));
         }
         Ok(read_chunk(file.clone(), offset, length).await?.into())
     }
+}
+
+/// Reads `range` of `file` into the page cache on the blocking pool, without copying it.
+pub(crate) async fn load_range(file: Arc<File>, range: Range<u64>) -> io::Result<()> {
+    tokio::task::spawn_blocking(move || system::load_range(&file, range)).await?
 }
 
 /// Copies a file range into memory on the blocking pool.
@@ -130,15 +137,28 @@ impl AsyncWrite for Connection {
 
 #[cfg(target_os = "linux")]
 mod system {
-    use rustix::io::{Errno, ReadWriteFlags, preadv2};
+    use std::num::NonZeroU64;
+    use std::sync::LazyLock;
+
+    use rustix::fs::{Advice, fadvise};
     use rustix::net::SendFlags;
 
     use super::*;
 
-    pub(super) fn is_cached(file: &File, offset: u64) -> bool {
-        let result = preadv2(file, &mut [io::IoSliceMut::new(&mut [0])], offset, ReadWriteFlags::NOWAIT);
-        // tmpfs rejects the flag, and its reads do not wait for a device.
-        matches!(result, Ok(1) | Err(Errno::OPNOTSUPP))
+    pub(super) fn load_range(file: &File, mut range: Range<u64>) -> io::Result<()> {
+        static NULL_DEVICE: LazyLock<io::Result<File>> =
+            LazyLock::new(|| File::options().write(true).open("/dev/null"));
+        let null_device = NULL_DEVICE.as_ref().map_err(|error| io::Error::from(error.kind()))?;
+        // Submits the whole range at once, and nothing beyond it, whatever the device's read-ahead is.
+        fadvise(file, 0, None, Advice::Random)?;
+        fadvise(file, range.start, NonZeroU64::new(range.end - range.start), Advice::WillNeed)?;
+        while !range.is_empty() {
+            let length = (range.end - range.start) as usize;
+            if rustix::fs::sendfile(null_device, file, Some(&mut range.start), length)? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(())
     }
 
     /// Holds `buffer` back so that it shares a packet with the file range that follows.
@@ -156,13 +176,13 @@ mod system {
     }
 }
 
-/// Other systems report every range as a miss, so no placeholder reaches the socket.
+/// On other systems every chunk is copied, so no placeholder reaches the socket.
 #[cfg(not(target_os = "linux"))]
 mod system {
     use super::*;
 
-    pub(super) fn is_cached(_: &File, _: u64) -> bool {
-        false
+    pub(super) fn load_range(_: &File, _: Range<u64>) -> io::Result<()> {
+        Ok(())
     }
 
     pub(super) fn send_corked(_: &TcpStream, _: &[u8]) -> io::Result<usize> {

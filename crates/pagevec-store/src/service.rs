@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use crate::admin::ShardCall;
 use crate::disk::Disk;
 use crate::limits::Limiter;
-use crate::partitions::{DemandReport, Partitioner, REPORT_INTERVAL};
+use crate::partitions::{DemandReport, Partitioner, compute_report_interval};
 use crate::s3::MultipartUploads;
 use crate::shards::Shards;
 use crate::{Settings, Stats, StoreOptions};
@@ -68,7 +68,7 @@ impl Service {
     pub(crate) async fn exchange_demand(self: Arc<Self>) {
         let Some(shard_index) = self.shards.get_local_index() else { return };
         loop {
-            tokio::time::sleep(REPORT_INTERVAL).await;
+            tokio::time::sleep(compute_report_interval(self.shards.get_shard_count())).await;
             let prefix_demand = self.limiter.lock().take_demand(Instant::now());
             if let Ok(plan) = (DemandReport { shard_index, prefix_demand }).send(&self, 0).await {
                 self.limiter.lock().plan = plan;

@@ -72,7 +72,12 @@ impl Shards {
         (hash % self.get_shard_count() as u64) as usize
     }
 
-    pub(crate) fn get_address(&self, shard_index: usize) -> &str {
+    /// Empty without `--shards`.
+    pub(crate) fn list_addresses(&self) -> impl Iterator<Item = String> {
+        self.options.shards.iter().map(ToString::to_string)
+    }
+
+    fn get_address(&self, shard_index: usize) -> &str {
         self.options.shards[shard_index].as_str()
     }
 

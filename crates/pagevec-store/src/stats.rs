@@ -1,8 +1,12 @@
 //! Cumulative request counters.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+pub(crate) const LATENESS_THRESHOLDS: [Duration; 3] =
+    [Duration::from_millis(10), Duration::from_millis(50), Duration::from_millis(200)];
 
 /// Request counters since the process started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,6 +25,8 @@ pub struct Counters {
     pub throttled_count: u64,
     /// Injected faults.
     pub fault_count: u64,
+    /// Object GETs whose response began more than 10, 50 and 200 ms after the time that the profile drew.
+    pub late_read_counts: [u64; LATENESS_THRESHOLDS.len()],
 }
 
 impl Counters {
@@ -32,6 +38,9 @@ impl Counters {
         self.write_bytes += other.write_bytes;
         self.throttled_count += other.throttled_count;
         self.fault_count += other.fault_count;
+        for (count, other_count) in self.late_read_counts.iter_mut().zip(other.late_read_counts) {
+            *count += other_count;
+        }
     }
 }
 
@@ -45,6 +54,9 @@ pub struct Stats {
     pub prefixes: BTreeMap<String, Counters>,
     /// Counters by the access key id that the request names.
     pub clients: BTreeMap<String, Counters>,
+    /// Counters by shard address. Empty without `--shards`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub shards: BTreeMap<String, Counters>,
     /// Shards that did not respond; their counters are missing.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unreachable_shards: Vec<String>,

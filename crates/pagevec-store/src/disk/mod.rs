@@ -48,11 +48,18 @@ pub(crate) struct Disk {
     staging_directory: PathBuf,
     /// Holds the lock that excludes other processes.
     objects_handle: File,
+    is_in_memory: bool,
     index: RwLock<BTreeMap<String, Arc<StoredObject>>>,
     key_locks: KeyLocks,
     next_sequence: AtomicU64,
     /// If set, the data is removed on drop and is never synced.
     temporary_directory: Option<TempDir>,
+}
+
+fn is_on_tmpfs(file: &File) -> io::Result<bool> {
+    /// `TMPFS_MAGIC` of Linux.
+    const TMPFS_TYPE: i128 = 0x0102_1994;
+    Ok(i128::from(rustix::fs::fstatfs(file)?.f_type) == TMPFS_TYPE)
 }
 
 impl Disk {
@@ -79,6 +86,7 @@ impl Disk {
         let disk = Self {
             objects_directory,
             staging_directory,
+            is_in_memory: is_on_tmpfs(&objects_handle)?,
             objects_handle,
             index: RwLock::default(),
             key_locks: KeyLocks::default(),
@@ -109,6 +117,11 @@ impl Disk {
             self.next_sequence.store(sequence + 1, Ordering::Relaxed);
         }
         Ok(())
+    }
+
+    /// Returns true if no read of an object waits for a device.
+    pub(crate) fn is_in_memory(&self) -> bool {
+        self.is_in_memory
     }
 
     fn get_path(&self, sequence: u64) -> PathBuf {

@@ -17,8 +17,11 @@ use super::{Exchange, wait_until};
 use crate::Profile;
 use crate::body::{Body, Response};
 use crate::error::{ErrorCode, Result};
-use crate::sendfile::{CHUNK_BYTES, FileQueue, read_chunk};
+use crate::sendfile::{CHUNK_BYTES, FileQueue, load_range, read_chunk};
 use crate::settings::Access;
+
+/// The length of one read from the disk. The first read overlaps the simulated latency.
+const LOAD_BYTES: u64 = 8 * CHUNK_BYTES as u64;
 
 impl Exchange<'_> {
     pub(super) async fn get_object(&mut self) -> Result<Response> {
@@ -67,15 +70,17 @@ impl Exchange<'_> {
 
         self.admission.record_event(&self.key, |counters| counters.read_bytes += length);
         let draw_offset = |rate| self.inject_fault(rate).then(|| rand::random_range(range.clone()));
-        let transfer = Transfer {
+        let mut transfer = Transfer {
             file,
             file_queue: self.file_queue.clone(),
             cut_offset: draw_offset(self.admission.settings.cut_body_rate),
             corrupt_offset: draw_offset(self.admission.settings.corrupt_rate),
+            loaded_end: if self.service.disk.is_in_memory() { range.end } else { range.start },
             remaining: range,
             profile: self.admission.settings.profile,
             send_time: self.response_time,
         };
+        transfer.load_next_chunk().await?;
         // The headers wait for the first chunk, so that a small response is one timer and one packet.
         self.response_time +=
             self.admission.settings.profile.compute_transfer_time(length.min(CHUNK_BYTES as u64));
@@ -89,6 +94,8 @@ struct Transfer {
     file: Arc<File>,
     file_queue: FileQueue,
     remaining: Range<u64>,
+    /// The bytes of `remaining` before this offset are in the page cache.
+    loaded_end: u64,
     profile: Profile,
     /// When the bytes before `remaining` were due.
     send_time: Instant,
@@ -97,6 +104,14 @@ struct Transfer {
 }
 
 impl Transfer {
+    async fn load_next_chunk(&mut self) -> io::Result<()> {
+        if self.loaded_end <= self.remaining.start {
+            self.loaded_end = self.remaining.end.min(self.remaining.start + LOAD_BYTES);
+            load_range(self.file.clone(), self.remaining.start..self.loaded_end).await?;
+        }
+        Ok(())
+    }
+
     async fn produce_frame(mut self) -> io::Result<Option<(Frame<Bytes>, Self)>> {
         let start = self.remaining.start;
         if self.cut_offset == Some(start) {
@@ -107,6 +122,7 @@ impl Transfer {
         if self.remaining.is_empty() {
             return Ok(None);
         }
+        self.load_next_chunk().await?;
         let end = self.cut_offset.unwrap_or(self.remaining.end).min(start + CHUNK_BYTES as u64);
         self.remaining.start = end;
         self.send_time += self.profile.compute_transfer_time(end - start);

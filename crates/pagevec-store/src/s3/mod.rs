@@ -83,6 +83,9 @@ pub(crate) async fn handle_request(
         drain_body(exchange.request.body_mut()).await;
     }
     wait_until(exchange.response_time).await;
+    if result.is_ok() && exchange.request.method() == Method::GET && !exchange.key.is_empty() {
+        exchange.admission.record_read_lateness(&exchange.key, exchange.response_time.elapsed());
+    }
     result
 }
 

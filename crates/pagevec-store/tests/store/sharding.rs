@@ -62,6 +62,8 @@ async fn admin_requests_cover_all_shards() {
         let counters = stats.prefixes["data/"];
         assert_eq!(stats.clients["test"], counters);
         assert_eq!((counters.write_count, counters.throttled_count), (30, 30));
+        let shard_write_counts: Vec<_> = stats.shards.values().map(|shard| shard.write_count).collect();
+        assert_eq!((shard_write_counts.len(), shard_write_counts.iter().sum()), (SHARD_COUNT, 30));
     }
 }
 
