@@ -155,6 +155,23 @@ pub struct StoreCounters {
     pub write_count: u64,
     pub write_bytes: u64,
     pub throttled_count: u64,
+    /// Reads that began more than 10, 50 and 200 ms after the time that the store's profile drew.
+    pub late_read_counts: [u64; 3],
+}
+
+impl std::iter::Sum for StoreCounters {
+    fn sum<I: Iterator<Item = Self>>(counters: I) -> Self {
+        counters.fold(Self::default(), |left, right| Self {
+            read_count: left.read_count + right.read_count,
+            read_bytes: left.read_bytes + right.read_bytes,
+            write_count: left.write_count + right.write_count,
+            write_bytes: left.write_bytes + right.write_bytes,
+            throttled_count: left.throttled_count + right.throttled_count,
+            late_read_counts: std::array::from_fn(|index| {
+                left.late_read_counts[index] + right.late_read_counts[index]
+            }),
+        })
+    }
 }
 
 /// Resource use of a set of processes.

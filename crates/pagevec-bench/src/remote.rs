@@ -158,6 +158,9 @@ pub struct RunOptions {
     /// The histories of all earlier runs that wrote to the namespace
     #[arg(long, num_args = 1..)]
     earlier: Vec<PathBuf>,
+    /// Starts at the first held-out query, which --ground-truth covers, instead of after those of --earlier
+    #[arg(long)]
+    restart_queries: bool,
     #[command(flatten)]
     remote: RemoteOptions,
     #[command(flatten)]
@@ -171,9 +174,11 @@ fn read_histories(paths: &[PathBuf]) -> Result<Vec<History>> {
 /// Applies load, writes the history and prints this client's latency.
 pub async fn run_load(options: &RunOptions) -> Result<()> {
     let target = options.remote.connect()?;
-    let load =
-        Load::start(target.clone(), &options.load, &read_histories(&options.earlier)?, options.start_time)
-            .await?;
+    let mut earlier_histories = read_histories(&options.earlier)?;
+    if options.restart_queries {
+        earlier_histories.iter_mut().for_each(|history| history.queries.clear());
+    }
+    let load = Load::start(target.clone(), &options.load, &earlier_histories, options.start_time).await?;
     sleep_window(options.load.seconds).await;
     let history = load.finish().await?;
     write_binary_file(&options.output, &history)?;

@@ -175,8 +175,8 @@ impl Recorder {
             let Ok(statistics) = store.get_statistics().await else { return };
             sample.store = statistics.total;
             [sample.head_store, sample.membership_store] = ["heads/", "nodes/"].map(|directory| {
-                let entry = statistics.prefixes.iter().find(|(prefix, _)| prefix.ends_with(directory));
-                entry.map(|(_, counters)| *counters).unwrap_or_default()
+                let entries = statistics.prefixes.iter().filter(|(prefix, _)| prefix.ends_with(directory));
+                entries.map(|(_, counters)| *counters).sum()
             });
             sample.indexer_store = statistics.clients.get(INDEXER_ACCESS_KEY).copied().unwrap_or_default();
         }

@@ -52,6 +52,10 @@ define_figures! {
     /// Heartbeat PUTs and LISTs.
     membership_requests_per_second,
     throttled_requests_per_second,
+    /// Reads that the store answered this much later than its profile prescribes. They show a saturated store.
+    store_10ms_late_percent,
+    store_50ms_late_percent,
+    store_200ms_late_percent,
     /// The sum over the query nodes at the end of the window.
     query_rss_megabytes,
     query_peak_megabytes,
@@ -136,6 +140,11 @@ pub fn compute_figures(histories: &[History], window: &Window, dimension: usize)
         as f64
         / (last.time - first.time);
     let divide_by_rows = |value: f64, rate: f64| if rate > 0.0 { value / rate } else { f64::NAN };
+    let [store_10ms_late_percent, store_50ms_late_percent, store_200ms_late_percent] =
+        std::array::from_fn(|index| {
+            100.0 * (last.store.late_read_counts[index] as f64 - first.store.late_read_counts[index] as f64)
+                / (last.store.read_count as f64 - first.store.read_count as f64)
+        });
     Figures {
         offered_queries_per_second: queries.len() as f64 / seconds,
         successful_queries_per_second: work.len() as f64 / seconds,
@@ -177,6 +186,9 @@ pub fn compute_figures(histories: &[History], window: &Window, dimension: usize)
         throttled_requests_per_second: (last.store.throttled_count as f64
             - first.store.throttled_count as f64)
             / (last.time - first.time),
+        store_10ms_late_percent,
+        store_50ms_late_percent,
+        store_200ms_late_percent,
         query_rss_megabytes: get_megabytes(last.query_nodes.resident_bytes),
         query_peak_megabytes: get_megabytes(last.query_nodes.peak_process_bytes),
         scanned_codes_per_query: sum_per_query(&mut work.iter().map(|work| work.scanned_code_count)),

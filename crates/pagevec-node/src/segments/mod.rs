@@ -88,6 +88,7 @@ pub struct Segments {
     batch_permits: Semaphore,
     hedging: Mutex<HedgeControl>,
     call_counter: metrics::Counter,
+    task_counter: metrics::Counter,
 }
 
 impl Segments {
@@ -113,6 +114,7 @@ impl Segments {
             batch_permits: Semaphore::new(owner::CONCURRENT_BATCH_COUNT),
             hedging: Mutex::default(),
             call_counter: metrics::counter!("pagevec_subqueries_total"),
+            task_counter: metrics::counter!("pagevec_segment_tasks_total"),
         });
         segments.register_operation::<ScanQuery>();
         segments.register_operation::<SelectQuery>();

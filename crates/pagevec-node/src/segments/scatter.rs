@@ -192,6 +192,7 @@ impl<O: Operation> Scatter<'_, O> {
         });
         let timeout = if is_long { LONG_CALL_TIMEOUT } else { SHORT_CALL_TIMEOUT };
         self.segments.call_counter.increment(1);
+        self.segments.task_counter.increment(group.len() as u64);
         let reply = self.segments.cluster.call(&owner.member, self.build_subquery(group), timeout).await?;
 
         let now = Instant::now();
