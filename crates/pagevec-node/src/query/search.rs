@@ -76,7 +76,7 @@ impl Node {
                     if has_same_index(known, &confirmed) {
                         _ = walk_end.await;
                     }
-                    Result::Ok(confirmed)
+                    Result::<_>::Ok(confirmed)
                 });
                 let (confirmed, output) = match select(confirmation, output).await {
                     Either::Left((confirmed, running)) => (confirmed?, Either::Left(running)),
