@@ -1,5 +1,6 @@
 //! Shares one read among all callers that asked before it began.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,8 +20,6 @@ pub struct FreshRead<T, const MAX_CONCURRENT_READS: usize = 16> {
     schedule: Mutex<Schedule>,
     /// The result of the latest-started read that has ended, with its sequence number.
     newest_result: Mutex<Option<(u64, Result<T>)>>,
-    /// Wakes callers in arrival order. A `watch` channel wakes them in random order, which no seed replays.
-    read_ended: Notify,
     read_slots: Semaphore,
 }
 
@@ -29,6 +28,9 @@ struct Schedule {
     next_sequence_number: u64,
     is_next_scheduled: bool,
     last_start: Option<Instant>,
+    /// The callers by the first sequence number that is eligible for them, so that no earlier read wakes them.
+    /// `Notify` wakes in arrival order. A `watch` channel wakes in random order, which no seed replays.
+    callers: BTreeMap<u64, Arc<Notify>>,
 }
 
 impl<T, const MAX_CONCURRENT_READS: usize> Default for FreshRead<T, MAX_CONCURRENT_READS> {
@@ -36,7 +38,6 @@ impl<T, const MAX_CONCURRENT_READS: usize> Default for FreshRead<T, MAX_CONCURRE
         Self {
             schedule: Mutex::default(),
             newest_result: Mutex::default(),
-            read_ended: Notify::new(),
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
         }
     }
@@ -54,23 +55,17 @@ impl<T: Clone + Send + Sync + 'static, const MAX_CONCURRENT_READS: usize> FreshR
     where
         F: Future<Output = Result<T>> + Send + 'static,
     {
-        let required_number = {
+        let read_ended = {
             let mut schedule = self.schedule.lock();
             if !std::mem::replace(&mut schedule.is_next_scheduled, true) {
                 let start = schedule.last_start.map(|last_start| last_start + interval);
                 cluster.spawn(self.clone().run_read(start, create_read()));
             }
-            schedule.next_sequence_number
+            let required_number = schedule.next_sequence_number;
+            schedule.callers.entry(required_number).or_default().clone().notified_owned()
         };
-        loop {
-            let read_ended = self.read_ended.notified();
-            if let Some((number, result)) = &*self.newest_result.lock()
-                && *number >= required_number
-            {
-                return result.clone();
-            }
-            read_ended.await;
-        }
+        read_ended.await;
+        self.newest_result.lock().as_ref().expect("an eligible read has ended").1.clone()
     }
 
     async fn run_read(self: Arc<Self>, start: Option<Instant>, read: impl Future<Output = Result<T>>) {
@@ -81,11 +76,8 @@ impl<T: Clone + Send + Sync + 'static, const MAX_CONCURRENT_READS: usize> FreshR
         let number = {
             let mut schedule = self.schedule.lock();
             let number = schedule.next_sequence_number;
-            *schedule = Schedule {
-                next_sequence_number: number + 1,
-                is_next_scheduled: false,
-                last_start: Some(Instant::now()),
-            };
+            schedule.next_sequence_number += 1;
+            (schedule.is_next_scheduled, schedule.last_start) = (false, Some(Instant::now()));
             number
         };
         let result = catch_panic("the shared read", read).await.flatten();
@@ -93,7 +85,9 @@ impl<T: Clone + Send + Sync + 'static, const MAX_CONCURRENT_READS: usize> FreshR
         if newest.as_ref().is_none_or(|(newest_number, _)| number > *newest_number) {
             *newest = Some((number, result));
             drop(newest);
-            self.read_ended.notify_waiters();
+            let mut schedule = self.schedule.lock();
+            let eligible_callers = schedule.callers.extract_if(..=number, |_, _| true);
+            eligible_callers.for_each(|(_, callers)| callers.notify_waiters());
         }
     }
 }
