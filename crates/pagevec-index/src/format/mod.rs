@@ -16,7 +16,7 @@ pub use frame::{Extent, FORMAT_VERSION, FormatError};
 pub(crate) use locations::{Addresses, RecordSpace};
 pub use log::{LogIndex, write_log};
 pub use log_view::{LogEntry, LogView};
-pub(crate) use record::{Record, read_records};
+pub(crate) use record::{RecordFields, read_records};
 pub use record::{decode_primary_rows, decode_rows};
 pub use run_writer::{RunInfo, RunOptions, write_run};
 pub use segment::{Segment, SegmentData};

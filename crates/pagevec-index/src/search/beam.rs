@@ -58,7 +58,7 @@ pub(super) async fn search_beam<B: SearchBackend>(reranker: &mut Reranker<'_, B>
         }
         reranker.read_ranges(extents, &frontier).await?;
         frontier.drain(..taken_count);
-        let mut keys = reranker.list_neighbors(|key| expanded.insert(key))?;
+        let mut keys = reranker.list_neighbors(|key| expanded.insert(key));
         keys.retain(|key| seen.insert(*key));
         let bound = reranker.get_exact_bound();
         frontier.extend(reranker.estimate_rows(keys, bound).await?);

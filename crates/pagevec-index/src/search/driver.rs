@@ -188,7 +188,7 @@ async fn search_ahead<B: SearchBackend>(
             }
         } else if reranker.count_unexpected_rows() as f32 >= min_gain.floor().max(1.0) {
             // Neighbors that were read only by chance show that the walk missed a region.
-            let keys = reranker.list_neighbors(|_| true)?;
+            let keys = reranker.list_neighbors(|_| true);
             candidates.extend(reranker.estimate_rows(keys, bound).await?);
         }
         if estimate_gain(&mut candidates, reranker) < min_gain {

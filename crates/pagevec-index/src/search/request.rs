@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{ScanQuery, ScanReply, SegmentTask};
+use super::{RangeScorer, ScanQuery, ScanReply, ScoredRange, SegmentTask};
 use crate::{AttributeColumn, Attributes, Extent, Filter, FormatError, RowId};
 
 /// How a search finds its candidates.
@@ -100,6 +100,19 @@ pub trait SearchBackend: Sync {
 
     /// Reads `extents` in parallel, and returns their bytes in the same order.
     fn read(&self, extents: Vec<Extent>) -> impl Future<Output = Result<Vec<Bytes>, Self::Error>> + Send;
+
+    /// Reads the records at `extents` in parallel, and returns them scored in the same order. Override it to
+    /// score each range when it arrives, so that the bytes of a round are never held at once.
+    fn read_scored(
+        &self,
+        extents: Vec<Extent>,
+        scorer: Arc<RangeScorer>,
+    ) -> impl Future<Output = Result<Vec<Arc<ScoredRange>>, Self::Error>> + Send {
+        async move {
+            let ranges = extents.iter().zip(self.read(extents.clone()).await?);
+            ranges.map(|(&extent, bytes)| Ok(Arc::new(scorer.score_range(extent, &bytes)?))).collect()
+        }
+    }
 
     /// Returns the large columns of log objects at `extents`, in the same order. Override it to cache them.
     fn load_columns(

@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-use pagevec_vector::{ExactScorer, convert_to_squared_distance};
+use pagevec_vector::convert_to_squared_distance;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bound::DistanceBound;
@@ -12,17 +11,11 @@ use super::math::get_sort_key;
 use super::protocol::{Candidate, RowKey, Work};
 use super::read_plan::ReadPlanner;
 use super::walk::{Candidates, create_row_tasks, run_stage};
-use super::{Hit, ScanQuery, SearchBackend, SearchOutput, SearchRequest, SegmentTask};
-use crate::format::{Record, RecordSpace, read_records};
+use super::{
+    Hit, RangeScorer, ScanQuery, ScoredRange, SearchBackend, SearchOutput, SearchRequest, SegmentTask,
+};
+use crate::format::{RecordFields, RecordSpace};
 use crate::{Extent, FormatError, LogView, RowId};
-
-/// The bytes of a range of records, with the position, distance and offset in the part of each record.
-#[derive(Debug)]
-struct ScoredRange {
-    extent: Extent,
-    bytes: Bytes,
-    records: Vec<(u32, f32, u64)>,
-}
 
 /// What a search keeps between runs, so that a newer log repeats no read and no task.
 #[derive(Debug, Default)]
@@ -47,9 +40,9 @@ impl RerankCache {
 pub(super) struct ScoredRow {
     pub key: RowKey,
     pub distance: f32,
-    /// The index in `Reranker::ranges`, and the offset of the record in that range.
+    /// The index in `Reranker::ranges`, and that of the record in that range.
     range: u32,
-    offset: u32,
+    record: u32,
 }
 
 /// The read rounds of one run of a search.
@@ -154,14 +147,19 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
                 self.cache.find_range(extent).ok_or_else(|| FormatError::new(extent, "were not received"))?;
             let (source, offsets) = (sources[&extent.artifact_id], extent.offset..extent.get_end());
             self.read_keys.reserve(range.records.len());
-            for &(position, distance, offset) in
-                range.records.iter().filter(|record| offsets.contains(&record.2))
+            for (record_index, record) in
+                (0..).zip(&range.records).filter(|(_, record)| offsets.contains(&record.offset))
             {
-                let (key, offset) = ((source, position), (offset - range.extent.offset) as u32);
+                let (key, distance) = ((source, record.position), record.distance);
                 // The log is scanned in full, so its rows that are not candidates are of no use.
                 let is_useful = self.is_run(source) || self.candidate_keys.contains(&key);
                 if is_useful && self.read_keys.insert(key) && distance <= limit {
-                    rows.push(ScoredRow { key, distance, range: self.ranges.len() as u32, offset });
+                    rows.push(ScoredRow {
+                        key,
+                        distance,
+                        range: self.ranges.len() as u32,
+                        record: record_index,
+                    });
                 }
             }
             self.ranges.push(range.clone());
@@ -176,20 +174,9 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         if missing.is_empty() {
             return Ok(());
         }
-        let received = self.context.backend.read(missing.clone()).await?;
-        let scorer = ExactScorer::new(self.context.index.get_metric(), &self.context.request.vector);
-        for (extent, bytes) in missing.into_iter().zip(received) {
-            let mut records = Vec::new();
-            read_records(&extent, &bytes, self.context.index.get_dimension(), |record| {
-                records.push((
-                    record.position,
-                    scorer.compute_distance(record.vector_bytes),
-                    record.extent.offset,
-                ));
-                Ok(())
-            })?;
-            let range = Arc::new(ScoredRange { extent, bytes, records });
-            self.cache.ranges.entry((extent.artifact_id, extent.part)).or_default().push(range);
+        let scorer = Arc::new(RangeScorer::new(self.context.index, self.context.request));
+        for range in self.context.backend.read_scored(missing, scorer).await? {
+            self.cache.ranges.entry((range.extent.artifact_id, range.extent.part)).or_default().push(range);
         }
         Ok(())
     }
@@ -209,7 +196,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             if count_nearer(old) + count_nearer(new) >= self.context.request.top_k {
                 break;
             }
-            let (record, is_candidate) = (self.get_record(&row)?, self.candidate_keys.contains(&row.key));
+            let (record, is_candidate) = (self.get_record(&row), self.candidate_keys.contains(&row.key));
             let id = record.decode_id()?;
             let fails_filter = match self.query.get_filter().filter(|_| !is_candidate) {
                 Some(filter) => !filter.matches(&id, &record.decode_id_and_attributes()?.1),
@@ -273,23 +260,19 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         Ok(self.register_candidates(replies.into_iter().flat_map(|reply| reply.candidates).collect()))
     }
 
-    fn get_record(&self, row: &ScoredRow) -> Result<Record<'_>, FormatError> {
-        let range = &self.ranges[row.range as usize];
-        Record::read(&range.extent, &range.bytes, row.offset as usize, self.context.index.get_dimension())
+    fn get_record(&self, row: &ScoredRow) -> RecordFields<'_> {
+        self.ranges[row.range as usize].get_fields(row.record as usize)
     }
 
     /// Returns the graph neighbors of the nearest rows whose key `is_selected`, less those already known.
-    pub fn list_neighbors(
-        &self,
-        mut is_selected: impl FnMut(RowKey) -> bool,
-    ) -> Result<Vec<RowKey>, FormatError> {
+    pub fn list_neighbors(&self, mut is_selected: impl FnMut(RowKey) -> bool) -> Vec<RowKey> {
         let mut keys = Vec::new();
         for (row, _) in self.nearest.iter().filter(|(row, _)| self.is_run(row.key.0) && is_selected(row.key))
         {
-            keys.extend(self.get_record(row)?.get_edges().map(|position| (row.key.0, position)));
+            keys.extend(self.get_record(row).get_edges().map(|position| (row.key.0, position)));
         }
         keys.retain(|key| !self.read_keys.contains(key) && !self.candidate_keys.contains(key));
-        Ok(keys)
+        keys
     }
 
     /// Returns the nearest rows as the answer.
@@ -297,7 +280,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         for (row, id) in std::mem::take(&mut self.nearest) {
             let mut hit = Hit { id, distance: row.distance, vector: None, attributes: None };
             if self.context.request.include_vector || self.context.request.include_attributes {
-                let record = self.get_record(&row)?;
+                let record = self.get_record(&row);
                 hit.vector = self.context.request.include_vector.then(|| record.decode_vector());
                 if self.context.request.include_attributes {
                     hit.attributes = Some(record.decode_id_and_attributes()?.1);

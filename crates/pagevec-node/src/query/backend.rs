@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
-use pagevec_index::{AttributeColumn, Extent, ScanQuery, ScanReply, SearchBackend, SegmentTask};
+use pagevec_index::{
+    AttributeColumn, Extent, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
+};
 use pagevec_storage::Priority;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -14,37 +16,51 @@ use crate::artifacts::Artifacts;
 use crate::error::{Error, Result};
 use crate::segments::{RunSet, Segments};
 
-/// The range reads of one query. A search that is repeated on a newer version reuses them, whether or
-/// not they have ended.
+type SharedReads<T> = Mutex<FxHashMap<Extent, Shared<BoxFuture<'static, Result<T>>>>>;
+
+/// The range reads of one request. A search that is repeated on a newer version reuses them, whether or
+/// not they have ended. They include distances, so another request needs another set.
 pub struct ReadSet {
     artifacts: Artifacts,
-    reads: Mutex<FxHashMap<Extent, Shared<BoxFuture<'static, Result<Bytes>>>>>,
+    plain_reads: SharedReads<Bytes>,
+    scored_reads: SharedReads<Arc<ScoredRange>>,
 }
 
 impl ReadSet {
     pub fn new(artifacts: Artifacts) -> Self {
-        Self { artifacts, reads: Mutex::default() }
+        Self { artifacts, plain_reads: Mutex::default(), scored_reads: Mutex::default() }
     }
 
     /// Returns the number of reads and their bytes.
     pub fn count_reads(&self) -> (u64, u64) {
-        let reads = self.reads.lock();
-        (reads.len() as u64, reads.keys().map(|extent| extent.length).sum())
+        let (plain_reads, scored_reads) = (self.plain_reads.lock(), self.scored_reads.lock());
+        let extents = plain_reads.keys().chain(scored_reads.keys());
+        extents.fold((0, 0), |(count, bytes), extent| (count + 1, bytes + extent.length))
     }
 
     /// Reads `extents` in parallel.
     pub async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
+        self.read_round(&self.plain_reads, extents, |_, bytes| Ok(bytes)).await
+    }
+
+    /// Reads `extents` in parallel, and passes each range to `decode` when it arrives.
+    async fn read_round<T: Clone + Send + Sync + 'static>(
+        &self,
+        reads: &SharedReads<T>,
+        extents: Vec<Extent>,
+        decode: impl FnOnce(Extent, Bytes) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<Vec<T>> {
+        if self.artifacts.priority == Priority::Query && self.count_reads().0 == 0 {
+            let keys =
+                extents.iter().map(|extent| self.artifacts.format_key(extent.artifact_id, extent.part));
+            self.artifacts.store.check_read_admission(keys)?;
+        }
         let round: Vec<_> = {
-            let mut reads = self.reads.lock();
-            if reads.is_empty() && self.artifacts.priority == Priority::Query {
-                let keys =
-                    extents.iter().map(|extent| self.artifacts.format_key(extent.artifact_id, extent.part));
-                self.artifacts.store.check_read_admission(keys)?;
-            }
             let create_read = |&extent: &Extent| {
-                let artifacts = self.artifacts.clone();
-                async move { artifacts.read(extent).await }.boxed().shared()
+                let (artifacts, decode) = (self.artifacts.clone(), decode.clone());
+                async move { decode(extent, artifacts.read(extent).await?) }.boxed().shared()
             };
+            let mut reads = reads.lock();
             extents
                 .into_iter()
                 .map(|extent| reads.entry(extent).or_insert_with_key(create_read).clone())
@@ -76,6 +92,15 @@ impl SearchBackend for Backend<'_> {
 
     async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
         self.reads.read(extents).await
+    }
+
+    async fn read_scored(
+        &self,
+        extents: Vec<Extent>,
+        scorer: Arc<RangeScorer>,
+    ) -> Result<Vec<Arc<ScoredRange>>> {
+        let score = move |extent, bytes: Bytes| Ok(Arc::new(scorer.score_range(extent, &bytes)?));
+        self.reads.read_round(&self.reads.scored_reads, extents, score).await
     }
 
     async fn load_columns(&self, extents: Vec<Extent>) -> Result<Vec<Arc<AttributeColumn>>> {

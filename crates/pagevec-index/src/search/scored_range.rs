@@ -1,0 +1,84 @@
+//! Verifies and scores a range of records as soon as it arrives, while its bytes are in the CPU cache.
+
+use pagevec_vector::ExactScorer;
+
+use super::{IndexView, SearchRequest};
+use crate::format::{RecordFields, read_records};
+use crate::{Extent, FormatError};
+
+/// About what the edges and the id of a record take.
+const TYPICAL_FIELD_BYTES: usize = 128;
+
+/// Computes the exact distances of records from one query.
+#[derive(Debug)]
+pub struct RangeScorer {
+    scorer: ExactScorer,
+    dimension: usize,
+    keeps_vectors: bool,
+}
+
+/// What a search needs of a range of records. It has their vectors only if the request returns vectors.
+#[derive(Debug)]
+pub struct ScoredRange {
+    pub(super) extent: Extent,
+    /// In storage order.
+    pub(super) records: Vec<ScoredRecord>,
+    field_bytes: Vec<u8>,
+}
+
+#[derive(Debug)]
+pub(super) struct ScoredRecord {
+    pub position: u32,
+    pub distance: f32,
+    /// The offset of the record in its part.
+    pub offset: u64,
+    /// The offsets in [`ScoredRange::field_bytes`] of the vector, the edges, the tail and its end.
+    field_offsets: [u32; 4],
+}
+
+impl RangeScorer {
+    pub(super) fn new(index: &IndexView, request: &SearchRequest) -> Self {
+        let scorer = ExactScorer::new(index.get_metric(), &request.vector);
+        Self { scorer, dimension: index.get_dimension(), keeps_vectors: request.include_vector }
+    }
+
+    /// Verifies and scores every record in `bytes`, which were read from `extent`.
+    pub fn score_range(&self, extent: Extent, bytes: &[u8]) -> Result<ScoredRange, FormatError> {
+        let max_record_count = bytes.len() / (4 * self.dimension);
+        let field_capacity = match self.keeps_vectors {
+            true => bytes.len(),
+            false => bytes.len().min(max_record_count * TYPICAL_FIELD_BYTES),
+        };
+        let mut records = Vec::with_capacity(max_record_count);
+        let mut field_bytes = Vec::with_capacity(field_capacity);
+        read_records(&extent, bytes, self.dimension, |record| {
+            let RecordFields { vector_bytes, edge_bytes, tail, .. } = record.fields;
+            let kept_vector = if self.keeps_vectors { vector_bytes } else { &[] };
+            let field_offsets = [&[], kept_vector, edge_bytes, tail].map(|field| {
+                field_bytes.extend_from_slice(field);
+                field_bytes.len() as u32
+            });
+            records.push(ScoredRecord {
+                position: record.position,
+                distance: self.scorer.compute_distance(vector_bytes),
+                offset: record.fields.extent.offset,
+                field_offsets,
+            });
+            Ok(())
+        })?;
+        Ok(ScoredRange { extent, records, field_bytes })
+    }
+}
+
+impl ScoredRange {
+    /// Returns the fields of the record at `record_index`.
+    pub(super) fn get_fields(&self, record_index: usize) -> RecordFields<'_> {
+        let record = &self.records[record_index];
+        let end = self.records.get(record_index + 1).map_or(self.extent.get_end(), |next| next.offset);
+        let [vector_bytes, edge_bytes, tail] = std::array::from_fn(|field| {
+            &self.field_bytes[record.field_offsets[field] as usize..record.field_offsets[field + 1] as usize]
+        });
+        let extent = Extent { offset: record.offset, length: end - record.offset, ..self.extent };
+        RecordFields { extent, vector_bytes, edge_bytes, tail }
+    }
+}
