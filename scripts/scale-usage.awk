@@ -29,8 +29,8 @@ END {
     print_figure(role "_retransmissions_per_second", total["retransmissions"])
     print_figure(role "_resident_gigabytes", total["resident_kilobytes"] / 1e6)
 
-    # These include the id lookups that follow each write.
-    query_rate = sum_series("^pagevec_http_request_duration_seconds_count.*/query\"")
+    # Successful queries, with the id lookups that follow each write.
+    query_rate = sum_series("^pagevec_http_requests_total.*/query\".*code=\"ok\"")
     if (!query_rate) exit
     print_figure("process_cpu_ms_per_query", 1000 * total["process_ticks"] / ticks_per_core / query_rate)
     print_figure("calls_per_query", total["pagevec_subqueries_total"] / query_rate)

@@ -38,6 +38,8 @@ client_count=$(list_hosts client | wc -l)
 # Indexers and clients share the generation of rows and the exact search.
 worker_index=$(list_hosts 'indexer|client' | find_index)
 worker_count=$(list_hosts 'indexer|client' | wc -l)
+# The first client does all writing, and lists its histories that have writes in this file.
+writing_histories=$data_directory/$namespace.writing-histories
 target=(--rows "$ROWS" --namespace "$namespace" --urls "$(list_query_hosts | format_addresses http:// 7700)")
 
 start_process() {
@@ -98,9 +100,12 @@ measure_usage() {
     upload_result "$name"
 }
 
+# A host that failed during the run has no result.
 print_usage() {
-    download_results "$1-$2" "$3" | xargs awk -v role="$2" -f "$(dirname "$0")/scale-usage.awk" ||
-        echo "$2 hosts: some did not report their usage"
+    local path paths=()
+    for path in $(download_results "$1-$2" "$3" 2>/dev/null || true); do [[ -s $path ]] && paths+=("$path"); done
+    if ((${#paths[@]} < $3)); then echo "only ${#paths[@]} of $3 $2 hosts reported their usage"; fi
+    if ((${#paths[@]})); then awk -v role="$2" -f "$(dirname "$0")/scale-usage.awk" "${paths[@]}"; fi
 }
 
 run_step() { "$0" "$hosts_file" "$host" "$@"; }
@@ -162,8 +167,6 @@ load) # NAME START_TIME SECONDS QUERY_RATE WRITE_RATE [options of `pagevec-bench
     if [[ -n $client_index ]]; then
         history=$data_directory/$name-$client_index
         if [[ $client_index == 0 ]]; then
-            # The first client does all writing, and keeps the list of its histories that have writes.
-            writing_histories=$data_directory/$namespace.writing-histories
             touch "$writing_histories"
             if grep -qxF "$history" "$writing_histories"; then
                 echo "$history has writes that later runs need; choose another NAME" >&2
@@ -199,6 +202,9 @@ report) # NAME [options of `pagevec-bench report`]
             print_usage "$name" store "$(list_hosts store | wc -l)"
         } | tee "$output_directory/$name.report"
     fi
+    ;;
+audit)
+    if [[ $client_index == 0 ]]; then xargs "$binaries/pagevec-bench" audit "${target[@]}" -- <"$writing_histories"; fi
     ;;
 sweep) # NAME START_TIME SECONDS QUERY_RATE,... WRITE_RATE [options of `pagevec-bench run`]
     start_time=$2

@@ -31,6 +31,8 @@ enum Command {
     GroundTruth(remote::GroundTruthOptions),
     /// Applies load to a running cluster and writes the history
     Run(remote::RunOptions),
+    /// Looks up every id that the histories wrote, such as after a restart of all machines
+    Audit(remote::AuditOptions),
     /// Checks histories and prints their merged figures
     Report(remote::ReportOptions),
 }
@@ -48,6 +50,7 @@ async fn run_command(command: Command) -> Result<()> {
             tokio::task::spawn_blocking(move || remote::run_ground_truth(&options)).await?
         }
         Command::Run(options) => remote::run_load(&options).await,
+        Command::Audit(options) => remote::run_audit(&options).await,
         Command::Report(options) => tokio::task::spawn_blocking(move || remote::run_report(&options)).await?,
     }
 }

@@ -11,7 +11,7 @@ use crate::check::{RecallOptions, check_histories, compute_ground_truth};
 use crate::client::{Client, StoreAdmin};
 use crate::dataset::{Dataset, DatasetOptions};
 use crate::history::{History, read_binary_file, write_binary_file};
-use crate::load::{Load, LoadOptions, sleep_window};
+use crate::load::{Load, LoadOptions, audit_histories, sleep_window};
 use crate::report::{self, RunReport, compute_figures};
 use crate::target::Target;
 use crate::testbed::NAMESPACE;
@@ -188,6 +188,28 @@ pub async fn run_load(options: &RunOptions) -> Result<()> {
         println!("{name:<34} {:>11}", report::format_value(value));
     }
     Ok(())
+}
+
+/// Options of the `audit` command.
+#[derive(Clone, Debug, clap::Args)]
+pub struct AuditOptions {
+    /// The histories of all runs that wrote to the namespace
+    #[arg(required = true)]
+    histories: Vec<PathBuf>,
+    #[command(flatten)]
+    remote: RemoteOptions,
+}
+
+/// Fails unless the namespace holds exactly what the writes of the histories left.
+pub async fn run_audit(options: &AuditOptions) -> Result<()> {
+    let target = options.remote.connect()?;
+    let mut histories = read_histories(&options.histories)?;
+    let audit = audit_histories(target.clone(), &histories).await?;
+    println!("looked up {} written ids", audit.lookups.iter().map(|it| it.request.len()).sum::<usize>());
+    histories.push(audit);
+    let (check, _) = tokio::task::block_in_place(|| check_histories(&histories, &target.dataset))?;
+    report::print_check(&check);
+    report::require_no_violations(&check)
 }
 
 /// Options of the `report` command.

@@ -1,6 +1,6 @@
 //! Recall against exact search over the rows that are live at each answer's version.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 
@@ -134,11 +134,14 @@ fn select_answers<'a>(
     is_scorable: impl Fn(QueryVector) -> bool,
 ) -> Vec<ScoredAnswer<'a>> {
     let mut groups: BTreeMap<(QueryClass, Option<u64>), Vec<ScoredAnswer>> = BTreeMap::new();
+    // Only the first client records the publications.
+    let publications: BTreeSet<u64> =
+        histories.iter().flat_map(|history| &history.publications).copied().collect();
     for history in histories {
         for query in history.queries.iter().filter(|query| is_scorable(query.request.vector)) {
             let Ok((version, answer)) = &query.result else { continue };
             let (vector, class) = (query.request.vector, query.request.class);
-            let publication = history.publications.range(..=version).next_back().copied().unwrap_or(0);
+            let publication = publications.range(..=version).next_back().copied().unwrap_or(0);
             let scored = ScoredAnswer { vector, class, version: *version, publication, answer };
             groups.entry((class, None)).or_default().push(scored);
             if class == QueryClass::HeldOut {

@@ -5,10 +5,11 @@ mod recorder;
 mod traffic;
 mod writer;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use rand::prelude::*;
 use tokio::runtime::Handle;
@@ -51,6 +52,16 @@ pub async fn sleep_window(seconds: f64) -> Window {
     let start = get_time();
     tokio::time::sleep(Duration::from_secs_f64(seconds.max(0.0))).await;
     start..start + seconds
+}
+
+/// Looks up every id that `histories` wrote and counts the rows. Returns the history of those requests.
+pub async fn audit_histories(target: Arc<Target>, histories: &[History]) -> Result<History> {
+    let first = histories.first().context("there is no history to audit")?;
+    let recorder = Recorder::new(target, &first.query_options, histories)?;
+    let writes = histories.iter().flat_map(|history| &history.writes);
+    let ids: BTreeSet<u64> = writes.flat_map(|write| &write.request).map(|change| change.id).collect();
+    recorder.audit_ids(&Vec::from_iter(ids)).await?;
+    Ok(recorder.history.into_inner())
 }
 
 impl Load {

@@ -146,7 +146,7 @@ impl Recorder {
         result
     }
 
-    /// Looks up the written ids and counts the rows. Requires that no write is in flight.
+    /// Audits the ids that this run has written. Requires that no write is in flight.
     pub(super) async fn audit_writes(&self) -> Result<()> {
         let ids: Vec<u64> = {
             let history = self.history.lock();
@@ -155,9 +155,11 @@ impl Recorder {
             let changes = history.writes.iter().flat_map(|write| write.request.iter().step_by(step));
             changes.map(|change| change.id).collect()
         };
-        if ids.is_empty() {
-            return Ok(());
-        }
+        if ids.is_empty() { Ok(()) } else { self.audit_ids(&ids).await }
+    }
+
+    /// Looks up `ids` and counts the rows.
+    pub(super) async fn audit_ids(&self, ids: &[u64]) -> Result<()> {
         let lookups = futures::stream::iter(ids.chunks(AUDIT_BATCH_LENGTH))
             .map(|batch| retry_request(|| self.record_lookup(batch.to_vec())));
         lookups

@@ -89,15 +89,23 @@ pub fn compute_percentiles<const N: usize>(
     })
 }
 
-/// Returns the two samples nearest to the ends of `window`, from the client that saw the store.
-fn find_samples<'a>(histories: &'a [History], window: &Window) -> Option<(&'a Sample, &'a Sample)> {
+/// Returns the two samples nearest to the ends of `window`, from the client that saw the store. They have no
+/// store counters if a shard restarted or was unreachable in between.
+fn find_samples(histories: &[History], window: &Window) -> Option<[Sample; 2]> {
     let has_store =
         |history: &&History| history.samples.last().is_some_and(|sample| sample.store.read_count > 0);
     let samples = &histories.iter().find(has_store).or(histories.first())?.samples;
     let find_nearest = |time: f64| {
         samples.iter().min_by(|left, right| (left.time - time).abs().total_cmp(&(right.time - time).abs()))
     };
-    Some((find_nearest(window.start)?, find_nearest(window.end)?))
+    let (first, last) = (find_nearest(window.start)?, find_nearest(window.end)?);
+    let enclosed = samples.iter().filter(|sample| (first.time..=last.time).contains(&sample.time));
+    let is_monotonic = enclosed.is_sorted_by_key(|sample| sample.store.read_count);
+    Some([first, last].map(|sample| {
+        let Sample { time, query_nodes, indexers, store_process, client, .. } = *sample;
+        let usage = Sample { time, query_nodes, indexers, store_process, client, ..Sample::default() };
+        if is_monotonic { sample.clone() } else { usage }
+    }))
 }
 
 /// Computes the figures of concurrent clients for the requests that were scheduled in `window`.
@@ -128,8 +136,7 @@ pub fn compute_figures(histories: &[History], window: &Window, dimension: usize)
     let backlog =
         histories.iter().flat_map(|history| &history.backlog).filter(|(time, _)| window.contains(time));
 
-    let empty_sample = Sample::default();
-    let (first, last) = find_samples(histories, window).unwrap_or((&empty_sample, &empty_sample));
+    let [first, last] = &find_samples(histories, window).unwrap_or_default();
     // A counter that is still zero was not available. Rates per query count the answers of all nodes.
     let get_rate = |get: fn(&Sample) -> f64| {
         if get(last) > 0.0 { (get(last) - get(first)) / (last.time - first.time) } else { f64::NAN }

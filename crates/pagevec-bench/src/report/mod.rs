@@ -126,9 +126,8 @@ pub fn format_value(value: f64) -> String {
     if value.is_nan() { "-".into() } else { format!("{value:.0$}", precision as usize) }
 }
 
-/// Prints the result of the check, then one column of figures per run.
-pub fn print_reports(check: &CheckReport, reports: &[RunReport]) {
-    reports.iter().for_each(RunReport::print_details);
+/// Prints how much evidence the check had, and its violations.
+pub fn print_check(check: &CheckReport) {
     println!(
         "checked {} answers ({} against an equal query), {} looked-up ids, {} acknowledged writes and {} with unknown outcome",
         check.answer_count,
@@ -140,6 +139,12 @@ pub fn print_reports(check: &CheckReport, reports: &[RunReport]) {
     for (violation, (count, example)) in &check.violations.0 {
         println!("VIOLATION {violation:?} x {count}: {example}");
     }
+}
+
+/// Prints the result of the check, then one column of figures per run.
+pub fn print_reports(check: &CheckReport, reports: &[RunReport]) {
+    reports.iter().for_each(RunReport::print_details);
+    print_check(check);
     let print_row = |name: &str, cells: Vec<String>| {
         println!("{name:<34}{}", cells.iter().map(|cell| format!(" {cell:>11}")).collect::<String>());
     };

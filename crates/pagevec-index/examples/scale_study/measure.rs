@@ -74,7 +74,8 @@ impl SearchBackend for Backend<'_> {
 }
 
 pub fn measure_variants(arguments: &Arguments) -> Result<()> {
-    let truths: Vec<Vec<Neighbor>> = postcard::from_bytes(&fs::read(arguments.directory.join(TRUTH_FILE_NAME))?)?;
+    let truths: Vec<Vec<Neighbor>> =
+        postcard::from_bytes(&fs::read(arguments.directory.join(TRUTH_FILE_NAME))?)?;
     let paths = (0..).map(|run_index| arguments.directory.join(format_run_file_name(run_index)));
     let paths: Vec<_> = paths.take_while(|path| path.exists()).collect();
     let (tops, segments): (Vec<_>, Vec<_>) = paths.par_iter().map(load_run).collect::<Result<_>>()?;
@@ -96,7 +97,8 @@ pub fn measure_variants(arguments: &Arguments) -> Result<()> {
         let parameters = parse_parameters(&line)?;
         let run_query = |(query, truth): (&[f32], &Vec<Neighbor>)| {
             let request = SearchRequest { vector: query.to_vec(), top_k: TOP_K, ..Default::default() };
-            let (backend, start_ns) = (Backend { segments: &segments, work: Mutex::default() }, read_cpu_ns());
+            let (backend, start_ns) =
+                (Backend { segments: &segments, work: Mutex::default() }, read_cpu_ns());
             let mut search = Search::with_parameters(index.clone(), request, parameters);
             let (ids, work) = block_on(search.find_candidates(&LogView::default(), &backend))?;
             let total_ns = read_cpu_ns() - start_ns;
@@ -104,7 +106,8 @@ pub fn measure_variants(arguments: &Arguments) -> Result<()> {
             let owners = backend.work.into_inner().expect("no query panics");
             Ok(Sample { coverage: found_count as f64 / truth.len() as f64, work, owners, total_ns })
         };
-        let samples: Vec<_> = queries.par_chunks(dimension).zip(&truths).map(run_query).collect::<Result<_>>()?;
+        let samples: Vec<_> =
+            queries.par_chunks(dimension).zip(&truths).map(run_query).collect::<Result<_>>()?;
         println!("{}", format_table_row(&line, &samples));
         if let Some(path) = &arguments.trace {
             let stages: Vec<_> = samples.iter().map(|sample| &sample.owners.stages).collect();
@@ -122,7 +125,8 @@ fn load_run(path: &PathBuf) -> Result<(Arc<RunTop>, Vec<Arc<Segment>>)> {
 
 fn parse_parameters(line: &str) -> Result<SearchParameters> {
     let settings = line.split_whitespace().map(|setting| {
-        let (name, value) = setting.split_once('=').with_context(|| format!("{setting:?} is not name=value"))?;
+        let (name, value) =
+            setting.split_once('=').with_context(|| format!("{setting:?} is not name=value"))?;
         Ok((name.to_owned(), serde_json::from_str(value)?))
     });
     let mut settings: serde_json::Map<_, _> = settings.collect::<Result<_>>()?;
