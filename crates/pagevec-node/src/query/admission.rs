@@ -3,6 +3,7 @@
 //! A query mostly waits for the store, so a count of running queries does not tell load from latency,
 //! and no fixed limit suits every machine and namespace. The signal of overload is instead a standing
 //! queue in the task scheduler: timers fire late for a whole interval, which a burst does not cause.
+//! A backlog, as after a pause, would delay those timers for seconds, so a long run queue lowers the limit at once.
 //! See `journal/admission.md`.
 
 use std::sync::Arc;
@@ -18,11 +19,16 @@ use crate::error::{Error, ErrorCode, Result};
 const MIN_LIMIT: usize = 24;
 /// Queries that pile up behind cold segments would all reach the store at the same moment.
 const JOINING_LIMIT: usize = 64;
+/// The tasks per worker thread in the runtime's global queue that count as a backlog.
+const BACKLOG_TASKS_PER_THREAD: usize = 128;
+/// A backlog lowers the limit to the number of running queries, but not below this.
+const BACKLOG_LIMIT: usize = 64;
 const PROBE_DELAY: Duration = Duration::from_millis(10);
 const PROBES_PER_ADJUSTMENT: usize = 5;
 /// The median lateness of a timer at which the limit falls.
 const TARGET_LATENESS: Duration = Duration::from_millis(8);
-/// The first decrease needs this many late intervals in a row, so that a burst refuses nothing.
+/// While the limit is far above the load, a decrease needs this many late intervals in a row, so that a burst
+/// refuses nothing.
 const ONSET_INTERVAL_COUNT: u32 = 4;
 const DECREASE_RATIO: f64 = 0.85;
 const INCREASE_RATIO: f64 = 1.1;
@@ -64,6 +70,9 @@ impl Admission {
 
     pub fn admit(self: &Arc<Self>, cluster: &Cluster) -> Result<QueryPermit> {
         let mut state = self.state.lock();
+        if state.running_count >= BACKLOG_LIMIT && has_backlog() {
+            state.limit = state.limit.min(state.running_count);
+        }
         if state.running_count >= state.limit {
             let message = format!("the node is running its current limit of {} queries", state.limit);
             return Err(Error::new(ErrorCode::Overloaded, message));
@@ -100,10 +109,16 @@ impl Admission {
     }
 }
 
+fn has_backlog() -> bool {
+    let metrics = tokio::runtime::Handle::current().metrics();
+    metrics.global_queue_depth() > BACKLOG_TASKS_PER_THREAD * metrics.num_workers()
+}
+
 impl State {
     fn adjust_limit(&mut self, lateness: Duration, max_limit: usize) {
         self.late_interval_count = if lateness > TARGET_LATENESS { self.late_interval_count + 1 } else { 0 };
-        let required_count = if self.limit == max_limit { ONSET_INTERVAL_COUNT } else { 1 };
+        let is_limiting = self.limit < max_limit && self.limit <= 2 * self.running_count;
+        let required_count = if is_limiting { 1 } else { ONSET_INTERVAL_COUNT };
         let limit = if self.late_interval_count >= required_count {
             self.limit.min(self.running_count) as f64 * DECREASE_RATIO
         } else {

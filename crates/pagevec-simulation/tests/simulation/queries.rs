@@ -214,3 +214,24 @@ fn namespaces_with_the_same_history_share_no_cached_state() {
         simulation.assert_readable(NAME).await;
     });
 }
+
+/// A node that resumed after a pause admitted 1,024 stale queries, and refused new ones for seconds.
+#[test]
+fn backlog_of_tasks_limits_admission_until_it_is_gone() {
+    run_scenario(Topology::default(), async |simulation| {
+        let count_admissions = |backlog_length: usize| {
+            simulation.call_node(0, async move |node| {
+                // Tasks from another thread enter the global queue, as those of accepted connections do.
+                let runtime = tokio::runtime::Handle::current();
+                let spawn_tasks = move || (0..backlog_length).for_each(|_| drop(runtime.spawn(async {})));
+                std::thread::spawn(spawn_tasks).join().unwrap();
+                let permits: Vec<_> = (0..500).flat_map(|_| node.admit_query()).collect();
+                Ok(permits.len())
+            })
+        };
+        assert_eq!(count_admissions(0).await, Ok(500));
+        assert_eq!(count_admissions(4000).await, Ok(64));
+        sleep(Duration::from_secs(2)).await;
+        assert_eq!(count_admissions(0).await, Ok(500));
+    });
+}
