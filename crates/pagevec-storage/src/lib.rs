@@ -26,5 +26,5 @@ pub use envelope::{seal, unseal};
 pub use environment::{Environment, ProcessState};
 pub use error::StoreError;
 pub use page_cache::{PageCache, PageCacheUsage, Reservation, Retention};
-pub use scheduler::{Budget, Priority};
+pub use scheduler::{Budget, LatencyTracker, Priority};
 pub use store::{Store, SwapOutcome};

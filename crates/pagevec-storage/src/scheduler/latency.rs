@@ -14,37 +14,51 @@ const MIN_DELAY: Duration = Duration::from_millis(20);
 /// The bandwidth of one S3 connection.
 const BYTES_PER_SECOND: f64 = 90e6;
 
-pub(super) struct LatencyTracker {
-    /// A ring buffer of latencies, less their transfer time.
+/// The time after which a request is slower than usual.
+#[derive(Default)]
+pub struct LatencyTracker {
+    /// A ring buffer.
     samples: Vec<Duration>,
     sample_count: usize,
-    delay: Duration,
-}
-
-fn estimate_transfer_time(byte_count: u64) -> Duration {
-    Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND)
+    hedge_delay: Option<Duration>,
 }
 
 impl LatencyTracker {
-    pub fn new() -> Self {
-        Self { samples: Vec::new(), sample_count: 0, delay: INITIAL_DELAY }
+    /// Returns `None` until there are enough samples.
+    pub fn get_hedge_delay(&self) -> Option<Duration> {
+        self.hedge_delay
     }
 
-    pub fn get_hedge_delay(&self, byte_count: u64) -> Duration {
-        self.delay + estimate_transfer_time(byte_count).mul_f64(QUANTILE_MULTIPLIER)
-    }
-
-    pub fn record_latency(&mut self, latency: Duration, byte_count: u64) {
-        let sample = latency.saturating_sub(estimate_transfer_time(byte_count));
+    /// Adds the latency of a successful request.
+    pub fn record_latency(&mut self, latency: Duration) {
         match self.samples.get_mut(self.sample_count % SAMPLE_CAPACITY) {
-            Some(oldest) => *oldest = sample,
-            None => self.samples.push(sample),
+            Some(oldest) => *oldest = latency,
+            None => self.samples.push(latency),
         }
         self.sample_count += 1;
         if self.sample_count.is_multiple_of(SAMPLES_PER_UPDATE) {
             let mut samples = self.samples.clone();
             let index = (samples.len() as f64 * QUANTILE) as usize;
-            self.delay = samples.select_nth_unstable(index).1.mul_f64(QUANTILE_MULTIPLIER).max(MIN_DELAY);
+            self.hedge_delay = Some(samples.select_nth_unstable(index).1.mul_f64(QUANTILE_MULTIPLIER));
         }
+    }
+}
+
+/// Tracks the latency of store requests, less the transfer time of their bodies.
+#[derive(Default)]
+pub(super) struct TransferLatencyTracker(LatencyTracker);
+
+fn estimate_transfer_time(byte_count: u64) -> Duration {
+    Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND)
+}
+
+impl TransferLatencyTracker {
+    pub fn get_hedge_delay(&self, byte_count: u64) -> Duration {
+        self.0.get_hedge_delay().map_or(INITIAL_DELAY, |delay| delay.max(MIN_DELAY))
+            + estimate_transfer_time(byte_count).mul_f64(QUANTILE_MULTIPLIER)
+    }
+
+    pub fn record_latency(&mut self, latency: Duration, byte_count: u64) {
+        self.0.record_latency(latency.saturating_sub(estimate_transfer_time(byte_count)));
     }
 }

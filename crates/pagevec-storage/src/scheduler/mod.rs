@@ -21,7 +21,8 @@ use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::admission::Admission;
 pub use self::budget::Budget;
-use self::latency::LatencyTracker;
+pub use self::latency::LatencyTracker;
+use self::latency::TransferLatencyTracker;
 use self::rate_limit::RateLimits;
 pub use self::request::Priority;
 pub(crate) use self::request::{Operation, Request};
@@ -31,8 +32,8 @@ use crate::{Environment, StoreError};
 const MAX_ATTEMPT_COUNT: u32 = 10;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(5);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// A read round is refused if a prefix's queue is longer than this.
-const MAX_ADMITTED_QUEUE_DELAY: Duration = Duration::from_millis(200);
+/// A read round is refused if the debt of one of its prefixes exceeds this.
+const MAX_ADMITTED_DEBT: Duration = Duration::from_millis(100);
 
 pub(crate) struct Scheduler {
     environment: Environment,
@@ -45,14 +46,14 @@ pub(crate) struct Scheduler {
 struct State {
     rate_limits: RateLimits,
     admission: Admission,
-    read_latency: LatencyTracker,
-    write_latency: LatencyTracker,
+    read_latency: TransferLatencyTracker,
+    write_latency: TransferLatencyTracker,
     retry_budget: Budget,
     hedge_budget: Budget,
 }
 
 impl State {
-    fn select_latency_tracker(&mut self, request: &Request) -> &mut LatencyTracker {
+    fn select_latency_tracker(&mut self, request: &Request) -> &mut TransferLatencyTracker {
         if request.operation.is_write() { &mut self.write_latency } else { &mut self.read_latency }
     }
 }
@@ -62,8 +63,8 @@ impl Scheduler {
         let state = State {
             rate_limits: RateLimits::default(),
             admission: Admission::new(),
-            read_latency: LatencyTracker::new(),
-            write_latency: LatencyTracker::new(),
+            read_latency: TransferLatencyTracker::default(),
+            write_latency: TransferLatencyTracker::default(),
             retry_budget: Budget::new(0.5, 100.0),
             hedge_budget: Budget::new(0.1, 20.0),
         };
@@ -138,10 +139,7 @@ impl Scheduler {
             let (delay, is_deferred) = {
                 let rate_limits = &mut self.state.lock().rate_limits;
                 let limit = rate_limits.get_or_insert(request, now);
-                let delay = match request.priority {
-                    Priority::Head => Duration::ZERO,
-                    _ => limit.get_queue_delay(now),
-                };
+                let delay = limit.get_debt(now).saturating_sub(request.priority.get_allowed_debt());
                 if !delay.is_zero() && now + delay >= deadline {
                     return Err(StoreError::Throttled { message: format!("{request} would wait {delay:?}") });
                 }
@@ -248,11 +246,12 @@ impl Scheduler {
             let key = key.as_ref();
             let request =
                 Request { operation: Operation::Get, key, byte_count: 0, priority: Priority::Query };
-            let delay = state.rate_limits.get_or_insert(&request, now).get_queue_delay(now);
-            if delay > MAX_ADMITTED_QUEUE_DELAY {
+            let debt = state.rate_limits.get_or_insert(&request, now).get_debt(now);
+            if debt > MAX_ADMITTED_DEBT {
                 state.admission.record_refusal();
                 self.telemetry.refused_queries.increment(1);
-                return Err(StoreError::Throttled { message: format!("{request} would wait {delay:?}") });
+                let message = format!("the prefix of {key} is {debt:?} ahead of its rate limit");
+                return Err(StoreError::Throttled { message });
             }
         }
         Ok(())

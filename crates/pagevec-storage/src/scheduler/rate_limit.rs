@@ -1,7 +1,8 @@
 //! Adaptive request rate limits, per prefix and direction.
 //!
-//! A prefix is unlimited until the store throttles it. Its limit is then slightly above the rate that the store
-//! accepted from this node, so nodes share a prefix without coordination and keep probing for more.
+//! A prefix is unlimited until the store throttles it. Each response then moves its limit toward slightly above
+//! the rate that the store accepts from this node, so nodes share a prefix without coordination and keep it
+//! saturated.
 
 use std::time::Duration;
 
@@ -11,22 +12,23 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::Request;
 
-/// A measurement window ends after `MIN_WINDOW` if it has `WINDOW_RESPONSE_COUNT` responses.
-const MIN_WINDOW: Duration = Duration::from_millis(200);
-const MAX_WINDOW: Duration = Duration::from_secs(1);
-const WINDOW_RESPONSE_COUNT: u32 = 30;
-/// A window is throttled if its throttled responses exceed both of these. Fewer are sporadic errors.
+/// The response counts decay with time and with each response, so they cover at most about this much of both.
+const DECAY_TIME: Duration = Duration::from_secs(2);
+const DECAY_RESPONSE_COUNT: f64 = 256.0;
+const MIN_OBSERVED_SECONDS: f64 = 0.02;
+/// A limit starts when the recent throttled responses exceed both of these. Fewer are sporadic errors.
 const SPORADIC_FRACTION: f64 = 0.05;
-const SPORADIC_COUNT: f64 = 3.0;
-/// The limit after a throttled window, relative to the accepted rate.
-const PROBE_FACTOR: f64 = 1.1;
-/// The growth of the limit after a window without throttling.
-const GROWTH_FACTOR: f64 = 1.25;
+const SPORADIC_COUNT: f64 = 4.0;
+/// The limit settles where there are this many throttled responses per accepted one.
+const EXCESS_RATIO: f64 = 0.15;
+/// A throttled response lowers the limit by this many requests per second, so the limit settles with a time
+/// constant of 0.5 s at any rate.
+const STEP_REQUESTS_PER_SECOND: f64 = 2.0;
+/// A step is at most this fraction of the limit, so that a low limit does not follow single responses.
+const MAX_STEP_FRACTION: f64 = 0.08;
 const MIN_REQUESTS_PER_SECOND: f64 = 3.0;
-/// The limit is removed after this long without a throttled window.
+/// The limit is removed after this long without a throttled response that it should have prevented.
 const LIMIT_LIFETIME: Duration = Duration::from_secs(3);
-/// Unused slots accumulate for this long.
-const BURST_DURATION: Duration = Duration::from_millis(100);
 /// Idle prefixes are removed at this interval.
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -40,32 +42,23 @@ pub(super) struct RateLimits {
 impl RateLimits {
     pub fn get_or_insert(&mut self, request: &Request, now: Instant) -> &mut RateLimit {
         if self.next_cleanup.is_none_or(|time| time <= now) {
-            self.limits.retain(|_, limit| now < limit.window.start + CLEANUP_INTERVAL);
+            self.limits.retain(|_, limit| now < limit.last_response + CLEANUP_INTERVAL);
             self.next_cleanup = Some(now + CLEANUP_INTERVAL);
         }
         let hash = xxh3_64_with_seed(request.get_prefix().as_bytes(), request.operation.is_write().into());
-        let limit =
-            self.limits.entry(hash).or_insert_with(|| RateLimit { window: Window::new(now), pacing: None });
+        let limit = self.limits.entry(hash).or_insert_with(|| RateLimit::new(now));
         limit.pacing.take_if(|pacing| pacing.expiry <= now);
         limit
     }
 }
 
 pub(super) struct RateLimit {
-    window: Window,
+    last_response: Instant,
+    /// The time that the counts cover.
+    observed_seconds: f64,
+    response_count: f64,
+    throttled_count: f64,
     pacing: Option<Pacing>,
-}
-
-struct Window {
-    start: Instant,
-    accepted_count: u32,
-    throttled_count: u32,
-}
-
-impl Window {
-    fn new(start: Instant) -> Self {
-        Self { start, accepted_count: 0, throttled_count: 0 }
-    }
 }
 
 struct Pacing {
@@ -75,50 +68,63 @@ struct Pacing {
 }
 
 impl RateLimit {
+    fn new(now: Instant) -> Self {
+        Self {
+            last_response: now,
+            observed_seconds: 0.0,
+            response_count: 0.0,
+            throttled_count: 0.0,
+            pacing: None,
+        }
+    }
+
     pub fn is_active(&self) -> bool {
         self.pacing.is_some()
     }
 
-    /// Returns the time until the next free slot.
-    pub fn get_queue_delay(&self, now: Instant) -> Duration {
-        self.pacing
-            .as_ref()
-            .map_or(Duration::ZERO, |pacing| pacing.next_slot.duration_since(now + BURST_DURATION))
+    /// Returns how far the requests sent so far are ahead of the limit.
+    pub fn get_debt(&self, now: Instant) -> Duration {
+        self.pacing.as_ref().map_or(Duration::ZERO, |pacing| pacing.next_slot.duration_since(now))
     }
 
     pub fn reserve_slot(&mut self, now: Instant) {
         if let Some(pacing) = &mut self.pacing {
             let interval = Duration::from_secs_f64(1.0 / pacing.requests_per_second);
-            // Head requests take slots without waiting, and must not lengthen the queue without bound.
-            pacing.next_slot = (pacing.next_slot.max(now) + interval).min(pacing.expiry);
+            // Head requests take slots without waiting, and must not raise the debt without bound.
+            pacing.next_slot = (pacing.next_slot.max(now) + interval).min(now + LIMIT_LIFETIME);
         }
     }
 
     pub fn record_response(&mut self, now: Instant, is_throttled: bool) {
-        let window = &mut self.window;
-        if now > window.start + 2 * MAX_WINDOW {
-            // The prefix was idle, so this window's rate says nothing about the limit.
-            *window = Window::new(now);
+        let gap = now - std::mem::replace(&mut self.last_response, now);
+        let decay = (-gap.div_duration_f64(DECAY_TIME) - DECAY_RESPONSE_COUNT.recip()).exp();
+        self.observed_seconds = self.observed_seconds * decay + gap.min(DECAY_TIME).as_secs_f64();
+        self.response_count = self.response_count * decay + 1.0;
+        self.throttled_count = self.throttled_count * decay + f64::from(is_throttled);
+        let seconds = self.observed_seconds.max(MIN_OBSERVED_SECONDS);
+        if let Some(pacing) = &mut self.pacing {
+            pacing.adjust_rate(now, is_throttled, (self.response_count - self.throttled_count) / seconds);
+        } else if self.throttled_count > SPORADIC_COUNT.max(SPORADIC_FRACTION * self.response_count) {
+            let requests_per_second = self.response_count / seconds;
+            self.pacing = Some(Pacing { requests_per_second, next_slot: now, expiry: now + LIMIT_LIFETIME });
         }
-        window.throttled_count += u32::from(is_throttled);
-        window.accepted_count += u32::from(!is_throttled);
-        let elapsed = now - window.start;
-        let response_count = window.accepted_count + window.throttled_count;
-        if elapsed < if response_count < WINDOW_RESPONSE_COUNT { MAX_WINDOW } else { MIN_WINDOW } {
-            return;
+    }
+}
+
+impl Pacing {
+    fn adjust_rate(&mut self, now: Instant, is_throttled: bool, accepted_rate: f64) {
+        let step = STEP_REQUESTS_PER_SECOND.min(MAX_STEP_FRACTION * self.requests_per_second);
+        let is_in_use = self.next_slot > now;
+        if is_throttled {
+            // Retries run ahead of the limit, so without a floor they would drive it to zero.
+            let floor = ((1.0 + EXCESS_RATIO) * accepted_rate).min(self.requests_per_second);
+            self.requests_per_second =
+                (self.requests_per_second - step).max(floor).max(MIN_REQUESTS_PER_SECOND);
+            if is_in_use {
+                self.expiry = now + LIMIT_LIFETIME;
+            }
+        } else if is_in_use {
+            self.requests_per_second += EXCESS_RATIO * step;
         }
-        if f64::from(window.throttled_count)
-            > (SPORADIC_FRACTION * f64::from(response_count)).max(SPORADIC_COUNT)
-        {
-            let accepted_rate = f64::from(window.accepted_count) / elapsed.as_secs_f64();
-            self.pacing = Some(Pacing {
-                requests_per_second: (accepted_rate * PROBE_FACTOR).max(MIN_REQUESTS_PER_SECOND),
-                next_slot: self.pacing.as_ref().map_or(now, |pacing| pacing.next_slot),
-                expiry: now + LIMIT_LIFETIME,
-            });
-        } else if let Some(pacing) = &mut self.pacing {
-            pacing.requests_per_second *= GROWTH_FACTOR;
-        }
-        *window = Window::new(now);
     }
 }

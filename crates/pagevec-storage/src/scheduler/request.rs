@@ -36,6 +36,16 @@ impl Priority {
         }
     }
 
+    /// How far ahead of a prefix's rate limit a request may be sent. Queries are limited by refusing new ones
+    /// at a lower debt, so the reads of an admitted query and their retries rarely wait.
+    pub(super) fn get_allowed_debt(self) -> Duration {
+        match self {
+            Self::Head => Duration::MAX,
+            Self::Query => Duration::from_millis(1500),
+            Self::Warming | Self::Background => Duration::from_millis(50),
+        }
+    }
+
     /// How long a request yields to others on a throttled prefix before it joins their queue.
     pub(super) fn get_max_deferral(self) -> Duration {
         match self {

@@ -15,10 +15,12 @@ struct Model {
     tail_fraction: f64,
     /// Requests per second and prefix, with a burst of 0.1 s.
     prefix_limit: Option<f64>,
+    /// Whether all prefixes count against one limit, as in a new bucket.
+    is_one_partition: bool,
     /// The share of requests that fail, and their error.
     failure: Option<(f64, StoreError)>,
     next_slots: [Option<Instant>; PREFIX_COUNT],
-    request_count: usize,
+    request_times: Vec<Instant>,
     served_count: usize,
 }
 
@@ -67,7 +69,7 @@ impl Fleet {
 
     fn decide_response(&self, prefix: usize) -> (Result<(), StoreError>, usize) {
         let (mut model, now) = (self.model.lock(), Instant::now());
-        model.request_count += 1;
+        model.request_times.push(now);
         let is_slow = self.environment.draw_fraction() < model.tail_fraction;
         let latency_ms = 20 + self.draw_index(61) + if is_slow { 200 + self.draw_index(801) } else { 0 };
         if let Some((fraction, error)) = &model.failure
@@ -76,11 +78,12 @@ impl Fleet {
             return (Err(error.clone()), latency_ms);
         }
         if let Some(limit) = model.prefix_limit {
-            let slot = model.next_slots[prefix].map_or(now, |slot| slot.max(now));
+            let partition = if model.is_one_partition { 0 } else { prefix };
+            let slot = model.next_slots[partition].map_or(now, |slot| slot.max(now));
             if slot > now + Duration::from_millis(100) {
                 return (Err(create_throttled_error()), latency_ms);
             }
-            model.next_slots[prefix] = Some(slot + Duration::from_secs_f64(1.0 / limit));
+            model.next_slots[partition] = Some(slot + Duration::from_secs_f64(1.0 / limit));
         }
         model.served_count += 1;
         (Ok(()), latency_ms)
@@ -116,7 +119,7 @@ impl Fleet {
 
     /// Offers 2,000 queries per second for `seconds`, over the first `prefix_count` prefixes.
     async fn offer_load(self: &Arc<Self>, name: &str, seconds: u32, prefix_count: usize) -> Report {
-        self.model.lock().request_count = 0;
+        self.model.lock().request_times.clear();
         self.model.lock().served_count = 0;
         let start = Instant::now();
         let mut queries = Vec::new();
@@ -140,7 +143,7 @@ impl Fleet {
             refused_fraction: refused_count / query_count,
             failed_fraction: failed_count / query_count,
             p99_ms: latencies.get(latencies.len() * 99 / 100).copied().unwrap_or_default(),
-            request_ratio: model.request_count as f64 / (query_count * READS_PER_QUERY as f64),
+            request_ratio: model.request_times.len() as f64 / (query_count * READS_PER_QUERY as f64),
             served_ratio: model.served_count as f64 / (latencies.len() * READS_PER_QUERY) as f64,
         };
         println!("{name}, {} nodes, {prefix_count} prefixes: {report:.4?}", self.nodes.len());
@@ -174,12 +177,35 @@ async fn throttling_at_half_the_demand_keeps_goodput_and_recovers() {
         let prefix_limit = allowed_query_rate * READS_PER_QUERY as f64 / prefix_count as f64;
         let fleet = Fleet::new(node_count, Model { prefix_limit: Some(prefix_limit), ..Model::default() });
         let report = fleet.offer_load("half the demand", 30, prefix_count).await;
+
         assert!(report.success_rate > 0.8 * allowed_query_rate);
         assert!(report.served_ratio < 1.05 && report.request_ratio < 1.0);
         fleet.model.lock().prefix_limit = None;
         fleet.offer_load("limit lifted", 4, prefix_count).await;
         let report = fleet.offer_load("recovered", 1, prefix_count).await;
         assert!(report.refused_fraction == 0.0 && report.p99_ms < 100);
+    }
+}
+
+/// A store splits a partition only after a period of excess demand, so the nodes must not back off below the limit.
+#[tokio::test(start_paused = true)]
+async fn demand_on_a_throttled_partition_stays_above_its_limit() {
+    for node_count in [10, 40] {
+        let fleet = Fleet::new(node_count, Model { is_one_partition: true, ..Model::default() });
+        fleet.offer_load("no limit", 3, PREFIX_COUNT).await;
+        fleet.model.lock().prefix_limit = Some(4000.0);
+        assert!(fleet.offer_load("one partition", 10, PREFIX_COUNT).await.success_rate > 800.0);
+        let start = Instant::now();
+        let report = fleet.offer_load("one partition, settled", 20, PREFIX_COUNT).await;
+        let mut counts_per_second = [0; 20];
+        for time in &fleet.model.lock().request_times {
+            counts_per_second
+                .get_mut((*time - start).as_secs() as usize)
+                .into_iter()
+                .for_each(|count| *count += 1);
+        }
+        assert!(counts_per_second.iter().all(|&count| count > 4000), "{counts_per_second:?}");
+        assert!(report.p99_ms < 300);
     }
 }
 
