@@ -42,6 +42,8 @@ pub struct StoreFaults {
     pub late_effect_rate: f64,
     /// The request, or its response, is delayed by up to 8 s.
     pub delay_rate: f64,
+    /// Every response is delayed by this much.
+    pub response_delay: Duration,
     /// One bit of a response body is inverted.
     pub corruption_rate: f64,
     /// The node whose requests all fail.
@@ -173,7 +175,7 @@ impl Bucket {
             }
         });
         let result = receiver.await.map_err(|_| create_server_error());
-        sleep(response_latency).await;
+        sleep(response_latency + faults.response_delay).await;
         result
     }
 

@@ -111,6 +111,7 @@ impl Simulation {
     pub(crate) fn draw_store_faults(&self) -> StoreFaults {
         let draw_rate = || self.random.choose(&[0.0, 0.0, 0.01, 0.1]);
         StoreFaults {
+            response_delay: Duration::ZERO,
             error_rate: draw_rate(),
             throttle_rate: draw_rate(),
             applied_error_rate: draw_rate(),

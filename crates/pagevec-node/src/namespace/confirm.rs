@@ -3,7 +3,8 @@
 //! A linearizable read needs a store read of the head that began after the request arrived. Queries on
 //! a node share calls to the committer, and the committer shares its store reads among all nodes, so
 //! the rate of head reads depends on neither the load nor the fleet. The committer only saves reads:
-//! any node that reads the head itself gets an equally valid answer.
+//! a read by any node is equally valid. So a slow call is repeated on a *backup*, the next node in the
+//! committer's rendezvous order, and only after that does a node read the head itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,11 +13,12 @@ use futures::FutureExt;
 use futures::future::select_ok;
 use pagevec_storage::Priority;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use super::Namespace;
 use crate::Node;
 use crate::cluster::{Health, Member, Role, Rpc};
-use crate::error::Result;
+use crate::error::{Error, ErrorCode, Result};
 use crate::state::{Head, StoredHead};
 
 /// Minimum time between the starts of two store reads of one head by one node.
@@ -24,9 +26,10 @@ const STORE_READ_INTERVAL: Duration = Duration::from_millis(8);
 /// Minimum time between two calls to the committer. It grows with the fleet, which caps the committer's load.
 const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
 const CALL_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(150);
-/// Time without a reply from the committer after which a node also reads the head itself.
-const DIRECT_READ_DELAY: Duration = Duration::from_millis(100);
-/// If the committer is slow because the store is, every node falls back at once. So the time between a node's
+/// The time after which a call is repeated, until the committer's usual latency is known.
+const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// If both calls are slow because the store is, every node falls back at once. So the time between a node's
 /// own reads grows with the fleet, or they would keep the store slow.
 const FALLBACK_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(2500);
 const MAX_FALLBACK_INTERVAL: Duration = Duration::from_millis(100);
@@ -70,20 +73,40 @@ impl Node {
         if self.cluster.is_local(&committer) {
             return self.join_head_read(&namespace).await;
         }
+        let hedge_delay = namespace.committer_latency.lock().get_hedge_delay();
+        let hedge_delay = hedge_delay.map_or(INITIAL_HEDGE_DELAY, |delay| delay.max(MIN_HEDGE_DELAY));
+        let committer_read = async {
+            let start = Instant::now();
+            let head = self.request_head(&committer, &namespace).await?;
+            namespace.committer_latency.lock().record_latency(start.elapsed());
+            Ok(head)
+        };
+        let backup_read = async {
+            let members = self.cluster.rank(&namespace.name, Role::Query);
+            let backup = members.iter().find(|member| member.id != committer.id).unwrap_or(&committer);
+            let own_read = self.join_fallback_read(&namespace);
+            race_with_fallback(self.request_head(backup, &namespace), hedge_delay, own_read).await
+        };
+        race_with_fallback(committer_read, hedge_delay, backup_read).await
+    }
+
+    /// Joins the store reads of `member`. Fails at once if it is known to be unresponsive.
+    async fn request_head(&self, member: &Member, namespace: &Namespace) -> Result<Arc<Head>> {
+        if self.cluster.get_health(member) != Health::Responsive {
+            let message = format!("the node {} is unresponsive", member.http_address);
+            return Err(Error::new(ErrorCode::NodeUnreachable, message));
+        }
+        let known = namespace.get_newest_head();
+        let request = ReadHead { namespace: namespace.name.clone(), known_version: known.version };
+        let reply = self.cluster.call(member, request, CALL_TIMEOUT).await?;
+        Ok(namespace.observe_head(reply.unwrap_or(known)))
+    }
+
+    async fn join_fallback_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
         let interval =
             MAX_FALLBACK_INTERVAL.min(FALLBACK_INTERVAL_PER_MEMBER * self.cluster.get_members().len() as u32);
         let create_read = || self.clone().read_head(namespace.clone());
-        let own_read = namespace.fallback_reads.join(&self.cluster, interval, create_read);
-        if self.cluster.get_health(&committer) != Health::Responsive {
-            return own_read.await;
-        }
-        let remote_read = async {
-            let known = namespace.get_newest_head();
-            let request = ReadHead { namespace: namespace.name.clone(), known_version: known.version };
-            let reply = self.cluster.call(&committer, request, CALL_TIMEOUT).await?;
-            Ok(namespace.observe_head(reply.unwrap_or(known)))
-        };
-        race_with_fallback(remote_read, DIRECT_READ_DELAY, own_read).await
+        namespace.fallback_reads.join(&self.cluster, interval, create_read).await
     }
 
     async fn join_head_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagevec_catalog::ArtifactId;
+use pagevec_storage::LatencyTracker;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -34,9 +35,11 @@ pub struct Namespace {
     /// The newest head object that this node has read or written itself.
     stored_head: Mutex<Option<Arc<StoredHead>>>,
     store_reads: Arc<FreshRead<Arc<Head>>>,
-    /// Store reads in place of a slow committer's.
+    /// Store reads in place of those of a slow committer and a slow backup.
     fallback_reads: Arc<FreshRead<Arc<Head>, 3>>,
     confirmations: Arc<FreshRead<Arc<Head>>>,
+    /// Of the calls that ask the committer for the head.
+    committer_latency: Mutex<LatencyTracker>,
     /// The newest version that is loaded for queries.
     snapshot: Mutex<Option<Arc<Snapshot>>>,
     snapshot_loading: tokio::sync::Mutex<()>,

@@ -5,6 +5,7 @@
 
 mod collection;
 mod commits;
+mod head_reads;
 mod panics;
 mod queries;
 mod seeds;
