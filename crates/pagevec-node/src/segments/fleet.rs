@@ -15,6 +15,11 @@ use crate::cluster::{Member, MemberState, Role};
 const LATENCY_SAMPLE_WEIGHT: f32 = 0.1;
 /// A latency estimate halves in this time without a sample, so that an avoided node is tried again.
 const LATENCY_HALF_LIFE: Duration = Duration::from_millis(500);
+/// A call is stalled after this multiple of the average latency, but not before the minimum.
+const STALL_LATENCY_RATIO: u32 = 4;
+const MIN_STALL_LATENCY: Duration = Duration::from_millis(15);
+/// How long a node is avoided after a stalled call, unless it replies. By then its pings tell its health.
+const STALL_LIFETIME: Duration = Duration::from_millis(150);
 /// How long a node is assumed to lack a page after it has said so.
 const MISS_LIFETIME: Duration = Duration::from_millis(500);
 
@@ -31,7 +36,14 @@ impl LatencyAverage {
         Duration::from_secs_f32(self.seconds * (-age.div_duration_f32(LATENCY_HALF_LIFE)).exp2())
     }
 
+    /// Returns the latency beyond which a call counts as stalled.
+    pub fn get_stall_latency(&self, now: Instant) -> Duration {
+        MIN_STALL_LATENCY.max(self.get(now) * STALL_LATENCY_RATIO)
+    }
+
+    /// A sample counts as at most the stall latency, so that only sustained slowness raises the average much.
     pub fn record(&mut self, latency: Duration, now: Instant) {
+        let latency = latency.min(self.get_stall_latency(now));
         let average = self.get(now).as_secs_f32();
         self.seconds = average + LATENCY_SAMPLE_WEIGHT * (latency.as_secs_f32() - average);
         self.updated_at = Some(now);
@@ -49,11 +61,17 @@ pub struct Owner {
 pub struct Observations {
     pub latency: LatencyAverage,
     pub outstanding_call_count: u32,
+    /// When a call last stalled, if no reply has arrived since.
+    pub stalled_at: Option<Instant>,
     /// The pages that the node has reported as not resident, with the time of the report.
     misses: FxHashMap<PageKey, Instant>,
 }
 
 impl Observations {
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.stalled_at.is_some_and(|stalled_at| now - stalled_at < STALL_LIFETIME)
+    }
+
     pub fn record_miss(&mut self, page: PageKey, now: Instant) {
         if self.misses.len() == self.misses.capacity() {
             self.misses.retain(|_, reported_at| now - *reported_at < MISS_LIFETIME);
@@ -128,5 +146,22 @@ impl Fleets {
         };
         let (serving, target) = (create_fleet(MemberState::Joining), create_fleet(MemberState::Leaving));
         Self { members, serving, target }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_sustained_slowness_raises_the_latency_average() {
+        let (mut average, now) = (LatencyAverage::default(), Instant::now());
+        let mut record = |latency_ms, sample_count| {
+            (0..sample_count).for_each(|_| average.record(Duration::from_millis(latency_ms), now));
+            average.get(now).as_millis()
+        };
+        record(2, 100);
+        assert!(record(300, 2) < 5);
+        assert!(record(300, 50) > 250);
     }
 }

@@ -14,6 +14,8 @@ use crate::cluster::{Cluster, Health, NodeId};
 /// The latency at which a node costs as much as two idle ones.
 const COST_DOUBLING_LATENCY: Duration = Duration::from_millis(4);
 const COST_PER_OUTSTANDING_CALL: f32 = 0.25;
+/// A node with a stalled call gets only the segments that no other node holds.
+const STALL_COST: f32 = 1000.0;
 /// A local call needs no serialization and no system call.
 const LOCAL_COST_RATIO: f32 = 0.5;
 /// A segment is hot if all of its owners are slower than this.
@@ -231,7 +233,8 @@ impl<'a, 'b> Router<'a, 'b> {
             let base_cost = if self.cluster.is_local(&owner.member) { LOCAL_COST_RATIO } else { 1.0 };
             let cost = base_cost
                 + latency.div_duration_f32(COST_DOUBLING_LATENCY)
-                + observations.outstanding_call_count as f32 * COST_PER_OUTSTANDING_CALL;
+                + observations.outstanding_call_count as f32 * COST_PER_OUTSTANDING_CALL
+                + if observations.is_stalled(self.now) { STALL_COST } else { 0.0 };
             let is_failed = self.exclusions.failed.contains(&owner.member.id);
             self.nodes.push(Node { owner, health, is_failed, latency, cost });
             self.nodes.len() - 1

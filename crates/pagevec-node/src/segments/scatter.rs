@@ -25,9 +25,6 @@ const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// The nodes that may fail for one segment before the operation fails.
 const MAX_FAILED_NODE_COUNT: usize = 6;
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(15);
-/// A call is hedged after this multiple of the average latency.
-const HEDGE_LATENCY_RATIO: u32 = 4;
 const HEDGES_PER_CALL: f64 = 0.05;
 const HEDGE_BURST_COUNT: f64 = 64.0;
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(15);
@@ -154,9 +151,10 @@ impl<O: Operation> Scatter<'_, O> {
         if self.segments.config.is_hedging_disabled {
             return std::future::pending().await;
         }
-        let latency = hedging.lock().latency.get(Instant::now());
-        sleep(MIN_HEDGE_DELAY.max(latency * HEDGE_LATENCY_RATIO)).await;
+        let delay = hedging.lock().latency.get_stall_latency(Instant::now());
+        sleep(delay).await;
         if !self.operation.is_long() {
+            owner.observations.lock().stalled_at = Some(Instant::now());
             let exclusions = exclude_owner();
             let mut router = self.create_router(&exclusions);
             if group.iter().all(|&(item, _)| router.has_replica(self.tasks[item].0))
@@ -205,6 +203,7 @@ impl<O: Operation> Scatter<'_, O> {
         let missed: Vec<usize> = reply.missed_indexes.iter().map(|&index| group[index].0).collect();
         let get_key = |item: usize| self.run_set.get_page_key(self.tasks[item].0);
         let mut observations = owner.observations.lock();
+        observations.stalled_at = None;
         missed.iter().for_each(|&item| observations.record_miss(get_key(item), now));
         for &(item, _) in group.iter().filter(|(_, policy)| *policy == MissPolicy::Load) {
             observations.record_hit(&get_key(item));
