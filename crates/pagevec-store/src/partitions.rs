@@ -4,7 +4,7 @@
 //! process reports to itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,9 @@ const REPORT_LIFETIME_INTERVALS: u32 = 5;
 pub(crate) fn compute_report_interval(shard_count: usize) -> Duration {
     (Duration::from_secs(shard_count as u64) / MAX_REPORTS_PER_SECOND).max(MIN_REPORT_INTERVAL)
 }
+/// An overload ends after this long without excess demand. Clients that back off ask for only slightly more than
+/// the limit, so single reports fall below it by chance.
+const OVERLOAD_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Offered requests per second, indexed by [`Access`].
 pub(crate) type Rates = [f64; 2];
@@ -80,7 +83,8 @@ pub(crate) struct Partitioner {
     /// By shard, with their expiry.
     reports: BTreeMap<usize, (Instant, Demand)>,
     split_points: SplitPoints,
-    overloaded_since: BTreeMap<String, Instant>,
+    /// By partition, the first and the last report of excess demand.
+    overloads: BTreeMap<String, Range<Instant>>,
 }
 
 impl Partitioner {
@@ -116,15 +120,15 @@ impl Partitioner {
         interval: Duration,
         now: Instant,
     ) {
-        let previous_overloads = std::mem::take(&mut self.overloaded_since);
+        self.overloads.retain(|_, overload| now.duration_since(overload.end) < OVERLOAD_LIFETIME);
         for (partition, rates) in self.split_points.sum_by_partition(settings, prefix_demand) {
             let is_overloaded = |access: &Access| {
                 settings.get_limit(*access).is_some_and(|limit| rates[*access as usize] > limit)
             };
             let Some(access) = Access::ALL.into_iter().find(is_overloaded) else { continue };
-            let since = previous_overloads.get(&partition).copied().unwrap_or(now);
+            let since = self.overloads.remove(&partition).map_or(now, |overload| overload.start);
             if now.duration_since(since) < interval {
-                self.overloaded_since.insert(partition, since);
+                self.overloads.insert(partition, since..now);
                 continue;
             }
             let mut excess_on_right = rates[access as usize];

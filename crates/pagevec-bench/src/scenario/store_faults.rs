@@ -70,11 +70,15 @@ pub async fn split_bucket_slowly(run: &mut Run) -> Result<()> {
     let fields = json!({"prefix_read_limit": limit, "split_interval_ms": split_interval_ms});
     let start = run.configure_store(&format!("one partition of {limit} reads/s"), fields).await?;
     let unsplit = run.run_phases(1.0).await;
-    let window = start..run.run_phases(3.0).await.end;
+    run.run_phases(2.0).await;
+    let split = run.run_phases(1.0).await;
+    let window = start..split.end;
     run.configure_store("normal limit", json!({"prefix_read_limit": null, "split_interval_ms": null}))
         .await?;
     run.stop_load().await?;
     require_half_throughput(run, &baseline, &unsplit);
+    let ratio = run.measure(&split).store_reads_per_second / f64::from(limit);
+    run.require_at_least("reads in the last phase, relative to one partition's limit", ratio, 1.5);
     run.add_measurement("seconds until normal p99", run.measure_recovery_seconds(&baseline, &window));
     Ok(())
 }
