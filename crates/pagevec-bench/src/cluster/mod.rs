@@ -213,6 +213,18 @@ impl Cluster {
         Ok(())
     }
 
+    /// Returns the sum over the query nodes of the metric `series`, which includes any labels.
+    pub async fn sum_metric(&self, series: &str) -> Result<f64> {
+        let mut sum = 0.0;
+        for node_index in self.list_nodes(Role::Query) {
+            let metrics = self.client.get_metrics(&self.get_endpoint(node_index).url).await;
+            let metrics = metrics.with_context(|| format!("node {node_index} returned no metrics"))?;
+            let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
+            sum += value.map_or(Ok(0.0), str::parse)?;
+        }
+        Ok(sum)
+    }
+
     fn get_process(&self, node_index: usize) -> Result<&Process> {
         self.nodes[node_index].process.as_ref().with_context(|| format!("node {node_index} is not running"))
     }

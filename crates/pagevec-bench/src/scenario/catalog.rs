@@ -54,6 +54,7 @@ pub const SCENARIOS: &[Scenario] = &[
         .with_arguments("--serve-arg=--replicas=1", ""),
     Scenario::new("cut-off-only-replica", "cut-off-node with one replica", |run| Box::pin(node_faults::lose_one_node(run, Fault::CutOff)))
         .with_arguments("--proxies --serve-arg=--replicas=1", ""),
+    Scenario::new("stall-nodes", "every node is paused for 50 to 300 ms at random times", |run| Box::pin(node_faults::stall_nodes(run))),
     Scenario::new("lose-third", "a third of the nodes is killed", |run| Box::pin(node_faults::lose_third_of_nodes(run))),
     Scenario::new("rolling-restart", "nodes join, then all restart in turn", |run| Box::pin(node_faults::restart_nodes_in_turn(run))),
     Scenario::new("cold-restart", "all nodes restart empty under load", |run| Box::pin(node_faults::restart_all_nodes(run))),
@@ -82,8 +83,8 @@ pub const SCENARIOS: &[Scenario] = &[
         ),
     Scenario::new("sequential-hops", "remedy off: beam search instead of the look-ahead", |run| Box::pin(workloads::hop_sequentially(run)))
         .with_arguments("--strategy beam --rate 200", ""),
-    Scenario::new("cold-publication", "remedy off: replace-run without warming before a publication", |run| Box::pin(workloads::measure_replacement(run)))
+    Scenario::new("cold-publication", "remedy off: replace-run without warming before a publication", |run| Box::pin(workloads::publish_cold_run(run)))
         .with_arguments("--serve-arg=--disable-warming --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=10s", FAST_ERASURE),
-    Scenario::new("no-gc-grace", "remedy off: replace-run that deletes objects under running queries", |run| Box::pin(workloads::measure_replacement(run)))
-        .with_arguments("--profile tail --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=0s", "--serve-arg=--erasure-deadline=4s"),
+    Scenario::new("no-gc-grace", "remedy off: replace-run that deletes objects under long beam searches", |run| Box::pin(workloads::delete_under_running_queries(run)))
+        .with_arguments("--strategy beam --top-k 100 --rate 50 --profile tail --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=0s", "--serve-arg=--erasure-deadline=4s"),
 ];

@@ -1,6 +1,10 @@
 //! Scenarios in which nodes fail, join or restart.
 
+use std::ops::Range;
+
 use anyhow::{Context, Result};
+use futures::future::try_join_all;
+use rand::prelude::*;
 
 use super::run::{P99_LIMIT_MS, Run};
 use crate::cluster::Role;
@@ -9,6 +13,9 @@ use crate::load::sleep_window;
 
 /// The time that a load balancer takes to notice that a node is gone.
 const HEALTH_CHECK_SECONDS: f64 = 1.0;
+const STALL_SECONDS: Range<f64> = 0.05..0.3;
+/// The time between two stalls of one node, which is then stalled 4% of the time.
+const STALL_GAP_SECONDS: Range<f64> = 0.4..8.0;
 
 /// What happens to a node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,6 +103,34 @@ pub async fn lose_one_node(run: &mut Run, fault: Fault) -> Result<()> {
         );
     }
     run.add_measurement("highest p99 ms of any 10 s", run.measure_worst_p99(&whole));
+    Ok(())
+}
+
+/// Every query node stalls briefly at random times, as virtual machines on a busy host do.
+pub async fn stall_nodes(run: &mut Run) -> Result<()> {
+    let window = get_time()..get_time() + 3.0 * run.options.load.seconds;
+    let (recorder, cluster) = (run.recorder.clone(), &*run.get_cluster()?);
+    let stall_node = async |node: usize| {
+        let mut random = StdRng::seed_from_u64(node as u64);
+        let mut start = window.start + random.random_range(STALL_GAP_SECONDS);
+        while start < window.end {
+            let end = start + random.random_range(STALL_SECONDS);
+            for (time, is_paused) in [(start, true), (end, false)] {
+                sleep_window(time - get_time()).await;
+                cluster.set_paused(node, is_paused)?;
+            }
+            recorder.history.lock().outages.push((node, start..get_time()));
+            start = end + random.random_range(STALL_GAP_SECONDS);
+        }
+        anyhow::Ok(())
+    };
+    try_join_all(cluster.list_nodes(Role::Query).into_iter().map(stall_node)).await?;
+    sleep_window(window.end - get_time()).await;
+    run.stop_load().await?;
+    let figures = run.measure(&window);
+    run.require_at_most("p99 ms", figures.p99_ms, P99_LIMIT_MS);
+    run.require_at_most("failed queries in %", figures.failed_query_percent, 0.1);
+    run.add_measurement("p99.9 ms", figures.p999_ms);
     Ok(())
 }
 

@@ -136,6 +136,11 @@ impl Run {
         self.list_p99s(window, 10.0).into_iter().fold(f64::NAN, f64::max)
     }
 
+    /// Returns the highest p99 of any second within `window`.
+    pub fn measure_worst_second(&self, window: &Window) -> f64 {
+        self.list_p99s(window, 1.0).into_iter().fold(f64::NAN, f64::max)
+    }
+
     /// Returns the seconds from the start of `window` until the p99 stays near that of `baseline`.
     pub fn measure_recovery_seconds(&self, baseline: &Window, window: &Window) -> f64 {
         let limit_ms = (NORMAL_P99_FACTOR * self.measure(baseline).p99_ms).min(P99_LIMIT_MS);

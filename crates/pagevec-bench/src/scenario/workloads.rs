@@ -24,6 +24,7 @@ const RAMP_FACTOR: f64 = 1.25;
 const MAX_RAMP_RATE: f64 = 20_000.0;
 /// Connections, request buffers and allocator slack, which `--memory` does not cover.
 const NODE_OVERHEAD_MEGABYTES: f64 = 256.0;
+const DEMAND_LOAD_METRIC: &str = r#"pagevec_segment_loads_total{cause="demand"}"#;
 const DELETED_NEIGHBOR_COUNT: usize = 1000;
 
 fn list_files(directory: &Path) -> Vec<(PathBuf, u64)> {
@@ -59,12 +60,23 @@ async fn wait_until_replaced(run: &mut Run) -> Result<()> {
     Ok(())
 }
 
-/// Deletes and a short erasure deadline make the indexer rewrite the largest run.
-pub async fn replace_largest_run(run: &mut Run) -> Result<()> {
+/// Runs the load until the largest run has been replaced and collected, which deletes and a short erasure
+/// deadline bring about. Returns the whole interval.
+async fn run_replacement(run: &mut Run) -> Result<Window> {
+    let initial_load_count = run.get_cluster()?.sum_metric(DEMAND_LOAD_METRIC).await?;
     wait_until_replaced(run).await?;
     run.run_phases(0.5).await;
     let whole = run.stop_load().await?;
+    let load_count = run.get_cluster()?.sum_metric(DEMAND_LOAD_METRIC).await? - initial_load_count;
+    run.add_measurement("segments loaded while a query or probe waited", load_count);
+    Ok(whole)
+}
+
+/// The largest run is replaced under load.
+pub async fn replace_largest_run(run: &mut Run) -> Result<()> {
+    let whole = run_replacement(run).await?;
     require_normal_service(run, &whole);
+    run.add_measurement("highest p99 ms of any second", run.measure_worst_second(&whole));
     run.require_at_most(
         "throttled requests per second",
         run.measure(&whole).throttled_requests_per_second,
@@ -73,12 +85,21 @@ pub async fn replace_largest_run(run: &mut Run) -> Result<()> {
     Ok(())
 }
 
-/// Like [`replace_largest_run`] with a remedy switched off, so it requires only correct answers.
-pub async fn measure_replacement(run: &mut Run) -> Result<()> {
-    wait_until_replaced(run).await?;
-    run.run_phases(0.5).await;
-    let whole = run.stop_load().await?;
+/// A replacement without warming, which must miss the latency limit to show that warming matters.
+pub async fn publish_cold_run(run: &mut Run) -> Result<()> {
+    let whole = run_replacement(run).await?;
+    run.require_at_least("highest p99 ms of any second", run.measure_worst_second(&whole), P99_LIMIT_MS);
     run.add_measurement("highest p99 ms of any 10 s", run.measure_worst_p99(&whole));
+    run.add_measurement("failed queries", run.measure(&whole).failed_query_count);
+    Ok(())
+}
+
+/// A replacement without a grace period, in which long queries must meet deleted objects.
+pub async fn delete_under_running_queries(run: &mut Run) -> Result<()> {
+    let whole = run_replacement(run).await?;
+    let restart_count = run.get_cluster()?.sum_metric("pagevec_query_restarts_total").await?;
+    run.require_at_least("queries restarted after a missing object", restart_count, 1.0);
+    run.add_measurement("highest p99 ms of any second", run.measure_worst_second(&whole));
     run.add_measurement("failed queries", run.measure(&whole).failed_query_count);
     Ok(())
 }

@@ -16,6 +16,9 @@ use crate::error::{Error, ErrorCode, Result};
 use crate::namespace::Snapshot;
 use crate::{Node, QueryStatistics};
 
+/// The times that a query starts again because an object of its version was collected.
+const MAX_RESTART_COUNT: usize = 3;
+
 impl Node {
     /// Admits one query, or refuses it because the node or the store is overloaded.
     pub fn admit_query(&self) -> Result<QueryPermit> {
@@ -29,9 +32,22 @@ impl Node {
     where
         F: Future<Output = Result<T>>,
     {
-        let can_restart = |error: &Error| error.is_corrupt() || error.code == ErrorCode::VersionRetired;
+        let read = async {
+            let mut restart_count = 0;
+            loop {
+                match retry_on_corruption(Error::is_corrupt, &attempt).await {
+                    Err(error)
+                        if error.code == ErrorCode::VersionRetired && restart_count < MAX_RESTART_COUNT =>
+                    {
+                        metrics::counter!("pagevec_query_restarts_total").increment(1);
+                        restart_count += 1;
+                    }
+                    result => return result,
+                }
+            }
+        };
         let timeout = self.limits.query_timeout;
-        tokio::time::timeout(timeout, retry_on_corruption(can_restart, attempt)).await.unwrap_or_else(|_| {
+        tokio::time::timeout(timeout, read).await.unwrap_or_else(|_| {
             Err(Error::new(
                 ErrorCode::DeadlineExceeded,
                 format!("the query did not finish within {timeout:?}"),

@@ -187,6 +187,10 @@ impl Segments {
         };
         for (key, (_, retention)) in share.iter() {
             self.loader.cache.set_retention(key, *retention);
+            // The recall probes have loaded most of a new run, which is warming too.
+            if self.config.is_warming_disabled && !old_share.contains_key(key) {
+                self.loader.cache.remove(key);
+            }
         }
         let released_keys: Vec<_> =
             old_share.keys().filter(|key| !share.contains_key(key)).copied().collect();

@@ -3,7 +3,7 @@
 //! Prometheus computes a rate from two samples, so it would miss the first event of a counter that is not
 //! served as zero beforehand.
 
-const EVENT_COUNTERS: [(&str, &str); 13] = [
+const EVENT_COUNTERS: [(&str, &str); 14] = [
     ("pagevec_built_rows_total", "Rows written into runs, including by compaction"),
     ("pagevec_collected_objects_total", "Objects deleted by garbage collection"),
     ("pagevec_head_swaps_total", "Attempts to commit writes"),
@@ -11,6 +11,7 @@ const EVENT_COUNTERS: [(&str, &str); 13] = [
     ("pagevec_page_cache_evictions_total", "Index pages evicted from memory"),
     ("pagevec_peer_suspicions_total", "Times that another node was suspected of having failed"),
     ("pagevec_publications_total", "Published index changes"),
+    ("pagevec_query_restarts_total", "Queries restarted because an object of their version was collected"),
     ("pagevec_segment_extra_replicas_total", "Extra replicas taken of busy segments"),
     ("pagevec_segment_loads_refused_total", "On-demand segment loads beyond the budget"),
     ("pagevec_store_corrupt_reads_total", "Store reads that failed verification"),
