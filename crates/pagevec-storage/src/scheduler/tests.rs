@@ -239,8 +239,17 @@ async fn throttled_prefix_serves_head_first_and_background_last() {
         fleet.read(0, 0, priority).await.unwrap();
         start.elapsed()
     };
-    let (_, latencies) =
-        tokio::join!(fleet.offer_load("priorities", 20, 1), join_all(Priority::ALL.map(measure_latency)));
+    // The reads of admitted queries wait only far beyond the limit, so a burst that skips admission precedes them.
+    let burst = async {
+        sleep(Duration::from_millis(2900)).await;
+        join_all((0..8000).map(|_| fleet.read(0, 0, Priority::Query))).await
+    };
+    let (_, _, latencies) = tokio::join!(
+        fleet.offer_load("priorities", 20, 1),
+        burst,
+        join_all(Priority::ALL.map(measure_latency))
+    );
+    println!("latencies by priority: {latencies:?}");
     assert!(latencies.is_sorted(), "{latencies:?}");
 }
 
