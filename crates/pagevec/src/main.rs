@@ -3,9 +3,10 @@
 use std::process::ExitCode;
 
 use clap::Parser;
+use pagevec_allocator::CachingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: CachingAllocator = CachingAllocator;
 
 fn main() -> ExitCode {
     match pagevec::cli::run_command(pagevec::cli::Command::parse()) {
