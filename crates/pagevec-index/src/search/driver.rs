@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::beam::{BEAM_LIST_FACTOR, search_beam};
 use super::finder::{Context, Finder};
 use super::protocol::Candidate;
-use super::read_plan::{ReadPlanner, compute_probabilities, compute_probability};
+use super::read_plan::compute_probability;
 use super::rerank::{RerankCache, Reranker};
 use super::walk::Candidates;
 use super::{IndexView, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
@@ -139,7 +139,7 @@ async fn search_exhaustively<B: SearchBackend>(
     while !candidates.is_empty() {
         let round: Vec<Candidate> =
             candidates.drain(..get_round_row_count(top_k).min(candidates.len())).collect();
-        reranker.read_all(&round).await?;
+        reranker.read_all(round).await?;
         let limit = reranker.query.get_candidate_limit(reranker.get_exact_bound());
         candidates.retain(|row| {
             limit.admits(row.estimate, row.error) && !reranker.read_keys.contains(&row.get_key())
@@ -167,10 +167,7 @@ async fn search_ahead<B: SearchBackend>(
         planned_count = row_count + RECOVERY_ROW_COUNT.min(hidden_count / MIN_DELETED_RATIO);
         candidates.extend(reranker.find_candidates(finder, planned_count).await?.rows);
     }
-    let probabilities = compute_probabilities(&candidates, planned_count);
-    let planner =
-        ReadPlanner::new(&candidates, probabilities, |source| reranker.get_space(source), &parameters);
-    reranker.read_ranges(planner.cover_likely(planned_count), &candidates).await?;
+    candidates = reranker.read_likely(candidates, planned_count).await?;
 
     for hop_index in 0..MAX_HOP_COUNT {
         let bound = reranker.get_exact_bound();
@@ -196,7 +193,7 @@ async fn search_ahead<B: SearchBackend>(
         }
         let likely = candidates.extract_if(.., |row| compute_probability(row, bound) >= MIN_HOP_PROBABILITY);
         let round: Vec<Candidate> = likely.take(get_round_row_count(top_k)).collect();
-        reranker.read_all(&round).await?;
+        reranker.read_all(round).await?;
     }
     Ok(())
 }

@@ -32,6 +32,11 @@ impl ScanQuery {
         self.parameters.is_exhaustive
     }
 
+    /// Returns the number of nearest rows that the tasks look for.
+    pub fn get_width(&self) -> usize {
+        self.bound.get_width()
+    }
+
     /// Returns the limit within which a row is a candidate, given a `bound` on the k-th distance.
     pub(super) fn get_candidate_limit(&self, bound: f32) -> ScanLimit {
         ScanLimit { squared_distance: bound, error_multiple: self.parameters.candidate_error_multiple }

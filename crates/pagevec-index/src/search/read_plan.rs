@@ -28,8 +28,20 @@ pub(super) fn compute_probability(candidate: &Candidate, cutoff: f32) -> f32 {
     compute_normal_probability((cutoff - candidate.estimate) / error - shift)
 }
 
+/// Returns the ranges that are worth reading for the `top_k` nearest of `candidates`. They cover every candidate
+/// if there are at most `top_k`. `get_space` takes a candidate's source.
+pub(super) fn plan_reads(
+    candidates: &[Candidate],
+    top_k: usize,
+    get_space: impl Fn(u32) -> RecordSpace,
+    parameters: &SearchParameters,
+) -> Vec<Extent> {
+    ReadPlanner::new(candidates, compute_probabilities(candidates, top_k), get_space, parameters)
+        .cover_likely(top_k)
+}
+
 /// Returns the probability that each candidate is among the `top_k` nearest. They sum to about `top_k`.
-pub(super) fn compute_probabilities(candidates: &[Candidate], top_k: usize) -> Vec<f32> {
+fn compute_probabilities(candidates: &[Candidate], top_k: usize) -> Vec<f32> {
     const BISECTION_COUNT: usize = 24;
     let mut probabilities = vec![1.0; candidates.len()];
     if candidates.len() <= top_k {
@@ -59,7 +71,7 @@ struct Location {
 }
 
 /// A weighted set cover of candidates by ranges of consecutive locations.
-pub(super) struct ReadPlanner<'a> {
+struct ReadPlanner<'a> {
     parameters: &'a SearchParameters,
     /// In storage order.
     locations: Vec<Location>,
@@ -71,8 +83,8 @@ pub(super) struct ReadPlanner<'a> {
 }
 
 impl<'a> ReadPlanner<'a> {
-    /// Prepares a plan for `candidates` with these `probabilities`. `get_space` takes a candidate's source.
-    pub fn new(
+    /// Prepares a plan for `candidates` with these `probabilities`.
+    fn new(
         candidates: &[Candidate],
         mut probabilities: Vec<f32>,
         get_space: impl Fn(u32) -> RecordSpace,
@@ -94,14 +106,8 @@ impl<'a> ReadPlanner<'a> {
         Self { parameters, locations, values: probabilities, visits, visit_count: 0 }
     }
 
-    /// Returns ranges that cover every candidate.
-    pub fn cover_all(self) -> Vec<Extent> {
-        let candidate_count = self.values.len();
-        self.cover_likely(candidate_count)
-    }
-
     /// Returns the ranges that are worth their cost, and enough to cover `top_k` candidates.
-    pub fn cover_likely(mut self, top_k: usize) -> Vec<Extent> {
+    fn cover_likely(mut self, top_k: usize) -> Vec<Extent> {
         let mut missed: f32 = self.values.iter().sum();
         let mut required_count = top_k.min(self.values.len());
         // Lazy greedy: the gain of a range only falls as others are chosen.

@@ -125,6 +125,14 @@ pub trait SearchBackend: Sync {
         }
     }
 
+    /// Runs `work`, which takes milliseconds. Override it to keep such work off threads that serve other queries.
+    fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = T> + Send {
+        async { work() }
+    }
+
     /// Returns whether run `run_index` may have deleted positions. If it has none, a row that was read
     /// without being a candidate needs no confirmation from its owner, which saves a stage.
     fn may_have_deletes(&self, _run_index: u32) -> bool {

@@ -9,13 +9,16 @@ use super::bound::DistanceBound;
 use super::finder::{Context, Finder};
 use super::math::get_sort_key;
 use super::protocol::{Candidate, RowKey, Work};
-use super::read_plan::ReadPlanner;
+use super::read_plan::plan_reads;
 use super::walk::{Candidates, create_row_tasks, run_stage};
 use super::{
     Hit, RangeScorer, ScanQuery, ScoredRange, SearchBackend, SearchOutput, SearchRequest, SegmentTask,
 };
 use crate::format::{RecordFields, RecordSpace};
 use crate::{Extent, FormatError, LogView, RowId};
+
+/// A read plan for more candidates takes over a millisecond.
+const MAX_INLINE_CANDIDATE_COUNT: usize = 1_024;
 
 /// What a search keeps between runs, so that a newer log repeats no read and no task.
 #[derive(Debug, Default)]
@@ -118,15 +121,25 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     }
 
     /// Reads all of `candidates` in one round.
-    pub async fn read_all(&mut self, candidates: &[Candidate]) -> Result<(), B::Error> {
-        let probabilities = vec![1.0; candidates.len()];
-        let planner = ReadPlanner::new(
-            candidates,
-            probabilities,
-            |source| self.get_space(source),
-            &self.query.parameters,
-        );
-        self.read_ranges(planner.cover_all(), candidates).await
+    pub async fn read_all(&mut self, candidates: Vec<Candidate>) -> Result<(), B::Error> {
+        let candidate_count = candidates.len();
+        self.read_likely(candidates, candidate_count).await.map(drop)
+    }
+
+    /// Reads in one round those of `candidates` that are likely among the `row_count` nearest, and returns all.
+    pub async fn read_likely(
+        &mut self,
+        candidates: Vec<Candidate>,
+        row_count: usize,
+    ) -> Result<Vec<Candidate>, B::Error> {
+        let spaces: FxHashMap<u32, RecordSpace> =
+            candidates.iter().map(|row| (row.source, self.get_space(row.source))).collect();
+        let (parameters, is_long) = (self.query.parameters, candidates.len() > MAX_INLINE_CANDIDATE_COUNT);
+        let plan =
+            move || (plan_reads(&candidates, row_count, |source| spaces[&source], &parameters), candidates);
+        let (extents, candidates) = if is_long { self.context.backend.compute(plan).await } else { plan() };
+        self.read_ranges(extents, &candidates).await?;
+        Ok(candidates)
     }
 
     /// Reads `extents`, which were planned for `candidates`, in one round and updates the nearest rows.

@@ -107,6 +107,10 @@ impl SearchBackend for Backend<'_> {
         self.segments.load_columns(&self.reads.artifacts.namespace, extents).await
     }
 
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.reads.artifacts.store.get_environment().compute(work).await
+    }
+
     fn may_have_deletes(&self, run_index: u32) -> bool {
         self.run_set.get_runs()[run_index as usize].deletes.count > 0
     }

@@ -60,7 +60,8 @@ impl Segments {
             reply.outputs = self.execute_in_batches(&context, accepted).await?;
         } else if !accepted.is_empty() {
             let inputs = self.load_inputs(&context, accepted, Priority::Query).await?;
-            let is_short = inputs.len() <= MAX_INLINE_TASK_COUNT;
+            let is_short =
+                inputs.len().saturating_mul(context.operation.estimate_task_cost()) <= MAX_INLINE_TASK_COUNT;
             let execute = move || context.operation.execute(inputs);
             // A short scan takes less time than a handoff to another thread and back.
             reply.outputs.push(if is_short { execute() } else { self.environment.compute(execute).await }?);

@@ -15,6 +15,9 @@ use super::pages::{Namespace, SegmentPage};
 use crate::cluster::Rpc;
 use crate::error::Result;
 
+/// A walk costs about one default task per this many nearest rows that it looks for.
+const ROWS_PER_TASK_COST: usize = 30;
+
 /// Work that is done segment by segment. The merged outputs do not depend on how the segments are
 /// divided among calls of [`Operation::execute`].
 pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -27,6 +30,11 @@ pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
 
     /// Whether it reads whole segments. Such work runs in batches on the compute pool.
     fn is_long(&self) -> bool;
+
+    /// The cost of one task, in tasks of a default query.
+    fn estimate_task_cost(&self) -> usize {
+        1
+    }
 
     fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<Self::Output>;
 }
@@ -42,6 +50,10 @@ impl Operation for ScanQuery {
 
     fn is_long(&self) -> bool {
         self.is_exhaustive()
+    }
+
+    fn estimate_task_cost(&self) -> usize {
+        (self.get_width() / ROWS_PER_TASK_COST).max(1)
     }
 
     fn execute(&self, inputs: Vec<(SegmentTask, SegmentData)>) -> Result<ScanReply> {
