@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_index::{
     AttributeColumn, Extent, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
 };
@@ -15,6 +15,9 @@ use rustc_hash::FxHashMap;
 use crate::artifacts::Artifacts;
 use crate::error::{Error, Result};
 use crate::segments::{RunSet, Segments};
+
+/// A larger round would take all of the store client's in-flight bytes, and other queries would queue behind it.
+const MAX_CONCURRENT_READ_COUNT: usize = 640;
 
 type SharedReads<T> = Mutex<FxHashMap<Extent, Shared<BoxFuture<'static, Result<T>>>>>;
 
@@ -66,6 +69,10 @@ impl ReadSet {
                 .map(|extent| reads.entry(extent).or_insert_with_key(create_read).clone())
                 .collect()
         };
+        if round.len() > MAX_CONCURRENT_READ_COUNT {
+            let reads = stream::iter(round.clone()).buffer_unordered(MAX_CONCURRENT_READ_COUNT);
+            reads.try_for_each(|_| std::future::ready(Ok(()))).await?;
+        }
         try_join_all(round).await
     }
 }
