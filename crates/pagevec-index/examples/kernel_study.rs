@@ -71,14 +71,15 @@ fn report_routing(query: &[f32]) -> Result<(), FormatError> {
     let layout =
         LayoutOptions { segment_row_count: 2_500, group_row_count: 64, copy_count: 0, ..Default::default() };
     let mut index = MemoryIndex::new(Metric::Cosine, DIMENSION);
-    let page = index.add_run(&rows, &RunOptions { layout, ..Default::default() })?.top;
+    let page = index.add_run(&rows, &[], &RunOptions { layout, ..Default::default() })?.top;
     let decode_top = |_| Ok(Arc::new(RunTop::decode(&page, index.get_bytes(&page)?)?));
     let tops = (0..DISTINCT_TOP_COUNT).map(decode_top).collect::<Result<Vec<_>, FormatError>>()?;
     for run_count in [100, 25_000] {
+        let paths: Vec<[u16; 1]> = (0..run_count as u16).map(|region| [region]).collect();
         let view = Arc::new(IndexView::new(
             Metric::Cosine,
             DIMENSION,
-            tops.iter().cycle().take(run_count).cloned().collect(),
+            tops.iter().cycle().take(run_count).cloned().zip(paths.iter().map(|path| &path[..])).collect(),
         ));
         report(
             &format!("First routing stage over {run_count} runs, per run"),
@@ -133,6 +134,7 @@ fn main() -> Result<(), FormatError> {
             codes.get_centroids().measure_cells(
                 scanner.query(),
                 groups[..8].iter().cloned().flatten(),
+                |cell| cell,
                 |_, cell| _ = black_box(cell),
             );
         });

@@ -22,7 +22,7 @@ fn check_select(create_id: impl Fn(u64) -> RowId) {
             batch.push(create_id(number), &[random.random(), random.random()], attributes.clone());
             rows.push((create_id(number), attributes));
         }
-        index.add_run(&batch, &options).unwrap();
+        index.add_run(&batch, &[], &options).unwrap();
     }
     let deleted = IdSet::new((0..2 * RUN_ROW_COUNT).step_by(3).map(&create_id).collect());
     index.delete_from_runs(|id| deleted.contains(id));

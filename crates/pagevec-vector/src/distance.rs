@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Cpu, InstructionSet};
 
 /// Independent partial sums per reduction. The count is part of the result's definition.
-const LANE_COUNT: usize = 32;
+pub const LANE_COUNT: usize = 32;
 
 /// The distance function of a namespace.
 ///
@@ -141,7 +141,7 @@ fn sum_products(
 
 /// Sums `term` over pairs of elements: element `i` goes to lane `i % LANE_COUNT`, then lanes add pairwise.
 #[inline(always)]
-pub(crate) fn sum_terms<L: Copy, R: Copy, T>(left: &[L], right: &[R], term: impl Fn(L, R) -> T) -> T
+pub fn sum_terms<L: Copy, R: Copy, T>(left: &[L], right: &[R], term: impl Fn(L, R) -> T) -> T
 where
     T: Copy + Default + Add<Output = T> + AddAssign,
 {

@@ -13,7 +13,10 @@ pub use codes::{
     ScanLimit, Scanner, TILE_ROW_COUNT, convert_to_squared_distance, get_rotated_dimension, prefetch,
 };
 pub use cpu::{Cpu, InstructionSet};
-pub use distance::{ExactScorer, Metric, compute_dot_product, compute_squared_distance, normalize_vector};
+pub use distance::{
+    ExactScorer, LANE_COUNT, Metric, compute_dot_product, compute_squared_distance, normalize_vector,
+    sum_terms,
+};
 pub use kmeans::{ClusterAssigner, KMeans, KMeansOptions};
 pub use matrix::{Neighbor, PackedMatrix, QuantizedMatrix, find_nearest_rows, list_indexes_within_limits};
 pub use pod_vec::PodVec;

@@ -82,7 +82,9 @@ pub fn measure_variants(arguments: &Arguments) -> Result<()> {
     let generator = Generator::new(0);
     let dimension = generator.get_dimension();
     let queries = generator.generate_queries(FIRST_QUERY_INDEX..FIRST_QUERY_INDEX + truths.len() as u64);
-    let index = Arc::new(IndexView::new(Metric::Cosine, dimension, tops));
+    let paths: Vec<[u16; 1]> = (0..tops.len() as u16).map(|region| [region]).collect();
+    let runs = tops.into_iter().zip(paths.iter().map(|path| &path[..])).collect();
+    let index = Arc::new(IndexView::new(Metric::Cosine, dimension, runs));
     println!(
         "{} runs, {} segments; bytes per row: {:.1} in segments, {:.2} in tops\n{TABLE_HEADER}",
         segments.len(),

@@ -132,7 +132,8 @@ fn build_index(arguments: &Arguments, dataset: &Dataset) -> Result<MemoryIndex> 
         let regions = Splitter::train(sample, dimension, Metric::Cosine, region_count, 0).assign(vectors);
         for region in 0..region_count as u32 {
             let rows = dataset.collect_rows((start..end).filter(|id| regions[id - start] == region));
-            let info = index.add_run(&rows, &options)?;
+            let path = (region_count > 1).then_some(region as u16);
+            let info = index.add_run(&rows, path.as_slice(), &options)?;
             (memory_bytes, stored_bytes) =
                 (memory_bytes + info.memory_bytes, stored_bytes + info.stored_bytes);
         }

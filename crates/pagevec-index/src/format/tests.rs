@@ -164,7 +164,7 @@ impl AlteredRun {
         for part in top.list_record_parts() {
             decode_rows(&part, &self.get_bytes(&part), DIMENSION)?;
         }
-        let index = Arc::new(IndexView::new(Metric::Cosine, DIMENSION, vec![Arc::new(top)]));
+        let index = Arc::new(IndexView::new(Metric::Cosine, DIMENSION, vec![(Arc::new(top), &[])]));
         let filter = Some(Filter::compare("text", Operator::NotEq, "absent"));
         let request = SearchRequest {
             vector: vec![1.0; DIMENSION],

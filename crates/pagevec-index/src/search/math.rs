@@ -4,12 +4,14 @@
 use std::f32::consts::{LN_2, LOG2_E};
 
 /// Returns `e^x` within 0.02%, for `x` clamped to ±60.
-#[inline]
+#[inline(always)]
 pub fn compute_exponential(x: f32) -> f32 {
+    // Adding this rounds to an integer in the low bits. Unlike an `as` cast, that vectorizes.
+    const ROUNDING_OFFSET: f32 = (1 << 23) as f32;
     let shifted = x.clamp(-60.0, 60.0) * LOG2_E + 127.0;
-    let exponent = shifted as u32;
-    let fraction = shifted - exponent as f32;
-    f32::from_bits(exponent << 23)
+    let exponent = (shifted - 0.5) + ROUNDING_OFFSET;
+    let fraction = shifted - (exponent - ROUNDING_OFFSET);
+    f32::from_bits(exponent.to_bits() << 23)
         * (1.0 + fraction * (0.695_43 + fraction * (0.226_94 + fraction * 0.077_38)))
 }
 

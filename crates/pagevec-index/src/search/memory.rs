@@ -26,6 +26,8 @@ pub struct MemoryTraffic {
 }
 
 struct MemoryRun {
+    top: Arc<RunTop>,
+    region: Vec<u16>,
     segments: Vec<Arc<Segment>>,
     deleted: Arc<RoaringBitmap>,
 }
@@ -64,8 +66,13 @@ impl MemoryIndex {
         &self.log
     }
 
-    /// Builds and adds a run. Its ids must not be live in another run.
-    pub fn add_run(&mut self, rows: &RowBatch, options: &RunOptions) -> Result<RunInfo, FormatError> {
+    /// Builds and adds a run in the region with the path `region`. Its ids must not be live in another run.
+    pub fn add_run(
+        &mut self,
+        rows: &RowBatch,
+        region: &[u16],
+        options: &RunOptions,
+    ) -> Result<RunInfo, FormatError> {
         self.artifact_count += 1;
         let (id, parts) = (self.artifact_count, Mutex::new(&mut self.parts));
         let store_part = |part, bytes: Vec<u8>| {
@@ -76,8 +83,13 @@ impl MemoryIndex {
         let decode = |page: Extent| Ok(Arc::new(Segment::decode(&page, self.get_bytes(&page)?)?));
         let segments =
             top.get_segments().iter().map(|segment| decode(segment.page)).collect::<Result<_, _>>()?;
-        self.runs.push(MemoryRun { segments, deleted: Arc::default() });
-        let tops = self.view.get_runs().iter().cloned().chain([Arc::new(top)]).collect();
+        self.runs.push(MemoryRun {
+            top: top.into(),
+            region: region.into(),
+            segments,
+            deleted: Arc::default(),
+        });
+        let tops = self.runs.iter().map(|run| (run.top.clone(), &run.region[..])).collect();
         self.view = Arc::new(IndexView::new(self.view.get_metric(), self.view.get_dimension(), tops));
         Ok(info)
     }

@@ -21,6 +21,7 @@ mod router;
 mod scored_range;
 mod segment_scan;
 mod segment_walk;
+mod view;
 mod walk;
 
 pub use driver::Search;
@@ -28,6 +29,6 @@ pub use memory::{MemoryIndex, MemoryTraffic};
 pub use parameters::{DEFAULT_EFFORT, MAX_EFFORT, SearchParameters};
 pub use protocol::{ScanQuery, ScanReply, SegmentTask};
 pub use request::{Hit, SearchBackend, SearchOutput, SearchRequest, Strategy};
-pub use router::IndexView;
 pub use scored_range::{RangeScorer, ScoredRange};
 pub use segment_scan::execute_scan;
+pub use view::IndexView;

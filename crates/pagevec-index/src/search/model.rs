@@ -6,7 +6,7 @@
 //! falls exponentially with the margin's excess over it. A *score* is the logarithm of that density.
 
 use bytemuck::{Pod, Zeroable};
-use pagevec_vector::CellDistance;
+use pagevec_vector::{CellDistance, Cpu, sum_terms};
 use serde::{Deserialize, Serialize};
 
 use super::SearchParameters;
@@ -19,12 +19,12 @@ const PRIOR_ROW_COUNT: f32 = 4.0;
 /// A cell with a smaller margin lies within the bound as a whole, which says nothing about other cells.
 const MIN_INFORMATIVE_MARGIN: f32 = 0.05;
 /// A reference moves this share of the way from the mean margin to a margin typical of text embeddings.
-const BLOCK_PRIOR: Prior = Prior { share: 0.5, margin: 0.35 };
+const BLOCK_PRIOR: Prior = Prior { share: 0.3, margin: 0.33 };
 /// The margin is lower than the true mean, because votes reach blocks whose groups are not expanded.
-const GROUP_PRIOR: Prior = Prior { share: 0.35, margin: 0.37 };
+const GROUP_PRIOR: Prior = Prior { share: 0.35, margin: 0.38 };
 /// What the references of blocks and of groups rise by in a run that gets no votes from the nearest rows.
-const ISOLATED_BLOCK_MARGIN: f32 = 0.04;
-const ISOLATED_GROUP_MARGIN: f32 = 0.045;
+const ISOLATED_BLOCK_MARGIN: f32 = 0.03;
+const ISOLATED_GROUP_MARGIN: f32 = 0.06;
 /// The fall of the score per unit of margin.
 const MARGIN_SLOPE: f32 = 20.0;
 /// Votes add `ln(1 + VOTE_SCALE * votes)` to a score, times the vote weight.
@@ -34,13 +34,19 @@ const VOTE_SCALE: f32 = 20.0;
 const TYPICAL_ROWS_PER_NEIGHBOR: f32 = 200.0;
 const SCANNED_ROWS_SLOPE: f32 = 0.5;
 /// The same across segments, from the rows per top-10 neighbor in groups that score above `PROMISING_SCORE`.
-/// It also lowers the score to visit for a query with fewer such rows than is typical.
-const TYPICAL_PROMISING_ROWS_PER_NEIGHBOR: f32 = 8_000.0;
+/// It also lowers the scores to visit for a query with fewer such rows than is typical.
+const TYPICAL_PROMISING_ROWS_PER_NEIGHBOR: f32 = 12_000.0;
 /// In a small namespace, the typical number is at most this share of all rows.
-const MAX_TYPICAL_SHARE: f32 = 1.0 / 16.0;
-const PROMISING_ROWS_SLOPE: f32 = 0.5;
-const PROMISING_SCORE: f32 = -1.5;
-const MIN_PROMISING_ROWS_RATIO: f32 = 0.02;
+const MAX_TYPICAL_SHARE: f32 = 0.09;
+const PROMISING_SCORE: f32 = -1.7;
+const BLOCK_ADAPTATION: Adaptation = Adaptation { slope: 0.3, min_ratio: 0.03 };
+/// A tight cluster of neighbors hardly shows in the centroid of its group, so even a query for which no group
+/// looks promising must expand the best ones.
+const GROUP_ADAPTATION: Adaptation = Adaptation { slope: 0.5, min_ratio: 1e-4 };
+/// The neighbors in a segment grow with this power of its groups' density, since the best groups hold most of them.
+const SEGMENT_GAIN_POWER: f32 = 1.6;
+/// The gain of a segment from its votes, relative to their weight in the score of a block.
+const SEGMENT_VOTE_FACTOR: f32 = 26.0;
 /// Each further exit block of a row gets this share of the vote for the one before.
 pub(super) const EXIT_DECAY: f32 = 0.7;
 
@@ -48,6 +54,15 @@ struct Prior {
     share: f32,
     margin: f32,
 }
+
+/// Raises a lowest score by `slope * ln(min_ratio + promising rows / typical number)`.
+struct Adaptation {
+    slope: f32,
+    min_ratio: f32,
+}
+
+/// The shapes of groups, and their row counts.
+pub(super) type Groups<'a> = (&'a [CellShape], &'a [f32]);
 
 /// The position of a cell's rows relative to the query.
 #[derive(Clone, Copy, Debug, Default, Pod, Zeroable, Serialize, Deserialize)]
@@ -58,7 +73,7 @@ pub(super) struct CellShape {
 }
 
 impl CellShape {
-    #[inline]
+    #[inline(always)]
     pub fn new(cell: CellDistance) -> Self {
         // The share of the radius stands for its variation, which matters for a query near the centroid.
         let squared_radius = cell.radius * cell.radius;
@@ -69,7 +84,7 @@ impl CellShape {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn compute_margin(&self, bound: f32) -> f32 {
         (self.mean_distance - bound) * self.inverse_spread
     }
@@ -90,8 +105,9 @@ pub(super) struct Scorer {
     block_reference: f32,
     group_reference: f32,
     vote_weight: f32,
-    /// Cells that score below this are not visited.
-    pub min_score: f32,
+    /// Cells that score below these are not visited.
+    pub min_block_score: f32,
+    pub min_group_score: f32,
 }
 
 impl Scorer {
@@ -108,14 +124,19 @@ impl Scorer {
             (1.0 - prior.share) * (sum / count) + prior.share * prior.margin
         };
         let rows_per_neighbor = matching_row_count as f32 / bound.get_width() as f32;
-        let penalty =
-            SCANNED_ROWS_SLOPE * compute_logarithm(1.0 + rows_per_neighbor / TYPICAL_ROWS_PER_NEIGHBOR);
+        let penalty = match bound.is_full() {
+            true => {
+                SCANNED_ROWS_SLOPE * compute_logarithm(1.0 + rows_per_neighbor / TYPICAL_ROWS_PER_NEIGHBOR)
+            }
+            false => f32::NEG_INFINITY,
+        };
         Self {
             bound: bound.get(),
             block_reference: compute_reference(|provenance| &provenance.block, BLOCK_PRIOR),
             group_reference: compute_reference(|provenance| &provenance.group, GROUP_PRIOR),
             vote_weight: parameters.vote_weight,
-            min_score: if bound.is_full() { parameters.min_score + penalty } else { f32::NEG_INFINITY },
+            min_block_score: parameters.min_block_score + penalty,
+            min_group_score: parameters.min_group_score + penalty,
         }
     }
 
@@ -128,8 +149,13 @@ impl Scorer {
         }
     }
 
+    /// Visits the best cells whatever their scores.
+    pub fn remove_thresholds(self) -> Self {
+        Self { min_block_score: f32::NEG_INFINITY, min_group_score: f32::NEG_INFINITY, ..self }
+    }
+
     /// Without a bound there are no margins, and scores only order cells by distance.
-    #[inline]
+    #[inline(always)]
     fn score_cell(&self, cell: &CellShape, reference: f32) -> f32 {
         if self.bound.is_finite() {
             MARGIN_SLOPE * (reference - cell.compute_margin(self.bound))
@@ -146,37 +172,59 @@ impl Scorer {
     }
 
     /// Scores a group, a segment or a run.
-    #[inline]
+    #[inline(always)]
     pub fn score_group(&self, group: &CellShape) -> f32 {
         self.score_cell(group, self.group_reference)
     }
 
-    /// Returns what to add to the lowest score to visit, given the nearby `groups` and their row counts.
-    pub fn compute_flatness_penalty<'a>(
+    /// Adapts the lowest scores of `parameters` to how many of the nearby `groups` are promising.
+    pub fn adapt_thresholds(
         &self,
-        groups: impl Iterator<Item = &'a (CellShape, u32)>,
+        parameters: &mut SearchParameters,
+        groups: Groups,
         width: usize,
         total_row_count: u64,
-    ) -> f32 {
-        let count_promising_rows = |(group, row_count): &(CellShape, u32)| {
-            *row_count as f32 / (1.0 + compute_exponential(2.0 * (PROMISING_SCORE - self.score_group(group))))
-        };
+    ) {
+        let row_count = self.sum_rows(
+            groups,
+            #[inline(always)]
+            |score| 1.0 / (1.0 + compute_exponential(2.0 * (PROMISING_SCORE - score))),
+        );
         // The promising groups grow far more slowly than the number of neighbors.
         let typical_row_count =
             TYPICAL_PROMISING_ROWS_PER_NEIGHBOR.min(MAX_TYPICAL_SHARE * total_row_count as f32).max(1.0);
-        let ratio = groups.map(count_promising_rows).sum::<f32>()
-            / (typical_row_count * 10.0 * (width as f32 / 10.0).sqrt().sqrt());
-        PROMISING_ROWS_SLOPE * compute_logarithm(MIN_PROMISING_ROWS_RATIO + ratio)
+        let ratio = row_count / (typical_row_count * 10.0 * (width as f32 / 10.0).sqrt().sqrt());
+        let compute_shift = |Adaptation { slope, min_ratio }| slope * compute_logarithm(min_ratio + ratio);
+        parameters.min_block_score += compute_shift(BLOCK_ADAPTATION);
+        parameters.min_group_score += compute_shift(GROUP_ADAPTATION);
     }
 
     /// Returns what walking a segment gains over scanning as many rows at the lowest score, in rows.
-    /// `groups` are its groups with their row counts, and `votes` is the sum of the votes for its blocks.
-    pub fn estimate_segment_gain(&self, groups: &[(CellShape, u32)], votes: f32) -> f32 {
-        let compute_group_gain = |(group, row_count): &(CellShape, u32)| {
-            *row_count as f32 * (compute_exponential(self.score_group(group) - self.min_score) - 1.0).max(0.0)
-        };
-        let vote_gain = self.vote_weight * VOTE_SCALE * votes * compute_exponential(-self.min_score);
-        vote_gain + groups.iter().map(compute_group_gain).sum::<f32>()
+    /// `votes` is the sum of the votes for its blocks.
+    pub fn estimate_segment_gain(&self, groups: Groups, votes: f32) -> f32 {
+        let group_gain = self.sum_rows(
+            groups,
+            #[inline(always)]
+            |score| (compute_exponential(SEGMENT_GAIN_POWER * (score - self.min_group_score)) - 1.0).max(0.0),
+        );
+        let vote_density = self.vote_weight * VOTE_SCALE * votes;
+        group_gain + SEGMENT_VOTE_FACTOR * vote_density * compute_exponential(-self.min_block_score)
+    }
+
+    /// Sums the row counts of `groups`, each weighted by a function of its score.
+    #[inline(always)]
+    fn sum_rows(&self, (shapes, row_counts): Groups, weigh: impl Fn(f32) -> f32) -> f32 {
+        Cpu::detect().vectorize(
+            #[inline(always)]
+            || {
+                sum_terms(
+                    shapes,
+                    row_counts,
+                    #[inline(always)]
+                    |shape, row_count| row_count * weigh(self.score_group(&shape)),
+                )
+            },
+        )
     }
 }
 

@@ -16,6 +16,8 @@ const CALIBRATED_MISS_SHARE: f32 = 0.03;
 const LEVELS_PER_LOG_MISS: f32 = 5.0;
 /// A filter leaves fewer rows to vote, and the effort is calibrated without filters.
 const FILTER_EXTRA_LEVELS: f32 = 1.5;
+/// The matching neighbors are spread over more segments.
+const FILTER_SEGMENT_FACTOR: f32 = 4.0;
 /// Filtered candidates are closer together in distance, so over 1% of those queries would hop. They read
 /// more in the first round instead, and a hop must promise more.
 const FILTER_MISS_FACTOR: f32 = 0.6;
@@ -39,11 +41,15 @@ pub struct SearchParameters {
     pub candidate_error_multiple: f32,
     /// A block is scanned if the logarithm of its density of neighbors, relative to the blocks in which the
     /// nearest rows were found, reaches this.
-    pub min_score: f32,
+    pub min_block_score: f32,
+    /// Likewise for a group, whose blocks are then measured.
+    pub min_group_score: f32,
     /// The weight of the graph's votes in that score. At 0 the walk uses centroids alone.
     pub vote_weight: f32,
     /// The cost of a task on one more segment, in scanned codes.
     pub segment_cost: f32,
+    /// That cost rises with the number of segments that the walk has chosen, relative to this number.
+    pub typical_segment_count: f32,
     /// A segment expands no more groups once a round scans less than this share of the blocks it measured.
     pub min_block_yield: f32,
     /// A read must yield this many expected neighbors, plus one such amount per `bytes_per_read`.
@@ -66,23 +72,28 @@ impl SearchParameters {
             LEVELS_PER_LOG_MISS * compute_logarithm(CALIBRATED_MISS_SHARE / miss_share.max(1e-9));
         let effort = effort.saturating_add(extra_levels.round() as u8);
         let level = f32::from(effort) - f32::from(DEFAULT_EFFORT);
-        let (scan_level, miss_factor, hop_factor) = match request.filter {
-            Some(_) => (level + FILTER_EXTRA_LEVELS, FILTER_MISS_FACTOR, FILTER_HOP_FACTOR),
-            None => (level, 1.0, 1.0),
+        let (scan_level, segment_factor, miss_factor, hop_factor) = match request.filter {
+            Some(_) => {
+                (level + FILTER_EXTRA_LEVELS, FILTER_SEGMENT_FACTOR, FILTER_MISS_FACTOR, FILTER_HOP_FACTOR)
+            }
+            None => (level, 1.0, 1.0, 1.0),
         };
+        let top_k_factor = (request.top_k.max(10) as f32 / 10.0).sqrt();
         let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
         let parameters = Self {
             is_exhaustive: false,
             max_exact_bytes: 640_000,
             is_beam: request.strategy == Strategy::Beam,
             candidate_error_multiple: 2.3 + 0.05 * level.max(0.0),
-            min_score: -2.4 - 0.28 * scan_level,
-            vote_weight: 1.6,
-            segment_cost: 2_000.0,
-            min_block_yield: 0.03,
+            min_block_score: -2.5 - 0.28 * scan_level,
+            min_group_score: -2.15 - 0.33 * scan_level,
+            vote_weight: 1.4,
+            segment_cost: 3_300.0,
+            typical_segment_count: 9.0 * segment_factor * top_k_factor,
+            min_block_yield: 0.007,
             read_cost: (0.3 * tolerance).min(0.4),
             // A large `top_k` would otherwise read most of the rows near the query several times over.
-            bytes_per_read: 2e6 * (10.0 / request.top_k.max(10) as f32).sqrt(),
+            bytes_per_read: 2e6 / top_k_factor,
             max_range_bytes: 800_000,
             max_miss_share: miss_factor * (0.04 * tolerance).min(0.1),
             min_hop_share: hop_factor * (0.2 * tolerance).min(0.3),

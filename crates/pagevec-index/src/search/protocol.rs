@@ -61,6 +61,8 @@ pub(super) enum Work {
         votes: Vec<Vote>,
         /// The share of the nearest rows so far that are in other runs, and so cannot vote for them.
         isolation: f32,
+        /// Whether a row equal to the query could be here. The nearest blocks are then scanned in any case.
+        is_entry: bool,
     },
     /// Scans only the nearest block, where beam search starts.
     Enter,

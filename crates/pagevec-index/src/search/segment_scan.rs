@@ -26,8 +26,8 @@ pub fn execute_scan(
         match &task.work {
             _ if scan.matches_nothing() => {}
             Work::Walk { .. } if query.is_exhaustive() => scan.scan_all_blocks(),
-            Work::Walk { votes, isolation } => {
-                reply.votes = SegmentWalk::new(&mut scan, votes).run(*isolation)
+            Work::Walk { votes, isolation, is_entry } => {
+                reply.votes = SegmentWalk::new(&mut scan, votes).run(*isolation, *is_entry)
             }
             Work::Enter => SegmentWalk::new(&mut scan, &[]).enter(),
             Work::Estimate(positions) => scan.scan_positions(positions)?,

@@ -16,6 +16,8 @@ const GUIDED_BATCH_BLOCK_COUNT: usize = 16;
 const BLOCKS_PER_EXPANDED_GROUP: usize = 4;
 /// The yield of fewer measured blocks than this does not end the expansion of groups.
 const MIN_YIELD_SAMPLE_BLOCK_COUNT: usize = 64;
+/// A measured block is forgotten if it scores this much below the lowest score to visit, which moves with the bound.
+const FRONTIER_SCORE_SLACK: f32 = 0.2;
 /// Initial capacities that most walks do not exceed.
 const POOL_CAPACITY: usize = 384;
 const FRONTIER_CAPACITY: usize = 512;
@@ -42,8 +44,8 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     pub fn new(scan: &'a mut SegmentScan<'b>, incoming_votes: &'a [Vote]) -> Self {
         let (table, block_count) = (&scan.segment.groups, scan.segment.codes.get_block_count());
         let mut groups = Vec::with_capacity(table.len());
-        table.measure_cells(scan.scanner.query(), 0..table.len(), |group, cell| {
-            groups.push((group as u32, CellShape::new(cell)));
+        table.measure_cells(scan.scanner.query(), 0..table.len(), CellShape::new, |group, shape| {
+            groups.push((group as u32, shape));
         });
         let (is_requested, votes) = (vec![false; block_count], vec![0.0; block_count]);
         Self {
@@ -59,14 +61,19 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     }
 
     /// Scans blocks until none is likely enough to hold a neighbor. Returns the votes for other segments.
-    pub fn run(mut self, isolation: f32) -> Vec<Vote> {
+    ///
+    /// With `is_entry`, the first batch is scanned whatever its scores.
+    pub fn run(mut self, isolation: f32, mut is_entry: bool) -> Vec<Vote> {
         self.scan.pool.reserve(POOL_CAPACITY);
         let mut batch_size =
             if self.scan.bound.is_full() { GUIDED_BATCH_BLOCK_COUNT } else { FIRST_BATCH_BLOCK_COUNT };
         loop {
             let scorer =
                 Scorer::new(&self.scan.bound, &self.scan.query.parameters, self.scan.matching_row_count);
-            let scorer = scorer.isolate(isolation);
+            let mut scorer = scorer.isolate(isolation);
+            if std::mem::take(&mut is_entry) {
+                scorer = scorer.remove_thresholds();
+            }
             let has_expanded = self.expand_groups(batch_size / BLOCKS_PER_EXPANDED_GROUP, &scorer);
             self.count_votes();
             if !self.scan_best_blocks(batch_size, &scorer) && !has_expanded {
@@ -86,7 +93,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     /// Requests the blocks of up to `count` groups, and returns whether any group scored high enough.
     fn expand_groups(&mut self, count: usize, scorer: &Scorer) -> bool {
         let groups =
-            take_best(&mut self.groups, count, scorer.min_score, |_, group| scorer.score_group(group));
+            take_best(&mut self.groups, count, scorer.min_group_score, |_, group| scorer.score_group(group));
         for &(group, _) in &groups {
             get_offset_range(&self.scan.segment.group_offsets, group as usize)
                 .for_each(|block| self.request_block(block));
@@ -100,17 +107,21 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         }
     }
 
-    /// Moves the requested blocks that have a matching row to the frontier, and returns their number.
-    fn measure_blocks(&mut self) -> usize {
+    /// Moves the requested blocks that have a matching row and a chance to be scanned to the frontier. Returns
+    /// the number of those with a matching row.
+    fn measure_blocks(&mut self, scorer: &Scorer) -> usize {
         let centroids = self.scan.segment.codes.get_centroids();
         self.requested.retain(|&block| self.scan.has_match(block));
-        centroids.measure_cells(
-            self.scan.scanner.query(),
-            self.requested.iter().map(|&block| block as usize),
-            |block, cell| {
-                self.frontier.push((block as u32, CellShape::new(cell)));
-            },
-        );
+        let blocks = self.requested.iter().map(|&block| block as usize);
+        let min_score = scorer.min_block_score - FRONTIER_SCORE_SLACK;
+        centroids.measure_cells(self.scan.scanner.query(), blocks, CellShape::new, |block, shape| {
+            if scorer.score_block(&shape, 0.0) >= min_score || self.votes[block] > 0.0 {
+                self.frontier.push((block as u32, shape));
+            } else {
+                // Only a vote can request it again.
+                self.is_requested[block] = false;
+            }
+        });
         self.requested.drain(..).count()
     }
 
@@ -155,7 +166,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
 
     /// Scans up to `count` blocks, and returns whether any block scored high enough.
     fn scan_best_blocks(&mut self, count: usize, scorer: &Scorer) -> bool {
-        let measured_count = self.measure_blocks();
+        let measured_count = self.measure_blocks(scorer);
         let score_block =
             |block: u32, shape: &CellShape| scorer.score_block(shape, self.votes[block as usize]);
         let group_ends = &self.scan.segment.group_offsets[1..];
@@ -168,7 +179,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
                 },
             )
         };
-        let best = take_best(&mut self.frontier, count, scorer.min_score, score_block);
+        let best = take_best(&mut self.frontier, count, scorer.min_block_score, score_block);
         let (blocks, provenances): (Vec<_>, Vec<_>) = best.into_iter().map(add_group).unzip();
         // Groups are expanded best first, so the later ones would yield even less for their centroids.
         let min_count = self.scan.query.parameters.min_block_yield * measured_count as f32;

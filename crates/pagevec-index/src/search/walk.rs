@@ -9,8 +9,11 @@ use super::segment_scan::limit_candidates;
 use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SegmentTask};
 use crate::FormatError;
 
-/// The most segments in each stage; the last entry repeats. The first stage only has to find a bound.
-const STAGE_SEGMENT_COUNTS: [usize; 5] = [1, 16, 64, 256, 1_024];
+/// The most segments in each stage after the first; the last entry repeats.
+const STAGE_SEGMENT_COUNTS: [usize; 3] = [48, 256, 1_024];
+/// The first stage only has to find a bound. It walks one segment per run, up to this number: votes lead on from a
+/// poor first choice within a run, but not to other runs.
+const MAX_FIRST_STAGE_SEGMENT_COUNT: usize = 2;
 
 /// The candidates that a walk over the runs, or a scan of the log after it, has found.
 #[derive(Clone, Debug)]
@@ -45,8 +48,10 @@ pub(super) async fn walk_runs<B: SearchBackend>(
     let mut router = Router::new(index, &query.rotated)?;
     let mut found = Candidates::new(query.bound.clone());
     loop {
-        let count =
-            STAGE_SEGMENT_COUNTS[(found.work.scan_stages as usize).min(STAGE_SEGMENT_COUNTS.len() - 1)];
+        let count = match (found.work.scan_stages as usize).checked_sub(1) {
+            None => index.get_runs().len().min(MAX_FIRST_STAGE_SEGMENT_COUNT),
+            Some(stage) => STAGE_SEGMENT_COUNTS[stage.min(STAGE_SEGMENT_COUNTS.len() - 1)],
+        };
         let mut parameters = query.parameters;
         let tasks = router.choose_segments(count, &found, &mut parameters);
         if tasks.is_empty() {

@@ -44,6 +44,19 @@ fn look_ahead_reaches_its_recall_in_one_round_of_few_reads() {
 }
 
 #[test]
+fn a_row_in_a_sparse_run_is_found_by_its_own_vector() {
+    // In 8 dimensions the nearest rows of the dense run leave a bound that no cell of the sparse run reaches.
+    let mut model = Model::new(Metric::EuclideanSquared, 8);
+    model.add_run(0, &draw_uniform(1, 100_000, 8, 0.0, 1.0));
+    let recent = draw_uniform(2, 600, 8, 0.0, 1.0);
+    model.add_run(100_000, &recent);
+    for (id, vector) in (100_000..).zip(recent.chunks(8)) {
+        let hits = model.index.search(create_request(vector, 1), DEFAULT_EFFORT).unwrap().hits;
+        assert_eq!(get_integer_id(&hits[0].id), id);
+    }
+}
+
+#[test]
 fn one_bit_codes_reach_the_same_recall() {
     let (recall, _) =
         create_text_model(1).measure_queries(&GENERATOR.generate_queries(0..100), &Default::default());

@@ -56,7 +56,7 @@ impl Model {
         let layout = LayoutOptions { segment_row_count: 4_096, group_row_count: 1_024, ..Default::default() };
         let batch = self.record_rows(first_id, vectors);
         self.index
-            .add_run(&batch, &RunOptions { code_bits: self.code_bits, layout, ..RunOptions::default() })
+            .add_run(&batch, &[], &RunOptions { code_bits: self.code_bits, layout, ..RunOptions::default() })
             .unwrap();
     }
 

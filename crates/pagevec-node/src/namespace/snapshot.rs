@@ -235,7 +235,9 @@ impl Node {
             info: run.info.clone(),
             deletes: run.deletes.clone(),
         });
-        let run_tops = tops.iter().map(|reserved| reserved.top.clone()).collect();
+        let run_tops = (tops.iter().zip(&manifest.runs))
+            .map(|(reserved, run)| (reserved.top.clone(), &run.region[..]))
+            .collect();
         Ok(Arc::new(LoadedIndex {
             manifest_id,
             run_set: Arc::new(RunSet::new(&namespace.name, run_states.collect())),

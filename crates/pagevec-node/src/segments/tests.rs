@@ -86,7 +86,7 @@ impl SearchBackend for TestNode {
 
 impl TestNode {
     async fn search(&self, seed: u64, strategy: Strategy) -> Result<Vec<RowId>> {
-        let tops = self.run_set.get_runs().iter().map(|run| run.top.clone()).collect();
+        let tops = self.run_set.get_runs().iter().map(|run| (run.top.clone(), &[][..])).collect();
         let index = Arc::new(IndexView::new(Metric::EuclideanSquared, DIMENSION, tops));
         let request = SearchRequest {
             vector: generate_vector(ROW_COUNT + seed),

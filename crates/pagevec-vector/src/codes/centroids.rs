@@ -73,7 +73,7 @@ struct CentroidHeader {
 }
 
 /// How a set of rows lies relative to a query.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct CellDistance {
     /// An unbiased estimate of the squared distance from the query to the true centroid.
     pub squared_distance: f32,
@@ -81,8 +81,6 @@ pub struct CellDistance {
     pub error: f32,
     /// The root mean square distance of the rows from their centroid.
     pub radius: f32,
-    /// The number of rows.
-    pub row_count: u32,
 }
 
 /// Quantized [`CellSummary`] values. Byte `j` of each 64 holds dimensions `j` and `j + 64` of each 128.
@@ -145,32 +143,65 @@ impl CentroidTable {
         self.headers.get_memory_bytes() + self.codes.get_memory_bytes()
     }
 
-    /// Calls `visit` with the index and the distance from `query` of each cell in `indexes`.
+    /// Calls `visit` with the index of each cell in `indexes` and with what `convert` makes of its distance from
+    /// `query`. `convert` is vectorized over several cells, if it is marked `#[inline(always)]`.
     #[inline]
-    pub fn measure_cells(
+    pub fn measure_cells<T: Copy + Default>(
         &self,
         query: &QuantizedQuery,
-        indexes: impl Iterator<Item = usize> + Clone,
-        mut visit: impl FnMut(usize, CellDistance),
+        mut indexes: impl Iterator<Item = usize> + Clone,
+        convert: impl Fn(CellDistance) -> T,
+        mut visit: impl FnMut(usize, T),
     ) {
-        const PREFETCH_DISTANCE: usize = 8;
+        const LANE_COUNT: usize = 16;
+        const PREFETCH_DISTANCE: usize = 20;
         let dimension = query.values.len();
         let (error_scale, query_error_scale) = (2.0 / (dimension as f32).sqrt(), query.step / 3f32.sqrt());
         let prefetch_cell = |index: usize| self.prefetch_cell(index, dimension);
         let mut upcoming = indexes.clone();
         upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch_cell);
-        for index in indexes {
-            upcoming.next().into_iter().for_each(prefetch_cell);
-            let header = &self.headers[index];
-            let decoded_distance = self.compute_decoded_distance(query, index);
-            let cell = CellDistance {
-                squared_distance: (decoded_distance - header.error * header.error).max(0.0),
-                error: error_scale * header.error * decoded_distance.sqrt() + query_error_scale * header.norm,
-                radius: header.radius,
-                row_count: header.row_count,
-            };
-            visit(index, cell);
-        }
+        query.cpu.vectorize(
+            #[inline(always)]
+            || {
+                let (mut lane_indexes, mut sums) = ([0; LANE_COUNT], [0; LANE_COUNT]);
+                let [mut scales, mut norms, mut errors, mut radii] = [[0.0; LANE_COUNT]; 4];
+                let mut outputs = [T::default(); LANE_COUNT];
+                loop {
+                    let mut count = 0;
+                    for index in indexes.by_ref().take(LANE_COUNT) {
+                        upcoming.next().into_iter().for_each(prefetch_cell);
+                        let header = &self.headers[index];
+                        (scales[count], norms[count]) = (header.scale, header.norm);
+                        (errors[count], radii[count]) = (header.error, header.radius);
+                        sums[count] =
+                            compute_nibble_dot(query.cpu, self.get_codes(index, dimension), &query.values);
+                        lane_indexes[count] = index;
+                        count += 1;
+                    }
+                    if count == 0 {
+                        return;
+                    }
+                    for lane in 0..LANE_COUNT {
+                        let distance = convert_to_distance(query, sums[lane], scales[lane], norms[lane]);
+                        outputs[lane] = convert(CellDistance {
+                            squared_distance: (distance - errors[lane] * errors[lane]).max(0.0),
+                            error: error_scale * errors[lane] * distance.sqrt()
+                                + query_error_scale * norms[lane],
+                            radius: radii[lane],
+                        });
+                    }
+                    for lane in 0..count {
+                        visit(lane_indexes[lane], outputs[lane]);
+                    }
+                }
+            },
+        );
+    }
+
+    /// Returns the number of rows of cell `index`.
+    #[inline]
+    pub fn get_row_count(&self, index: usize) -> u32 {
+        self.headers[index].row_count
     }
 
     /// Returns the squared distance from `query` to the decoded centroid `index`.
@@ -178,8 +209,7 @@ impl CentroidTable {
     pub(super) fn compute_decoded_distance(&self, query: &QuantizedQuery, index: usize) -> f32 {
         let header = &self.headers[index];
         let sum = compute_nibble_dot(query.cpu, self.get_codes(index, query.values.len()), &query.values);
-        let dot = (sum as f32 - ZERO_CODE * query.value_sum as f32) * header.scale * query.step;
-        (query.squared_norm + header.norm * header.norm - 2.0 * dot).max(0.0)
+        convert_to_distance(query, sum, header.scale, header.norm)
     }
 
     /// Subtracts the decoded centroid `index` from `vector`.
@@ -211,4 +241,11 @@ impl CentroidTable {
     fn get_codes(&self, index: usize, dimension: usize) -> &[u8] {
         &self.codes[index * dimension / 2..][..dimension / 2]
     }
+}
+
+/// Returns the squared distance from `query` to a decoded centroid, whose codes have the dot product `sum` with it.
+#[inline(always)]
+fn convert_to_distance(query: &QuantizedQuery, sum: i32, scale: f32, norm: f32) -> f32 {
+    let dot = (sum as f32 - ZERO_CODE * query.value_sum as f32) * scale * query.step;
+    (query.squared_norm + norm * norm - 2.0 * dot).max(0.0)
 }

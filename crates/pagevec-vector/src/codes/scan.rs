@@ -191,9 +191,9 @@ impl Scanner {
     ) {
         let (words_per_row, row_count) = (codes.get_words_per_row(), task.row_count as usize);
         let (cpu, words) = (self.query.cpu, &codes.first_plane[task.first_row as usize * words_per_row..]);
-        let mut sign_dots = [0; TILE_ROW_COUNT];
+        let mut sums = [0; TILE_ROW_COUNT];
         let mut prefetcher = next.map_or(Prefetcher::new::<u32>(&[]), |next| next.start_prefetch(codes));
-        sum_table_entries(cpu, Tile { words, row_count }, &self.tables, &mut prefetcher, &mut sign_dots);
+        sum_table_entries(cpu, Tile { words, row_count }, &self.tables, &mut prefetcher, &mut sums);
         prefetcher.finish();
 
         let header = &codes.blocks[task.block as usize];
@@ -204,7 +204,7 @@ impl Scanner {
         let (error_slope, error_floor) = self.compute_error_terms(header, 0, centroid_distance);
         let (scales, step, bias) =
             (header.scales[0], self.query.step, TABLE_BIAS * (codes.dimension as i32 / 4));
-        let compute_estimate = |scalars: u32, sign_dot: i32| {
+        let compute_estimate = move |scalars: u32, sign_dot: i32| {
             let (offset, factor) = scales.decode(scalars);
             (
                 centroid_distance + offset - factor * (sign_dot as f32 * step),
@@ -213,15 +213,17 @@ impl Scanner {
         };
         let scalars: &[u32; TILE_ROW_COUNT] =
             words[(words_per_row - 1) * row_count..].first_chunk().expect("tiles are padded");
-        let mut lower_bounds = [0.0; TILE_ROW_COUNT];
-        cpu.vectorize(
+        // The closure owns its inputs and outputs. Through references they might alias, and it would not vectorize.
+        let (sign_dots, lower_bounds) = cpu.vectorize(
             #[inline(always)]
-            || {
+            move || {
+                let (mut sign_dots, mut lower_bounds) = ([0; TILE_ROW_COUNT], [0.0; TILE_ROW_COUNT]);
                 for index in 0..TILE_ROW_COUNT {
-                    sign_dots[index] = (sign_dots[index] - bias) * TABLE_DIVISOR;
+                    sign_dots[index] = (sums[index] - bias) * TABLE_DIVISOR;
                     let (estimate, error) = compute_estimate(scalars[index], sign_dots[index]);
                     lower_bounds[index] = estimate - limit.error_multiple * error;
                 }
+                (sign_dots, lower_bounds)
             },
         );
         let mut mask = task.mask & select_at_most(cpu, &lower_bounds, limit.squared_distance);

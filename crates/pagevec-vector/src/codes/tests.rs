@@ -124,12 +124,20 @@ fn instruction_sets_agree_bit_for_bit() {
 fn cell_distances_are_within_their_errors() {
     let sample = Sample::generate(384, 0.5, 1);
     let query = QuantizedQuery::new(&sample.query, &[], Cpu::detect());
-    sample.codes.get_centroids().measure_cells(&query, 0..sample.codes.get_block_count(), |block, cell| {
-        let rows = sample.codes.get_block_rows(block);
-        let summary =
-            CellSummary::from_rows(&sample.rows[rows.start as usize * 384..rows.end as usize * 384], 384);
-        let expected = compute_squared_distance(&sample.query, &summary.centroid);
-        assert!((cell.squared_distance - expected).abs() < 0.03 * expected + 4.0 * cell.error, "{cell:?}");
-        assert_eq!(cell.row_count as usize, rows.len());
-    });
+    sample.codes.get_centroids().measure_cells(
+        &query,
+        0..sample.codes.get_block_count(),
+        |cell| cell,
+        |block, cell| {
+            let rows = sample.codes.get_block_rows(block);
+            let summary =
+                CellSummary::from_rows(&sample.rows[rows.start as usize * 384..rows.end as usize * 384], 384);
+            let expected = compute_squared_distance(&sample.query, &summary.centroid);
+            assert!(
+                (cell.squared_distance - expected).abs() < 0.03 * expected + 4.0 * cell.error,
+                "{cell:?}"
+            );
+            assert_eq!(sample.codes.get_centroids().get_row_count(block) as usize, rows.len());
+        },
+    );
 }

@@ -71,6 +71,7 @@ fn transpose_bytes([a, b, c, d]: [__m256i; 4]) -> [__m256i; 4] {
     ]
 }
 
+#[inline]
 #[target_feature(enable = "avx2")]
 pub fn compute_nibble_dot(codes: &[[u8; 64]], values: &[[i8; 128]]) -> i32 {
     let nibble_mask = _mm256_set1_epi8(15);

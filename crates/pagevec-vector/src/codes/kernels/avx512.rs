@@ -61,6 +61,7 @@ unsafe fn sum_vectors<const VECTOR_COUNT: usize>(
     }
 }
 
+#[inline]
 #[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
 pub fn compute_nibble_dot(codes: &[[u8; 64]], values: &[[i8; 128]]) -> i32 {
     let nibble_mask = _mm512_set1_epi8(15);

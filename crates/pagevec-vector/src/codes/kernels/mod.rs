@@ -62,7 +62,7 @@ pub(super) fn sum_table_entries(
 }
 
 /// Returns the dot product of 4-bit centroid `codes` and `values`.
-#[inline]
+#[inline(always)]
 pub(super) fn compute_nibble_dot(cpu: Cpu, codes: &[u8], values: &[i8]) -> i32 {
     let (codes, values) = (codes.as_chunks::<64>().0, values.as_chunks::<128>().0);
     match cpu.get_instruction_set() {
