@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, MemberState};
 use crate::error::{Error, ErrorCode, Result};
 
 /// This many queries are always admitted, and the scheduler is not observed below it.
-const MIN_LIMIT: usize = 24;
+const MIN_LIMIT: usize = 48;
 /// Queries that pile up behind cold segments would all reach the store at the same moment.
 const JOINING_LIMIT: usize = 64;
 /// The tasks per worker thread in the runtime's global queue that count as a backlog.
@@ -25,11 +25,14 @@ const BACKLOG_TASKS_PER_THREAD: usize = 128;
 const BACKLOG_LIMIT: usize = 64;
 const PROBE_DELAY: Duration = Duration::from_millis(10);
 const PROBES_PER_ADJUSTMENT: usize = 5;
-/// The median lateness of a timer at which the limit falls.
-const TARGET_LATENESS: Duration = Duration::from_millis(8);
+/// The median lateness of a timer at which the limit falls. A query waits for a CPU about eight times, so it
+/// still ends within 300 ms.
+const TARGET_LATENESS: Duration = Duration::from_millis(16);
 /// While the limit is far above the load, a decrease needs this many late intervals in a row, so that a burst
 /// refuses nothing.
 const ONSET_INTERVAL_COUNT: u32 = 4;
+/// At this median lateness the limit halves at once, because such intervals are long and therefore few.
+const SEVERE_LATENESS: Duration = Duration::from_millis(64);
 const DECREASE_RATIO: f64 = 0.85;
 const INCREASE_RATIO: f64 = 1.1;
 
@@ -119,7 +122,9 @@ impl State {
         self.late_interval_count = if lateness > TARGET_LATENESS { self.late_interval_count + 1 } else { 0 };
         let is_limiting = self.limit < max_limit && self.limit <= 2 * self.running_count;
         let required_count = if is_limiting { 1 } else { ONSET_INTERVAL_COUNT };
-        let limit = if self.late_interval_count >= required_count {
+        let limit = if lateness > SEVERE_LATENESS {
+            self.limit.min(self.running_count) as f64 / 2.0
+        } else if self.late_interval_count >= required_count {
             self.limit.min(self.running_count) as f64 * DECREASE_RATIO
         } else {
             self.limit as f64 * INCREASE_RATIO
@@ -145,5 +150,6 @@ mod tests {
         assert_eq!(observe(late, ONSET_INTERVAL_COUNT), 170);
         assert_eq!(observe(late, 100), MIN_LIMIT);
         assert_eq!(observe(Duration::ZERO, 100), 1000);
+        assert_eq!(observe(2 * SEVERE_LATENESS, 1), 100);
     }
 }
