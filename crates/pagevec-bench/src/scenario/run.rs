@@ -136,9 +136,18 @@ impl Run {
         self.list_p99s(window, 10.0).into_iter().fold(f64::NAN, f64::max)
     }
 
-    /// Returns the highest p99 of any second within `window`.
-    pub fn measure_worst_second(&self, window: &Window) -> f64 {
-        self.list_p99s(window, 1.0).into_iter().fold(f64::NAN, f64::max)
+    /// Returns the highest p99 of a second that starts with the first query on a new index.
+    pub fn measure_p99_after_publications(&self) -> f64 {
+        let start_times: Vec<f64> = {
+            let history = self.recorder.history.lock();
+            let find_start_time = |&version: &u64| {
+                let queries = history.queries.iter().filter(|query| query.get_version() >= Some(version));
+                queries.map(|query| query.scheduled_time).reduce(f64::min)
+            };
+            let start_times = history.publications.iter().filter_map(find_start_time);
+            start_times.filter(|time| history.window.contains(time)).collect()
+        };
+        start_times.into_iter().map(|time| self.measure(&(time..time + 1.0)).p99_ms).fold(f64::NAN, f64::max)
     }
 
     /// Returns the seconds from the start of `window` until the p99 stays near that of `baseline`.

@@ -76,7 +76,7 @@ async fn run_replacement(run: &mut Run) -> Result<Window> {
 pub async fn replace_largest_run(run: &mut Run) -> Result<()> {
     let whole = run_replacement(run).await?;
     require_normal_service(run, &whole);
-    run.add_measurement("highest p99 ms of any second", run.measure_worst_second(&whole));
+    run.add_measurement("highest p99 ms after a publication", run.measure_p99_after_publications());
     run.require_at_most(
         "throttled requests per second",
         run.measure(&whole).throttled_requests_per_second,
@@ -88,7 +88,8 @@ pub async fn replace_largest_run(run: &mut Run) -> Result<()> {
 /// A replacement without warming, which must miss the latency limit to show that warming matters.
 pub async fn publish_cold_run(run: &mut Run) -> Result<()> {
     let whole = run_replacement(run).await?;
-    run.require_at_least("highest p99 ms of any second", run.measure_worst_second(&whole), P99_LIMIT_MS);
+    let p99_ms = run.measure_p99_after_publications();
+    run.require_at_least("highest p99 ms after a publication", p99_ms, P99_LIMIT_MS);
     run.add_measurement("highest p99 ms of any 10 s", run.measure_worst_p99(&whole));
     run.add_measurement("failed queries", run.measure(&whole).failed_query_count);
     Ok(())
@@ -99,7 +100,7 @@ pub async fn delete_under_running_queries(run: &mut Run) -> Result<()> {
     let whole = run_replacement(run).await?;
     let restart_count = run.get_cluster()?.sum_metric("pagevec_query_restarts_total").await?;
     run.require_at_least("queries restarted after a missing object", restart_count, 1.0);
-    run.add_measurement("highest p99 ms of any second", run.measure_worst_second(&whole));
+    run.add_measurement("p99 ms", run.measure(&whole).p99_ms);
     run.add_measurement("failed queries", run.measure(&whole).failed_query_count);
     Ok(())
 }
