@@ -4,11 +4,11 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
-RUN cargo build --release --locked --package pagevec
+RUN cargo build --profile production --locked --package pagevec
 
 # The image has glibc, libgcc and CA certificates, and no shell.
 FROM gcr.io/distroless/cc-debian12:nonroot
-COPY --from=build /source/target/release/pagevec /usr/local/bin/pagevec
+COPY --from=build /source/target/production/pagevec /usr/local/bin/pagevec
 USER 65532:65532
 ENV PAGEVEC_LISTEN=0.0.0.0:7700 \
     PAGEVEC_RPC_LISTEN=0.0.0.0:7701 \

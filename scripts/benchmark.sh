@@ -4,7 +4,8 @@
 #
 # Usage: scripts/benchmark.sh [DATASET_DIRECTORY] [options of `pagevec-bench benchmark`]
 # DATASET_DIRECTORY holds base.npy and queries.npy (tools/embed_corpus.py). Without it, the data is
-# generated. The store keeps about 16 GB under TMPDIR during the run.
+# generated. The store keeps about 16 GB under TMPDIR during the run. PROFILE=production selects the
+# Cargo profile of the published figures, which builds for several minutes longer.
 set -euo pipefail
 
 dataset_arguments=()
@@ -15,8 +16,9 @@ fi
 
 root=$(cd "$(dirname "$0")/.." && pwd)
 target_directory=${CARGO_TARGET_DIR:-$root/target}
-cargo build --release --quiet --manifest-path "$root/Cargo.toml" --bins
-exec "$target_directory/release/pagevec-bench" benchmark \
+profile=${PROFILE:-release}
+cargo build --profile "$profile" --quiet --manifest-path "$root/Cargo.toml" --bins
+exec "$target_directory/$profile/pagevec-bench" benchmark \
     --output-directory "$target_directory/bench/headline" \
     --query-nodes 4 --profile brief --block-cache 0 --bytes-per-row 640 --rate 2000 \
     "${dataset_arguments[@]}" "$@"

@@ -5,13 +5,13 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 target_directory=${CARGO_TARGET_DIR:-target}
-cargo build --release --locked --quiet --bins
-name=pagevec-$("$target_directory/release/pagevec" --version | cut -d ' ' -f 2)-$(rustc --print host-tuple)
+cargo build --profile production --locked --quiet --bins
+name=pagevec-$("$target_directory/production/pagevec" --version | cut -d ' ' -f 2)-$(rustc --print host-tuple)
 
 content_directory=$target_directory/dist/$name
 rm -rf "$content_directory"
 mkdir -p "$content_directory/bin"
-cp "$target_directory"/release/{pagevec,pagevec-store,pagevec-bench} "$content_directory/bin"
+cp "$target_directory"/production/{pagevec,pagevec-store,pagevec-bench} "$content_directory/bin"
 git archive HEAD LICENSE README.md ARCHITECTURE.md CHANGELOG.md docs journal deploy examples |
     tar --extract --directory "$content_directory"
 

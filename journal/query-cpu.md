@@ -1,0 +1,105 @@
+# CPU time of a query on running nodes
+
+## Problem
+
+At 1M real rows a query took 1.87 ms on running nodes, against a goal of 1 ms, although the search alone takes 0.63 ms in
+`examples/search_study`. The guess was that the other 1.2 ms went to wake-ups, RPC and the store client.
+
+## Profile and roofline
+
+`perf record -g` on four query nodes built with frame pointers, at 2,000 queries/s. Other jobs kept the machine busy, and a query
+took 2.49 ms. Each limit is the stage's bytes or calls at the speed of its microbenchmark on an idle core.
+
+| Stage | Share | ms | Limit, ms | The limit's basis |
+|---|---|---|---|---|
+| Scan of 20,500 codes | 20.6% | 0.51 | 0.14 | 6.7 ns per row, plain loads from memory |
+| Rest of the walk on owners | 14.6% | 0.36 | 0.05 | About 2,500 centroids at 18 ns (count estimated) |
+| Routing | 5.3% | 0.13 | 0.02 | About 1,000 centroids from cache (count estimated) |
+| Read plan, merging, rerank | 7.2% | 0.18 | not computed | |
+| `recv`, mostly 0.78 MB of records | 10.4% | 0.26 | 0.05 | One copy at 15 GB/s, the speed of plain loads |
+| Checksums and exact distances | 3.9% | 0.10 | 0.03 | 240 records at 126 ns |
+| Store client, in user space | 10.0% | 0.25 | 0.07 | 3 reads at 40% of 60 µs ([store-client-cpu.md](store-client-cpu.md)) |
+| RPC and scatter, in user space | 5.6% | 0.14 | not computed | |
+| `send`: 7.5 calls, with the receiver's TCP input on loopback | 5.6% | 0.14 | not computed | |
+| HTTP and JSON | 10.9% | 0.27 | 0.06 | [http-layer.md](http-layer.md) |
+| Scheduler, `epoll`, futexes | 6.0% | 0.15 | 0 | |
+
+The guess was wrong. No stage stands out: **each takes 3 to 7 times its limit, and so does code that makes no system call.** The
+search is half of the total, at twice its time in the study. The allocator had 9% of the samples, spread over all stages, and its
+largest entry was the fast path that pops a free list.
+
+The likely cause is cache and TLB misses. A query streams about 4 MB through a 1 MB L2, a thread starts a query only every 4 ms,
+and the L3 is shared with other tenants. This machine has no hardware counters, so that is an inference. It agrees with two
+observations: CPU time per query falls as the load rises, and the same binary takes 1.9 to 3.1 ms depending on what else runs.
+
+## Method
+
+Alternating runs could not resolve these changes: one binary varied by 15% between runs here, and by 5% on a second machine
+that ran nothing else of ours. So two clusters run **at the same time on the same 7 vCPUs**, at 900 queries/s each, and swap
+stores and start order between rounds. A binary against itself gives 0.989 and 1.005. This method understates a gain that comes
+from evicting less of the cache, since both clusters share it.
+
+## Options
+
+CPU time per query relative to the build without the change, per round:
+
+| Change, alone | Ratio | Kept |
+|---|---|---|
+| **Fat link-time optimization, one codegen unit** | 0.939, 0.933 | The `production` profile |
+| Thin link-time optimization, one codegen unit | 0.958, 0.968, 0.961 | No |
+| **Per-thread LIFO cache in front of mimalloc** | 0.956, 0.945, 0.951 | Yes |
+| Its prototype, with one size class per power of two | 0.959, 0.951 | No: it wastes up to half of each block |
+| jemalloc with huge pages | 0.988, 0.987 | No |
+| mimalloc without purging | 1.003, 1.002 | No |
+| Scoring each range on arrival, and waking only the queries whose head read has ended (measured together) | 0.991, 0.999, 1.004, 1.017, 1.004 | Yes, for large queries (below) and fewer polls |
+| Pooled receive buffers | 1.001, 0.986 | No |
+| Polling only the read that was woken (`FuturesOrdered`) | 1.001, 1.003 | No |
+| Non-temporal prefetch of codes | 0.999, 1.014 | No; no gain in three alternating runs either |
+
+- **The allocator.** mimalloc returns a freed block only after every other free block of its page, so a small allocation touches
+  a line that was last used many queries ago. The cache returns the block that the thread freed last. Only I/O threads use it.
+- **Link-time optimization** takes 12 minutes on 10 busy vCPUs, most of it on one core (thin: 6), so `release` does not have it.
+- I expected the most from the three changes that remove polls or keep bytes in cache, and none of them is measurable.
+- One thread per node instead of two took 22% less in two alternating runs at 1,500 queries/s (2.27 and 2.09 ms against 2.88 and
+  2.73), with p99 at 120 to 156 ms instead of 95. A busier thread finds more in its cache; that is the effect of load again.
+
+Not built:
+
+| Option | Why not |
+|---|---|
+| `SO_RCVLOWAT` | A query makes 11.8 `recv` calls in all, for 3 ranges, its request and its RPCs. With TLS the remaining ciphertext length is not known |
+| Range reads without `object_store` | Its layers are 3% of the profile, and it supplies URLs and error classes for every S3 variant |
+| Shorter ranges | 600 KB instead of 800 KB saves 13% of the bytes and adds 6% reads ([read-plan.md](read-plan.md)): about 1.8% of CPU time less, 1% more, and a larger bill (calculated) |
+| Prefetching the hop | Fewer than 1 in 1,000 queries hop |
+| A cheaper log scan | It is 7% of the profile under 350 writes/s, and only a quarter of that is the table lookup kernel. `write/group.rs` did not show |
+
+## Large top_k
+
+`top_k` 10,000 reads 1,400 ranges and 260 MB. Four nodes served 500 top-10 queries/s, and one of them also one such query per
+second. Three alternating runs per pair of rows:
+
+| | Top 10: p99 ms | p99.9 ms | Peak RSS of a node, MB | Top 10,000: range, ms |
+|---|---|---|---|---|
+| Before | 280, 203, 247 | 468, 323, 377 | 583, 530, 540 | 349 to 995 |
+| Ranges scored on arrival; plan and wide walks on the compute pool | 129, 118, 133 | 262, 241, 263 | 311, 311, 304 | 382 to 686 |
+| The same again | 136, 105, 135 | 280, 215, 243 | 294, 291, 345 | 319 to 637 |
+| **Also at most 640 reads of a round in flight** | 92, 92, 92 | 99, 107, 108 | 310, 321, 307 | 379 to 633 |
+
+I had blamed only the blocked I/O thread. The rest of the delay was the store client's limit on in-flight bytes, which one round
+took entirely. The large query itself is little faster: its CPU time is 24% walk, 17% read plan and 35% kernel and store client.
+With `include_vector` a search still keeps the vectors of all records that it read.
+
+## Block cache admission
+
+36,000 Zipf queries over 64 topics, 13 GB of records. With `--block-cache 32MB` on each node, 4 of 112,619 reads were hits. The
+table replays that trace against one cache for the whole fleet, which is an upper bound. It gives the share of reads that are saved
+in the second half. One query in eight was a repetition, because the hottest topic ran out of queries.
+
+| Cache | Exact ranges, LRU (the product's key) | 64 KB blocks, LRU | Admitted at the second miss | Admitted by frequency |
+|---|---|---|---|---|
+| 128 MB | 0.0% | 0.9% | 1.0% | 3.2% |
+| 1 GB | 0.1% | 7.7% | 8.1% | 15.1% |
+| 4 GB | 0.3% | 31.6% | 33.7% | 35.4% |
+
+Admission by frequency wins, but the budget of 640 B per row leaves about 128 MB, which would save 3% of the reads. Reads would
+also have to go through an owner, or each node would need the whole cache. So the cache stays off and keyed by range.
