@@ -9,7 +9,8 @@ deletes, several runs and queries unlike the data, although the effort is calibr
 Unless stated otherwise: 1M real rows (768 d), the first 1,000 or 2,000 queries, top 10. *Coverage* is the share of the true
 top 10 inside the scanned blocks, in a NumPy model with exact centroids and the true k-th distance `tau`. *Recall* is that of
 the Rust search (`examples/search_study`). *Questions* are short queries unlike the rows. The layout improved while this was
-measured, so compare figures only within one table. Current figures are in `docs/search.md`.
+measured, so compare figures only within one table. Current figures are in `docs/search.md`, and `walk-at-scale.md` has the later changes to
+the stages and thresholds.
 
 ## 1. A fixed geometric threshold lost by a factor of 8
 

@@ -11,14 +11,14 @@ use tokio::time::sleep;
 
 use super::*;
 
-const NODE_COUNT: usize = 40;
+const FLEET_SIZE: usize = 40;
 /// The reads that one node shares among its callers, with a margin for the requests that end after the second.
 const MAX_SHARED_READ_COUNT: usize = 150;
 /// The ten paced reads of one node with the same margin, each of which the store scheduler may hedge.
 const MAX_FALLBACK_READ_COUNT: usize = 24;
 
 fn create_fleet_topology() -> Topology {
-    Topology { roles: vec![Role::Query; NODE_COUNT], ..Topology::default() }
+    Topology { roles: vec![Role::Query; FLEET_SIZE], ..Topology::default() }
 }
 
 /// Sends 50 counts in one second to each node but `committer`, and returns the head reads by node.
@@ -31,9 +31,9 @@ async fn count_head_reads(simulation: &Simulation, committer: usize) -> BTreeMap
         }
         false
     }));
-    let requests = (0..50 * NODE_COUNT).filter(|index| index % NODE_COUNT != committer).map(async |index| {
+    let requests = (0..50 * FLEET_SIZE).filter(|index| index % FLEET_SIZE != committer).map(async |index| {
         sleep(Duration::from_micros(500) * index as u32).await;
-        simulation.count_rows(index % NODE_COUNT, NAME, None).await.unwrap();
+        simulation.count_rows(index % FLEET_SIZE, NAME, None).await.unwrap();
     });
     join_all(requests).await;
     read_counts.lock().clone()
@@ -57,7 +57,7 @@ fn slow_store_does_not_multiply_head_reads() {
             let response_delay = Duration::from_millis(delay_ms);
             simulation.set_store_faults(StoreFaults { response_delay, ..StoreFaults::default() });
             let read_count: usize = count_head_reads(&simulation, committer).await.values().sum();
-            let max_count = 2 * MAX_SHARED_READ_COUNT + NODE_COUNT * MAX_FALLBACK_READ_COUNT;
+            let max_count = 2 * MAX_SHARED_READ_COUNT + FLEET_SIZE * MAX_FALLBACK_READ_COUNT;
             assert!(read_count < max_count, "{read_count} head reads in the first second");
 
             // Once the nodes know the new latency, they no longer fall back.
@@ -75,6 +75,6 @@ fn one_backup_reads_the_head_for_a_paused_committer() {
         simulation.pause_node(committer);
         let read_counts = count_head_reads(&simulation, committer).await;
         let read_count: usize = read_counts.values().sum();
-        assert!(read_count < MAX_SHARED_READ_COUNT + NODE_COUNT, "head reads by node: {read_counts:?}");
+        assert!(read_count < MAX_SHARED_READ_COUNT + FLEET_SIZE, "head reads by node: {read_counts:?}");
     });
 }
