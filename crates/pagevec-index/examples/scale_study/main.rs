@@ -2,6 +2,7 @@
 //!
 //! `build` stores only the top layers and the segments, 240 bytes per row. `measure` loads them and prints one
 //! table row per line of standard input. A line holds `effort` and fields of `SearchParameters` as `name=value`.
+//! `route` measures the top layers of far more runs, by repeating those that `build` stored.
 //!
 //! ```text
 //! cargo run --release --example scale_study -- build /tmp/study --row-count 10000000
@@ -10,6 +11,7 @@
 
 mod build;
 mod measure;
+mod route;
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -30,6 +32,7 @@ const TRUTH_FILE_NAME: &str = "truth";
 enum Command {
     Build(build::Arguments),
     Measure(measure::Arguments),
+    Route(route::Arguments),
 }
 
 /// The file of one run.
@@ -47,5 +50,6 @@ fn main() -> Result<()> {
     match Command::parse() {
         Command::Build(arguments) => build::build_directory(&arguments),
         Command::Measure(arguments) => measure::measure_variants(&arguments),
+        Command::Route(arguments) => route::measure_routing(&arguments),
     }
 }

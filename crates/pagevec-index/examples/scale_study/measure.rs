@@ -158,7 +158,7 @@ fn format_table_row(line: &str, samples: &[Sample]) -> String {
     )
 }
 
-fn read_cpu_ns() -> u64 {
+pub fn read_cpu_ns() -> u64 {
     let time = clock_gettime(ClockId::ThreadCPUTime);
     time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
