@@ -8,8 +8,9 @@ use crate::config::Limits;
 use crate::error::{Error, ErrorCode, Result};
 use crate::state::{Head, ImportCommit, ImportState, JobKind, report_missing_job, report_missing_namespace};
 
-/// Bounds the size of the head.
+/// These bound the size of the head. An import holds two schemas, and one import of the largest schema fits.
 const MAX_JOB_COUNT: usize = 16;
+const MAX_JOB_BYTES: usize = 64 << 10;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Operation {
@@ -94,10 +95,12 @@ impl Control {
                     commit: None,
                 };
                 add_client_job(head, JobKind::Import(import), expires_at_ms)?;
+                check_job_bytes(head)?;
             }
             Self::ExtendImportSchema { job_id, schema } => {
                 let import = find_uploading_import(head, *job_id)?;
                 import.schema = Some(merge_schemas(import.schema.as_ref(), schema)?);
+                check_job_bytes(head)?;
             }
             Self::CommitImport { job_id, part_count } => {
                 let import = find_uploading_import(head, *job_id)?;
@@ -173,6 +176,17 @@ fn add_client_job(head: &mut Head, kind: JobKind, expires_at_ms: Option<u64>) ->
     Ok(())
 }
 
+fn check_job_bytes(head: &Head) -> Result<()> {
+    let byte_count = postcard::to_stdvec(&head.jobs).expect("stored types are postcard-compatible").len();
+    if byte_count > MAX_JOB_BYTES {
+        let message = format!(
+            "the schemas of the open imports would take {byte_count} bytes, and the limit is {MAX_JOB_BYTES}"
+        );
+        return Err(Error::new(ErrorCode::Overloaded, message));
+    }
+    Ok(())
+}
+
 fn find_uploading_import(head: &mut Head, job_id: u64) -> Result<&mut ImportState> {
     match head.jobs.iter_mut().find(|job| job.id == job_id).map(|job| &mut job.kind) {
         Some(JobKind::Import(import)) if import.commit.is_none() => Ok(import),
@@ -185,4 +199,59 @@ fn find_uploading_import(head: &mut Head, job_id: u64) -> Result<&mut ImportStat
 
 fn merge_schemas(current: Option<&Schema>, addition: &Schema) -> Result<Schema> {
     Ok(current.map_or_else(|| Ok(addition.clone()), |current| current.merge(addition))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use pagevec_catalog::{LogEntry, PublicationKind, Receipt, Receipts};
+    use pagevec_index::limits::{MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_NAME_BYTES};
+    use pagevec_index::{IdType, Metric, ScalarType};
+
+    use super::*;
+
+    #[test]
+    fn the_largest_head_is_within_128_kib() {
+        let (limits, version, time_ms) = (Limits::default(), 1 << 40, 1 << 42);
+        let attributes = (0..MAX_ATTRIBUTE_COUNT)
+            .map(|index| (format!("{index:a<MAX_ATTRIBUTE_NAME_BYTES$}"), ScalarType::Int.into()));
+        let schema = Schema {
+            dimension: 768,
+            metric: Metric::Cosine,
+            id_type: IdType::Text,
+            attributes: attributes.collect(),
+        };
+        let declaration = SchemaUpdate { attributes: schema.attributes.clone(), ..SchemaUpdate::default() };
+        let id = pagevec_catalog::make_artifact_id(version, u64::MAX);
+        let entry = LogEntry { id, index_length: 1 << 27, length: 1 << 28, row_count: 1 << 20, time_ms };
+        let mut head = Head {
+            version,
+            schema: Some(schema),
+            log: vec![entry; limits.max_log_entry_count],
+            ..Head::default()
+        };
+        let mut receipts = Receipts::default();
+        for _ in 0..limits.retained_receipt_count {
+            let (kind, recall, effort) = (PublicationKind::Import, 1.0, u8::MAX);
+            let publication = Publication {
+                version,
+                time_ms,
+                kind,
+                recall,
+                probe_count: 256,
+                effort,
+                run_count: 1 << 15,
+                row_count: 1 << 34,
+            };
+            head.record_publication(publication, Some(version));
+            receipts.record(Receipt { request_id: u64::MAX, version, matched_count: 1 << 19 }, usize::MAX);
+        }
+
+        let begin_import = Control::BeginImport { declaration, resume_key: None };
+        begin_import.apply("name", &mut head, time_ms, &limits).unwrap();
+        let error = begin_import.apply("name", &mut head.clone(), time_ms, &limits).unwrap_err();
+        assert_eq!(error.code, ErrorCode::Overloaded);
+        head.jobs.clear();
+        let byte_count = postcard::to_stdvec(&(head, receipts)).unwrap().len();
+        assert!(byte_count + MAX_JOB_BYTES <= 128 << 10, "the head has {byte_count} bytes without jobs");
+    }
 }
