@@ -7,31 +7,47 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::future::try_join_all;
-use pagevec_storage::{ObjectEntry, Priority, Store, StoreError};
+use futures::{TryStreamExt, stream};
+use pagevec_storage::{Priority, Store, StoreError};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use crate::keys::{list_artifact_directories, parse_artifact_id};
 use crate::{ArtifactId, Head, JobKind, Manifest, get_epoch};
 
-/// Lists the objects of `namespace` whose artifact id is at least `first_id`, by artifact.
+/// The keys of one list request, and so the most that a listing holds per directory.
+const PAGE_KEY_COUNT: usize = 1000;
+
+/// Lists the keys of those artifacts of `namespace` whose id is at least `first_id` and that `is_selected`
+/// accepts. Also returns the number of objects that it rejected.
 pub async fn list_artifacts(
     store: &Store,
     namespace: &str,
     first_id: ArtifactId,
-) -> Result<BTreeMap<ArtifactId, Vec<ObjectEntry>>, StoreError> {
-    let listings = list_artifact_directories(namespace).map(|directory| async move {
-        let start_after = format!("{directory}/{first_id:032x}");
-        store.list(&directory, Some(&start_after), None, Priority::Background).await
+    is_selected: impl Fn(ArtifactId) -> bool,
+) -> Result<(BTreeMap<ArtifactId, Vec<String>>, usize), StoreError> {
+    let listings = list_artifact_directories(namespace).map(|directory| {
+        let first_cursor = format!("{directory}/{first_id:032x}");
+        let pages = stream::try_unfold((directory, Some(first_cursor)), async |(directory, cursor)| {
+            let Some(cursor) = cursor else { return Ok(None) };
+            let page =
+                store.list(&directory, Some(&cursor), Some(PAGE_KEY_COUNT), Priority::Background).await?;
+            let cursor = page.get(PAGE_KEY_COUNT - 1).map(|entry| entry.key.clone());
+            Ok::<_, StoreError>(Some((page, (directory, cursor))))
+        });
+        Box::pin(pages)
     });
-    let mut artifacts = BTreeMap::<_, Vec<_>>::new();
-    for entry in try_join_all(listings).await?.into_iter().flatten() {
-        if let Some(id) = parse_artifact_id(&entry.key) {
-            artifacts.entry(id).or_default().push(entry);
+    let mut pages = stream::select_all(listings);
+    let (mut artifacts, mut rejected_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    while let Some(page) = pages.try_next().await? {
+        for entry in page {
+            match parse_artifact_id(&entry.key) {
+                Some(id) if is_selected(id) => artifacts.entry(id).or_default().push(entry.key),
+                _ => rejected_count += 1,
+            }
         }
     }
-    Ok(artifacts)
+    Ok((artifacts, rejected_count))
 }
 
 /// The artifacts that one version references or that a later version may still reference.
@@ -87,29 +103,35 @@ pub struct Collector {
 }
 
 impl Collector {
-    /// Deletes those of `artifacts` that `retained` does not contain and whose `grace` has ended.
+    /// Deletes the artifacts of `namespace` whose `grace` has ended, unless `retained` contains them or they are
+    /// in progress. It lists every object, and holds only the keys of garbage in memory.
     pub async fn collect(
         &mut self,
         store: &Store,
-        artifacts: BTreeMap<ArtifactId, Vec<ObjectEntry>>,
+        namespace: &str,
         retained: &Retained,
+        is_in_progress: impl Fn(ArtifactId) -> bool,
         grace: Duration,
     ) -> Result<Collection, StoreError> {
+        let is_undecided = |id| get_epoch(id) > retained.version;
+        let is_selected = |id| is_undecided(id) || !(retained.contains(id) || is_in_progress(id));
+        let (artifacts, kept_count) = list_artifacts(store, namespace, 0, is_selected).await?;
         let now = Instant::now();
-        let mut collection = Collection::default();
+        let mut collection = Collection { kept_count, ..Collection::default() };
         let mut waiting = BTreeMap::new();
         let mut keys = Vec::new();
-        for (id, objects) in artifacts {
-            collection.has_undecided_log |= get_epoch(id) > retained.version;
-            if !retained.contains(id) {
+        for (id, artifact_keys) in artifacts {
+            if is_undecided(id) {
+                collection.has_undecided_log = true;
+            } else {
                 let retired_at = self.retired_at.get(&id).copied().unwrap_or(now);
                 if now >= retired_at + grace {
-                    keys.extend(objects.into_iter().map(|object| object.key));
+                    keys.extend(artifact_keys);
                     continue;
                 }
                 waiting.insert(id, retired_at);
             }
-            collection.kept_count += objects.len();
+            collection.kept_count += artifact_keys.len();
         }
         collection.deleted_count = keys.len();
         collection.has_waiting_garbage = !waiting.is_empty();

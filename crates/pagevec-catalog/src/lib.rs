@@ -4,6 +4,7 @@
 //! *artifact*: a set of immutable objects that share an id. This crate does not interpret rows, so
 //! the schema, the import state and the run description are type parameters.
 
+mod delta;
 mod garbage;
 mod head;
 mod head_store;
@@ -11,6 +12,7 @@ mod keys;
 mod manifest;
 mod receipts;
 
+pub use delta::ManifestDelta;
 pub use garbage::{Collection, Collector, Retained, list_artifacts};
 pub use head::{Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind};
 pub use head_store::{StoredHead, list_namespace_names, list_recent_namespace_names};

@@ -3,6 +3,7 @@
 //! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -46,8 +47,8 @@ pub struct Run<R> {
 pub struct Deletes {
     /// An artifact whose part 0 is a sealed bitmap.
     pub stored: Option<ArtifactId>,
-    /// Positions that are not in `stored`.
-    pub pending: RoaringBitmap,
+    /// Positions that are not in `stored`. Successive manifests share them.
+    pub pending: Arc<RoaringBitmap>,
     /// Number of deleted positions.
     pub count: u32,
     /// Wall-clock time of the oldest delete, from which the erasure deadline runs.

@@ -52,8 +52,8 @@ impl Artifacts {
     /// Returns all deleted positions of `deletes`.
     pub async fn read_deletes(&self, deletes: &Deletes) -> Result<RoaringBitmap> {
         Ok(match deletes.stored {
-            Some(id) => self.read_sealed::<RoaringBitmap>(id, 0).await? | &deletes.pending,
-            None => deletes.pending.clone(),
+            Some(id) => self.read_sealed::<RoaringBitmap>(id, 0).await? | &*deletes.pending,
+            None => (*deletes.pending).clone(),
         })
     }
 

@@ -44,7 +44,8 @@ pub struct IndexerConfig {
     pub min_segment_row_count: usize,
     /// Upper bound on the probe queries of a namespace. Half of them tune, the other half gate.
     pub max_probe_count: usize,
-    /// Deleted positions of a run that stay in the manifest before they move to a bitmap object.
+    /// Deleted positions of a run that stay in the manifest before they move to a bitmap object. They are
+    /// also sent with each subquery. `journal/large-manifests.md` has the trade-off against PUTs.
     pub max_pending_delete_count: u64,
     /// Age of the oldest log entry at which the log is indexed.
     pub flush_interval: Duration,
@@ -62,7 +63,7 @@ impl Default for IndexerConfig {
             max_run_row_count: 2_000_000,
             min_segment_row_count: 4096,
             max_probe_count: 512,
-            max_pending_delete_count: 1024,
+            max_pending_delete_count: 128,
             flush_interval: Duration::from_secs(15),
             gc_grace: Duration::from_secs(30),
             erasure_deadline: Duration::from_secs(30 * 24 * 3600),

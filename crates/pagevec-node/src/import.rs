@@ -97,9 +97,9 @@ impl Node {
         if find_import(&head, job_id)?.commit.is_some() {
             return Ok(ImportStatus::Building);
         }
-        let artifacts = list_artifacts(&self.store, name, make_artifact_id(job_id, 0)).await?;
-        let parts =
-            artifacts.into_iter().filter(|(id, objects)| get_epoch(*id) == job_id && objects.len() == 2);
+        let is_part = |id| get_epoch(id) == job_id;
+        let (artifacts, _) = list_artifacts(&self.store, name, make_artifact_id(job_id, 0), is_part).await?;
+        let parts = artifacts.into_iter().filter(|(_, keys)| keys.len() == 2);
         Ok(ImportStatus::Uploading { part_indexes: parts.map(|(id, _)| get_nonce(id) as u32).collect() })
     }
 

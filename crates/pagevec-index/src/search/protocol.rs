@@ -125,15 +125,3 @@ pub(super) struct TaskReply {
 pub struct ScanReply {
     pub(super) tasks: Vec<TaskReply>,
 }
-
-impl ScanReply {
-    /// Answers `tasks` as if their segments were empty.
-    pub fn without_rows(tasks: impl IntoIterator<Item = SegmentTask>) -> Self {
-        let create_reply = |SegmentTask { run_index, segment_index, .. }| TaskReply {
-            run_index,
-            segment_index,
-            ..TaskReply::default()
-        };
-        Self { tasks: tasks.into_iter().map(create_reply).collect() }
-    }
-}

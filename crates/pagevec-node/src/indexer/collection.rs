@@ -1,14 +1,12 @@
 //! When the maintenance leader collects garbage.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_catalog::{ArtifactId, Collection, Collector, Retained, list_artifacts};
-use pagevec_storage::Priority;
+use pagevec_catalog::{ArtifactId, Collection, Collector, Retained};
+use pagevec_storage::StoreError;
 use tokio::time::Instant;
 
 use crate::Node;
-use crate::error::Result;
 use crate::namespace::Namespace;
 use crate::state::{Head, Manifest};
 
@@ -20,8 +18,9 @@ const INTERVAL_PER_OBJECT: Duration = Duration::from_millis(1);
 pub struct CollectionPass {
     collector: Collector,
     generation: u64,
-    /// The version that the pass judged by, and what it found.
-    result: Result<(u64, Collection)>,
+    /// The version that the pass judged by.
+    version: u64,
+    result: Result<Collection, StoreError>,
 }
 
 /// Runs one pass at a time, for as long as there may be garbage.
@@ -61,36 +60,25 @@ impl CollectionSchedule {
     }
 
     /// Returns a pass to run, if one is due. `is_in_progress` tells the artifacts that the job `job_id` may
-    /// still publish. It must predate the pass's read of the head, or else an artifact that is published in
-    /// between would be protected by neither.
+    /// still publish. Those that it has published must be in `head` and its `manifest`, or else they would be
+    /// protected by neither.
     pub fn start_pass<P: Fn(ArtifactId) -> bool>(
         &mut self,
-        node: &Arc<Node>,
-        namespace: &Arc<Namespace>,
+        node: &Node,
+        namespace: &Namespace,
         head: &Head,
+        manifest: &Manifest,
         job_id: u64,
         is_in_progress: P,
     ) -> Option<impl Future<Output = CollectionPass> + use<P>> {
         self.get_start_time(head.version).filter(|&start_time| start_time <= Instant::now())?;
         let mut collector = self.collector.take()?;
-        let (node, namespace, grace, generation) =
-            (node.clone(), namespace.clone(), self.grace, self.generation);
+        let (store, name, version) = (node.store.clone(), namespace.name.clone(), head.version);
+        let (retained, grace, generation) =
+            (Retained::new(head, manifest, Some(job_id)), self.grace, self.generation);
         Some(async move {
-            let result = async {
-                let mut artifacts = list_artifacts(&node.store, &namespace.name, 0).await?;
-                artifacts.retain(move |&id, _| !is_in_progress(id));
-                let head = node.confirm_head(&namespace).await?;
-                let manifest: Manifest = match head.get_manifest_id() {
-                    Some(id) => {
-                        node.open_artifacts(&namespace, Priority::Background).read_sealed(id, 0).await?
-                    }
-                    None => Manifest::default(),
-                };
-                let retained = Retained::new(&head, &manifest, Some(job_id));
-                Ok((head.version, collector.collect(&node.store, artifacts, &retained, grace).await?))
-            };
-            let result = result.await;
-            CollectionPass { collector, generation, result }
+            let result = collector.collect(&store, &name, &retained, is_in_progress, grace).await;
+            CollectionPass { collector, generation, version, result }
         })
     }
 
@@ -98,12 +86,12 @@ impl CollectionSchedule {
         self.collector = Some(pass.collector);
         let mut interval = MIN_INTERVAL.max(self.grace / 2);
         match pass.result {
-            Ok((version, collection)) => {
+            Ok(collection) => {
                 metrics::counter!("pagevec_collected_objects_total")
                     .increment(collection.deleted_count as u64);
                 interval = interval.max(INTERVAL_PER_OBJECT * collection.kept_count as u32);
                 let is_clean = !collection.has_waiting_garbage && pass.generation == self.generation;
-                self.clean_pass = is_clean.then_some((version, collection));
+                self.clean_pass = is_clean.then_some((pass.version, collection));
             }
             Err(error) => tracing::warn!(%error, "garbage collection failed and is tried again"),
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_index::{
-    DEFAULT_EFFORT, Hit, LogView, MAX_EFFORT, Search, SearchParameters, SearchRequest, SelectMode,
+    DEFAULT_EFFORT, Hit, IndexView, LogView, MAX_EFFORT, Search, SearchParameters, SearchRequest, SelectMode,
     SelectQuery, Strategy,
 };
 
@@ -55,6 +55,7 @@ impl Gate<'_> {
     /// rows that the probes have not seen.
     pub async fn update_neighbors(&self, probes: &mut Probes, first_new_run_index: usize) -> Result<()> {
         let has_new_rows = first_new_run_index < self.index.tops.len();
+        let new_runs = &self.index.create_partial_view(first_new_run_index);
         let updates =
             probes.0.iter_mut().filter(|probe| has_new_rows || probe.get_distance_limit().is_none());
         let updates = updates.map(|probe| async move {
@@ -64,14 +65,14 @@ impl Gate<'_> {
                 distance_limit,
                 ..create_request(probe, NEIGHBOR_COUNT)
             };
-            let first_run_index = if distance_limit.is_some() { first_new_run_index as u32 } else { 0 };
+            let view = if distance_limit.is_some() { new_runs } else { &self.index.view };
             let parameters = SearchParameters {
                 candidate_error_multiple: NEIGHBOR_ERROR_MULTIPLE,
                 read_cost: 1.0,
                 bytes_per_read: NEIGHBOR_BYTES_PER_READ,
                 ..SearchParameters::new(&request, MAX_EFFORT)
             };
-            probe.add_neighbors(self.search(request, parameters, first_run_index).await?);
+            probe.add_neighbors(self.search(request, parameters, view).await?);
             Ok(())
         });
         stream::iter(updates.collect::<Vec<_>>()).buffer_unordered(self.get_concurrency()).try_collect().await
@@ -165,7 +166,7 @@ impl Gate<'_> {
     async fn measure_probe(&self, probe: &Probe, effort: u8) -> Result<f64> {
         let request = create_request(probe, RECALL_DEPTH);
         let parameters = SearchParameters::new(&request, effort);
-        let hits = self.search(request, parameters, 0).await?;
+        let hits = self.search(request, parameters, &self.index.view).await?;
         let distances: Vec<_> =
             probe.neighbors.iter().take(RECALL_DEPTH).map(|(_, distance)| *distance).collect();
         Ok(compute_recall(&hits, &distances))
@@ -175,21 +176,22 @@ impl Gate<'_> {
         (self.node.indexer.memory_bytes / MEMORY_PER_SEARCH).clamp(4, BATCH_PROBE_COUNT as u64 / 2) as usize
     }
 
+    /// Searches `view`, which has all runs of the index or its last ones.
     async fn search(
         &self,
         request: SearchRequest,
         parameters: SearchParameters,
-        first_run_index: u32,
+        view: &Arc<IndexView>,
     ) -> Result<Vec<Hit>> {
         retry_transient(&self.node.environment, RETRY_DELAY, || async {
             let reads = &ReadSet::new(self.artifacts.clone());
             let backend = Backend {
                 segments: &self.node.segments,
                 run_set: &self.index.run_set,
-                first_run_index,
+                first_run_index: self.index.tops.len() - view.get_runs().len(),
                 reads,
             };
-            let mut search = Search::with_parameters(self.index.view.clone(), request.clone(), parameters);
+            let mut search = Search::with_parameters(view.clone(), request.clone(), parameters);
             Ok(search.run(&LogView::default(), &backend).await?.hits)
         })
         .await

@@ -145,9 +145,10 @@ impl Leader {
             self.start_import(snapshot);
             self.start_compactions(snapshot, now_ms);
         }
+        let empty_manifest = Manifest::default();
+        let manifest = snapshot.as_ref().map_or(&empty_manifest, |snapshot| &snapshot.index.manifest);
         let is_idle = self.tasks.is_empty() && head.log.is_empty();
         if is_idle && self.collection.is_clean_at(head.version) {
-            let manifest = snapshot.as_ref().map(|snapshot| &snapshot.index.manifest);
             let control = match self.collection.has_undecided_log() {
                 true => Control::Advance,
                 false => Control::Settle {
@@ -159,7 +160,8 @@ impl Leader {
             self.node.commit_control(&self.namespace, control).await?;
             return Ok((!is_settling).then_some(now));
         }
-        // A task's artifacts are protected until it has ended, and by then a published one is in the head.
+        // A task's artifacts are protected until it has ended, and by then a published one is in `head`,
+        // because no task ends between the confirmation and here.
         let (job_id, first_future_number) = (self.job_id, self.next_task_number);
         let running_numbers: Vec<_> = self.tasks.keys().copied().collect();
         let is_in_progress = move |id| {
@@ -167,7 +169,7 @@ impl Leader {
                 .is_some_and(|number| number >= first_future_number || running_numbers.contains(&number))
         };
         if let Some(pass) =
-            self.collection.start_pass(&self.node, &self.namespace, &head, job_id, is_in_progress)
+            self.collection.start_pass(&self.node, &self.namespace, &head, manifest, job_id, is_in_progress)
         {
             self.events.spawn(self.node.environment.bind_task(async { Event::Collected(pass.await) }));
         }
@@ -179,9 +181,8 @@ impl Leader {
         self.node.indexer.config.erasure_deadline.as_millis() as u64 / 2
     }
 
-    fn find_due_time(&self, head: &Head, manifest: Option<&Manifest>) -> Option<u64> {
-        let delete_times =
-            manifest.into_iter().flat_map(|manifest| &manifest.runs).filter_map(|run| run.deletes.oldest_ms);
+    fn find_due_time(&self, head: &Head, manifest: &Manifest) -> Option<u64> {
+        let delete_times = manifest.runs.iter().filter_map(|run| run.deletes.oldest_ms);
         let erasure_times = delete_times.map(|time_ms| time_ms + self.get_erasure_delay_ms());
         erasure_times.chain(head.jobs.iter().filter_map(|job| job.expires_at_ms)).min()
     }

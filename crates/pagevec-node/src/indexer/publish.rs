@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{TryStreamExt, pin_mut};
-use pagevec_catalog::{ArtifactId, IndexPointer, Publication, PublicationKind};
+use pagevec_catalog::{ArtifactId, IndexPointer, ManifestDelta, Publication, PublicationKind};
 use pagevec_index::{DEFAULT_EFFORT, Filter, RowId, SelectMatch, SelectMode, SelectQuery};
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
@@ -20,7 +20,7 @@ use crate::Node;
 use crate::artifacts::Artifacts;
 use crate::cluster::Role;
 use crate::error::{Error, Result};
-use crate::namespace::{LoadedIndex, Namespace, Prepare, Snapshot};
+use crate::namespace::{Derivation, LoadedIndex, Namespace, Prepare, Snapshot};
 use crate::state::Manifest;
 use crate::write::IndexChange;
 
@@ -84,8 +84,7 @@ impl Draft<'_> {
             && !late_deletes.is_empty()
         {
             // An overwritten id is also live in a newer run, where it must stay.
-            let mut matches = self.find_rows(&index, late_deletes.clone()).await?;
-            matches.retain(|found| output.runs.iter().any(|run| run.id == found.run_id));
+            let matches = self.find_rows(&index, first_added_index, late_deletes.clone()).await?;
             self.delete_positions(&matches, *oldest_ms).await?;
             index = self.warm(Some(index)).await?;
             late_ids.extend(late_deletes);
@@ -170,7 +169,7 @@ impl Draft<'_> {
 
     /// Deletes `ids` from the runs of the base. The owners find them, since they hold the ids in memory.
     async fn delete_ids(&mut self, ids: Vec<RowId>, time_ms: u64) -> Result<()> {
-        let mut matches = self.find_rows(&self.base.index, ids).await?;
+        let mut matches = self.find_rows(&self.base.index, 0, ids).await?;
         self.probes.remove_rows(&matches.iter().map(|found| &found.id).collect());
         self.delete_positions(&matches, time_ms).await?;
         matches.retain(|found| self.busy_ids.contains(&found.run_id));
@@ -178,9 +177,14 @@ impl Draft<'_> {
         Ok(())
     }
 
-    async fn find_rows(&self, index: &LoadedIndex, ids: Vec<RowId>) -> Result<Vec<SelectMatch>> {
+    async fn find_rows(
+        &self,
+        index: &LoadedIndex,
+        first_run_index: usize,
+        ids: Vec<RowId>,
+    ) -> Result<Vec<SelectMatch>> {
         let query = SelectQuery { filter: Some(Filter::id_in(ids)), mode: SelectMode::Positions };
-        Ok(self.node.segments.select(&index.run_set, query).await?.matches)
+        Ok(self.node.segments.select_from_run(&index.run_set, first_run_index, query).await?.matches)
     }
 
     async fn delete_positions(&mut self, matches: &[SelectMatch], time_ms: u64) -> Result<()> {
@@ -195,7 +199,7 @@ impl Draft<'_> {
             let Some(positions) = positions_by_run.remove(&run.id) else { continue };
             let deletes = &mut run.deletes;
             deletes.count += positions.difference_len(&deletes.pending) as u32;
-            deletes.pending |= positions;
+            *Arc::make_mut(&mut deletes.pending) |= positions;
             deletes.oldest_ms = Some(deletes.oldest_ms.map_or(time_ms, |oldest_ms| oldest_ms.min(time_ms)));
             if deletes.pending.len() > max_pending_count {
                 let id = self.ids.allocate();
@@ -203,7 +207,7 @@ impl Draft<'_> {
                     let deleted = artifacts.read_deletes(deletes).await?;
                     artifacts.put_sealed(id, 0, &deleted).await?;
                     (deletes.stored, deletes.pending, deletes.count) =
-                        (Some(id), RoaringBitmap::new(), deleted.len() as u32);
+                        (Some(id), Arc::default(), deleted.len() as u32);
                     Ok::<_, Error>(())
                 });
             }
@@ -215,10 +219,19 @@ impl Draft<'_> {
     async fn warm(&self, previous: Option<Arc<LoadedIndex>>) -> Result<Arc<LoadedIndex>> {
         let (manifest_id, schema) = (self.ids.allocate(), self.base.get_schema());
         self.artifacts.put_sealed(manifest_id, 0, &self.manifest).await?;
-        let request = Prepare { namespace: self.namespace.name.clone(), schema: schema.clone(), manifest_id };
+        let base = previous.as_ref().unwrap_or(&self.base.index);
+        let delta = Arc::new(ManifestDelta::compute(&base.manifest, &self.manifest));
+        let derivation = Derivation { base_manifest_id: base.manifest_id, delta };
+        let request = Prepare {
+            namespace: self.namespace.name.clone(),
+            schema: schema.clone(),
+            manifest_id,
+            derivation,
+        };
         let members = self.node.list_members_with_role(Role::Query);
+        // This node reads the manifest back, so that a damaged upload is never published.
         let (index, _) = futures::join!(
-            self.node.load_index(self.namespace, schema, Some(manifest_id), previous),
+            self.node.load_index(self.namespace, schema, Some(manifest_id), previous, None),
             self.node.cluster.broadcast(members, request, PREPARE_TIMEOUT)
         );
         index

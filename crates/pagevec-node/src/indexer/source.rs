@@ -58,7 +58,7 @@ impl Source {
         let live_count = row_count - excluded.len();
         let size = Size { row_count: live_count, byte_count: extent.length / row_count.max(1) * live_count };
         let extents = if live_count > 0 { vec![extent] } else { Vec::new() };
-        Self { encoding, extents, deletes: Deletes { pending: excluded, ..Deletes::default() }, size }
+        Self { encoding, extents, deletes: Deletes { pending: excluded.into(), ..Deletes::default() }, size }
     }
 
     /// Returns one source per log entry, without the rows that later entries supersede.

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 
 pub use self::confirm::register_head_handlers;
 use self::fresh_read::FreshRead;
-pub use self::snapshot::{LoadedIndex, Prepare, Refresh, Snapshot, register_snapshot_handlers};
+pub use self::snapshot::{Derivation, LoadedIndex, Prepare, Refresh, Snapshot, register_snapshot_handlers};
 use crate::error::{Error, ErrorCode, Result};
 use crate::export::Export;
 use crate::indexer::MaintenanceSignal;

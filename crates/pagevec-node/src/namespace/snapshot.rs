@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_catalog::{ArtifactId, LogEntry};
-use pagevec_index::{DEFAULT_EFFORT, IndexView, LogIndex, LogView, RunTop, Schema};
+use pagevec_catalog::{ArtifactId, LogEntry, ManifestDelta};
+use pagevec_index::{DEFAULT_EFFORT, IndexView, LogIndex, LogView, Metric, RunInfo, RunTop, Schema};
 use pagevec_storage::{Priority, Reservation};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ use crate::Node;
 use crate::cluster::{Health, Role, Rpc};
 use crate::error::{Error, ErrorCode, Result};
 use crate::segments::{RunSet, RunState};
-use crate::state::{Head, Manifest, get_log_index_extent, report_missing_namespace};
+use crate::state::{Head, Manifest, Run, get_log_index_extent, report_missing_namespace};
 
 const LOAD_CONCURRENCY: usize = 256;
 /// Time without the committer's copy of a log index after which a node also reads it from the store.
@@ -33,6 +33,19 @@ pub struct LoadedIndex {
     pub run_set: Arc<RunSet>,
     pub view: Arc<IndexView>,
     pub live_row_count: u64,
+}
+
+impl LoadedIndex {
+    /// Returns the view of the runs from `first_run_index` on.
+    pub fn create_partial_view(&self, first_run_index: usize) -> Arc<IndexView> {
+        let (runs, tops) = (&self.manifest.runs[first_run_index..], &self.tops[first_run_index..]);
+        create_view(self.view.get_metric(), self.view.get_dimension(), runs, tops)
+    }
+}
+
+fn create_view(metric: Metric, dimension: usize, runs: &[Run], tops: &[Arc<ReservedTop>]) -> Arc<IndexView> {
+    let runs = tops.iter().zip(runs).map(|(reserved, run)| (reserved.top.clone(), &run.region[..]));
+    Arc::new(IndexView::new(metric, dimension, runs.collect()))
 }
 
 /// A top layer that counts toward the memory budget for as long as any version uses it.
@@ -88,6 +101,14 @@ pub struct Prepare {
     pub namespace: Arc<str>,
     pub schema: Schema,
     pub manifest_id: ArtifactId,
+    pub derivation: Derivation,
+}
+
+/// How a manifest follows from another one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Derivation {
+    pub base_manifest_id: Option<ArtifactId>,
+    pub delta: Arc<ManifestDelta<RunInfo>>,
 }
 
 impl Rpc for Prepare {
@@ -117,7 +138,8 @@ pub fn register_snapshot_handlers(node: &Arc<Node>) {
     });
     node.register(async |node, request: Prepare| {
         let namespace = node.namespaces.open(&request.namespace)?;
-        let index = node.load_index(&namespace, &request.schema, Some(request.manifest_id), None).await?;
+        let Prepare { schema, manifest_id, derivation, .. } = request;
+        let index = node.load_index(&namespace, &schema, Some(manifest_id), None, Some(derivation)).await?;
         namespace.set_candidate(index.clone());
         node.segments.prepare(&index.run_set).await
     });
@@ -170,7 +192,7 @@ impl Node {
         let schema = head.schema.as_ref().ok_or_else(|| report_missing_namespace(&namespace.name))?;
         let previous = namespace.get_snapshot();
         let (index, log_indexes) = futures::try_join!(
-            self.load_index(namespace, schema, head.get_manifest_id(), None),
+            self.load_index(namespace, schema, head.get_manifest_id(), None, None),
             self.load_log_indexes(namespace, &head.log, previous.as_deref())
         )?;
         let (mut log, reused_count) =
@@ -182,13 +204,15 @@ impl Node {
         Ok(Snapshot { head, index, log, log_indexes })
     }
 
-    /// Loads a manifest, reusing what the current version, the candidate and `known` hold.
+    /// Loads a manifest, reusing what the current version, the candidate and `known` hold. If one of
+    /// them is the base of `derivation`, the manifest is not read from the store.
     pub(crate) async fn load_index(
         &self,
         namespace: &Namespace,
         schema: &Schema,
         manifest_id: Option<ArtifactId>,
         known: Option<Arc<LoadedIndex>>,
+        derivation: Option<Derivation>,
     ) -> Result<Arc<LoadedIndex>> {
         let current = namespace.get_snapshot().filter(|snapshot| {
             // An empty index has no manifest id, so only the schema tells it from that of a deleted predecessor.
@@ -204,9 +228,13 @@ impl Node {
             return Ok(index.clone());
         }
         let artifacts = &self.open_artifacts(namespace, Priority::Warming);
-        let manifest: Manifest = match manifest_id {
-            Some(id) => artifacts.read_sealed(id, 0).await?,
-            None => Manifest::default(),
+        let derived = derivation.and_then(|Derivation { base_manifest_id, delta }| {
+            Some(delta.apply(&loaded.iter().find(|index| index.manifest_id == base_manifest_id)?.manifest))
+        });
+        let manifest = match (derived, manifest_id) {
+            (Some(manifest), _) => manifest,
+            (None, Some(id)) => artifacts.read_sealed(id, 0).await?,
+            (None, None) => Manifest::default(),
         };
         let loaded_tops: FxHashMap<_, _> = loaded
             .iter()
@@ -235,13 +263,10 @@ impl Node {
             info: run.info.clone(),
             deletes: run.deletes.clone(),
         });
-        let run_tops = (tops.iter().zip(&manifest.runs))
-            .map(|(reserved, run)| (reserved.top.clone(), &run.region[..]))
-            .collect();
         Ok(Arc::new(LoadedIndex {
             manifest_id,
             run_set: Arc::new(RunSet::new(&namespace.name, run_states.collect())),
-            view: Arc::new(IndexView::new(schema.metric, schema.dimension, run_tops)),
+            view: create_view(schema.metric, schema.dimension, &manifest.runs, &tops),
             live_row_count: manifest.count_live_rows(&[]),
             manifest,
             tops,

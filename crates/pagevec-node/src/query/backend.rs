@@ -81,20 +81,16 @@ impl ReadSet {
 pub struct Backend<'a> {
     pub segments: &'a Segments,
     pub run_set: &'a RunSet,
-    /// Runs before this index count as empty, which lets probes search only the runs being added.
-    pub first_run_index: u32,
+    /// The index in `run_set` of the first run of the search's view. Probes search only the runs being added.
+    pub first_run_index: usize,
     pub reads: &'a ReadSet,
 }
 
 impl SearchBackend for Backend<'_> {
     type Error = Error;
 
-    async fn scan(&self, query: Arc<ScanQuery>, mut tasks: Vec<SegmentTask>) -> Result<Vec<ScanReply>> {
-        let skipped =
-            ScanReply::without_rows(tasks.extract_if(.., |task| task.run_index < self.first_run_index));
-        let mut replies = self.segments.scan(self.run_set, query, tasks).await?;
-        replies.push(skipped);
-        Ok(replies)
+    async fn scan(&self, query: Arc<ScanQuery>, tasks: Vec<SegmentTask>) -> Result<Vec<ScanReply>> {
+        self.segments.scan(self.run_set, self.first_run_index, query, tasks).await
     }
 
     async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
@@ -119,6 +115,6 @@ impl SearchBackend for Backend<'_> {
     }
 
     fn may_have_deletes(&self, run_index: u32) -> bool {
-        self.run_set.get_runs()[run_index as usize].deletes.count > 0
+        self.run_set.get_runs()[self.first_run_index + run_index as usize].deletes.count > 0
     }
 }

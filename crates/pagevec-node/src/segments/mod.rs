@@ -132,23 +132,36 @@ impl Segments {
     }
 
     /// Executes `tasks` on the owners of their segments. The replies cover each task exactly once.
+    /// The run indexes of both count from `first_run_index`.
     pub async fn scan(
         &self,
         run_set: &RunSet,
+        first_run_index: usize,
         query: Arc<ScanQuery>,
         tasks: Vec<SegmentTask>,
     ) -> Result<Vec<ScanReply>> {
         let tasks = tasks.into_iter().map(|task| {
-            let (run_index, segment_index) = (task.run_index as usize, task.segment_index as usize);
-            (SegmentAddress { run_index, segment_index }, task)
+            let run_index = first_run_index + task.run_index as usize;
+            (SegmentAddress { run_index, segment_index: task.segment_index as usize }, task)
         });
         self.scatter(run_set, query, tasks.collect()).await
     }
 
     /// Executes `query` on every segment of `run_set`.
     pub async fn select(&self, run_set: &RunSet, query: SelectQuery) -> Result<SelectReply> {
+        self.select_from_run(run_set, 0, query).await
+    }
+
+    /// Executes `query` on the segments of the runs from `first_run_index` on.
+    pub async fn select_from_run(
+        &self,
+        run_set: &RunSet,
+        first_run_index: usize,
+        query: SelectQuery,
+    ) -> Result<SelectReply> {
         let query = Arc::new(query);
-        let tasks = run_set.list_segments().map(|address| (address, ())).collect();
+        let addresses = run_set.list_segments().skip_while(|address| address.run_index < first_run_index);
+        let tasks = addresses.map(|address| (address, ())).collect();
         let replies = self.scatter(run_set, query.clone(), tasks).await?;
         Ok(SelectReply::merge(replies, &query.mode))
     }

@@ -1,6 +1,6 @@
 //! The runs of one manifest, and their placement.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use pagevec_catalog::Deletes;
 use pagevec_index::{RunInfo, RunTop, SegmentInfo};
@@ -31,8 +31,6 @@ pub struct RunSet {
     pub(super) namespace: Namespace,
     runs: Vec<RunState>,
     shapes: Vec<RunShape>,
-    /// Shared copies of each run's pending deletes, made on first use.
-    pending_deletes: Vec<OnceLock<Arc<RoaringBitmap>>>,
     routes: Mutex<Option<Arc<Routes>>>,
 }
 
@@ -72,7 +70,6 @@ impl RunSet {
         Self {
             namespace: Namespace::new(namespace),
             shapes: runs.iter().map(describe_run).collect(),
-            pending_deletes: vec![OnceLock::new(); runs.len()],
             runs,
             routes: Mutex::default(),
         }
@@ -99,8 +96,7 @@ impl RunSet {
 
     pub(super) fn get_pending_deletes(&self, run_index: usize) -> Option<Arc<RoaringBitmap>> {
         let pending = &self.runs[run_index].deletes.pending;
-        (!pending.is_empty())
-            .then(|| self.pending_deletes[run_index].get_or_init(|| pending.clone().into()).clone())
+        (!pending.is_empty()).then(|| pending.clone())
     }
 
     /// Every node of the target fleet, in rendezvous order for one segment.

@@ -73,7 +73,7 @@ impl SearchBackend for TestNode {
     type Error = Error;
 
     async fn scan(&self, query: Arc<ScanQuery>, tasks: Vec<SegmentTask>) -> Result<Vec<ScanReply>> {
-        self.segments.scan(&self.run_set, query, tasks).await
+        self.segments.scan(&self.run_set, 0, query, tasks).await
     }
 
     async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
@@ -279,7 +279,8 @@ async fn a_select_applies_deletes_on_nodes_smaller_than_the_run() {
     let key = format_part_key(NAMESPACE, 7, 0);
     let stored: RoaringBitmap = (0..1000).collect();
     fixture.store.put(&key, seal(&key, &stored), Priority::Background).await.unwrap();
-    let deletes = Deletes { stored: Some(7), pending: (5000..5010).collect(), ..Deletes::default() };
+    let deletes =
+        Deletes { stored: Some(7), pending: Arc::new((5000..5010).collect()), ..Deletes::default() };
     let run_set = RunSet::new(NAMESPACE, vec![RunState { deletes, ..RUNS[0].state.clone() }]);
     let query = SelectQuery { filter: None, mode: SelectMode::Count };
     assert_eq!(nodes[0].segments.select(&run_set, query).await.unwrap().count, ROW_COUNT - 1010);

@@ -1,0 +1,97 @@
+//! The difference between two manifests, which spares a node that holds the first a read of the second.
+//!
+//! It is sent between nodes and never stored.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Deletes, Manifest, Region, RegionPath, Run};
+
+/// Turns a base manifest into another one. Its size follows the change, not the number of runs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ManifestDelta<R> {
+    /// By the run's index in the base.
+    run_changes: BTreeMap<u32, RunChange>,
+    appended_runs: Vec<Run<R>>,
+    /// `None` if they are unchanged.
+    regions: Option<BTreeMap<RegionPath, Region>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum RunChange {
+    Remove,
+    /// The new deletes, except that `pending` is the symmetric difference from the old ones.
+    ReplaceDeletes(Deletes),
+}
+
+/// Returns `deletes` with the pending positions of `other` inverted. Doing so twice restores `deletes`.
+fn toggle_pending(deletes: &Deletes, other: &Deletes) -> Deletes {
+    Deletes { pending: Arc::new(&*deletes.pending ^ &*other.pending), ..*deletes }
+}
+
+impl<R: Clone> ManifestDelta<R> {
+    /// Returns the delta from `base` to `target`. Runs with equal ids may differ only in their deletes.
+    pub fn compute(base: &Manifest<R>, target: &Manifest<R>) -> Self {
+        let mut target_runs = target.runs.iter().peekable();
+        let mut run_changes = BTreeMap::new();
+        for (index, old) in (0..).zip(&base.runs) {
+            let change = match target_runs.next_if(|new| new.id == old.id) {
+                None => RunChange::Remove,
+                Some(new) if new.deletes == old.deletes => continue,
+                Some(new) => RunChange::ReplaceDeletes(toggle_pending(&new.deletes, &old.deletes)),
+            };
+            run_changes.insert(index, change);
+        }
+        let regions = (target.regions != base.regions).then(|| target.regions.clone());
+        Self { run_changes, appended_runs: target_runs.cloned().collect(), regions }
+    }
+
+    /// Returns the target. It shares the unchanged bitmaps with `base`.
+    pub fn apply(&self, base: &Manifest<R>) -> Manifest<R> {
+        let kept_runs = (0..).zip(&base.runs).filter_map(|(index, run)| match self.run_changes.get(&index) {
+            None => Some(run.clone()),
+            Some(RunChange::Remove) => None,
+            Some(RunChange::ReplaceDeletes(deletes)) => {
+                Some(Run { deletes: toggle_pending(deletes, &run.deletes), ..run.clone() })
+            }
+        });
+        Manifest {
+            runs: kept_runs.chain(self.appended_runs.iter().cloned()).collect(),
+            regions: self.regions.as_ref().unwrap_or(&base.regions).clone(),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each run is an id, its stored bitmap and its pending positions.
+    fn create_manifest(runs: &[(u128, Option<u128>, &[u32])], child_count: u16) -> Manifest<()> {
+        let runs = runs.iter().map(|&(id, stored, positions)| {
+            let pending = Arc::new(positions.iter().collect());
+            let deletes = Deletes { stored, pending, count: positions.len() as u32, oldest_ms: None };
+            Run { id, info: (), row_count: 100, logical_bytes: 0, region: Vec::new(), deletes }
+        });
+        let regions = [(Vec::new(), Region { splitter_id: None, child_count })].into();
+        Manifest { runs: runs.collect(), regions }
+    }
+
+    #[test]
+    fn a_delta_turns_any_manifest_into_any_other() {
+        let manifests = [
+            Manifest::default(),
+            create_manifest(&[(1, None, &[]), (2, None, &[5]), (3, None, &[7])], 4),
+            create_manifest(&[(1, None, &[9]), (2, None, &[5, 6]), (3, None, &[7]), (4, None, &[])], 4),
+            create_manifest(&[(2, Some(8), &[]), (4, None, &[1]), (5, None, &[2])], 4),
+            create_manifest(&[(3, None, &[7]), (1, None, &[])], 8),
+        ];
+        for base in &manifests {
+            for target in &manifests {
+                assert_eq!(&ManifestDelta::compute(base, target).apply(base), target);
+            }
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Real nodes in virtual time on one thread, which write to the large namespace.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagevec_index::{Attributes, RowBatch, RowId, WriteRequest};
+use pagevec_node::cluster::MemoryNetwork;
+use pagevec_node::{IndexerConfig, Node, NodeConfig, Role};
+use pagevec_storage::{Environment, Store};
+use tokio::time::{sleep, timeout};
+
+use crate::bucket::Bucket;
+use crate::namespace::{DIMENSION, NAME, ROWS_PER_RUN, generate_vector};
+
+const MEMORY_BYTES: u64 = 64 << 30;
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+const TIMEOUT: Duration = Duration::from_secs(600);
+
+pub struct Fleet {
+    pub network: Arc<MemoryNetwork>,
+    /// The indexer is last.
+    pub nodes: Vec<Arc<Node>>,
+    run_count: u64,
+    next_id: u64,
+    random: Environment,
+}
+
+async fn wait_until(description: &str, condition: impl AsyncFn() -> bool) {
+    let polling = async {
+        while !condition().await {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    timeout(TIMEOUT, polling).await.unwrap_or_else(|_| panic!("timed out waiting until {description}"));
+}
+
+impl Fleet {
+    /// Starts query nodes and one indexer, and waits until all have loaded the namespace of `run_count` runs.
+    pub async fn start(
+        bucket: &Arc<Bucket>,
+        run_count: u64,
+        query_node_count: u64,
+        indexer: &IndexerConfig,
+    ) -> Self {
+        let network = MemoryNetwork::new(Duration::from_millis(1));
+        let start_node = async |index| {
+            let role = if index < query_node_count { Role::Query } else { Role::Indexer };
+            let (environment, address) = (Environment::simulated(index), format!("node-{index}:1"));
+            let config = NodeConfig {
+                indexer: indexer.clone(),
+                ..NodeConfig::new(role, MEMORY_BYTES, address.clone())
+            };
+            let store = Store::new(bucket.clone(), environment.clone());
+            let node = Node::start(config, store, environment, network.bind(&address)).await.unwrap();
+            wait_until("the node is ready", async || {
+                node.is_ready() && node.list_members().len() as u64 > query_node_count
+            })
+            .await;
+            node.describe_namespace(NAME).await.unwrap();
+            node
+        };
+        let nodes = join_all((0..=query_node_count).map(start_node)).await;
+        Self {
+            network,
+            nodes,
+            run_count,
+            next_id: run_count * ROWS_PER_RUN,
+            random: Environment::simulated(0),
+        }
+    }
+
+    /// Inserts and overwrites rows of random runs, and waits until they are indexed. Returns the number of
+    /// publications so far.
+    pub async fn flush_rows(&mut self, insert_count: u64, overwrite_count: u64) -> usize {
+        // The first row of a run may be a probe, whose replacement would need a search of all segments.
+        let draw_old_id = |_| self.run_count + self.random.draw_u64() % (self.run_count * (ROWS_PER_RUN - 1));
+        let mut ids: Vec<u64> =
+            (0..overwrite_count).map(draw_old_id).chain(self.next_id..self.next_id + insert_count).collect();
+        self.next_id += insert_count;
+        ids.sort_unstable();
+        ids.dedup();
+        let mut upserts = RowBatch::new(DIMENSION);
+        for id in ids {
+            upserts.push(
+                RowId::Integer(id),
+                &generate_vector(id % self.run_count, &self.random),
+                Attributes::default(),
+            );
+        }
+        let node = &self.nodes[0];
+        node.write(NAME, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
+        let describe_namespace = async || node.describe_namespace(NAME).await.unwrap();
+        wait_until("the log is indexed", async || describe_namespace().await.unindexed_row_count == 0).await;
+        describe_namespace().await.publications.len()
+    }
+}
