@@ -44,10 +44,10 @@ the misses by 0.7, the codes by 1.35 and the segments by 1.4 or more.
 | None | 0.9725 | 96,000 | 69,000 | 59.5 |
 | A segment's cost rises with its rank; its best groups weigh more; fewer are expanded | 0.9698 | 106,000 | 40,000 | 33.9 |
 | Groups and blocks get separate thresholds; the first stage has two segments; constants refitted | 0.9722 | 79,000 | 38,000 | 29.1 |
-| **Entries (below), and a second stage of 48 segments in place of 12** | 0.9720 | 87,000 | not counted | 31.2 |
+| **Entries (below), and a second stage of 48 segments** | 0.9720 | 87,000 | not counted | 31.2 |
 
 The constants came from coordinate descent over 100M and 10M generated rows and 1M real rows in 1 and in 16 runs, with the short
-questions as a constraint. The wider second stage costs 5% more codes, but replaying the tasks against 40 nodes gave 16.9 calls in
+questions as a constraint. A second stage of 48 segments in place of 16 costs 5% more codes, but replaying the tasks against 40 nodes gave 16.9 calls in
 place of 19.3, and 2.6 stages in place of 3.0.
 
 | Change to the code, alone, with the same work | Owners | Coordinator |
@@ -65,7 +65,7 @@ Together, the walk takes 2.8 ms at coverage 0.972. Before, it took 6.3 ms at 0.9
 - **Not widening for easy queries.** Two queries in five have a tight cluster of neighbors, and the model covers them with 300 blocks.
   Raising their thresholds lost 0.013 of coverage and saved 2% of the codes. Such a cluster hardly moves the centroid of its group, so
   those queries need the best groups by rank although none looks promising. That is why groups have a threshold of their own.
-- **An evolution strategy over 28 constants** ended, after five generations, no better than its start. Reading the model did more.
+- **An evolution strategy over 28 constants** gained little in five generations. Reading the model did more.
 - **Votes matter little at this size:** weights of 1.0 and 2.2 gave the same coverage. Most segments are in other runs than the voters.
 - **A run on the same nodes.** Replayed, it saves 30% of the calls on 40 nodes (21.2 to 14.8), but the busiest node gets 2.4 times
   the mean load instead of 1.0, and replacing a run needs room for a whole run on one node. Placement stays by segment.
