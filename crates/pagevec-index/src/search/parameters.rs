@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::math::{compute_exponential, compute_logarithm};
 use super::{SearchRequest, Strategy};
 
-/// The effort at which search is exhaustive. Below it, one level scans about 1.25 times the level before.
+/// The effort at which search is exhaustive. Below it, one level scans about 1.3 times the level before.
 pub const MAX_EFFORT: u8 = 40;
 /// The effort that gives a recall@10 of about 0.98 on a million text embeddings.
 pub const DEFAULT_EFFORT: u8 = 12;
