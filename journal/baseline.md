@@ -32,9 +32,32 @@ baseline failed. That may be chance or a later change to admission control; four
 
 The later commit is no faster. It has 8% fewer reads and slightly higher recall, for 17% more bytes and 14% more scanned codes.
 
+At `0965105`, a first series had compilers on the vCPUs of the store and the client, and its latencies are useless. It was
+repeated with raised scheduling priority, and `docs/performance.md` has that repetition. No query failed in either.
+
+| First series, 2,000 queries/s | p99 ms | CPU ms |
+|---|---|---|
+| `baseline` | 1,449, 1,252, 343 | 2.85, 2.74, 2.77 |
+| `release` profile | 864, 294, 240 | 2.12, 2.40, 2.37 |
+| `production` profile | 269, 812, 239 | 2.25, 2.23, 2.18 |
+| The same: Zipf, 350 writes/s, 384 dimensions | 239, 159, 150 | 2.19, 2.44, 2.10 |
+
+The rows of `docs/performance.md` at 1,000 queries/s or less, and most recall figures, are from this first series.
+
 ## The LanceDB comparison
 
-`docs/performance.md` has the results. The peer's setup reproduced its earlier tuning on our store: recall 0.962 with 11.1 reads,
+`docs/performance.md` has the second series. The first, at `fe3b464` and `4212f91`, gave these queries/s at equal recall:
+
+| B/row | pagevec | LanceDB | Ratio by round |
+|---|---|---|---|
+| 640 | 3,833, 3,674, 2,445 | 1,200, 694, 958 | 3.2, 5.3, 2.6 |
+| 171 | 1,541, 1,849, 1,772 | 833, 666, 918 | 1.85, 2.8, 1.9 |
+
+The second series had its 8 vCPUs to itself, but other jobs loaded 14 others. **Its higher ratios come from LanceDB's lower
+figures; pagevec's capacity did not rise.** LanceDB took 7.7 and 9.1 ms of CPU time per query there, against 6.2 and 7.7 in the first
+series. At 640 B per row it was tuned to a higher recall; the cause at 171 is not known.
+
+The peer's setup reproduced its earlier tuning on our store: recall 0.962 with 11.1 reads,
 and 0.956 with 2.8 reads and approximate distances.
 
 | Decision | Alternative | Reason |
@@ -44,12 +67,15 @@ and 0.956 with 2.8 reads and approximate distances.
 | Tuning LanceDB to pagevec's recall, and also running its cheapest settings | Only one of them | At 171 B per row its cheapest setting serves 1,102 queries/s instead of 833, at recall 0.955 |
 | The load generator on the measured vCPUs | On other vCPUs | LanceDB's client cannot be separated from it |
 
-Rounds 2 and 3 at 640 B per row ran beside a release build, while the host took 4 to 8% of the CPU time. Each system lost
+In the first series, rounds 2 and 3 at 640 B per row ran beside a release build, while the host took 4 to 8% of the CPU time. Each system lost
 about 40% in one of them. A repetition at `4212f91` was stopped, because another build saturated the machine: pagevec had reached 3,194
 and 1,541 queries/s, and LanceDB 321 and at least 353. No undisturbed series exists.
 
-At 171 B per row pagevec scans 50,000 codes instead of 20,000 and needs 3.6 ms of CPU time. This is why its lead falls to about 2x.
-The cause of the wider scan was not isolated.
+At 171 B per row pagevec scans 42,500 codes (49,900 before `0965105`) and reads 5.1 ranges. The cause is the number of runs, not the
+1-bit codes or the gate, whose effort is 12 in both cases. With no spare memory, a run may take 1/16 of the fleet's, so the import
+builds 24, and edges do not cross runs. The same rows imported as one run, under a budget of 400 B per row, need 19,100 codes and 3.8
+reads. That run could never be replaced within 171 B per row, and served from that budget it had p99 429 ms at 1,000 queries/s
+(one run; cause not examined).
 
 ## Errors in the harness
 

@@ -59,6 +59,8 @@ CPU time per query relative to the build without the change, per round:
 - **The allocator.** mimalloc returns a freed block only after every other free block of its page, so a small allocation touches
   a line that was last used many queries ago. The cache returns the block that the thread freed last. Only I/O threads use it.
 - **Link-time optimization** takes 12 minutes on 10 busy vCPUs, most of it on one core (thin: 6), so `release` does not have it.
+- Together with the new walk, the `release` build takes 0.927, 0.923 and 0.913 of the time before these changes. The history checker
+  passed over 280,000 answers of the `production` binary of `0965105`, which CI does not build.
 - I expected the most from the three changes that remove polls or keep bytes in cache, and none of them is measurable.
 - One thread per node instead of two took 22% less in two alternating runs at 1,500 queries/s (2.27 and 2.09 ms against 2.88 and
   2.73), with p99 at 120 to 156 ms instead of 95. A busier thread finds more in its cache; that is the effect of load again.

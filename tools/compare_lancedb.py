@@ -169,12 +169,17 @@ def prepare_lancedb(
     jemalloc = ctypes.util.find_library("jemalloc")
     if jemalloc is None:
         raise SystemExit("libjemalloc is missing; LanceDB is slower without it")
-    build_environment = {**os.environ, "AWS_EC2_METADATA_DISABLED": "true", "LANCE_LOG": "error"}
+    build_environment = {
+        **os.environ,
+        "AWS_EC2_METADATA_DISABLED": "true",
+        "LANCE_LOG": "error",
+        # Its threads spin, which stalls the many small products of the row ordering on a busy machine.
+        "OPENBLAS_NUM_THREADS": "1",
+    }
     environment = {
         **build_environment,
         "LD_PRELOAD": jemalloc,
         "MALLOC_CONF": "dirty_decay_ms:-1,oversize_threshold:0,thp:always",
-        "OPENBLAS_NUM_THREADS": "1",
         "LANCE_IO_THREADS": "256",
         "TOKIO_WORKER_THREADS": str(budget.thread_counts[0]),
         "LANCE_CPU_THREADS": str(budget.thread_counts[1]),
