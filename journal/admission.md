@@ -13,14 +13,42 @@ version had a fixed limit of 1,024 running queries per node. At 3.5 ms of CPU pe
 | Query latency | Not built. It also rises with a slow store, a cold segment or a heavy filter, where refusing helps nobody. |
 | **Lateness of a timer** | Chosen. A 10 ms timer that fires late shows tasks queueing for a CPU, and nothing else. |
 
-The limit falls to 85% of the running queries when the median of five timers is over 8 ms late, and otherwise grows by 10%. The
-first decrease needs four late intervals in a row. Below 24 running queries no timer runs, so an idle node stays idle.
+The limit falls to 85% of the running queries when the median of five timers is over 16 ms late, and otherwise grows by 10%. While the
+limit is far above the load, a decrease needs four late intervals in a row. Below 48 running queries no timer runs, so an idle node stays idle.
 
-## Result
+## A backlog starves the timer
 
-`overload` scenario: 1M real rows, ten nodes with one thread each on four CPUs, 3 × 1,249 queries/s offered for 20 s. Successful
-throughput was 97% of the peak, with a p99 of 529 ms. Refusals had a p99 of 58 ms, the largest RSS was 272 MB, and p99 was normal in the
-first second after the overload. The fixed limit was not run for comparison.
+`pause-only-replica` failed 0.1 to 0.2% of its queries: the resumed node admitted 1,024 of the 4,000 requests that had queued, and its limit
+did not fall. I took that as proof that they waited for something other than CPU, and suspected one of several 2 s timeouts. That was wrong.
+
+A build that logged the phases of each slow query, on a busy machine, showed no timeout. Every step took 600 to 1,400 ms, a local scan as much
+as a store read, because each waited behind 1,024 other tasks. The timer's task waited in the same queue, so the limit was adjusted once in five
+seconds. The signal fails exactly when the overload is worst.
+
+| Option | Verdict |
+|---|---|
+| Start from a low limit and grow it | Not built. It refuses a client that sends 500 queries at once to a large idle node. |
+| A last-in, first-out queue before admission | Not built. Refusals then take as long as the wait. |
+| Detect the pause from a gap in the clock | Not built. It covers only one cause of a backlog. |
+| **The length of tokio's global queue** | Chosen. It is read at admission and needs no task. Accepted connections and the overflow of the workers' queues land there. |
+
+Above 128 tasks per thread, the limit becomes the number of running queries, at least 64. The resumed node then refused its backlog within
+0.4 s, and the scenario had no failed query.
+
+The timer has a second rule for the same reason: at a median of 64 ms the limit halves at once. Before it, successful queries had a p99 of 1.7 to
+2.4 s in the first seconds of an overload. @@SEVERE@@
+
+## The first thresholds refused too early
+
+They were 8 ms and a floor of 24 queries. But 24 is the normal concurrency of a node at 200 queries/s, so any lasting lateness refused queries that
+would have met the latency limit. A query waits for a CPU about eight times, so 16 ms still fits in 300 ms. One run each, without the rule at 64 ms:
+
+| Lateness, floor | 1,100 queries/s on four CPUs, about 97% busy | `overload`: throughput of the peak, p99 of the successful, p99 of refusals |
+|---|---|---|
+| 8 ms, 24 | 1.1% refused; p99 of the rest 779 ms | 97%, 529 ms, 58 ms (an earlier commit) |
+| 16 ms, 48 | none refused; p99 340 ms | 114%, 1,581 ms, 130 ms |
+
+The price is the latency under a lasting overload, where twice as many queries share the CPU. The fixed limit was not run for comparison.
 
 ## Limits
 

@@ -6,16 +6,20 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustc_hash::FxHashSet;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 const BUFFER_BYTES: usize = 128 * 1024;
+/// A node opens hundreds of store connections at once, and one that overflows the backlog waits for a second.
+const LISTEN_BACKLOG: u32 = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The node that is cut off.
 #[derive(Clone, Debug)]
@@ -60,13 +64,23 @@ impl Network {
         address: SocketAddr,
         destination: SocketAddr,
     ) -> Result<()> {
-        let listener =
-            TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        let socket = TcpSocket::new_v4()?;
+        socket.set_reuseaddr(true)?;
+        socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        let listener = socket.listen(LISTEN_BACKLOG)?;
         let isolation = self.isolation.subscribe();
         self.listeners.spawn(async move {
             let mut connections = JoinSet::new();
-            while let Ok((stream, _)) = listener.accept().await {
-                connections.spawn(forward_connection(stream, destination, route, isolation.clone()));
+            loop {
+                match listener.accept().await {
+                    Ok((stream, _)) => {
+                        connections.spawn(forward_connection(stream, destination, route, isolation.clone()));
+                    }
+                    Err(error) => {
+                        eprintln!("the proxy at {address} cannot accept a connection: {error}");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                }
                 while connections.try_join_next().is_some() {}
             }
         });

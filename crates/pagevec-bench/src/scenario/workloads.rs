@@ -95,11 +95,12 @@ pub async fn publish_cold_run(run: &mut Run) -> Result<()> {
     Ok(())
 }
 
-/// A replacement without a grace period, in which long queries must meet deleted objects.
-pub async fn delete_under_running_queries(run: &mut Run) -> Result<()> {
+/// A replacement without a grace period. It requires correct answers, and that at least `min_restart_count`
+/// queries meet a deleted object.
+pub async fn delete_under_running_queries(run: &mut Run, min_restart_count: f64) -> Result<()> {
     let whole = run_replacement(run).await?;
     let restart_count = run.get_cluster()?.sum_metric("pagevec_query_restarts_total").await?;
-    run.require_at_least("queries restarted after a missing object", restart_count, 1.0);
+    run.require_at_least("queries restarted after a missing object", restart_count, min_restart_count);
     run.add_measurement("p99 ms", run.measure(&whole).p99_ms);
     run.add_measurement("failed queries", run.measure(&whole).failed_query_count);
     Ok(())

@@ -50,9 +50,9 @@ pub struct SegmentsConfig {
     pub join_timeout: Duration,
     /// The time after which a leaving node stops waiting for the others to load its share.
     pub drain_timeout: Duration,
-    /// Loads segments only when a query needs them. It saves the reads of segments that no query
-    /// touches, but every publication then starts cold, so it is off. Enable it only to reproduce that
-    /// failure. See `journal/faults.md`.
+    /// Loads segments only when a query needs them, and at a publication evicts those that the recall
+    /// probes have loaded. It saves the reads of segments that no query touches, but every publication
+    /// then starts cold, so it is off. Enable it only to reproduce that failure. See `journal/faults.md`.
     pub is_warming_disabled: bool,
     /// Never repeats a slow subquery. It saves at most 5% of the subqueries, but a paused node then
     /// stalls queries until it is suspected, so it is off. Enable it only to measure that. See
