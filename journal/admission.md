@@ -36,7 +36,8 @@ Above 128 tasks per thread, the limit becomes the number of running queries, at 
 0.4 s, and the scenario had no failed query.
 
 The timer has a second rule for the same reason: at a median of 64 ms the limit halves at once. Before it, successful queries had a p99 of 1.7 to
-2.4 s in the first seconds of an overload. @@SEVERE@@
+2.4 s in the first seconds of an overload. With it, those seconds still had 1.3 to 2.0 s at a
+higher rate, so its gain is not shown on one machine. It stays because a node on a separate machine needed 12 s to lower its limit (`fleet-faults.md`).
 
 ## The first thresholds refused too early
 

@@ -7,31 +7,42 @@ defects that the runs found.
 
 | Failure | Remedy on | Remedy off | Reproduced |
 |---|---|---|---|
-| Sequential hops | Look-ahead at 2,000 queries/s: p99 about 100 ms, 3.2 reads, under 0.2% of the queries with a second round, recall 0.98 | Beam search at 200 queries/s: p99 492 ms, 19.1 reads, 94% with several rounds, recall 0.915 | Yes |
-| Cold publication | Worst second p99 186 ms; 1 segment loaded on demand | `--disable-warming`: worst second 273 ms; 42 loaded on demand; no throttling, no error | Barely |
-| Deletion under a running query | No error | `--gc-grace=0s` with the `tail` profile: no wrong answer among 248,000, and no missing-object error | No |
+| Sequential hops | Look-ahead at 2,000 queries/s: p99 about 100 ms, 3.3 reads, under 0.1% of the queries with a second round, recall 0.99 | Beam search at 200 queries/s: p99 497 ms, 19.1 reads, 94% with several rounds, recall 0.94 | Yes |
+| Cold publication | p99 164 ms in the worst second after a publication, 171 ms in the worst 10 s; no segment loaded on demand | 536 and 391 ms; 338 loaded on demand; no error | Yes, as latency |
+| Deletion under a running query | Grace of 10 s, searches of 2 s: no query met a missing object | No grace: 137 did (83 in an earlier run). All restarted on the current version, and none failed or was wrong | Yes |
 
-The last two did not fail as the brief describes, so these scenarios are weak evidence for the remedies.
+The first versions of the last two scenarios provoked little or nothing, and both were changed.
 
-- A cold publication costs one read per segment, which all waiting queries share, and not 150 reads per query. At 1M rows a node's
-  share loads in a fraction of a second, and the recall gate's probes load some of it before the swap. At 60 GB per node it would take minutes.
-- Without a grace period, two other defenses remain: keys are never reused, and a query that meets a missing object starts again on the
-  current version. The run did refuse 46,221 queries as `overloaded` in its second half. The nodes then got less CPU than before, as in the
-  runs below, but I did not rule out that restarted queries contributed.
+- **Cold publication** gave 273 ms in its worst second, because the recall gate's probes load the new run before the swap. `--disable-warming` now also
+  evicts what they loaded, so the figure is for no warming and no probes. The store is still not throttled: a cold segment costs one read that all
+  waiting queries share, not 150 reads per query. My first check took the worst second of the whole run, and passed for a wrong reason, the
+  CPU shortage during the upload. It now looks at the second after each publication.
+- **Deletion** needs a query that outlasts a collection pass, and a default query takes 80 ms. `no-gc-grace-long-queries` uses beam search for the top 100.
+  Restarts were also invisible, because they were counted as corrupt reads. `no-gc-grace` keeps the default search at full load: none of its 280,000 queries restarted or failed.
+
+An earlier `no-gc-grace` run refused 46,221 queries as `overloaded`. Its data is gone, but a `cold-publication` run showed the same pattern. While the new
+run was uploaded, the store took 3.3 CPUs instead of 1.3 and the indexer 2, beside 8.5 for the query nodes, on 14 CPUs. Admission then refused 681
+queries, at the thresholds that `admission.md` has since replaced. The publication came 25 s later.
 
 ## Misses
 
-| Scenario | Miss | What is known |
-|---|---|---|
-| `pause-only-replica` | 0.11 and 0.18% failed | All refusals came from the resumed node. It admitted 1,024 of the 4,000 requests that had queued during the pause, and then refused others for about 2 s. Its admission limit did not fall, so those queries were waiting for something other than CPU. Several timeouts are 2 s long; I did not find which one it was. Not fixed. |
-| `cut-off-only-replica` | p99 428 ms with the committer cut off | The cut itself gave one second at 308 ms. The worst second, 699 ms, followed the repair. Not fixed. |
-| `lose-third`, first run | p99 did not stay normal | p99 was normal from 1 s to 45 s after the loss. Then the load generator's own send delay rose from 1 to 10 ms, and the refusals continued after the nodes were back. That points to other processes on the machine. A second run of the same binaries had no failure. |
-| `cut-off-node`, second of three runs | 8 and 16% refused | The same signs. The third run, of the same binaries, had no failure. The first had a p99 of 324 ms, before the two fixes below. |
+| Scenario | Miss | Cause | Now |
+|---|---|---|---|
+| `pause-only-replica` | 0.11 and 0.18% failed | The backlog of the resumed node starved its admission control (`admission.md`) | None failed in two runs |
+| `cut-off-only-replica` | p99 428 ms, worst just after the repair | Not isolated. I first ran it after the changes to admission and head confirmation, and did not rerun the old code | Committer: 149 to 152 ms in three undisturbed runs; the worst second after a repair had 289 ms in the two that I inspected |
+| `cut-off-node`, `lose-third` | One run of two refused 2 to 16% | Probably CPU shortage. The nodes take 8.5 of the 14 CPUs, the store 1.3, and the benchmark with its proxies 2.5. The old admission thresholds refused at the first lasting delay. The load generator's own send delay rose at the same times | Passed in all three runs |
+| `new-bucket` | The bucket never split | The test store reset its 20 s timer at any 200 ms without excess demand | Splits |
+| `overload` | 78% of the peak in one run of three | From one second to the next, CPU per query rose from 2.4 to 3.7 ms, and the load generator's CPU by 25% at the same rate. That points to the host | Open |
+| `lose-indexers` | Worst p99 of 10 s 310 ms, in its one run | The load generator's send delay rose from 3 to 10 ms in the same seconds, and every process got less CPU. That points to other work on the machine | Open |
+
+**The store model was eased for `new-bucket`.** With the new rate limiter alone, every second had 6 to 28% excess demand, and the bucket still did not split in
+80 s. The store now ignores breaks shorter than a second, and the scenario requires a split. Its throughput is still measured before the first split.
+
+**The proxies can collapse during the warm-up.** In at least five of seven runs with proxies, queries took up to seconds before any fault, while the nodes' timers were on time
+in the run that logged them. Twice the benchmark reached its limit of 20,000 descriptors. The first time, a proxy stopped listening for good, which aborted the run; that is
+fixed. Slow proxies make the nodes open more store connections, which slows the proxies further. I did not find what starts it.
 
 Earlier runs at a load average above 100 failed most latency requirements, with no wrong answer. They are not counted.
-
-`new-bucket` meets its requirement, but the bucket never split. The test store splits a partition only after 20 s of uninterrupted excess
-demand, and the nodes' adaptive limits oscillate: in some seconds they ask for less than the limit.
 
 ## Defects found
 

@@ -11,7 +11,8 @@ with effort across runs (`runs-and-regions.md`).
 | p50 over 500 ms with the CPUs 57% idle; 38 swaps in three minutes; writes failed | One store shard was slow and held the head. After 100 ms every node read the head itself, 16 reads at a time, with hedges and new connections. That load kept the shard slow | A node's own reads are paced by the fleet size, 3 at a time | p50 132 ms, 169 head reads/s, no failed write |
 
 The second is a metastable failure that no test on one machine showed: the fallback was meant for a slow committer, and could not tell it
-from a slow store. I first blamed the query nodes' CPU, and doubled their cores for nothing. There is no regression test for it yet.
+from a slow store. I first blamed the query nodes' CPU, and doubled their cores for nothing. `slow_store_does_not_multiply_head_reads` counts the reads: about 1,000 in
+the first slow second, and 3,000 without the pacing.
 
 ## Not fixed: fan-out
 

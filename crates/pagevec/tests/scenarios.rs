@@ -34,6 +34,7 @@ define_scenario_tests! {
     pause_node,
     cut_off_node,
     cut_off_only_replica,
+    stall_nodes,
     lose_third,
     rolling_restart,
     cold_restart,
