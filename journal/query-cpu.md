@@ -91,6 +91,18 @@ I had blamed only the blocked I/O thread. The rest of the delay was the store cl
 took entirely. The large query itself is little faster: its CPU time is 24% walk, 17% read plan and 35% kernel and store client.
 With `include_vector` a search still keeps the vectors of all records that it read.
 
+The bound on reads in flight could have slowed large lookups. `tools/time_features.py` on 300,000 real rows, one run of each build
+side by side, median of three requests, in ms:
+
+| Request | Before | `0965105`, `production` profile |
+|---|---|---|
+| Look up 10,000 ids (8,213 reads) | 1,538 | 821 |
+| Page of 1,000 rows (973 reads) | 138 | 157 |
+| Top 10,000 / with attributes | 619 / 443 | 529 / 422 |
+| Top 10,000 with base64 / float vectors | 511 / 590 | 596 / 640 |
+
+Queries that return vectors now copy them out of the receive buffer, which may be why the last row is slower.
+
 ## Block cache admission
 
 36,000 Zipf queries over 64 topics, 13 GB of records. With `--block-cache 32MB` on each node, 4 of 112,619 reads were hits. The
