@@ -42,6 +42,9 @@ repeated with raised scheduling priority, and `docs/performance.md` has that rep
 | `production` profile | 269, 812, 239 | 2.25, 2.23, 2.18 |
 | The same: Zipf, 350 writes/s, 384 dimensions | 239, 159, 150 | 2.19, 2.44, 2.10 |
 
+A third series, with no other jobs in the VM, is there too. Its Zipf, write and 384-dimension runs had p99 94, 98 and 95 ms
+and took 2.30, 2.45 and 2.19 ms: no less than beside other jobs, so the variation comes from the host.
+
 The rows of `docs/performance.md` at 1,000 queries/s or less, and most recall figures, are from this first series.
 
 ## The LanceDB comparison

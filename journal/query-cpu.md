@@ -30,7 +30,8 @@ largest entry was the fast path that pops a free list.
 
 The likely cause is cache and TLB misses. A query streams about 4 MB through a 1 MB L2, a thread starts a query only every 4 ms,
 and the L3 is shared with other tenants. This machine has no hardware counters, so that is an inference. It agrees with two
-observations: CPU time per query falls as the load rises, and the same binary takes 1.9 to 3.1 ms depending on what else runs.
+observations: CPU time per query falls as the load rises, and the same binary varies by 25% from minute to minute, even when
+nothing else runs in this VM.
 
 ## Method
 
