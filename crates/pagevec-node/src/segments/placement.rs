@@ -56,6 +56,8 @@ pub struct Placement {
     _spread_runs: Vec<Arc<Vec<u16>>>,
     /// Whether the first replica of every segment is within its owner's memory limit.
     pub is_within_memory: bool,
+    /// Whether every further replica is too.
+    pub has_all_replicas: bool,
 }
 
 impl Placement {
@@ -119,7 +121,15 @@ impl Placer {
             .scan(0, |offset, run| Some(std::mem::replace(offset, *offset + run.segment_bytes.len())))
             .collect();
         let replica_count = self.replica_count;
-        Placement { replica_count, run_offsets, owners, _spread_runs: spread_runs, is_within_memory }
+        let has_all_replicas = is_within_memory && !owners.contains(&NO_NODE);
+        Placement {
+            replica_count,
+            run_offsets,
+            owners,
+            _spread_runs: spread_runs,
+            is_within_memory,
+            has_all_replicas,
+        }
     }
 
     /// All node indexes in rendezvous order for one segment. Stand-ins and extra replicas follow this
@@ -257,6 +267,7 @@ mod tests {
         let runs = create_runs(150, 1, MEGABYTE);
         let owners = list_owners(&placer, &runs);
         assert!(placer.place(&runs).is_within_memory);
+        assert!(!placer.place(&runs).has_all_replicas && placer.place(&runs[..50]).has_all_replicas);
         assert!((0..10).all(|node| count_segments(&owners, node) == 17));
 
         let runs = create_runs(200, 1, MEGABYTE);

@@ -152,7 +152,7 @@ impl<'a, 'b> Router<'a, 'b> {
         let routes = self.routes;
         let replicas = self.find_replicas(address, routes.serving.get_owners(address));
         if let Some(latency) = replicas.iter().map(|&node| self.nodes[node].latency).min() {
-            let extra_replicas = if latency > CONGESTION_LATENCY {
+            let extra_replicas = if latency > CONGESTION_LATENCY && routes.target.has_spare_memory() {
                 self.find_extra_replicas(address, latency)
             } else {
                 Choices::new()

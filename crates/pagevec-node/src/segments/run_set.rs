@@ -41,6 +41,12 @@ pub struct Assignment {
 }
 
 impl Assignment {
+    /// Whether memory suffices for the configured number of replicas. If not, what is free is needed for
+    /// stand-ins and publications, and extra replicas of hot segments would only evict each other.
+    pub fn has_spare_memory(&self) -> bool {
+        self.placement.has_all_replicas
+    }
+
     /// The replicas of a segment, the primary first.
     pub fn get_owners(&self, address: SegmentAddress) -> impl Iterator<Item = &Owner> {
         let indexes = self.placement.get_owners(address.run_index, address.segment_index);
