@@ -14,7 +14,7 @@ The second is a metastable failure that no test on one machine showed: the fallb
 from a slow store. I first blamed the query nodes' CPU, and doubled their cores for nothing. `slow_store_does_not_multiply_head_reads` counts the reads: about 1,000 in
 the first slow second, and 3,000 without the pacing.
 
-## Not fixed: fan-out
+## Fan-out
 
 84 runs have about 400 segments. With an experimental build that took both values from the request, at 400 queries/s:
 
@@ -37,10 +37,54 @@ I expected that pricing a visit at its true cost would trade calls for codes. It
 Stopping early in a segment that yields nothing was added next. CPU per query went from 32 to 27 ms, but the effort fell from 18 to 17 and
 the machines changed at the same time, so its own gain is unknown.
 
-## What to try next
+That conclusion was wrong. `walk-at-scale.md` has the study that showed it, and the new rule.
 
-1. Give the test store more than one core per shard, to separate its tail from ours.
-2. Place a whole run on the same nodes when they have room. That bounds the calls per stage by the runs touched. `placement.md` rejected
-   locality within one run of 1M rows, which says little about this.
-3. Edges between runs. The same million rows need twice the codes in 16 runs as in one (`in-memory-walk.md`).
-4. Finer groups in the top layer, so that fewer segments are visited in vain.
+## The second run
+
+| Uniform, 2,000 queries/s and 350 writes/s | p50 | p99 | CPU | Calls | Reads | Recall |
+|---|---|---|---|---|---|---|
+| First run | 132 ms | 684 ms | 27 ms | 35 | 6.4 | 0.972 |
+| Second run | 102 ms | 225 ms | 12.9 ms | 18 | 6.0 | 0.967 |
+
+Many things changed between them, so no gain here belongs to one change: the walk, the test store's disk reads (`test-store.md`), the backup
+head reader (`hedging.md`), the machines, and one more. Under writes, a confirmation that arrived during the walk had dropped the walk and
+started it again, although it is valid for any log. That was found by reading, and cannot happen where the walk takes 1 ms.
+
+Two settings, with ten nodes in each cell and one run of 17 s. CPU per query, ms:
+
+| | 8 threads | 2 threads |
+|---|---|---|
+| Small pages | 14.7 | 12.0 |
+| Huge pages | 13.3 | 11.4 |
+
+Nodes differ by 20% among themselves, so the gain from fewer threads is probably real and that from huge pages is not established. Idle
+threads cost wake-ups. Neither became a default: a node at 4 billion rows needs its threads.
+
+I suspected publications of causing the p99, since each restarts the queries in flight. The timeline says no: seconds with a flush had 148
+and 155 ms among neighbors of 140, and whole minutes had over 200 ms without one. Replacing the three machines with the most steal did not help either,
+because other machines took their place within a minute.
+
+One report showed 1,365 violations. Its load had been queued before the previous run ended, so the checker lacked that run's writes. With all
+histories the same answers passed.
+
+## Extra replicas at 171 bytes per row
+
+| 171 B/row, one replica | p50 | p99 | Calls per query that missed their segment |
+|---|---|---|---|
+| As above, 180 s | 133 ms | 572 ms | 0.58 |
+| No extra replicas when memory is short, 55 s | 114 ms | 258 ms | 0.004 |
+
+With one replica, every segment of a slow machine looked hot. Each node had room for two more segments, loaded one every 3 s and evicted the
+last. The store was also collecting the import's garbage during the first run, so part of the difference may be that.
+
+## Not fixed: many small machines
+
+`docs/scale.md` has the figures. No machine time was left to test the causes, so these are inferences.
+
+- **The committer.** 40 nodes saturated at 720 queries/s and 100 nodes at 1,200, where hosts were 38% busy on average. The head reads rose
+  from 107 to 450 a second, so confirmations were late. At 12 queries/s per node no two queries share a call, and the cap of 6,700 calls a second
+  is far above what one core and its tunnel can take. Next: one head reader per 16 or so nodes. Head reads then grow with the fleet, but not per query.
+- **Stand-ins.** On 250 nodes a sampled node logged 60 to 190 suspicions in three minutes, and one had loaded 40 pages. A load of 65 MB on one core
+  probably delays its pings, which makes it suspect, which makes others load its segments. This network also delays first packets by seconds in
+  clusters of that size, and the load began without waiting for `/readyz`. Next: reproduce it in the simulation, and let no stand-in load while many peers are suspected.
+- **Segment size.** Segments are cut for the fleet at build time and not again when it grows. `placement.md` asks for ten per node; these had three.
