@@ -61,7 +61,7 @@ Nodes differ by 20% among themselves, so the gain from fewer threads is probably
 threads cost wake-ups. Neither became a default: a node at 4 billion rows needs its threads.
 
 I suspected publications of causing the p99, since each restarts the queries in flight. The timeline says no: seconds with a flush had 148
-and 155 ms among neighbors of 140, and whole minutes had over 200 ms without one. Replacing the three machines with the most steal did not help either,
+and 155 ms among neighbors of 140, and in noisy minutes the seconds between flushes had over 200 ms too. Replacing the three machines with the most steal did not help either,
 because other machines took their place within a minute.
 
 One report showed 1,365 violations. Its load had been queued before the previous run ended, so the checker lacked that run's writes. With all
