@@ -58,7 +58,9 @@ The rows of `docs/performance.md` at 1,000 queries/s or less, and most recall fi
 
 The second series had its 8 vCPUs to itself, but other jobs loaded 14 others. **Its higher ratios come from LanceDB's lower
 figures; pagevec's capacity did not rise.** LanceDB took 7.7 and 9.1 ms of CPU time per query there, against 6.2 and 7.7 in the first
-series. At 640 B per row it was tuned to a higher recall; the cause at 171 is not known.
+series. At 640 B per row it was tuned to a higher recall; the cause at 171 is not known. A third series at 171 B per row
+started on an idle machine, but the load average rose to 48: pagevec served 1,541, 1,541 and 1,476 queries/s, and LanceDB 608, 464
+and 668.
 
 The peer's setup reproduced its earlier tuning on our store: recall 0.962 with 11.1 reads,
 and 0.956 with 2.8 reads and approximate distances.
