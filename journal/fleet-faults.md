@@ -64,4 +64,6 @@ audit` was added. Store figures were negative after a shard had restarted its co
 Recall fell from 0.973 to 0.965 while 8% of the rows were written, at a constant effort. The gate saw the same, 0.980 to 0.962, and would have
 raised the effort at 0.96.
 
+The first and the third of the four faults were addressed afterwards, in the simulation only: see `membership.md`.
+
 We did not run a control with `fsync` removed from the store, so we have not shown that these power losses would have caught that.

@@ -42,6 +42,30 @@ Heartbeats stay at 0.4 requests/s per node, and head reads are flat. CPU per que
 things grow here: a query's segments are on more distinct nodes, a node with under two queries per second shares no head
 confirmation between them, and every call wakes an idle process.
 
+## A node that loses only the store
+
+On separate machines, a committer whose packets to the store were lost failed every write for the fault's 12 s (`fleet-faults.md`). It answers
+pings, so it stayed elected. We first documented that this lasts as long as the fault. That was true only of writes sent to the committer itself:
+the other nodes expire its heartbeat after 20 to 25 s.
+
+| Option | Verdict |
+|---|---|
+| Demote a member after two listings without a new heartbeat | Not built. It needs no message, but would take 5 to 15 s, and the node lists nothing, so it keeps electing itself. After a store outage, the first node to recover would demote the others. |
+| A node whose heartbeat fails withdraws | Not built. In a store outage the nodes would withdraw one by one, and the committer would change with each. |
+| Demote a committer whose commit fails | Not built. If only the head's shard is down, every node would be tried in turn. |
+| **A node withdraws if a peer's read succeeds and its own later read fails** | Chosen. It asks three peers when a heartbeat round fails or takes over 1 s. The order of the reads keeps the end of an outage from causing a report. |
+
+The report changes only the rank, so safety still rests on the conditional write of the head. Simulation of five nodes, on a paused clock:
+
+| | Before | After |
+|---|---|---|
+| Last failed write through another node, in 30 runs | 19.4 to 25 s after the fault | 3.0 to 7.8 s |
+| Last failed write through the committer | The last one sent, after 40 s | 2.8 to 8.0 s |
+| Publication that starts 9 s after a query node's store requests begin to hang | 62 s | Under 5 s |
+
+In a unit test, 30 outages of the whole store, of 1 to 30 s, change no node's ranking. My first test of the publication passed without the fix,
+because the simulated disconnection fails requests at once. It now lets them hang. The fault was not repeated on real machines.
+
 ## What went wrong
 
 - **A crashed node came back.** Its last heartbeat was usually written after the observer's last listing, so the next listing

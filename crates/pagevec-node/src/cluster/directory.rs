@@ -42,11 +42,14 @@ struct Entry {
     is_stopped: bool,
     /// Whether that happened after the last listing. The next one may then show a heartbeat that is older.
     has_just_stopped: bool,
+    /// Whether it has reported since its last sign of life that it cannot reach the store.
+    is_disconnected: bool,
 }
 
 impl Entry {
     fn record_sign_of_life(&mut self) {
         (self.unchanged_listing_count, self.is_stopped, self.has_just_stopped) = (0, false, false);
+        self.is_disconnected = false;
     }
 
     fn is_expired(&self) -> bool {
@@ -57,11 +60,12 @@ impl Entry {
 pub struct Directory {
     pub local: Member,
     peers: BTreeMap<NodeId, Entry>,
+    is_local_disconnected: bool,
 }
 
 impl Directory {
     pub fn new(local: Member) -> Self {
-        Self { local, peers: BTreeMap::new() }
+        Self { local, peers: BTreeMap::new(), is_local_disconnected: false }
     }
 
     /// Records what a live peer has said about itself.
@@ -76,6 +80,20 @@ impl Directory {
         self.peers.entry(id).and_modify(|entry| {
             entry.has_just_stopped |= !std::mem::replace(&mut entry.is_stopped, true);
         });
+    }
+
+    /// Records whether a node, which may be the local one, is cut off from the store.
+    pub fn set_disconnected(&mut self, id: NodeId, is_disconnected: bool) {
+        if id == self.local.id {
+            self.is_local_disconnected = is_disconnected;
+        } else if let Some(entry) = self.peers.get_mut(&id) {
+            entry.is_disconnected = is_disconnected;
+        }
+    }
+
+    pub fn list_disconnected_ids(&self) -> Vec<NodeId> {
+        let peer_ids = self.peers.iter().filter(|(_, entry)| entry.is_disconnected).map(|(id, _)| *id);
+        peer_ids.chain(self.is_local_disconnected.then_some(self.local.id)).collect()
     }
 
     /// Records a listing of the heartbeats. It advances expiry only if `is_periodic`.
@@ -109,6 +127,7 @@ impl Directory {
             unchanged_listing_count: 0,
             is_stopped: false,
             has_just_stopped: false,
+            is_disconnected: false,
         };
         let entry = self.peers.entry(new_entry.member.id).or_insert(new_entry);
         entry.member.state = entry.member.state.max(state);

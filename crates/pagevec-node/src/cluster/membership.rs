@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{FutureExt, StreamExt};
 use pagevec_storage::{Priority, seal};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
@@ -17,6 +17,8 @@ use super::{Cluster, Member, MemberState, Rpc};
 use crate::error::Error;
 
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The duration of a heartbeat round after which the node checks whether it alone has lost the store.
+const SLOW_ROUND_THRESHOLD: Duration = Duration::from_secs(1);
 const BROADCAST_CONCURRENCY: usize = 64;
 
 /// Tells a peer the sender's record. The reply is the peer's record.
@@ -45,6 +47,7 @@ impl Cluster {
             cluster.update_directory(|directory| directory.record_announcement(member));
             std::future::ready(Ok(cluster.get_local_member()))
         });
+        self.register_store_access_handlers();
         // Each node writes before it lists, so of two nodes that start together at least one sees the
         // other and announces itself.
         self.write_heartbeat().await?;
@@ -95,8 +98,17 @@ impl Cluster {
         loop {
             // Jitter spreads the requests of nodes that started together.
             sleep(self.heartbeat_interval.mul_f64(0.9 + 0.2 * self.environment.draw_fraction())).await;
-            if let Err(error) = self.run_heartbeat_round().await {
+            let round = self.run_heartbeat_round().shared();
+            let check = async {
+                if !matches!(tokio::time::timeout(SLOW_ROUND_THRESHOLD, round.clone()).await, Ok(Ok(()))) {
+                    self.check_store_access().await;
+                }
+            };
+            if let (Err(error), ()) = tokio::join!(biased; round.clone(), check) {
                 tracing::warn!(%error, "heartbeat failed; the membership is kept as it is");
+            } else if self.is_disconnected(&self.get_local_member()) {
+                self.update_directory(|directory| directory.set_disconnected(self.local_id, false));
+                self.announce().await;
             }
         }
     }
@@ -144,6 +156,7 @@ impl Cluster {
     pub(super) fn update_directory(&self, update: impl FnOnce(&mut Directory)) {
         let mut directory = self.directory.lock();
         update(&mut directory);
+        *self.disconnected_ids.write() = directory.list_disconnected_ids();
         let members = directory.list_members();
         if *self.get_members() != members {
             tracing::debug!(member_count = members.len(), "membership changed");

@@ -9,6 +9,7 @@ mod memory_network;
 mod peer;
 mod rpc;
 mod server;
+mod store_access;
 #[cfg(test)]
 mod tests;
 mod transport;
@@ -69,6 +70,8 @@ pub struct Cluster {
     directory: Mutex<Directory>,
     members: RwLock<Arc<Vec<Member>>>,
     members_changed: Notify,
+    /// A copy from `directory`, so that elections do not take its lock.
+    disconnected_ids: RwLock<Vec<NodeId>>,
     heartbeat_writer: tokio::sync::Mutex<HeartbeatWriter>,
     peers: RwLock<FxHashMap<NodeId, Arc<Peer>>>,
     stopped: CancellationToken,
@@ -105,6 +108,7 @@ impl Cluster {
             directory: Mutex::new(Directory::new(local)),
             members: RwLock::default(),
             members_changed: Notify::new(),
+            disconnected_ids: RwLock::default(),
             heartbeat_writer: tokio::sync::Mutex::default(),
             peers: RwLock::default(),
             stopped: CancellationToken::new(),
@@ -210,7 +214,7 @@ impl Cluster {
     }
 
     /// The members that do the work of `role`, in rendezvous order for `key`. Members that are joining
-    /// or leaving follow the active ones, and suspected members come last.
+    /// or leaving follow the active ones, and suspected or disconnected members come last.
     pub fn rank(&self, key: &str, role: Role) -> Vec<Member> {
         let key_hash = xxh3_64(key.as_bytes());
         let mut members: Vec<_> =
@@ -236,7 +240,7 @@ impl Cluster {
     }
 
     fn compute_rank_key(&self, member: &Member, key_hash: u64) -> (bool, bool, u32) {
-        let is_suspected = self.get_health(member) == Health::Suspected;
-        (is_suspected, member.state != MemberState::Active, compute_rendezvous_score(member.slot, key_hash))
+        let is_unavailable = self.get_health(member) == Health::Suspected || self.is_disconnected(member);
+        (is_unavailable, member.state != MemberState::Active, compute_rendezvous_score(member.slot, key_hash))
     }
 }

@@ -259,3 +259,23 @@ async fn a_store_outage_expires_nobody() {
         assert!(change.await.is_err(), "{:?}", nodes[0].get_members());
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_store_outage_changes_no_election() {
+    let bucket = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+    let fixture = Fixture { store: Store::new(bucket.clone(), Environment::simulated(1)), ..Fixture::new() };
+    let nodes = fixture.start_nodes(5).await;
+    let expected_ranking = nodes[0].rank("key", Role::Query);
+    for outage_seconds in 1..=30 {
+        for (delay_seconds, duration_seconds) in [(3600, outage_seconds), (0, 15)] {
+            let delay = Duration::from_secs(delay_seconds);
+            bucket.config_mut(|config| {
+                (config.wait_put_per_call, config.wait_get_per_call) = (delay, delay);
+            });
+            for _ in 0..10 * duration_seconds {
+                sleep(Duration::from_millis(100)).await;
+                nodes.iter().for_each(|node| assert_eq!(node.rank("key", Role::Query), expected_ranking));
+            }
+        }
+    }
+}

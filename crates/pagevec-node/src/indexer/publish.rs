@@ -228,7 +228,8 @@ impl Draft<'_> {
             manifest_id,
             derivation,
         };
-        let members = self.node.list_members_with_role(Role::Query);
+        let mut members = self.node.list_members_with_role(Role::Query);
+        members.retain(|member| !self.node.cluster.is_disconnected(member));
         // This node reads the manifest back, so that a damaged upload is never published.
         let (index, _) = futures::join!(
             self.node.load_index(self.namespace, schema, Some(manifest_id), previous, None),

@@ -9,6 +9,7 @@ mod head_reads;
 mod panics;
 mod queries;
 mod seeds;
+mod store_access;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,0 +1,48 @@
+//! A node that reaches its peers but not the store.
+
+use std::time::Duration;
+
+use pagevec_simulation::{StoreFaults, Topology, run_scenario};
+use tokio::time::{Instant, sleep};
+
+use super::*;
+
+/// One heartbeat interval with its jitter, and the probes. The node's heartbeat expires after 15 s at the earliest.
+const DETECTION_DELAY: Duration = Duration::from_secs(9);
+
+#[test]
+fn committer_without_the_store_is_replaced_until_it_reconnects() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        simulation
+            .set_store_faults(StoreFaults { disconnected_node: Some(committer), ..StoreFaults::default() });
+        sleep(DETECTION_DELAY).await;
+        // The writes go through every query node, and continue after the committer's heartbeat has expired.
+        for id in 1..60 {
+            upsert_rows(&simulation, id as usize % QUERY_NODES.end, id..id + 1).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        simulation.set_store_faults(StoreFaults::default());
+        simulation.wait_until_settled(NAME).await;
+        sleep(DETECTION_DELAY).await;
+        assert_eq!(find_committer(&simulation).await, committer);
+        assert_eq!(simulation.count_rows(committer, NAME, None).await, Ok(60));
+    });
+}
+
+#[test]
+fn publication_does_not_wait_for_a_query_node_without_the_store() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        index_rows(&simulation, committer, 0..20).await;
+        // The node's store requests get no response, as if its packets were lost.
+        let disconnected_node = choose_other_query_node(committer);
+        let _interceptions: Vec<_> =
+            (0..1000).map(|_| simulation.intercept(move |node, _, _| node == disconnected_node)).collect();
+        sleep(DETECTION_DELAY).await;
+        let start = Instant::now();
+        upsert_rows(&simulation, committer, 20..40).await;
+        simulation.wait_until("the log is indexed", || simulation.get_head(NAME).log.is_empty()).await;
+        assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    });
+}
