@@ -49,3 +49,31 @@ takes a lock per key instead. Its log shows losers retrying that lock about once
 race take 4 to 9 s. Steady commits have one writer and are not affected.
 
 A single process cannot show whether either server keeps its conditions atomic when it is distributed and fails.
+
+## Second reading
+
+A second reading, against the S3 API reference and the same source, after the range client was added. Five more mismatches, each
+fixed with a test:
+
+| Mismatch | Consequence |
+|---|---|
+| `pagevec import` and `export` raced conditional writes at the root of the user's bucket | A read-only bucket could not be imported, and an export needed rights outside its prefix |
+| S3 answers a wrong region with a 301 without `Location`, for which the crate reports no status | It looked like an outage, and was retried |
+| The range client signed only its own `x-amz-*` headers | With SSE-C from the environment, S3 would refuse every range read |
+| Directory buckets list in no order, and our paging continues after the last key | Keys beyond the first 1,000 could be skipped silently. Such buckets are now refused |
+| The crate lists the console's marker `name/` as `name`; and it reports a `SlowDown` for a whole bulk delete with status 200 | A subdirectory failed an import; throttling did not lower the rate |
+
+Checked and unchanged:
+
+| Topic | Finding |
+|---|---|
+| Retries, timeouts | The crate's are off, including its resumption of a cut body. Every attempt has the scheduler's timeout |
+| Conditional PUT | 412, and 404 on `If-Match`, are conflicts. 409, 5xx, timeouts and a missing ETag are unknown outcomes, and are sent once |
+| Listings | The crate follows continuation tokens, so a short page does not end one. Listings are not used as snapshots |
+| 5 GB per PUT | No multipart upload is needed: record parts have 32 MB, import parts 64 MB and export files about 256 MB |
+| Ranges | The crate requires 206 and the requested `Content-Range`. A short range and a 416 are reported as corruption |
+| Bulk deletes | At most 1,000 keys, with `Content-MD5`. Only the failed keys are sent again |
+| Signatures | Reused for 60 s, against S3's 15 minutes and the 5 minutes that the crate leaves on a temporary credential |
+| 307 | Followed once, without the signature. That serves the test store's shards. S3 may send one just after a bucket is created, and would refuse the unsigned request with an explicit 403 |
+
+An input object that is overwritten during an import is not detected, because range reads send no `If-Match`.

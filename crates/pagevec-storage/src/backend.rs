@@ -162,6 +162,8 @@ fn is_bucket_missing(error: &object_store::Error) -> bool {
 fn classify_error(key: &str, error: &object_store::Error) -> StoreError {
     use object_store::Error::{Generic, NotFound, NotImplemented, NotSupported};
     const TRANSIENT_CODES: [&str; 4] = ["BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout"];
+    /// S3 answers a request to a wrong region with a 301 that has no `Location`. The crate reports no status for it.
+    const BARE_REDIRECT_MESSAGE: &str = "redirect without LOCATION";
     let message = format!("{key}: {error}");
     match (error, find_status(error)) {
         (NotFound { .. }, _) if !is_bucket_missing(error) => StoreError::NotFound { key: key.to_owned() },
@@ -170,8 +172,10 @@ fn classify_error(key: &str, error: &object_store::Error) -> StoreError {
             error.clone()
         }
         (_, Some(429 | 503)) => StoreError::Throttled { message },
-        (_, None) if has_code(error, &["SlowDown"]) => StoreError::Throttled { message },
-        (_, None) if has_code(error, &["AccessDenied"]) => StoreError::Configuration { message },
+        // A bulk delete reports errors inside a 200, for one key or for the whole request.
+        (_, None | Some(200)) if has_code(error, &["SlowDown"]) => StoreError::Throttled { message },
+        (_, None | Some(200)) if has_code(error, &["AccessDenied"]) => StoreError::Configuration { message },
+        (_, None) if message.contains(BARE_REDIRECT_MESSAGE) => StoreError::Configuration { message },
         (_, Some(416)) => StoreError::Corrupt { key: key.to_owned(), message: error.to_string() },
         (_, Some(400)) if has_code(error, &TRANSIENT_CODES) => StoreError::Unavailable { message },
         (NotImplemented { .. } | NotSupported { .. }, _) | (_, Some(301 | 400 | 401 | 403..=405 | 501)) => {

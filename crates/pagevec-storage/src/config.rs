@@ -14,6 +14,8 @@ use crate::backend::Backend;
 use crate::range_client::build_range_client;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// S3 reserves this suffix of bucket names.
+const DIRECTORY_BUCKET_SUFFIX: &str = "--x-s3";
 
 type Client = Arc<dyn ObjectStore>;
 
@@ -184,6 +186,9 @@ impl StoreConfig {
             || !bucket.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte))
         {
             return Err(self.describe_error(format!("the bucket name {bucket:?} is invalid")));
+        }
+        if bucket.ends_with(DIRECTORY_BUCKET_SUFFIX) {
+            return Err(self.describe_error("a directory bucket (S3 Express) does not list keys in order"));
         }
         let prefix = object_store::path::Path::parse(prefix).map_err(|error| self.describe_error(error))?;
         Ok((scheme, bucket, if prefix.is_root() { String::new() } else { format!("{prefix}/") }))

@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::ClientOptions;
+use object_store::aws::{AmazonS3Builder, AwsCredential};
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
+use object_store::{ClientOptions, ObjectStoreExt, StaticCredentialProvider};
 use parking_lot::Mutex;
 
+use crate::range_client::build_range_client;
 use crate::{
     Credentials, Environment, Priority, Store, StoreConfig, StoreError, SwapOutcome, retry_on_corruption,
 };
@@ -93,6 +95,7 @@ fn invalid_settings_are_refused_before_a_client_exists() {
         ),
         (create_config("bucket/prefix"), "expected s3://BUCKET/PREFIX"),
         (create_config("s3:///prefix"), "bucket name"),
+        (create_config("s3://bucket--use1-az4--x-s3"), "does not list keys in order"),
         (create_config("s3://bucket/../other"), "illegal"),
         (create_config("ftp://bucket"), "the scheme is ftp"),
         (create_config("gs://bucket"), "requires ambient credentials"),
@@ -120,6 +123,7 @@ async fn swap_is_sent_once_and_only_412_is_a_conflict() {
 #[tokio::test(start_paused = true)]
 async fn only_transient_statuses_are_retried() {
     for (status, body, expected) in [
+        (301, "<Code>PermanentRedirect</Code>", "Configuration"),
         (400, "<Code>AuthorizationHeaderMalformed</Code>", "Configuration"),
         (400, "<Code>RequestTimeout</Code>", "Unavailable"),
         (403, "", "Configuration"),
@@ -195,6 +199,30 @@ async fn signature_of_a_range_read_is_per_object_and_excludes_the_range() {
     assert_ne!(Some(&signatures[0]), signatures.last());
 }
 
+/// S3 refuses a request with an unsigned `x-amz-*` header.
+#[tokio::test(start_paused = true)]
+async fn signature_of_a_range_read_covers_the_customer_key_headers() {
+    let connector = RecordingConnector::default();
+    connector.set_response(206, "good");
+    let builder = AmazonS3Builder::new()
+        .with_endpoint(ENDPOINT)
+        .with_bucket_name("bucket")
+        .with_ssec_encryption("A".repeat(43) + "=");
+    let credential =
+        AwsCredential { key_id: "test-id".into(), secret_key: "test-secret".into(), token: None };
+    let credentials = Arc::new(StaticCredentialProvider::new(credential));
+    let client =
+        build_range_client(builder, credentials, HttpClient::new(connector.clone())).unwrap().unwrap();
+    client.get_range(&"part".into(), 0..4).await.unwrap();
+    let recording = connector.0.lock();
+    let headers = recording.requests[0].headers();
+    let authorization = headers["authorization"].to_str().unwrap();
+    assert!(headers.contains_key("x-amz-server-side-encryption-customer-key"));
+    for name in headers.keys().filter(|name| name.as_str().starts_with("x-amz-")) {
+        assert!(authorization.contains(name.as_str()), "{name} is not in {authorization}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn missing_bucket_is_not_a_missing_object() {
     let (store, _) = open_store(404, "<Code>NoSuchBucket</Code>", 0);
@@ -208,4 +236,16 @@ async fn denied_key_of_a_bulk_delete_is_not_retried() {
     let (store, connector) = open_store(200, body, 0);
     assert!(matches!(store.delete(vec!["c".to_owned()]).await, Err(StoreError::Configuration { .. })));
     assert_eq!(connector.take_request_count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn error_inside_the_200_of_a_bulk_delete_is_classified_by_its_code() {
+    for (body, expected) in [
+        ("<Error><Code>SlowDown</Code></Error>", "Throttled"),
+        ("<Error><Code>AccessDenied</Code></Error>", "Configuration"),
+        ("<Error><Code>InternalError</Code></Error>", "Unavailable"),
+    ] {
+        let error = open_store(200, body, 0).0.delete(vec!["c".to_owned()]).await.unwrap_err();
+        assert!(format!("{error:?}").starts_with(expected), "{error:?}");
+    }
 }

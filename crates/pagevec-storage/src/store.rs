@@ -46,11 +46,16 @@ struct StoreState {
 impl Store {
     /// Opens the store of `config`, and refuses it unless [`Store::verify_conditional_writes`] passes.
     pub async fn connect(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
-        let range_transport = create_transport(config.endpoint.as_deref());
-        let backend = config.build_backend(ReqwestConnector::default(), range_transport)?;
-        let store = Self::from_backend(backend, config.block_cache_bytes, environment);
+        let store = Self::open(config, environment)?;
         store.verify_conditional_writes().await?;
         Ok(store)
+    }
+
+    /// Opens the store of `config` without sending a request, for callers that never [`Store::swap`].
+    pub fn open(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
+        let range_transport = create_transport(config.endpoint.as_deref());
+        let backend = config.build_backend(ReqwestConnector::default(), range_transport)?;
+        Ok(Self::from_backend(backend, config.block_cache_bytes, environment))
     }
 
     /// Wraps an in-process `client`. It can report throttling as a `Generic` error around a [`StoreError`].

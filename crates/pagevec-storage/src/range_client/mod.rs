@@ -19,9 +19,9 @@ pub(crate) fn build_range_client(
     credentials: AwsCredentialProvider,
     transport: HttpClient,
 ) -> object_store::Result<Option<AmazonS3>> {
-    use AmazonS3ConfigKey::{Region, RequestPayer, S3Express, SkipSignature};
+    use AmazonS3ConfigKey::{Region, RequestPayer, SkipSignature};
     let is_enabled = |key| builder.get_config_value(key).is_some_and(|value| value != "false");
-    if [RequestPayer, S3Express, SkipSignature].iter().any(is_enabled) {
+    if [RequestPayer, SkipSignature].iter().any(is_enabled) {
         return Ok(None);
     }
     let region = builder.get_config_value(&Region).unwrap_or_else(|| "us-east-1".to_owned());

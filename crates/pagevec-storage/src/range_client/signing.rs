@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use http::{HeaderMap, Uri};
+use http::HeaderMap;
 use object_store::ClientOptions;
 use object_store::aws::{AwsAuthorizer, AwsCredentialProvider};
 use object_store::client::{
@@ -30,7 +30,7 @@ pub(super) struct SigningService {
     credentials: AwsCredentialProvider,
     region: String,
     transport: HttpClient,
-    /// Keyed by path and query. The host is the same for every request.
+    /// Keyed by path and query. The host and the `x-amz-*` headers are the same for every request.
     signatures: Arc<Cache<String, Arc<Signature>>>,
 }
 
@@ -39,16 +39,21 @@ impl SigningService {
         Self { credentials, region, transport, signatures: Arc::new(Cache::new(SIGNATURE_CAPACITY)) }
     }
 
-    async fn get_signature(&self, uri: &Uri) -> object_store::Result<Arc<Signature>> {
+    async fn get_signature(&self, request: &HttpRequest) -> object_store::Result<Arc<Signature>> {
+        let uri = request.uri();
         let (target, now) = (uri.path_and_query().map_or("", |target| target.as_str()), Instant::now());
         if let Some(signature) = self.signatures.get(target).filter(|signature| now < signature.expiry) {
             return Ok(signature);
         }
         let credential = self.credentials.get_credential().await?;
-        let mut request = HttpRequest::new(HttpRequestBody::empty());
-        *request.uri_mut() = uri.clone();
-        AwsAuthorizer::new(&credential, "s3", &self.region).try_authorize(&mut request, None)?;
-        let headers = request.into_parts().0.headers;
+        let mut signed = HttpRequest::new(HttpRequestBody::empty());
+        *signed.uri_mut() = uri.clone();
+        for (name, value) in request.headers().iter().filter(|(name, _)| name.as_str().starts_with("x-amz-"))
+        {
+            signed.headers_mut().insert(name, value.clone());
+        }
+        AwsAuthorizer::new(&credential, "s3", &self.region).try_authorize(&mut signed, None)?;
+        let headers = signed.into_parts().0.headers;
         let signature = Arc::new(Signature { headers, expiry: now + SIGNATURE_LIFETIME });
         self.signatures.insert(target.to_owned(), signature.clone());
         Ok(signature)
@@ -64,7 +69,7 @@ impl HttpConnector for SigningService {
 #[async_trait::async_trait]
 impl HttpService for SigningService {
     async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let signature = self.get_signature(request.uri()).await;
+        let signature = self.get_signature(&request).await;
         for (name, value) in
             &signature.map_err(|error| HttpError::new(HttpErrorKind::Request, error))?.headers
         {

@@ -12,15 +12,20 @@ pub fn split_bucket_url(location: &str) -> Option<(&str, &str)> {
     Some((location[..location.len() - key.len()].trim_end_matches('/'), key))
 }
 
-pub async fn connect_bucket(bucket_url: &str, connection: &ConnectionArguments) -> anyhow::Result<Store> {
-    Ok(Store::connect(&connection.create_store_config(bucket_url)?, Environment::system(1)).await?)
+/// Writes nothing, so the bucket of an input may be read-only.
+pub fn open_bucket(bucket_url: &str, connection: &ConnectionArguments) -> anyhow::Result<Store> {
+    Ok(Store::open(&connection.create_store_config(bucket_url)?, Environment::system(1))?)
 }
 
 /// Lists the objects directly in `directory`, in key order.
 pub async fn list_directory(store: &Store, directory: &str) -> anyhow::Result<Vec<ObjectEntry>> {
     let directory = directory.trim_end_matches('/');
     let mut entries = store.list(directory, None, None, Priority::Background).await?;
-    entries.retain(|entry| entry.key.rsplit_once('/').map_or("", |(parent, _)| parent) == directory);
+    entries.retain(|entry| {
+        let (parent, name) = entry.key.rsplit_once('/').unwrap_or(("", &entry.key));
+        // The S3 console stores a subdirectory as an empty object `name/`, which the client lists without the slash.
+        parent == directory && (entry.size > 0 || name.contains('.'))
+    });
     Ok(entries)
 }
 

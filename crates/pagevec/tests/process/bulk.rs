@@ -134,13 +134,19 @@ async fn export_then_import_keeps_rows_types_and_metric() {
 async fn imports_an_object_only_with_explicit_credentials() {
     let store = start_store();
     let node = Node::start(&store, &[]).await;
-    for key in ["rows.npy", "in/rows.npx", "in/rows.npy", "in/rows.npy.bak"] {
-        let body = if key.ends_with(".npy") { encode_rows(&create_vectors(), DIMENSION) } else { vec![0] };
+    for key in ["rows.npy", "in/rows.npx", "in/rows.npy", "in/rows.npy.bak", "all/rows.npy", "all/old/"] {
+        let body = match key {
+            _ if key.ends_with(".npy") => encode_rows(&create_vectors(), DIMENSION),
+            _ if key.ends_with('/') => Vec::new(),
+            _ => vec![0],
+        };
         Reply::receive(node.api.http.put(format!("{}/pagevec/{key}", store.get_endpoint())).body(body))
             .await
             .expect_success();
     }
-    for (namespace, url) in [("a", "s3://pagevec/rows.npy"), ("b", "s3://pagevec/in/rows.npy")] {
+    for (namespace, url) in
+        [("a", "s3://pagevec/rows.npy"), ("b", "s3://pagevec/in/rows.npy"), ("d", "s3://pagevec/all/")]
+    {
         expect_success(allow_bucket_access(
             &mut create_bulk_command("import", &node.api, namespace, url),
             &store,
@@ -148,6 +154,13 @@ async fn imports_an_object_only_with_explicit_credentials() {
         .await;
         assert_has_vectors(&node.api, namespace).await;
     }
+    let mut written_prefixes = store.get_stats().prefixes;
+    written_prefixes.retain(|prefix, counters| counters.write_count > 0 && !prefix.starts_with("test/"));
+    assert_eq!(
+        Vec::from_iter(written_prefixes.keys()),
+        ["", "all/", "all/old/", "in/"],
+        "an import wrote objects"
+    );
     let mut command = create_bulk_command("import", &node.api, "c", "s3://pagevec/in/absent.npy");
     assert!(expect_failure(allow_bucket_access(&mut command, &store)).await.contains("no such object"));
     assert!(expect_failure(command.env_clear()).await.contains("AWS_ACCESS_KEY_ID"));

@@ -8,7 +8,7 @@ use anyhow::Context;
 use pagevec_storage::{Priority, Store};
 use tempfile::NamedTempFile;
 
-use crate::bulk::bucket::{connect_bucket, list_directory, split_bucket_url};
+use crate::bulk::bucket::{list_directory, open_bucket, split_bucket_url};
 use crate::bulk::run_blocking;
 use crate::cli::ConnectionArguments;
 
@@ -22,13 +22,13 @@ pub enum OutputDirectory {
 }
 
 impl OutputDirectory {
-    pub async fn open(location: &str, connection: &ConnectionArguments) -> anyhow::Result<Self> {
+    pub fn open(location: &str, connection: &ConnectionArguments) -> anyhow::Result<Self> {
         let Some((bucket_url, key)) = split_bucket_url(location) else {
             std::fs::create_dir_all(location)?;
             return Ok(Self::Local(location.into()));
         };
         let prefix = if key.is_empty() || key.ends_with('/') { key.to_owned() } else { format!("{key}/") };
-        Ok(Self::Remote { store: connect_bucket(bucket_url, connection).await?, prefix })
+        Ok(Self::Remote { store: open_bucket(bucket_url, connection)?, prefix })
     }
 
     /// Lists the names of the files, except hidden ones.

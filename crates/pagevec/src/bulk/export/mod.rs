@@ -50,9 +50,8 @@ pub async fn run_export(arguments: ExportArguments) -> anyhow::Result<()> {
         ensure!(split_bucket_url(&output).is_none(), "{output}: the output in a bucket must be a directory");
         export_to_file(pool, &transfer, output.clone().into()).await?
     } else {
-        let directory = OutputDirectory::open(&output, &connection)
-            .await
-            .with_context(|| format!("cannot open {output}"))?;
+        let directory =
+            OutputDirectory::open(&output, &connection).with_context(|| format!("cannot open {output}"))?;
         export_to_directory(pool, &transfer, &directory).await.context(output.clone())?
     };
     job.progress.finish_and_clear();

@@ -18,7 +18,7 @@ use reqwest::Method;
 use sha2::{Digest, Sha256};
 
 use self::parts::{Part, PartBuilder, read_parts};
-use super::bucket::{connect_bucket, find_object, list_directory, split_bucket_url};
+use super::bucket::{find_object, list_directory, open_bucket, split_bucket_url};
 use super::formats::{DEFAULT_CHUNK_BYTES, ReadOptions};
 use super::input::InputFile;
 use super::node_pool::{NodePool, TransferArguments, is_not_found, is_refusal};
@@ -113,7 +113,7 @@ async fn resolve_files(
             continue;
         };
         if !stores.contains_key(bucket_url) {
-            stores.insert(bucket_url, connect_bucket(bucket_url, connection).await?);
+            stores.insert(bucket_url, open_bucket(bucket_url, connection)?);
         }
         let store = &stores[bucket_url];
         let mut entries = Vec::new();
