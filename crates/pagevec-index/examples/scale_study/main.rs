@@ -12,16 +12,14 @@
 mod build;
 mod measure;
 mod route;
+#[path = "../support/mod.rs"]
+mod support;
 
 use anyhow::Result;
 use bytes::Bytes;
 use clap::Parser;
 use pagevec_index::Extent;
 use serde::{Deserialize, Serialize};
-
-/// The server's allocator, whose huge pages matter for random access.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Far from the queries that the benchmarks send.
 const FIRST_QUERY_INDEX: u64 = 1 << 50;

@@ -4,18 +4,17 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use futures::executor::block_on;
 use pagevec_dataset::{Generator, Neighbor};
 use pagevec_index::{
-    DEFAULT_EFFORT, Extent, FormatError, IndexView, LogView, Metric, RunTop, ScanQuery, ScanReply, Search,
-    SearchBackend, SearchOutput, SearchParameters, SearchRequest, Segment, SegmentData, SegmentTask,
-    execute_scan,
+    Extent, FormatError, IndexView, LogView, Metric, RunTop, ScanQuery, ScanReply, Search, SearchBackend,
+    SearchOutput, SearchRequest, Segment, SegmentData, SegmentTask, execute_scan,
 };
 use rayon::prelude::*;
-use rustix::time::{ClockId, clock_gettime};
 
+use crate::support::{Settings, read_cpu_ns};
 use crate::{FIRST_QUERY_INDEX, Pages, TOP_K, TRUTH_FILE_NAME, format_run_file_name};
 
 const TABLE_HEADER: &str = "| Variant | Coverage | Codes | Segments | Runs | Stages | Owner µs | Coordinator µs |\n\
@@ -28,6 +27,11 @@ pub struct Arguments {
     #[arg(long)]
     trace: Option<PathBuf>,
 }
+
+/// This study has no settings of its own.
+#[derive(serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Variant {}
 
 /// What one query cost.
 struct Sample {
@@ -96,7 +100,7 @@ pub fn measure_variants(arguments: &Arguments) -> Result<()> {
     );
     for line in std::io::stdin().lines() {
         let line = line?;
-        let parameters = parse_parameters(&line)?;
+        let parameters = Settings::parse::<Variant>(&line)?.0.create_parameters(&SearchRequest::default())?;
         let run_query = |(query, truth): (&[f32], &Vec<Neighbor>)| {
             let request = SearchRequest { vector: query.to_vec(), top_k: TOP_K, ..Default::default() };
             let (backend, start_ns) =
@@ -125,21 +129,6 @@ fn load_run(path: &PathBuf) -> Result<(Arc<RunTop>, Vec<Arc<Segment>>)> {
     Ok((Arc::new(RunTop::decode(&top.0, top.1)?), segments.collect::<Result<_, _>>()?))
 }
 
-fn parse_parameters(line: &str) -> Result<SearchParameters> {
-    let settings = line.split_whitespace().map(|setting| {
-        let (name, value) =
-            setting.split_once('=').with_context(|| format!("{setting:?} is not name=value"))?;
-        Ok((name.to_owned(), serde_json::from_str(value)?))
-    });
-    let mut settings: serde_json::Map<_, _> = settings.collect::<Result<_>>()?;
-    let effort = settings.remove("effort").map_or(Ok(DEFAULT_EFFORT), serde_json::from_value)?;
-    let mut parameters = serde_json::to_value(SearchParameters::new(&SearchRequest::default(), effort))?;
-    for (name, value) in settings {
-        *parameters.get_mut(&name).with_context(|| format!("{name:?} is not a parameter"))? = value;
-    }
-    Ok(serde_json::from_value(parameters)?)
-}
-
 fn format_table_row(line: &str, samples: &[Sample]) -> String {
     let mean = |get: fn(&Sample) -> f64| samples.iter().map(get).sum::<f64>() / samples.len() as f64;
     let count_runs = |sample: &Sample| {
@@ -156,9 +145,4 @@ fn format_table_row(line: &str, samples: &[Sample]) -> String {
         mean(|sample| sample.owners.cpu_ns as f64 / 1e3),
         mean(|sample| (sample.total_ns - sample.owners.cpu_ns) as f64 / 1e3),
     )
-}
-
-pub fn read_cpu_ns() -> u64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }

@@ -13,7 +13,7 @@ use pagevec_index::{
     SearchBackend, SearchRequest, SegmentTask,
 };
 
-use crate::measure::read_cpu_ns;
+use crate::support::read_cpu_ns;
 use crate::{FIRST_QUERY_INDEX, Pages, TOP_K, format_run_file_name};
 
 const QUERY_COUNT: u64 = 500;

@@ -1,13 +1,15 @@
 //! Measures recall and work per query on an in-memory index, for the tables in `docs/search.md`.
 //!
 //! Builds the index once, then prints one table row per line of standard input. A line holds `name=value`
-//! settings: the fields of `Variant` or of `SearchParameters`.
+//! settings: `effort`, and the fields of `Variant` or of `SearchParameters`.
 //!
 //! ```text
 //! printf 'effort=10\neffort=12 vote_weight=0\n' | cargo run --release --example search_study -- --row-count 250000
 //! ```
 
 mod measure;
+#[path = "../support/mod.rs"]
+mod support;
 
 use std::path::PathBuf;
 
@@ -18,10 +20,6 @@ use pagevec_dataset::{ExactSearch, Generator, GeneratorOptions};
 use pagevec_index::build::{LayoutOptions, Splitter};
 use pagevec_index::{Attributes, MemoryIndex, Metric, RowBatch, RowId, RunOptions, Value};
 use roaring::RoaringTreemap;
-
-/// The server's allocator, whose huge pages matter for random access.
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each row has this attribute, with the value `id % RESIDUE_COUNT`.
 const RESIDUE_ATTRIBUTE: &str = "residue";

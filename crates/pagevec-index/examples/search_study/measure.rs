@@ -4,29 +4,27 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use bytes::Bytes;
 use futures::executor::block_on;
 use pagevec_dataset::{ExactSearch, Neighbor, compute_recall};
 use pagevec_index::{
-    DEFAULT_EFFORT, Extent, Filter, FormatError, MemoryIndex, Operator, ScanQuery, ScanReply, Search,
-    SearchBackend, SearchOutput, SearchParameters, SearchRequest, SegmentTask, Strategy,
+    Extent, Filter, FormatError, MemoryIndex, Operator, ScanQuery, ScanReply, Search, SearchBackend,
+    SearchOutput, SearchParameters, SearchRequest, SegmentTask, Strategy,
 };
 use rayon::prelude::*;
-use rustix::time::{ClockId, clock_gettime};
 use serde::Deserialize;
-use serde_json::{Map, Value};
 
+use crate::support::{Settings, read_cpu_ns};
 use crate::{Dataset, RESIDUE_ATTRIBUTE, RESIDUE_COUNT};
 
 pub const TABLE_HEADER: &str = "| Variant | Recall | Share <= 0.7 | Reads | p99 | KB | Rounds | Share > 1 | Codes | p99 \
     | Segments | Stages | Reply KB | Owner µs | Coordinator µs |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
 
-/// The settings of a line that are not `SearchParameters`.
+/// The settings of a line that are particular to this study.
 #[derive(Deserialize)]
 #[serde(default, deny_unknown_fields)]
 struct Variant {
-    effort: u8,
     top_k: usize,
     strategy: Strategy,
     recall_target: Option<f32>,
@@ -39,11 +37,9 @@ struct Variant {
 
 impl Default for Variant {
     fn default() -> Self {
-        let (effort, strategy) = (DEFAULT_EFFORT, Strategy::default());
         Self {
-            effort,
             top_k: 10,
-            strategy,
+            strategy: Strategy::default(),
             recall_target: None,
             selectivity: None,
             query_set: 0,
@@ -77,25 +73,14 @@ impl Study {
 
     /// Returns the table row for a line of settings.
     pub fn measure_variant(&mut self, line: &str) -> Result<String> {
-        let mut settings = Map::new();
-        for setting in line.split_whitespace() {
-            let (name, value) =
-                setting.split_once('=').with_context(|| format!("{setting:?} is not name=value"))?;
-            settings.insert(name.to_owned(), serde_json::from_str(value).unwrap_or_else(|_| value.into()));
-        }
-        let names = serde_json::to_value(SearchParameters::new(&SearchRequest::default(), 0))?;
-        let (overrides, settings): (Map<_, _>, _) =
-            settings.into_iter().partition(|(name, _)| names.get(name).is_some());
-        let variant: Variant = serde_json::from_value(Value::Object(settings))?;
+        let (settings, variant) = Settings::parse::<Variant>(line)?;
         let residue_limit = (variant.selectivity.unwrap_or(1.0) * RESIDUE_COUNT as f64).round() as u64;
         let Variant { top_k, strategy, recall_target, .. } = variant;
         let filter = variant
             .selectivity
             .map(|_| Filter::compare(RESIDUE_ATTRIBUTE, Operator::Lt, residue_limit as i64));
         let template = SearchRequest { top_k, strategy, recall_target, filter, ..Default::default() };
-        let mut parameters = serde_json::to_value(SearchParameters::new(&template, variant.effort))?;
-        overrides.into_iter().for_each(|(name, value)| parameters[name] = value);
-        let parameters: SearchParameters = serde_json::from_value(parameters)?;
+        let parameters = settings.create_parameters(&template)?;
 
         let (dimension, queries) = (self.dataset.dimension, &self.dataset.query_sets[variant.query_set]);
         let queries = &queries[..queries.len().min(variant.query_count.saturating_mul(dimension))];
@@ -166,11 +151,6 @@ fn format_table_row(line: &str, samples: &[Sample]) -> String {
         format!("{:.0}", mean(|sample| sample.coordinator_ns as f64 / 1e3)),
     ];
     format!("| {} |", cells.join(" | "))
-}
-
-fn read_cpu_ns() -> u64 {
-    let time = clock_gettime(ClockId::ThreadCPUTime);
-    time.tv_sec as u64 * 1_000_000_000 + time.tv_nsec as u64
 }
 
 #[derive(Default)]
