@@ -118,6 +118,8 @@ pub fn disable_thread_cache() {
 
 // SAFETY: a layout that has a class is always allocated from mimalloc with the layout of that class, on every
 // thread, so any block of the class can serve it. All other layouts go to mimalloc unchanged.
+// `dealloc` and `realloc` use bytes of a block beyond the requested size. They are never inlined, because with
+// link-time optimization the compiler takes the requested size for that of the object in the caller.
 unsafe impl GlobalAlloc for CachingAllocator {
     #[inline]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
@@ -142,7 +144,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         // SAFETY: the caller passes the layout of the allocation, which determines the class.
         unsafe {
@@ -153,7 +155,7 @@ unsafe impl GlobalAlloc for CachingAllocator {
         }
     }
 
-    #[inline]
+    #[inline(never)]
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, new_size: usize) -> *mut u8 {
         // SAFETY: the caller guarantees that `new_size` forms a valid layout, and that `block` has `layout`.
         unsafe {
