@@ -15,9 +15,6 @@ use tokio::time::Instant;
 use crate::keys::{list_artifact_directories, parse_artifact_id};
 use crate::{ArtifactId, Head, JobKind, Manifest, get_epoch};
 
-/// The keys of one list request, and so the most that a listing holds per directory.
-const PAGE_KEY_COUNT: usize = 1000;
-
 /// Lists the keys of those artifacts of `namespace` whose id is at least `first_id` and that `is_selected`
 /// accepts. Also returns the number of objects that it rejected.
 pub async fn list_artifacts(
@@ -27,15 +24,8 @@ pub async fn list_artifacts(
     is_selected: impl Fn(ArtifactId) -> bool,
 ) -> Result<(BTreeMap<ArtifactId, Vec<String>>, usize), StoreError> {
     let listings = list_artifact_directories(namespace).map(|directory| {
-        let first_cursor = format!("{directory}/{first_id:032x}");
-        let pages = stream::try_unfold((directory, Some(first_cursor)), async |(directory, cursor)| {
-            let Some(cursor) = cursor else { return Ok(None) };
-            let page =
-                store.list(&directory, Some(&cursor), Some(PAGE_KEY_COUNT), Priority::Background).await?;
-            let cursor = page.get(PAGE_KEY_COUNT - 1).map(|entry| entry.key.clone());
-            Ok::<_, StoreError>(Some((page, (directory, cursor))))
-        });
-        Box::pin(pages)
+        let start_after = format!("{directory}/{first_id:032x}");
+        Box::pin(store.list_pages(directory.into(), Some(start_after), None, Priority::Background))
     });
     let mut pages = stream::select_all(listings);
     let (mut artifacts, mut rejected_count) = (BTreeMap::<_, Vec<_>>::new(), 0);

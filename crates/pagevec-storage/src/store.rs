@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use futures::{StreamExt, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use object_store::client::ReqwestConnector;
 use parking_lot::Mutex;
@@ -116,7 +116,7 @@ impl Store {
         if length <= RANGE_CHUNK_BYTES {
             return read_chunk(range.start).await;
         }
-        let starts = futures::stream::iter(range.clone().step_by(RANGE_CHUNK_BYTES as usize));
+        let starts = stream::iter(range.clone().step_by(RANGE_CHUNK_BYTES as usize));
         let mut chunks = starts.map(read_chunk).buffered(PARALLEL_CHUNK_COUNT);
         let mut output = BytesMut::with_capacity(length as usize);
         while let Some(chunk) = chunks.try_next().await? {
@@ -161,24 +161,34 @@ impl Store {
         limit: Option<usize>,
         priority: Priority,
     ) -> Result<Vec<ObjectEntry>, StoreError> {
-        let limit = limit.unwrap_or(usize::MAX);
-        let mut entries: Vec<ObjectEntry> = Vec::new();
-        while entries.len() < limit {
-            let page_size = KEYS_PER_REQUEST.min(limit - entries.len());
-            let cursor = entries.last().map(|entry| entry.key.as_str()).or(start_after);
-            let request = Request { operation: Operation::List, key: directory, byte_count: 0, priority };
-            let page = self
-                .0
-                .scheduler
-                .execute(request, || self.0.backend.list(directory, cursor, page_size))
-                .await?;
-            let is_last_page = page.len() < page_size;
-            entries.extend(page);
-            if is_last_page {
-                break;
+        self.list_pages(directory.into(), start_after.map(Into::into), limit, priority).try_concat().await
+    }
+
+    /// Like [`Store::list`], but yields the objects of each request, so that the caller need not hold all.
+    pub fn list_pages(
+        &self,
+        directory: Arc<str>,
+        start_after: Option<String>,
+        limit: Option<usize>,
+        priority: Priority,
+    ) -> impl Stream<Item = Result<Vec<ObjectEntry>, StoreError>> {
+        let StoreState { backend, scheduler, .. } = &*self.0;
+        stream::try_unfold((start_after, limit.unwrap_or(usize::MAX)), move |(cursor, remaining_count)| {
+            let directory = directory.clone();
+            async move {
+                let page_size = KEYS_PER_REQUEST.min(remaining_count);
+                if page_size == 0 {
+                    return Ok(None);
+                }
+                let request =
+                    Request { operation: Operation::List, key: &directory, byte_count: 0, priority };
+                let list_page = || backend.list(&directory, cursor.as_deref(), page_size);
+                let page = scheduler.execute(request, list_page).await?;
+                let remaining_count = if page.len() < page_size { 0 } else { remaining_count - page_size };
+                let cursor = page.last().map(|entry| entry.key.clone());
+                Ok(Some((page, (cursor, remaining_count))))
             }
-        }
-        Ok(entries)
+        })
     }
 
     /// Deletes `keys` in bulk requests. A missing object is not an error.
