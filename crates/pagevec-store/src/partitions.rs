@@ -16,14 +16,14 @@ const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_REPORTS_PER_SECOND: u32 = 50;
 /// After this many intervals without a report, a shard's share of the limits is released.
 const REPORT_LIFETIME_INTERVALS: u32 = 5;
+/// An overload ends after this long without excess demand. Clients that back off ask for only slightly more than
+/// the limit, so single reports fall below it by chance.
+const OVERLOAD_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Returns the time between the reports of one shard.
 pub(crate) fn compute_report_interval(shard_count: usize) -> Duration {
     (Duration::from_secs(shard_count as u64) / MAX_REPORTS_PER_SECOND).max(MIN_REPORT_INTERVAL)
 }
-/// An overload ends after this long without excess demand. Clients that back off ask for only slightly more than
-/// the limit, so single reports fall below it by chance.
-const OVERLOAD_LIFETIME: Duration = Duration::from_secs(1);
 
 /// Offered requests per second, indexed by [`Access`].
 pub(crate) type Rates = [f64; 2];

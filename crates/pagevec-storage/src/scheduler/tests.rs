@@ -177,7 +177,6 @@ async fn throttling_at_half_the_demand_keeps_goodput_and_recovers() {
         let prefix_limit = allowed_query_rate * READS_PER_QUERY as f64 / prefix_count as f64;
         let fleet = Fleet::new(node_count, Model { prefix_limit: Some(prefix_limit), ..Model::default() });
         let report = fleet.offer_load("half the demand", 30, prefix_count).await;
-
         assert!(report.success_rate > 0.8 * allowed_query_rate);
         assert!(report.served_ratio < 1.05 && report.request_ratio < 1.0);
         fleet.model.lock().prefix_limit = None;
@@ -230,8 +229,9 @@ async fn outage_causes_no_retry_storm_and_recovers() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn throttled_prefix_serves_head_first_and_background_last() {
+/// Returns the latency of one read per priority on a throttled prefix, after `burst_read_count` query reads that
+/// skip admission.
+async fn measure_priority_latencies(burst_read_count: usize) -> Vec<Duration> {
     let fleet = Fleet::new(1, Model { prefix_limit: Some(4000.0), ..Model::default() });
     let measure_latency = async |priority| {
         sleep(Duration::from_secs(3)).await;
@@ -239,18 +239,21 @@ async fn throttled_prefix_serves_head_first_and_background_last() {
         fleet.read(0, 0, priority).await.unwrap();
         start.elapsed()
     };
-    // The reads of admitted queries wait only far beyond the limit, so a burst that skips admission precedes them.
     let burst = async {
         sleep(Duration::from_millis(2900)).await;
-        join_all((0..8000).map(|_| fleet.read(0, 0, Priority::Query))).await
+        join_all((0..burst_read_count).map(|_| fleet.read(0, 0, Priority::Query))).await
     };
-    let (_, _, latencies) = tokio::join!(
-        fleet.offer_load("priorities", 20, 1),
-        burst,
-        join_all(Priority::ALL.map(measure_latency))
-    );
-    println!("latencies by priority: {latencies:?}");
+    let latencies = join_all(Priority::ALL.map(measure_latency));
+    tokio::join!(fleet.offer_load("priorities", 20, 1), burst, latencies).2
+}
+
+#[tokio::test(start_paused = true)]
+async fn throttled_prefix_serves_head_first_and_background_last() {
+    let latencies = measure_priority_latencies(8000).await;
     assert!(latencies.is_sorted(), "{latencies:?}");
+    // Without a burst, neither a head read nor a query read waits.
+    let latencies = measure_priority_latencies(0).await;
+    assert!(latencies[0].max(latencies[1]) < latencies[2] && latencies[2] < latencies[3], "{latencies:?}");
 }
 
 #[tokio::test(start_paused = true)]
