@@ -8,8 +8,9 @@ from .check_responses import (
     check_reproducibility,
     check_version_order,
 )
+from .check_self_retrieval import MIN_HIT_RATES, check_self_retrieval
 from .check_snapshots import check_snapshots
-from .history import Event
+from .history import SELF_RETRIEVAL_NAMESPACE, Event
 from .report import Report
 
 # A run without these has not tested the promises.
@@ -22,6 +23,7 @@ REQUIRED_COUNTS = [
     "checked: lookup",
     "checked: count",
     "checked: export",
+    *(f"self-retrieval: {age}" for age in MIN_HIT_RATES),
 ]
 
 
@@ -29,10 +31,15 @@ def check_history(all_events: list[Event], report: Report) -> None:
     check_errors(all_events, report)
     for namespace in sorted({event.namespace for event in all_events}):
         events = [event for event in all_events if event.namespace == namespace]
+        if not any(event.kind in ("write", "import") for event in events):
+            report.add_violation("coverage", f"{namespace}: no write was sent and no import was published")
+            continue
         timeline = VersionTimeline(events)
         check_version_order(events, timeline, report)
         check_reproducibility(events, report)
         check_missing_namespace(events, report)
+        if namespace == SELF_RETRIEVAL_NAMESPACE:
+            check_self_retrieval(events, report)
         try:
             check_recall(events, check_snapshots(events, timeline, report), report)
         except OverflowError as error:

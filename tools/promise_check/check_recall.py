@@ -7,7 +7,7 @@ from collections import defaultdict
 import numpy as np
 
 from .check_answer import classify_read
-from .history import Event
+from .history import Event, Json
 from .report import Report
 
 MIN_RECALL = 0.95
@@ -16,14 +16,18 @@ MIN_SAMPLE_SIZE = 20
 PUBLICATION_ERROR_MULTIPLE = 2
 
 
-def check_recall(events: list[Event], recalls: list[tuple[Event, float]], report: Report) -> None:
-    namespace = events[0].namespace
-    publications = {
+def collect_publications(events: list[Event]) -> dict[int, Json]:
+    return {
         publication["index_version"]: publication
         for event in events
         if event.kind == "versions" and event.status == 200
         for publication in event.response["versions"]
     }
+
+
+def check_recall(events: list[Event], recalls: list[tuple[Event, float]], report: Report) -> None:
+    namespace = events[0].namespace
+    publications = collect_publications(events)
     for publication in publications.values():
         report.counts[f"publications: {publication['kind']}"] += 1
         if publication["recall"] < MIN_RECALL:

@@ -43,10 +43,13 @@ class Generator:
     def format_id(self, number: int) -> int | str:
         return format_text_id(number) if self.has_text_ids else number
 
+    def generate_vector(self, source: random.Random) -> str:
+        return generate_vector(source)
+
     def generate_row(self, source: random.Random, number: int) -> Json:
         """The row's `serial` and vector are unique, so a response identifies the write of each row."""
         owner = min((number - CONTENDED_ID_COUNT) // IDS_PER_OWNER, IMPORTER + 1)
-        row: Json = {"id": self.format_id(number), "vector": generate_vector(source), "owner": owner}
+        row: Json = {"id": self.format_id(number), "vector": self.generate_vector(source), "owner": owner}
         row |= {"serial": next(self.serials), "matter": source.choice(MATTERS)}
         if source.random() < 0.9:
             row["score"] = source.randrange(-500, 500)

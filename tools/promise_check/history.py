@@ -11,6 +11,7 @@ import numpy as np
 Json = dict[str, Any]
 
 DIMENSION = 32
+SELF_RETRIEVAL_NAMESPACE = "self-retrieval"
 
 
 @dataclass

@@ -14,9 +14,11 @@ from .faults import FaultInjector
 from .generator import FIRST_MARKER_ID, IMPORTER, MATTERS, WRITER_COUNT, Generator, generate_search
 from .history import Event
 from .report import Report
+from .self_retrieval import SelfRetrievalWorkload
 from .workload import Workload
 
 QUERY_CLIENT_COUNT = 12
+SELF_RETRIEVAL_CLIENT_COUNT = 4
 MASS_DELETION_SEARCH_COUNT = 200
 Step = Callable[[random.Random], None]
 
@@ -37,6 +39,7 @@ class Scenario:
             self.create_workload(f"twin-{index}", Generator("cosine_distance", has_text_ids=False))
             for index in range(2)
         ]
+        self.self_retrieval = SelfRetrievalWorkload(cluster.query_ports, self.events, seed)
 
     def create_workload(self, namespace: str, generator: Generator) -> Workload:
         return Workload(Client(self.cluster.query_ports, namespace, self.events), generator, self.seed)
@@ -73,6 +76,12 @@ class Scenario:
                 workload.run_export,
                 workload.poll_publications,
             ]
+        steps += [self.self_retrieval.run_search] * SELF_RETRIEVAL_CLIENT_COUNT
+        steps += [
+            self.self_retrieval.run_insert,
+            self.self_retrieval.run_marker_audit,
+            self.self_retrieval.poll_publications,
+        ]
         injector = FaultInjector(self.cluster, [each.client.namespace for each in self.workloads], self.seed)
         with ThreadPoolExecutor(len(steps)) as pool:
             results = pool.map(self.repeat_step, range(len(steps)), steps)
@@ -137,6 +146,7 @@ class Scenario:
         self.load_twins(source)
         with ThreadPoolExecutor() as pool:
             list(pool.map(self.load_namespace, self.workloads))
+        self.self_retrieval.load_base()
         self.run_clients(duration_seconds)
         self.cluster.stop_processes(PROCESS_NAMES)
         self.cluster.start_processes(PROCESS_NAMES)
@@ -144,8 +154,9 @@ class Scenario:
         for workload in self.workloads:
             workload.export_rows(0)
         self.search_after_mass_deletion(source)
+        self.self_retrieval.search_after_base_compaction(source)
         live_vectors = set()
-        for workload in [*self.workloads, *self.twins, self.lifecycle]:
+        for workload in [*self.workloads, *self.twins, self.lifecycle, self.self_retrieval]:
             # An upload that landed late is collected after the namespace's next write.
             workload.client.call_until_success(
                 "write", "POST", "v2", workload.generator.generate_write(source, [])

@@ -67,8 +67,10 @@ class Workload:
         metadata = self.client.call_until_success("metadata", "GET", "v1/metadata").response
         return metadata["index"]["status"] == "up-to-date"
 
-    def import_rows(self, source: random.Random, numbers: list[int], is_cancelled: bool = False) -> None:
-        """Uploads three overlapping parts in random order, and records the publication as one event."""
+    def import_rows(
+        self, source: random.Random, numbers: list[int], is_cancelled: bool = False
+    ) -> list[Json]:
+        """Uploads three overlapping parts in random order, records one event, and returns the published rows."""
         client = self.client
         body = {
             "distance_metric": self.generator.metric,
@@ -88,7 +90,7 @@ class Workload:
             )
         if is_cancelled:
             client.send_until_answered("release", "DELETE", route)
-            return
+            return []
         start = time.monotonic()
         client.call_until_success("job", "POST", f"{route}/commit", {"part_count": 3})
         wait_until(
@@ -100,6 +102,7 @@ class Workload:
         client.events.append(
             Event("import", client.namespace, done.port, start, done.end, request, 200, done.response)
         )
+        return request["upsert_rows"]
 
     def run_import(self, source: random.Random) -> None:
         numbers = source.sample(get_owned_ids(IMPORTER), source.choice([30, 1000]))
