@@ -33,7 +33,7 @@ queries, at the thresholds that `admission.md` has since replaced. The publicati
 | `cut-off-node`, `lose-third` | One run of two refused 2 to 16% | Probably CPU shortage. The nodes take 8.5 of the 14 CPUs, the store 1.3, and the benchmark with its proxies 2.5. The old admission thresholds refused at the first lasting delay. The load generator's own send delay rose at the same times | Passed in all three runs |
 | `new-bucket` | The bucket never split | The test store reset its 20 s timer at any 200 ms without excess demand | Splits |
 | `overload` | 78% of the peak in one run of three | From one second to the next, CPU per query rose from 2.4 to 3.7 ms, and the load generator's CPU by 25% at the same rate. That points to the host | Open |
-| `lose-indexers` | Worst p99 of 10 s 310 ms, in its one run | The load generator's send delay rose from 3 to 10 ms in the same seconds, and every process got less CPU. That points to other work on the machine | Open |
+| `lose-indexers` | Worst p99 of 10 s 310 ms, in its one run | The load generator's send delay rose from 3 to 10 ms in the same seconds, and every process got less CPU. That points to other work on the machine | 132 and 105 ms in two runs on later commits |
 
 **The store model was eased for `new-bucket`.** With the new rate limiter alone, every second had 6 to 28% excess demand, and the bucket still did not split in
 80 s. The store now ignores breaks shorter than a second, and the scenario requires a split. Its throughput is still measured before the first split.
@@ -41,6 +41,8 @@ queries, at the thresholds that `admission.md` has since replaced. The publicati
 **The proxies can collapse during the warm-up.** In at least five of seven runs with proxies, queries took up to seconds before any fault, while the nodes' timers were on time
 in the run that logged them. Twice the benchmark reached its limit of 20,000 descriptors. The first time, a proxy stopped listening for good, which aborted the run; that is
 fixed. Slow proxies make the nodes open more store connections, which slows the proxies further. I did not find what starts it.
+It happened again on `ba14c4e`: 3,322 queries failed in the first 9 s, and the load generator sent 1 s late from the first second on. The benchmark already raises
+its descriptor limit to the hard limit, and reading the proxy's code showed no leak. That run also missed the p99 for the committer, with 305 ms; the cause is open.
 
 Earlier runs at a load average above 100 failed most latency requirements, with no wrong answer. They are not counted.
 
