@@ -21,6 +21,10 @@ def match_value(value: Any, operation: str, operand: Any) -> bool:
     return operand in elements if operation == "Contains" else any(each in operand for each in elements)
 
 
+def declares_omitted_ids(response: Json) -> bool:
+    return "deleted_ids" not in response and "deleted_ids is omitted" in response.get("message", "")
+
+
 class RowTable:
     """Every row that was sent. A *snapshot* is an array from id to index in this table, or ABSENT."""
 
@@ -75,18 +79,24 @@ class RowTable:
         return squared_norms - 2 * products + query @ query
 
     def apply_mutation(self, snapshot: np.ndarray, event: Event, checks_ids: bool) -> np.ndarray | None:
-        """Returns the next snapshot, or None if `checks_ids` and the reported `deleted_ids` are wrong."""
+        """Returns the next snapshot, or None if `checks_ids` and `deleted_ids` or `rows_deleted` is wrong."""
         if event.kind == "delete_namespace":
             return self.create_empty_snapshot()
         request: Json = event.request
         deleted_ids = {parse_id(row_id) for row_id in request.get("deletes", [])}
+        deleted_count = len(deleted_ids)
         if "delete_by_filter" in request:
-            deleted_ids.update(self.ids[self.select_rows(snapshot, request["delete_by_filter"])].tolist())
+            matches = self.select_rows(snapshot, request["delete_by_filter"])
+            deleted_ids.update(self.ids[matches].tolist())
+            deleted_count += len(matches)
         indexes = [self.index_by_serial[row["serial"]] for row in request["upsert_rows"]]
         if checks_ids and event.status == 200 and request.get("return_affected_ids"):
+            if event.response.get("rows_deleted", 0) != deleted_count:
+                return None
             # The documentation leaves open whether a row that is deleted and upserted is reported.
             differing_ids = deleted_ids ^ set(map(parse_id, event.response.get("deleted_ids", [])))
-            if differing_ids - (deleted_ids & set(self.ids[indexes].tolist())):
+            differing_ids -= deleted_ids & set(self.ids[indexes].tolist())
+            if differing_ids and not declares_omitted_ids(event.response):
                 return None
         result = snapshot.copy()
         result[[number for number in deleted_ids if number < len(result)]] = ABSENT

@@ -13,6 +13,7 @@ History = dict[str, Event]
 SEARCH = {"rank_by": ["vector", "kNN", encode_vector(np.zeros(1))], "top_k": 2}
 UNKNOWN = {"status": "error", "code": "outcome_unknown", "error": "lost"}
 THROTTLED = {"status": "error", "code": "store_throttled", "error": "slow down"}
+OMITTED = {"message": "the write is committed, but deleted_ids is omitted"}
 NOT_FOUND = {"status": "error", "code": "namespace_not_found", "error": "missing"}
 
 
@@ -31,6 +32,7 @@ def build_hits(*hits: tuple[int, float]) -> Json:
 def build_history() -> History:
     """Sequential requests on one-dimensional rows. An entry has a kind, a request, a version and a response."""
     filter_delete = {"delete_by_filter": ["serial", "Eq", 3], "return_affected_ids": True}
+    deletion = {"deleted_ids": [3], "rows_deleted": 1}
     exported_rows = [build_row(2, 6), build_row(4, 4), build_row(5, 5), build_row(7, 7)]
     entries: dict[str, tuple[str, Json, int | None, Json]] = {
         "load": ("write", build_write([build_row(each, each) for each in (1, 2, 3)]), 1, {}),
@@ -40,7 +42,7 @@ def build_history() -> History:
         "repeated": ("query", SEARCH, 2, build_hits((2, 4), (3, 9))),
         "refused": ("write", build_write([build_row(9, 9)]), None, THROTTLED),
         "overwrite": ("write", build_write([build_row(2, 6), build_row(5, 5)]), 3, {}),
-        "filter_delete": ("write", build_write([build_row(7, 7)], **filter_delete), 4, {"deleted_ids": [3]}),
+        "filter_delete": ("write", build_write([build_row(7, 7)], **filter_delete), 4, deletion),
         "count": ("query", {"aggregate_by": {"count": ["Count"]}}, 4, {"aggregations": {"count": 4}}),
         "export": ("export", {}, 5, {"rows": exported_rows}),
         "versions": (
@@ -86,6 +88,14 @@ def replace_exported_row(index: int, *rows: Json) -> Callable[[History], object]
     return corrupt_history
 
 
+def omit_deleted_ids(fields: Json) -> Callable[[History], object]:
+    def change_history(history: History) -> None:
+        del history["filter_delete"].response["deleted_ids"]
+        history["filter_delete"].response.update(fields)
+
+    return change_history
+
+
 CORRUPTIONS: dict[str, tuple[str, Callable[[History], object]]] = {
     "deleted row returns": ("snapshots", replace_exported_row(4, build_row(1, 1))),
     "refused write appears": ("snapshots", replace_exported_row(4, build_row(9, 9))),
@@ -103,6 +113,10 @@ CORRUPTIONS: dict[str, tuple[str, Callable[[History], object]]] = {
     "inexact search": ("snapshots", replace_response("before_commit", build_hits((1, 1), (3, 9)))),
     "wrong count": ("snapshots", replace_response("count", {"aggregations": {"count": 5}})),
     "wrong deleted ids": ("deleted ids", replace_response("filter_delete", {"deleted_ids": []})),
+    "wrong rows_deleted": ("deleted ids", replace_response("filter_delete", {"rows_deleted": 2})),
+    "ids omitted without a message": ("deleted ids", omit_deleted_ids({})),
+    "ids omitted with a wrong count": ("deleted ids", omit_deleted_ids(OMITTED | {"rows_deleted": 0})),
+    "partial ids with a message": ("deleted ids", omit_deleted_ids(OMITTED | {"deleted_ids": []})),
     "predecessor's rows": ("snapshots", replace_response("recreated", build_hits((4, 16), (5, 25)))),
     "stale version": ("version order", replace_response("export", {"index_version": 3})),
     "unequal answers": ("reproducibility", replace_response("repeated", build_hits((2, 4.000001), (3, 9)))),
@@ -114,6 +128,12 @@ CORRUPTIONS: dict[str, tuple[str, Callable[[History], object]]] = {
 
 def test_correct_history_passes() -> None:
     assert find_violations(build_history()) == set()
+
+
+def test_declared_omission_of_deleted_ids_passes() -> None:
+    history = build_history()
+    omit_deleted_ids(OMITTED)(history)
+    assert find_violations(history) == set()
 
 
 @pytest.mark.parametrize("name", CORRUPTIONS)
