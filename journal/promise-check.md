@@ -18,7 +18,7 @@ version of a write with an unknown outcome.
 
 Each write adds a marker row with a new id, which shows whether it committed. One client keeps reading the 32 ids that all
 writers contend for and the ids of unacknowledged writes, so that few snapshots stay possible. More than 20,000 fail the check;
-no run reached that. `test_check_history.py` corrupts a correct history in 19 ways, and each is rejected.
+no run reached that. `test_check_history.py` corrupts a correct history in 23 ways, and each is rejected.
 
 The mean recall of all unfiltered searches must reach 0.95. One publication's mean may be two standard errors short, because its
 sample can be 20 requests. That allowance was added before any run had failed on recall; no run below needed it. Filtered recall
@@ -79,3 +79,40 @@ publications scored 0.946 on its small sample, which the check's allowance of tw
 At 731afa4 it passed again, over 1,510 and 1,545 versions, with no publication below 0.95. A first attempt at that commit ended without a verdict:
 in both runs the store process disappeared, with no message, during its first pause. The shell that had started them in the background exited at
 that moment, which is the likely cause. The same seeds then passed in the foreground.
+
+## Rows searched for by their own vectors
+
+The check passed while [rows in small runs were often missed](walk-at-scale.md#rows-in-sparse-runs-were-not-found): its queries were independent
+of the rows, and it judged only mean recall. A second reviewer, who also wrote none of the system, added a namespace of 60,000 imported rows in 2,000
+tight clusters. Under the faults it receives inserts of 150 rows, and four clients search for acknowledged rows. Afterwards it grows by 15,000
+rows and is searched again once it has settled.
+
+Each age of a row is judged separately, with limits set before the first run: no miss in the log, and at most 1% elsewhere. A row counts as
+compacted once any compaction follows its write, so that class includes some rows that are still in small runs.
+
+| Commit | `--max-run-rows` | Seconds of faults | Misses: log | Flushed | Compacted | Imported | Verdict |
+|---|---|---|---|---|---|---|---|
+| 179d7d9, before the fix | 100,000 | 40 | 0 of 346 | **73 of 100** | **61 of 476** | 0 of 197 | failed |
+| ec181e3 | 4,000 | 40 | 0 of 304 | 0 of 96 | 0 of 496 | 0 of 191 | passed |
+| ec181e3 | 100,000 | 40 | 0 of 349 | 0 of 92 | 0 of 564 | 0 of 235 | failed on `deleted_ids`, see below |
+| 2ab55da | 4,000 | 120 | 0 of 1,342 | 0 of 201 | 0 of 1,019 | 0 of 630 | passed |
+| 2ab55da | 100,000 | 120 | 0 of 1,202 | 0 of 178 | 0 of 1,176 | 0 of 634 | passed |
+
+In the failing run at 179d7d9, mean recall@10 in that namespace was still 0.976.
+
+- **The `deleted_ids` failure was the checker's.** The response omitted the list with the documented message, which is the fix of finding 1, and the
+  checker still expected a list. It now accepts an omission only with that message, and also compares `rows_deleted` with the model, which it
+  never did. The same recorded history then passed; the run was not repeated.
+- **A first attempt at 179d7d9 had no verdict.** Compilers saturated its cores, an import of 16,032 rows was not built within 240 s (finding 4), and
+  the checker crashed on a namespace without rows. It now reports that as missing coverage.
+
+## The whole check at 2ab55da
+
+Seed 1, a release build, both configurations side by side on 18 shared cores, one run each. Neither had a violation, and each injected all 21 kinds of fault.
+
+| `--max-run-rows` | Reads | Versions | Publications | Unacknowledged writes that committed | Recall@10: means; worst publication | Filtered recall | `corrupt_data` (finding 5) | Total time |
+|---|---|---|---|---|---|---|---|---|
+| 4,000 | 24,248 | 1,741 | 225 | 7 | 0.980 to 0.986; 0.959 | 0.971, 0.980 | 22 | 318 s |
+| 100,000 | 24,607 | 1,705 | 122 | 9 | 0.988 to 0.996; 0.979 | 0.967, 0.972 | 37 | 268 s |
+
+It still does not cover partitions, a single node that loses the store, 768 dimensions, or latency.
