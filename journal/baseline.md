@@ -88,3 +88,9 @@ reads. That run could never be replaced within 171 B per row, and served from th
   reading. It is now reported only after a fresh import.
 - A history identifies an overwritten vector by its returned distance. Requesting an attribute would have been simpler, but would
   have changed the measured query.
+
+## A check of `2ab55da` on a slow host
+
+The headline benchmark, with the `release` profile and no other job, gave a p99 of 360 ms, 2.7 ms of CPU and 89 failed queries. To tell a regression from
+the host, it ran again at the same time as `179d7d9`, on separate vCPUs. The host took 16 to 29% of the CPU time during the load. `2ab55da` had a p99 of 277 ms,
+2.69 ms of CPU and no failure; `179d7d9` had 2.91 ms and 2,296 failures. So the host explains it, and the commits after `0965105` still lack a clean measurement.
