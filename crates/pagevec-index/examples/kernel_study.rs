@@ -3,17 +3,8 @@
 //! Every figure is the best of many short trials, so that other load on the machine matters little.
 
 use std::hint::black_box;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use futures::executor::block_on;
-use pagevec_dataset::Generator;
-use pagevec_index::build::LayoutOptions;
-use pagevec_index::{
-    DEFAULT_EFFORT, Extent, FormatError, IndexView, LogView, MemoryIndex, RowBatch, RunOptions, RunTop,
-    ScanQuery, ScanReply, Search, SearchBackend, SearchRequest, SegmentTask,
-};
 use pagevec_vector::{BlockCodes, CellSummary, Cpu, ExactScorer, Metric, Rotation, ScanLimit, Scanner};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -45,59 +36,7 @@ fn report(name: &str, unit_count: usize, unit_bytes: usize, mut work: impl FnMut
     println!("| {name} | {nanoseconds:.2} | {:.1} |", unit_bytes as f64 / nanoseconds);
 }
 
-/// Ends a search at its first stage.
-struct RefusingBackend;
-
-impl SearchBackend for RefusingBackend {
-    type Error = FormatError;
-
-    async fn scan(&self, _: Arc<ScanQuery>, _: Vec<SegmentTask>) -> Result<Vec<ScanReply>, FormatError> {
-        Err(FormatError::new(&Extent::default(), "refused"))
-    }
-
-    async fn read(&self, _: Vec<Extent>) -> Result<Vec<Bytes>, FormatError> {
-        Err(FormatError::new(&Extent::default(), "refused"))
-    }
-}
-
-/// Routes over copies of a top with 8 segments and about 300 groups, as a run of 600,000 rows has.
-fn report_routing(query: &[f32]) -> Result<(), FormatError> {
-    const ROW_COUNT: u64 = 20_000;
-    const DISTINCT_TOP_COUNT: usize = 2_500;
-    let mut rows = RowBatch::new(DIMENSION);
-    for (id, vector) in (0u64..).zip(Generator::new(0).generate_rows(0..ROW_COUNT).chunks(DIMENSION)) {
-        rows.push(id.into(), vector, Default::default());
-    }
-    let layout =
-        LayoutOptions { segment_row_count: 2_500, group_row_count: 64, copy_count: 0, ..Default::default() };
-    let mut index = MemoryIndex::new(Metric::Cosine, DIMENSION);
-    let page = index.add_run(&rows, &[], &RunOptions { layout, ..Default::default() })?.top;
-    let decode_top = |_| Ok(Arc::new(RunTop::decode(&page, index.get_bytes(&page)?)?));
-    let tops = (0..DISTINCT_TOP_COUNT).map(decode_top).collect::<Result<Vec<_>, FormatError>>()?;
-    for run_count in [100, 25_000] {
-        let paths: Vec<[u16; 1]> = (0..run_count as u16).map(|region| [region]).collect();
-        let view = Arc::new(IndexView::new(
-            Metric::Cosine,
-            DIMENSION,
-            tops.iter().cycle().take(run_count).cloned().zip(paths.iter().map(|path| &path[..])).collect(),
-        ));
-        report(
-            &format!("First routing stage over {run_count} runs, per run"),
-            run_count,
-            DIMENSION / 2,
-            || {
-                let request = SearchRequest { vector: query.to_vec(), ..Default::default() };
-                _ = block_on(
-                    Search::new(view.clone(), request, DEFAULT_EFFORT)
-                        .run(&LogView::default(), &RefusingBackend),
-                );
-            },
-        );
-    }
-    Ok(())
-}
-
-fn main() -> Result<(), FormatError> {
+fn main() {
     let mut random = StdRng::seed_from_u64(0);
     let rows: Vec<f32> = (0..BLOCK_ROW_COUNT * DIMENSION).map(|_| random.random_range(-1.0..1.0)).collect();
     let (query, summary) = (&rows[..DIMENSION], CellSummary::from_rows(&rows, DIMENSION));
@@ -157,5 +96,4 @@ fn main() -> Result<(), FormatError> {
     report("CRC-32C, per record", records.len(), RECORD_BYTES, || {
         records.clone().for_each(|record| _ = black_box(crc_fast::crc32_iscsi(record)));
     });
-    report_routing(query)
 }
