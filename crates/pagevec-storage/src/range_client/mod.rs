@@ -4,6 +4,7 @@
 //! gain of each step.
 
 mod connection;
+mod pool;
 mod signing;
 mod transport;
 

@@ -1,8 +1,7 @@
-//! The connection pool and the redirects of range reads.
+//! The connections and the redirects of range reads.
 
-use std::collections::VecDeque;
 use std::io;
-use std::time::Duration;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use http::header::{LOCATION, RANGE};
@@ -15,15 +14,13 @@ use hyper_util::rt::TokioIo;
 use object_store::client::{HttpClient, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
 use tower_service::Service;
 
 use super::connection::Connection;
+use super::pool::Pool;
 use crate::config::CONNECT_TIMEOUT;
 
 const DEFAULT_ENDPOINT: &str = "https://s3.amazonaws.com";
-/// A connection that was idle for longer is closed at the next request to its host.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// Returns `None` if the environment selects a proxy for `endpoint`, or the system has no CA certificates.
 pub(crate) fn create_transport(endpoint: Option<&str>) -> Option<HttpClient> {
@@ -39,52 +36,38 @@ pub(crate) fn create_transport(endpoint: Option<&str>) -> Option<HttpClient> {
         .with_provider_and_platform_verifier(rustls::crypto::aws_lc_rs::default_provider())
         .ok()?;
     let connector = tls.https_or_http().enable_http1().wrap_connector(tcp);
-    Some(HttpClient::new(Transport { connector, idle_connections: Mutex::default() }))
+    Some(HttpClient::new(Transport { connector, pools: Mutex::default() }))
 }
 
 type Stream = TokioIo<<HttpsConnector<HttpConnector> as Service<Uri>>::Response>;
-/// A connection and its expiry.
-type IdleConnection = (Instant, Box<Connection<Stream>>);
+type HostPool = Pool<Box<Connection<Stream>>>;
 
 #[derive(Debug)]
 struct Transport {
     connector: HttpsConnector<HttpConnector>,
-    /// By host, oldest first.
-    idle_connections: Mutex<FxHashMap<Authority, VecDeque<IdleConnection>>>,
+    pools: Mutex<FxHashMap<Authority, Arc<HostPool>>>,
 }
 
 impl Transport {
-    fn take_idle_connection(&self, authority: &Authority) -> Option<Box<Connection<Stream>>> {
-        let mut idle_connections = self.idle_connections.lock();
-        let (connections, now) = (idle_connections.get_mut(authority)?, Instant::now());
-        while connections.pop_front_if(|(expiry, _)| *expiry <= now).is_some() {}
-        connections.pop_back().map(|(_, connection)| connection)
+    async fn connect(&self, uri: &Uri) -> io::Result<Box<Connection<Stream>>> {
+        let stream = self.connector.clone().call(uri.clone()).await.map_err(io::Error::other)?;
+        Ok(Box::new(Connection::new(TokioIo::new(stream))))
     }
 
     async fn send_request(&self, uri: &Uri, headers: &HeaderMap) -> io::Result<Response<Bytes>> {
         let authority = uri.authority().ok_or_else(|| io::Error::other(format!("URL {uri} has no host")))?;
-        let mut idle_connection = self.take_idle_connection(authority);
-        loop {
-            let is_reused = idle_connection.is_some();
-            let mut connection = match idle_connection.take() {
-                Some(connection) => connection,
-                None => {
-                    let stream = self.connector.clone().call(uri.clone()).await.map_err(io::Error::other)?;
-                    Box::new(Connection::new(TokioIo::new(stream)))
-                }
-            };
-            match connection.send_get(uri, headers).await {
-                // The server closed the connection while it was idle.
-                Err(_) if is_reused && !connection.has_received_bytes() => {}
-                Ok(response) if connection.is_reusable() => {
-                    let mut idle_connections = self.idle_connections.lock();
-                    let connections = idle_connections.entry(authority.clone()).or_default();
-                    connections.push_back((Instant::now() + IDLE_TIMEOUT, connection));
-                    return Ok(response);
-                }
-                result => return result,
-            }
+        let pool = self.pools.lock().entry(authority.clone()).or_default().clone();
+        let (mut connection, is_reused) = pool.acquire_connection(self.connect(uri)).await?;
+        let mut result = connection.send_get(uri, headers).await;
+        if result.is_err() && is_reused && !connection.has_received_bytes() {
+            // The server closed the connection while it was idle.
+            connection = pool.open_connection(self.connect(uri)).await?;
+            result = connection.send_get(uri, headers).await;
         }
+        if connection.is_reusable() {
+            pool.release_connection(connection);
+        }
+        result
     }
 
     /// Follows at most one temporary redirect, with the same scheme and without the signature.
