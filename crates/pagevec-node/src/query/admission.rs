@@ -15,8 +15,11 @@ use tokio::time::{Instant, sleep_until};
 use crate::cluster::{Cluster, MemberState};
 use crate::error::{Error, ErrorCode, Result};
 
-/// This many queries are always admitted, and the scheduler is not observed below it.
-const MIN_LIMIT: usize = 48;
+/// The scheduler is not observed up to this many running queries, and only saturation lowers the limit further.
+const UNSATURATED_MIN_LIMIT: usize = 48;
+const SATURATED_MIN_LIMIT: usize = 16;
+/// A node is saturated if it refuses more than this fraction of the queries. A longer queue then only adds latency.
+const SATURATION_REFUSAL_FRACTION: f64 = 0.2;
 /// Queries that pile up behind cold segments would all reach the store at the same moment.
 const JOINING_LIMIT: usize = 64;
 /// The tasks per worker thread in the runtime's global queue that count as a backlog.
@@ -25,16 +28,16 @@ const BACKLOG_TASKS_PER_THREAD: usize = 128;
 const BACKLOG_LIMIT: usize = 64;
 const PROBE_DELAY: Duration = Duration::from_millis(10);
 const PROBES_PER_ADJUSTMENT: usize = 5;
-/// The median lateness of a timer at which the limit falls. A query waits for a CPU about eight times, so it
-/// still ends within 300 ms.
+/// The lateness of a timer at which the limit falls. A query waits for a CPU about eight times, so it still ends
+/// within 300 ms.
 const TARGET_LATENESS: Duration = Duration::from_millis(16);
-/// While the limit is far above the load, a decrease needs this many late intervals in a row, so that a burst
-/// refuses nothing.
-const ONSET_INTERVAL_COUNT: u32 = 4;
-/// At this median lateness the limit halves at once, because such intervals are long and therefore few.
+/// The first decrease needs late intervals in a row for this long, so that a burst refuses nothing.
+const ONSET_DURATION: Duration = Duration::from_millis(500);
+/// At this median lateness the first decrease follows one interval, whatever its length.
 const SEVERE_LATENESS: Duration = Duration::from_millis(64);
-const DECREASE_RATIO: f64 = 0.85;
-const INCREASE_RATIO: f64 = 1.1;
+/// The bounds of the factor by which one interval changes the limit.
+const MIN_RATIO: f64 = 0.5;
+const MAX_RATIO: f64 = 1.2;
 
 /// Counts the running queries of a node.
 pub struct Admission {
@@ -42,10 +45,14 @@ pub struct Admission {
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     running_count: usize,
     limit: usize,
-    late_interval_count: u32,
+    /// The queries that arrived, and those that met the limit, since the last adjustment.
+    arrival_count: u64,
+    refusal_count: u64,
+    late_duration: Duration,
     is_observing: bool,
 }
 
@@ -60,15 +67,7 @@ impl Drop for QueryPermit {
 
 impl Admission {
     pub fn new(max_limit: usize) -> Arc<Self> {
-        Arc::new(Self {
-            max_limit,
-            state: Mutex::new(State {
-                running_count: 0,
-                limit: max_limit,
-                late_interval_count: 0,
-                is_observing: false,
-            }),
-        })
+        Arc::new(Self { max_limit, state: Mutex::new(State { limit: max_limit, ..State::default() }) })
     }
 
     pub fn admit(self: &Arc<Self>, cluster: &Cluster) -> Result<QueryPermit> {
@@ -76,7 +75,9 @@ impl Admission {
         if state.running_count >= BACKLOG_LIMIT && has_backlog() {
             state.limit = state.limit.min(state.running_count);
         }
+        state.arrival_count += 1;
         if state.running_count >= state.limit {
+            state.refusal_count += 1;
             let message = format!("the node is running its current limit of {} queries", state.limit);
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
@@ -86,7 +87,7 @@ impl Admission {
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
         state.running_count += 1;
-        if state.running_count > MIN_LIMIT && !std::mem::replace(&mut state.is_observing, true) {
+        if state.running_count > UNSATURATED_MIN_LIMIT && !std::mem::replace(&mut state.is_observing, true) {
             cluster.spawn(self.clone().observe_scheduler());
         }
         Ok(QueryPermit(self.clone()))
@@ -100,11 +101,10 @@ impl Admission {
                 sleep_until(deadline).await;
                 *lateness = deadline.elapsed();
             }
-            latenesses.sort_unstable();
             let mut state = self.state.lock();
-            state.adjust_limit(latenesses[PROBES_PER_ADJUSTMENT / 2], self.max_limit);
+            state.adjust_limit(latenesses, self.max_limit);
             metrics::gauge!("pagevec_query_limit").set(state.limit as f64);
-            if state.limit == self.max_limit && state.running_count <= MIN_LIMIT {
+            if state.limit == self.max_limit && state.running_count <= UNSATURATED_MIN_LIMIT {
                 state.is_observing = false;
                 return;
             }
@@ -118,18 +118,32 @@ fn has_backlog() -> bool {
 }
 
 impl State {
-    fn adjust_limit(&mut self, lateness: Duration, max_limit: usize) {
-        self.late_interval_count = if lateness > TARGET_LATENESS { self.late_interval_count + 1 } else { 0 };
-        let is_limiting = self.limit < max_limit && self.limit <= 2 * self.running_count;
-        let required_count = if is_limiting { 1 } else { ONSET_INTERVAL_COUNT };
-        let limit = if lateness > SEVERE_LATENESS {
-            self.limit.min(self.running_count) as f64 / 2.0
-        } else if self.late_interval_count >= required_count {
-            self.limit.min(self.running_count) as f64 * DECREASE_RATIO
+    /// The median decides whether limiting begins, because it ignores a single stall. The mean then sets the
+    /// limit, because it includes the few long waits that make up most of a query's latency.
+    fn adjust_limit(&mut self, mut latenesses: [Duration; PROBES_PER_ADJUSTMENT], max_limit: usize) {
+        latenesses.sort_unstable();
+        let median = latenesses[PROBES_PER_ADJUSTMENT / 2];
+        let mean = latenesses.iter().sum::<Duration>() / PROBES_PER_ADJUSTMENT as u32;
+        let is_saturated =
+            self.refusal_count as f64 > SATURATION_REFUSAL_FRACTION * self.arrival_count as f64;
+        (self.arrival_count, self.refusal_count) = (0, 0);
+        let was_late = !self.late_duration.is_zero();
+        self.late_duration = if median > TARGET_LATENESS {
+            self.late_duration + (PROBE_DELAY + mean) * PROBES_PER_ADJUSTMENT as u32
         } else {
-            self.limit as f64 * INCREASE_RATIO
+            Duration::ZERO
         };
-        self.limit = (limit as usize).max(MIN_LIMIT).min(max_limit);
+        let has_standing_queue =
+            median > SEVERE_LATENESS || (was_late && self.late_duration >= ONSET_DURATION);
+        if self.limit == max_limit && !has_standing_queue {
+            return;
+        }
+        // The square root damps the response, because one interval is a noisy sample.
+        let ratio = TARGET_LATENESS.div_duration_f64(mean).sqrt().clamp(MIN_RATIO, MAX_RATIO);
+        let base = if ratio < 1.0 { self.limit.min(self.running_count) } else { self.limit };
+        let min_limit =
+            if is_saturated { SATURATED_MIN_LIMIT } else { UNSATURATED_MIN_LIMIT.min(self.limit) };
+        self.limit = ((base as f64 * ratio).round() as usize).max(min_limit).min(max_limit);
     }
 }
 
@@ -137,19 +151,48 @@ impl State {
 mod tests {
     use super::*;
 
+    const MAX_LIMIT: usize = 1000;
+
+    /// Applies `interval_count` intervals of 100 arrivals each, and returns the limit.
+    fn observe_intervals(
+        state: &mut State,
+        latenesses_ms: [u64; 5],
+        refusal_count: u64,
+        interval_count: usize,
+    ) -> usize {
+        for _ in 0..interval_count {
+            (state.arrival_count, state.refusal_count) = (100, refusal_count);
+            state.adjust_limit(latenesses_ms.map(Duration::from_millis), MAX_LIMIT);
+        }
+        state.limit
+    }
+
+    fn create_state(limit: usize) -> State {
+        State { running_count: 200, limit, ..State::default() }
+    }
+
     #[test]
-    fn only_a_standing_queue_lowers_the_limit() {
-        let mut state = State { running_count: 200, limit: 1000, late_interval_count: 0, is_observing: true };
-        let mut observe = |lateness, interval_count| {
-            (0..interval_count).for_each(|_| state.adjust_limit(lateness, 1000));
-            state.limit
-        };
-        let late = 2 * TARGET_LATENESS;
-        assert_eq!(observe(late, ONSET_INTERVAL_COUNT - 1), 1000);
-        assert_eq!(observe(Duration::ZERO, 1), 1000);
-        assert_eq!(observe(late, ONSET_INTERVAL_COUNT), 170);
-        assert_eq!(observe(late, 100), MIN_LIMIT);
-        assert_eq!(observe(Duration::ZERO, 100), 1000);
-        assert_eq!(observe(2 * SEVERE_LATENESS, 1), 100);
+    fn only_a_standing_queue_begins_to_lower_the_limit() {
+        let state = &mut create_state(MAX_LIMIT);
+        assert_eq!(observe_intervals(state, [25; 5], 0, 2), MAX_LIMIT);
+        assert_eq!(observe_intervals(state, [0, 0, 5000, 0, 0], 0, 10), MAX_LIMIT);
+        assert_eq!(observe_intervals(state, [0, 5000, 25, 25, 0], 0, 1), MAX_LIMIT);
+        assert_eq!(observe_intervals(state, [0; 5], 0, 1), MAX_LIMIT);
+        assert_eq!(observe_intervals(state, [25; 5], 0, 3), 160);
+        assert_eq!(observe_intervals(state, [0; 5], 0, 20), MAX_LIMIT);
+        assert_eq!(observe_intervals(state, [100; 5], 0, 1), 100);
+    }
+
+    #[test]
+    fn a_few_long_waits_keep_lowering_the_limit() {
+        assert_eq!(observe_intervals(&mut create_state(100), [1, 3, 13, 97, 125], 0, 1), 58);
+    }
+
+    #[test]
+    fn only_saturation_lowers_the_limit_to_its_minimum() {
+        let state = &mut create_state(100);
+        assert_eq!(observe_intervals(state, [25; 5], 10, 100), UNSATURATED_MIN_LIMIT);
+        assert_eq!(observe_intervals(state, [25; 5], 60, 100), SATURATED_MIN_LIMIT);
+        assert_eq!(observe_intervals(state, [0; 5], 60, 7), 59);
     }
 }
