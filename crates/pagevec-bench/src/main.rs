@@ -3,10 +3,7 @@
 use anyhow::{Result, bail};
 use clap::Parser;
 use pagevec_bench::{benchmark, filter_sweep, generate, remote, scenario};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
-
-const RESERVED_DESCRIPTOR_COUNT: u64 = 32_768;
 
 /// Benchmarks and fault scenarios for pagevec
 #[derive(Parser)]
@@ -55,18 +52,10 @@ async fn run_command(command: Command) -> Result<()> {
     }
 }
 
-/// Every request in flight holds a socket, and Linux stalls `connect` whenever the descriptor table of
-/// a process with several threads grows. Failures here only cost precision, so they are ignored.
-fn reserve_descriptors() {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
-    let count = maximum.unwrap_or(u64::MAX).min(RESERVED_DESCRIPTOR_COUNT);
-    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32 - 1);
-}
-
 fn main() -> Result<()> {
     let command = Command::parse();
-    reserve_descriptors();
+    // Every request in flight holds a socket.
+    pagevec_store::reserve_descriptors();
     let runtime = tokio::runtime::Runtime::new()?;
     // Dropping the command's future on a signal kills its child processes.
     let result = runtime.block_on(async {

@@ -6,6 +6,7 @@ mod run;
 mod store_faults;
 mod workloads;
 
+use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
@@ -54,11 +55,19 @@ async fn run_scenario(scenario: &Scenario, options: &ScenarioOptions) -> Result<
     run.finish().await
 }
 
+/// Writes one line per scenario. A reader may stop early, as `head` does.
+fn list_scenarios(output: &mut impl Write) -> Result<()> {
+    let write_line = |scenario: &Scenario| writeln!(output, "{:<24} {}", scenario.name, scenario.description);
+    match SCENARIOS.iter().try_for_each(write_line) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        result => Ok(result?),
+    }
+}
+
 /// Runs the named scenarios in turn, and fails if any misses a requirement.
 pub async fn run_scenarios(options: &ScenarioOptions) -> Result<()> {
     if options.names.is_empty() {
-        SCENARIOS.iter().for_each(|scenario| println!("{:<24} {}", scenario.name, scenario.description));
-        return Ok(());
+        return list_scenarios(&mut io::stdout());
     }
     let mut scenarios = Vec::new();
     for name in &options.names {
@@ -82,6 +91,12 @@ pub async fn run_scenarios(options: &ScenarioOptions) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn listing_into_a_closed_pipe_succeeds() {
+        let (_, mut writer) = io::pipe().unwrap();
+        list_scenarios(&mut writer).unwrap();
+    }
 
     #[test]
     fn every_scenario_has_valid_arguments() {
