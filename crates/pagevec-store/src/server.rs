@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::os::fd::RawFd;
+use std::pin::pin;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -13,7 +14,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::oneshot;
 
@@ -26,6 +27,8 @@ const MAX_DEFAULT_THREAD_COUNT: usize = 8;
 /// Clients open thousands of connections at once; the kernel caps this at `somaxconn`.
 const LISTEN_BACKLOG: i32 = 65_535;
 const MAX_RESERVED_DESCRIPTOR_COUNT: u64 = 65_536;
+/// Holds the head of a request.
+const PEEK_BYTES: usize = 4096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A running store with its own threads. Dropping it closes every connection and releases the directory.
@@ -146,15 +149,34 @@ async fn accept_connections(listener: TcpListener, service: Arc<Service>) {
                 continue;
             }
         };
-        let service = service.clone();
-        tokio::spawn(async move {
-            let _ = stream.set_nodelay(true);
-            let file_queue = FileQueue::default();
-            let connection = TokioIo::new(Connection { stream, file_queue: file_queue.clone() });
-            let handler = service_fn(|request| handle_request(&service, &file_queue, request));
+        tokio::spawn(serve_connection(stream, service.clone()));
+    }
+}
+
+/// Returns the access key id of the first request, without consuming any bytes.
+async fn peek_access_key_id(stream: &TcpStream) -> Option<String> {
+    let mut buffer = vec![0; PEEK_BYTES];
+    let length = stream.peek(&mut buffer).await.ok()?;
+    s3::find_access_key_id(&String::from_utf8_lossy(&buffer[..length])).map(str::to_owned)
+}
+
+async fn serve_connection(stream: TcpStream, service: Arc<Service>) {
+    let _ = stream.set_nodelay(true);
+    let client = peek_access_key_id(&stream).await;
+    let file_queue = FileQueue::default();
+    let connection = TokioIo::new(Connection { stream, file_queue: file_queue.clone() });
+    let handler = service_fn(|request| handle_request(&service, &file_queue, request));
+    let mut exchanges = pin!(http1::Builder::new().writev(true).serve_connection(connection, handler));
+    let mut settings = service.settings.subscribe();
+    loop {
+        let stalled_client = settings.borrow_and_update().stalled_client.clone();
+        let is_stalled = client.is_some() && client == stalled_client;
+        tokio::select! {
+            biased;
+            _ = settings.changed() => {}
             // A connection error means that the client left or that a fault cut the body.
-            let _ = http1::Builder::new().writev(true).serve_connection(connection, handler).await;
-        });
+            _ = &mut exchanges, if !is_stalled => return,
+        }
     }
 }
 

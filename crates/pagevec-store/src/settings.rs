@@ -102,6 +102,9 @@ pub struct Settings {
     pub outage: Outage,
     /// Faults apply only to keys, and listing prefixes, that contain this string.
     pub fault_key_substring: String,
+    /// Connections whose first request names this access key id carry no bytes in either direction. They stay open,
+    /// and continue when the value changes.
+    pub stalled_client: Option<String>,
 }
 
 impl Settings {
@@ -121,6 +124,7 @@ impl Settings {
             corrupt_rate: 0.0,
             outage: Outage::Off,
             fault_key_substring: String::new(),
+            stalled_client: None,
         }
     }
 

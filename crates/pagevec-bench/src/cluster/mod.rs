@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
+use serde_json::json;
 use tempfile::TempDir;
 
 use crate::client::{Client, INDEXER_ACCESS_KEY, StoreAdmin};
@@ -23,7 +24,7 @@ use crate::target::Endpoint;
 pub use options::ClusterOptions;
 pub use process::{Monitor, Role};
 use process::{Process, build_pinned_command};
-use proxy::{Isolation, Network, Route};
+use proxy::{Isolation, Network};
 
 const STORE_PORT: u16 = 12_000;
 const START_TIMEOUT: Duration = Duration::from_secs(300);
@@ -81,14 +82,14 @@ impl Cluster {
             binary_directory,
             log_directory: log_directory.to_owned(),
             nodes: Vec::new(),
-            network: Network::default(),
+            network: Network::start()?,
             store_process: None,
             _temporary_directory: temporary_directory,
         };
         cluster.start_store().await?;
         for (role, count) in [(Role::Query, options.query_nodes), (Role::Indexer, options.indexers)] {
             for _ in 0..count {
-                cluster.add_node(role).await?;
+                cluster.add_node(role)?;
             }
         }
         for node_index in 0..cluster.nodes.len() {
@@ -122,10 +123,17 @@ impl Cluster {
         [1, 2].map(|offset| (self.host, STORE_PORT + 2 * node_index as u16 + offset).into())
     }
 
-    /// Returns the addresses of a node's proxies to the store and to its RPC port.
-    fn get_proxy_addresses(&self, node_index: usize) -> [SocketAddr; 2] {
-        self.get_addresses(node_index)
-            .map(|address| (Ipv4Addr::from_bits(self.host.to_bits() + 1), address.port()).into())
+    /// Returns the address of the proxy to a node's RPC port.
+    fn get_proxy_address(&self, node_index: usize) -> SocketAddr {
+        (Ipv4Addr::from_bits(self.host.to_bits() + 1), self.get_addresses(node_index)[1].port()).into()
+    }
+
+    /// Returns the access key id by which the store counts and stalls the requests of a node.
+    fn get_access_key(&self, node_index: usize) -> String {
+        match self.nodes[node_index].role {
+            Role::Query => format!("query-{node_index}"),
+            _ => INDEXER_ACCESS_KEY.to_owned(),
+        }
     }
 
     /// Returns the HTTP endpoint of a node.
@@ -139,17 +147,12 @@ impl Cluster {
     }
 
     /// Starts a new node and returns its index.
-    pub async fn add_node(&mut self, role: Role) -> Result<usize> {
+    pub fn add_node(&mut self, role: Role) -> Result<usize> {
         let node_index = self.nodes.len();
         self.nodes.push(Node { role, process: None });
         if self.options.proxies {
-            let [store_proxy, rpc_proxy] = self.get_proxy_addresses(node_index);
-            self.network
-                .add_proxy(Route::ToStore(node_index), store_proxy, (self.host, STORE_PORT).into())
-                .await?;
-            self.network
-                .add_proxy(Route::ToNode(node_index), rpc_proxy, self.get_addresses(node_index)[1])
-                .await?;
+            let rpc_address = self.get_addresses(node_index)[1];
+            self.network.add_proxy(node_index, self.get_proxy_address(node_index), rpc_address)?;
         }
         self.start_node(node_index)?;
         Ok(node_index)
@@ -158,34 +161,33 @@ impl Cluster {
     /// Starts a process for a node that has none.
     pub fn start_node(&mut self, node_index: usize) -> Result<()> {
         let (options, role) = (&self.options, self.nodes[node_index].role);
-        let (role_name, access_key, cpu_list, memory_bytes) = match role {
-            Role::Query => ("query", "query", &options.query_cpus, self.node_memory_bytes),
-            _ => ("indexer", INDEXER_ACCESS_KEY, &options.indexer_cpus, options.indexer_memory_mib << 20),
+        let (role_name, cpu_list, memory_bytes) = match role {
+            Role::Query => ("query", &options.query_cpus, self.node_memory_bytes),
+            _ => ("indexer", &options.indexer_cpus, options.indexer_memory_mib << 20),
         };
         let [http_address, rpc_address] = self.get_addresses(node_index);
-        let mut store_address = SocketAddr::from((self.host, STORE_PORT));
         let mut command = build_pinned_command(&self.binary_directory.join("pagevec"), cpu_list.as_deref());
         command.args(["serve", "--store", "s3://pagevec/bench", "--role", role_name]);
         command.args(["--listen", &http_address.to_string(), "--rpc-listen", &rpc_address.to_string()]);
         if options.proxies {
-            store_address = self.get_proxy_addresses(node_index)[0];
-            command.args(["--advertise-host", &store_address.ip().to_string()]);
+            command.args(["--advertise-host", &self.get_proxy_address(node_index).ip().to_string()]);
         }
         command.args([
             "--endpoint",
-            &format!("http://{store_address}"),
+            &format!("http://{}:{STORE_PORT}", self.host),
             "--memory",
             &memory_bytes.to_string(),
         ]);
+        let mut arguments: Vec<_> = options.serve_arguments.iter().collect();
         if role == Role::Query {
-            command.args(["--block-cache", &options.block_cache]).args(&options.query_arguments);
+            command.args(["--block-cache", &options.block_cache]);
+            arguments.extend(&options.query_arguments);
         }
         // A later `--name=value` replaces an earlier one.
-        let named_arguments =
-            options.serve_arguments.iter().map(|argument| (argument.split('=').next(), argument));
+        let named_arguments = arguments.into_iter().map(|argument| (argument.split('=').next(), argument));
         command.args(named_arguments.collect::<BTreeMap<_, _>>().into_values());
         command
-            .env("AWS_ACCESS_KEY_ID", access_key)
+            .env("AWS_ACCESS_KEY_ID", self.get_access_key(node_index))
             .env("AWS_SECRET_ACCESS_KEY", "dummy")
             .env_remove("AWS_SESSION_TOKEN");
         let log_path = self.log_directory.join(format!("{role_name}-{node_index}.log"));
@@ -249,11 +251,12 @@ impl Cluster {
         self.get_process(node_index)?.send_signal(if is_paused { Signal::STOP } else { Signal::CONT })
     }
 
-    /// Cuts a node off from the other nodes and the store, or reconnects it. Requires proxies.
-    pub fn set_isolated(&self, node_index: usize, is_isolated: bool) -> Result<()> {
+    /// Cuts a query node off from the other nodes and the store, or reconnects it. Requires proxies.
+    pub async fn set_isolated(&self, node_index: usize, is_isolated: bool) -> Result<()> {
         anyhow::ensure!(self.options.proxies, "isolating a node requires --proxies");
         let pid = self.get_process(node_index)?.get_pid();
         self.network.set_isolation(is_isolated.then(|| Isolation::new(node_index, pid)).transpose()?);
-        Ok(())
+        let stalled_client = is_isolated.then(|| self.get_access_key(node_index));
+        self.store.configure(&json!({"stalled_client": stalled_client})).await
     }
 }

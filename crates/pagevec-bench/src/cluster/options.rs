@@ -37,7 +37,7 @@ pub struct ClusterOptions {
     /// A further `--name=value` of `pagevec serve`, such as --serve-arg=--copies=0; repeatable
     #[arg(long = "serve-arg", allow_hyphen_values = true)]
     pub serve_arguments: Vec<String>,
-    /// Like --serve-arg, for query nodes only
+    /// Like --serve-arg, for query nodes only, on which it takes precedence
     #[arg(long = "query-arg", allow_hyphen_values = true)]
     pub query_arguments: Vec<String>,
     /// CPUs of the query nodes, in the syntax of taskset, such as 0-7
@@ -49,7 +49,7 @@ pub struct ClusterOptions {
     /// CPUs of the store
     #[arg(long)]
     pub store_cpus: Option<String>,
-    /// Routes the query nodes' and indexers' traffic through proxies that can cut a node off
+    /// Routes the traffic between nodes through proxies that can cut a node off
     #[arg(long, hide = true)]
     pub proxies: bool,
 }

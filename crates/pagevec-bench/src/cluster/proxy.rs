@@ -1,4 +1,4 @@
-//! TCP proxies that cut one node off from its peers and from the store, without privileges.
+//! TCP proxies that cut one node off from its peers, without privileges. The test store stalls its own connections.
 //!
 //! As in a real partition, connections stay open and their bytes arrive after it ends. Clients still
 //! reach the node, so a stale answer would be observed.
@@ -12,13 +12,12 @@ use anyhow::{Context, Result};
 use rustc_hash::FxHashSet;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
-use tokio::net::{TcpSocket, TcpStream};
-use tokio::sync::watch;
-use tokio::task::JoinSet;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::runtime::Handle;
+use tokio::sync::{oneshot, watch};
+use tokio::task::spawn_blocking;
 
 const BUFFER_BYTES: usize = 128 * 1024;
-/// A node opens hundreds of store connections at once, and one that overflows the backlog waits for a second.
-const LISTEN_BACKLOG: u32 = 4096;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// The node that is cut off.
@@ -40,48 +39,47 @@ impl Isolation {
     }
 }
 
-/// Whose traffic a proxy carries.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Route {
-    /// From any peer to this node.
-    ToNode(usize),
-    /// From this node to the store.
-    ToStore(usize),
-}
-
-/// A set of proxies. Dropping it closes their connections.
-#[derive(Default)]
+/// A set of proxies on a thread of their own, so that they neither delay the load generator nor wait for it.
+/// Dropping it closes their connections.
 pub struct Network {
     isolation: watch::Sender<Option<Isolation>>,
-    listeners: JoinSet<()>,
+    runtime: Handle,
+    /// Dropping the sender ends the thread.
+    _stop_sender: oneshot::Sender<()>,
 }
 
 impl Network {
-    /// Forwards connections from `address` to `destination`.
-    pub async fn add_proxy(
-        &mut self,
-        route: Route,
-        address: SocketAddr,
-        destination: SocketAddr,
-    ) -> Result<()> {
-        let socket = TcpSocket::new_v4()?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address).with_context(|| format!("cannot listen on {address}"))?;
-        let listener = socket.listen(LISTEN_BACKLOG)?;
-        let isolation = self.isolation.subscribe();
-        self.listeners.spawn(async move {
-            let mut connections = JoinSet::new();
+    /// Starts the thread, without any proxy.
+    pub fn start() -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let network = Self {
+            isolation: watch::Sender::default(),
+            runtime: runtime.handle().clone(),
+            _stop_sender: stop_sender,
+        };
+        std::thread::Builder::new().name("proxies".into()).spawn(move || runtime.block_on(stop_receiver))?;
+        Ok(network)
+    }
+
+    /// Forwards connections from `address` to `destination`, the RPC address of the node `node_index`.
+    pub fn add_proxy(&self, node_index: usize, address: SocketAddr, destination: SocketAddr) -> Result<()> {
+        let listener =
+            std::net::TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+        listener.set_nonblocking(true)?;
+        let _context = self.runtime.enter();
+        let (listener, isolation) = (TcpListener::from_std(listener)?, self.isolation.subscribe());
+        tokio::spawn(async move {
             loop {
                 match listener.accept().await {
                     Ok((stream, _)) => {
-                        connections.spawn(forward_connection(stream, destination, route, isolation.clone()));
+                        tokio::spawn(forward_connection(stream, destination, node_index, isolation.clone()));
                     }
                     Err(error) => {
                         eprintln!("the proxy at {address} cannot accept a connection: {error}");
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
                     }
                 }
-                while connections.try_join_next().is_some() {}
             }
         });
         Ok(())
@@ -96,7 +94,7 @@ impl Network {
 async fn forward_connection(
     mut source: TcpStream,
     destination: SocketAddr,
-    route: Route,
+    node_index: usize,
     mut isolation: watch::Receiver<Option<Isolation>>,
 ) -> io::Result<()> {
     let ports = (source.peer_addr()?.port(), source.local_addr()?.port());
@@ -113,15 +111,14 @@ async fn forward_connection(
     let mut is_new_connection = true;
     loop {
         let isolated = isolation.borrow_and_update().clone();
-        let is_blocked = isolated.is_some_and(|isolated| match route {
-            Route::ToStore(node_index) => node_index == isolated.node_index,
-            Route::ToNode(node_index) if node_index == isolated.node_index => true,
-            Route::ToNode(_) if is_new_connection => {
-                tokio::task::block_in_place(|| list_connections(isolated.pid))
-                    .is_ok_and(|all| all.contains(&ports))
-            }
-            Route::ToNode(_) => isolated.initial_connections.contains(&ports),
-        });
+        let is_blocked = match isolated {
+            None => false,
+            Some(isolated) if isolated.node_index == node_index => true,
+            Some(isolated) if is_new_connection => spawn_blocking(move || list_connections(isolated.pid))
+                .await?
+                .is_ok_and(|all| all.contains(&ports)),
+            Some(isolated) => isolated.initial_connections.contains(&ports),
+        };
         is_new_connection = false;
         tokio::select! {
             result = &mut copy, if !is_blocked => return result.map(drop),

@@ -54,7 +54,7 @@ async fn inject_fault(
         match fault {
             Fault::Kill => run.get_cluster()?.kill_node(node),
             Fault::Pause => run.get_cluster()?.set_paused(node, true)?,
-            Fault::CutOff => run.get_cluster()?.set_isolated(node, true)?,
+            Fault::CutOff => run.get_cluster()?.set_isolated(node, true).await?,
         }
     }
     if fault == Fault::Kill {
@@ -68,7 +68,7 @@ async fn inject_fault(
         match fault {
             Fault::Kill => cluster.start_node(node)?,
             Fault::Pause => cluster.set_paused(node, false)?,
-            Fault::CutOff => cluster.set_isolated(node, false)?,
+            Fault::CutOff => cluster.set_isolated(node, false).await?,
         }
     }
     for &node in nodes {
@@ -156,7 +156,7 @@ pub async fn restart_nodes_in_turn(run: &mut Run) -> Result<()> {
     run.run_phases(0.25).await;
     run.add_event("2 nodes join");
     let cluster = run.get_cluster()?;
-    for node in [cluster.add_node(Role::Query).await?, cluster.add_node(Role::Query).await?] {
+    for node in [cluster.add_node(Role::Query)?, cluster.add_node(Role::Query)?] {
         cluster.wait_until_ready(node).await?;
         target.add_node(cluster.get_endpoint(node));
     }

@@ -92,9 +92,13 @@ pub(crate) async fn handle_request(
 /// Returns the empty string for an unsigned request.
 fn parse_access_key_id<'a>(request: &'a Request, parameters: &'a BTreeMap<String, String>) -> &'a str {
     let authorization = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    let credential = authorization.and_then(|text| Some(text.split_once("Credential=")?.1));
-    let credential = credential.or(parameters.get(CREDENTIAL_PARAMETER).map(String::as_str));
-    credential.and_then(|text| text.split('/').next()).unwrap_or_default()
+    let presigned_id = || parameters.get(CREDENTIAL_PARAMETER)?.split('/').next();
+    authorization.and_then(find_access_key_id).or_else(presigned_id).unwrap_or_default()
+}
+
+/// Returns the access key id of the first `Authorization` value in `text`.
+pub(crate) fn find_access_key_id(text: &str) -> Option<&str> {
+    text.split_once("Credential=")?.1.split('/').next()
 }
 
 /// Unlike `sleep_until`, does not wait for the next timer tick if `time` has passed.

@@ -137,3 +137,32 @@ async fn outage_fails_or_holds_requests() {
     assert_error_contains(held_put.await.unwrap(), "ServiceUnavailable");
     assert!(list_keys(&client, "").await.unwrap().is_empty());
 }
+
+#[tokio::test]
+async fn stalled_client_sends_and_receives_nothing_until_the_stall_ends() {
+    let (store, client) = start_store();
+    let other_client = create_named_client(&store.get_endpoint(), "other");
+    // The body exceeds the socket buffers, so most of it is still in the store when the stall begins.
+    let content = generate_bytes(64 << 20);
+    put_object(&other_client, "large", content.clone(), PutMode::Create).await.unwrap();
+    let response = client.get(&"large".into()).await.unwrap();
+    put_keys(&client, &["first"]).await;
+    post_config(&store, json!({"stalled_client": "test"})).await;
+
+    let body = tokio::spawn(response.bytes());
+    // One PUT uses the idle connection, and the other a new one.
+    let puts = ["second", "third"].map(|key| {
+        let client = client.clone();
+        tokio::spawn(async move { put_keys(&client, &[key]).await })
+    });
+    for _ in 0..3 {
+        assert_eq!(get_object(&other_client, "large").await.unwrap(), content);
+    }
+    assert_eq!(store.get_stats().clients["test"].write_count, 1);
+    assert!(!body.is_finished() && !puts.iter().any(|put| put.is_finished()));
+
+    post_config(&store, json!({"stalled_client": null})).await;
+    assert_eq!(body.await.unwrap().unwrap(), content);
+    assert!(join_all(puts).await.iter().all(Result::is_ok));
+    assert_eq!(list_keys(&other_client, "").await.unwrap(), ["first", "large", "second", "third"]);
+}

@@ -14,11 +14,15 @@ use pagevec_store::{Stats, StoreOptions, TestStore};
 
 /// Returns a client that does not retry, so that each call is one request.
 fn create_client(endpoint: &str) -> AmazonS3 {
+    create_named_client(endpoint, "test")
+}
+
+fn create_named_client(endpoint: &str, access_key_id: &str) -> AmazonS3 {
     AmazonS3Builder::new()
         .with_endpoint(endpoint)
         .with_allow_http(true)
         .with_bucket_name("pagevec")
-        .with_access_key_id("test")
+        .with_access_key_id(access_key_id)
         .with_secret_access_key("test")
         .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
         .build()
