@@ -14,7 +14,8 @@ use crate::config::{Limits, NodeConfig};
 use crate::error::Result;
 use crate::indexer::Indexer;
 use crate::namespace::{
-    Namespace, Refresh, Registry, check_namespace_name, register_head_handlers, register_snapshot_handlers,
+    Namespace, Refresh, Registry, check_namespace_name, register_head_handlers, register_log_handler,
+    register_snapshot_handlers,
 };
 use crate::query::Admission;
 use crate::segments::Segments;
@@ -66,6 +67,7 @@ impl Node {
             cluster,
         });
         register_head_handlers(&node);
+        register_log_handler(&node);
         register_snapshot_handlers(&node);
         register_commit_handler(&node);
         if role.includes(Role::Indexer) {

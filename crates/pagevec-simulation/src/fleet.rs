@@ -150,6 +150,11 @@ impl Simulation {
         self.network.heal();
     }
 
+    /// Returns the bytes that node `index` has exchanged with the other nodes so far.
+    pub fn get_exchanged_bytes(&self, index: usize) -> u64 {
+        self.network.get_exchanged_bytes(&format_address(index))
+    }
+
     pub(crate) fn get_node(&self, index: usize) -> Option<Arc<Node>> {
         self.processes.lock().get(&index)?.node.clone()
     }

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -24,7 +23,7 @@ pub struct MemoryNetwork {
     listeners: Mutex<BTreeMap<String, mpsc::UnboundedSender<Stream>>>,
     /// Pairs of source and destination address.
     blocked_links: Mutex<BTreeSet<(String, String)>>,
-    delivered_bytes: AtomicU64,
+    delivered_bytes: Mutex<BTreeMap<(String, String), u64>>,
 }
 
 impl MemoryNetwork {
@@ -34,7 +33,7 @@ impl MemoryNetwork {
             latency,
             listeners: Mutex::default(),
             blocked_links: Mutex::default(),
-            delivered_bytes: AtomicU64::new(0),
+            delivered_bytes: Mutex::default(),
         })
     }
 
@@ -74,7 +73,13 @@ impl MemoryNetwork {
 
     /// The number of bytes delivered so far over all links.
     pub fn get_delivered_bytes(&self) -> u64 {
-        self.delivered_bytes.load(Ordering::Relaxed)
+        self.delivered_bytes.lock().values().sum()
+    }
+
+    /// The number of bytes delivered so far from or to `address`.
+    pub fn get_exchanged_bytes(&self, address: &str) -> u64 {
+        let links = self.delivered_bytes.lock();
+        links.iter().filter(|(link, _)| link.0 == address || link.1 == address).map(|(_, bytes)| bytes).sum()
     }
 
     async fn traverse_link(&self, link: &(String, String)) {
@@ -99,7 +104,7 @@ impl MemoryNetwork {
                 if byte_count == 0 || output.write_all(&buffer).await.is_err() {
                     return;
                 }
-                network.delivered_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
+                *network.delivered_bytes.lock().entry(link.clone()).or_default() += byte_count as u64;
             }
         });
         (Box::pin(writer), Box::pin(reader))

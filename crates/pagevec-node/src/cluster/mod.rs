@@ -174,6 +174,20 @@ impl Cluster {
         })
     }
 
+    /// Like [`Self::call`], but fails at once if `member` is not [`Health::Responsive`].
+    pub async fn call_if_responsive<R: Rpc>(
+        self: &Arc<Self>,
+        member: &Member,
+        request: R,
+        timeout: Duration,
+    ) -> Result<R::Reply, Error> {
+        if self.get_health(member) != Health::Responsive {
+            let message = format!("the node {} is unresponsive", member.http_address);
+            return Err(Error::new(ErrorCode::NodeUnreachable, message));
+        }
+        self.call(member, request, timeout).await
+    }
+
     fn get_peer(&self, member: &Member) -> Arc<Peer> {
         if let Some(peer) = self.peers.read().get(&member.id) {
             return peer.clone();

@@ -2,7 +2,8 @@
 //!
 //! A linearizable read needs a store read of the head that began after the request arrived. Queries on
 //! a node share calls to the committer, and the committer shares its store reads among all nodes, so
-//! the rate of head reads depends on neither the load nor the fleet. The committer only saves reads:
+//! the rate of head reads depends on neither the load nor the fleet. In a large fleet, relays share calls
+//! in the same way. Each step starts after the request that it serves, and only saves reads:
 //! a read by any node is equally valid. So a slow call is repeated on a *backup*, the next node in the
 //! committer's rendezvous order, and only after that does a node read the head itself.
 
@@ -11,22 +12,25 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::select_ok;
-use pagevec_storage::Priority;
+use pagevec_storage::{LatencyTracker, Priority};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::Namespace;
+use super::fresh_read::FreshRead;
 use crate::Node;
-use crate::cluster::{Health, Member, Role, Rpc};
-use crate::error::{Error, ErrorCode, Result};
+use crate::cluster::{Member, Role, Rpc};
+use crate::error::Result;
 use crate::state::{Head, StoredHead};
 
 /// Minimum time between the starts of two store reads of one head by one node.
 const STORE_READ_INTERVAL: Duration = Duration::from_millis(8);
-/// Minimum time between two calls to the committer. It grows with the fleet, which caps the committer's load.
+/// Minimum time between two calls for one head by one node.
 const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
-const CALL_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(150);
-/// The time after which a call is repeated, until the committer's usual latency is known.
+/// Spaces the calls of each relay, so that the committer receives at most 1,000 per second from all of them.
+const CALL_INTERVAL_PER_GROUP: Duration = Duration::from_millis(1);
+/// The time after which a call is repeated, until its usual latency is known.
 const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 /// If both calls are slow because the store is, every node falls back at once. So the time between a node's
@@ -40,6 +44,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 struct ReadHead {
     namespace: Arc<str>,
     known_version: u64,
+    /// Whether the receiver is to ask the committer instead of the store.
+    should_relay: bool,
 }
 
 impl Rpc for ReadHead {
@@ -47,9 +53,21 @@ impl Rpc for ReadHead {
     type Reply = Option<Arc<Head>>;
 }
 
+/// The shared calls of a node to the committer, or to its relay.
+#[derive(Default)]
+pub struct HeadCalls {
+    calls: Arc<FreshRead<Arc<Head>>>,
+    latency: Mutex<LatencyTracker>,
+}
+
 pub fn register_head_handlers(node: &Arc<Node>) {
     node.register(async |node, request: ReadHead| {
-        let head = node.join_head_read(&node.namespaces.open(&request.namespace)?).await?;
+        metrics::counter!("pagevec_head_calls_served_total").increment(1);
+        let namespace = node.namespaces.open(&request.namespace)?;
+        let head = match request.should_relay {
+            true => node.join_committer_call(&namespace).await?,
+            false => node.join_head_read(&namespace).await?,
+        };
         Ok((head.version > request.known_version).then_some(head))
     });
 }
@@ -62,10 +80,25 @@ impl Node {
 
     /// Returns a version at least as new as every version that was published before this call.
     pub(crate) async fn confirm_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
-        let interval =
-            MIN_CALL_INTERVAL.max(CALL_INTERVAL_PER_MEMBER * self.cluster.get_members().len() as u32);
+        if self.count_relay_groups() == 0 {
+            return self.join_committer_call(namespace).await;
+        }
+        let create_read = || self.clone().read_head_through_relay(namespace.clone());
+        namespace.relay_calls.calls.join(&self.cluster, MIN_CALL_INTERVAL, create_read).await
+    }
+
+    async fn read_head_through_relay(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
+        let Some(relay) = self.elect_relay(&namespace).filter(|relay| !self.cluster.is_local(relay)) else {
+            return self.join_committer_call(&namespace).await;
+        };
+        let call = self.request_head(&relay, &namespace, true);
+        self.hedge_head_call(&namespace, &namespace.relay_calls, call).await
+    }
+
+    async fn join_committer_call(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
+        let interval = MIN_CALL_INTERVAL.max(CALL_INTERVAL_PER_GROUP * self.count_relay_groups() as u32);
         let create_read = || self.clone().read_head_through_committer(namespace.clone());
-        namespace.confirmations.join(&self.cluster, interval, create_read).await
+        namespace.committer_calls.calls.join(&self.cluster, interval, create_read).await
     }
 
     async fn read_head_through_committer(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
@@ -73,32 +106,45 @@ impl Node {
         if self.cluster.is_local(&committer) {
             return self.join_head_read(&namespace).await;
         }
-        let hedge_delay = namespace.committer_latency.lock().get_hedge_delay();
+        let call = self.request_head(&committer, &namespace, false);
+        self.hedge_head_call(&namespace, &namespace.committer_calls, call).await
+    }
+
+    /// If `call` fails or is slower than the earlier `calls`, also asks the backup, and then the store.
+    async fn hedge_head_call(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        calls: &HeadCalls,
+        call: impl Future<Output = Result<Arc<Head>>> + Send,
+    ) -> Result<Arc<Head>> {
+        let hedge_delay = calls.latency.lock().get_hedge_delay();
         let hedge_delay = hedge_delay.map_or(INITIAL_HEDGE_DELAY, |delay| delay.max(MIN_HEDGE_DELAY));
-        let committer_read = async {
+        let timed_call = async {
             let start = Instant::now();
-            let head = self.request_head(&committer, &namespace).await?;
-            namespace.committer_latency.lock().record_latency(start.elapsed());
+            let head = call.await?;
+            calls.latency.lock().record_latency(start.elapsed());
             Ok(head)
         };
         let backup_read = async {
+            let committer = self.elect_committer(namespace);
             let members = self.cluster.rank(&namespace.name, Role::Query);
             let backup = members.iter().find(|member| member.id != committer.id).unwrap_or(&committer);
-            let own_read = self.join_fallback_read(&namespace);
-            race_with_fallback(self.request_head(backup, &namespace), hedge_delay, own_read).await
+            let own_read = self.join_fallback_read(namespace);
+            race_with_fallback(self.request_head(backup, namespace, false), hedge_delay, own_read).await
         };
-        race_with_fallback(committer_read, hedge_delay, backup_read).await
+        race_with_fallback(timed_call, hedge_delay, backup_read).await
     }
 
-    /// Joins the store reads of `member`. Fails at once if it is known to be unresponsive.
-    async fn request_head(&self, member: &Member, namespace: &Namespace) -> Result<Arc<Head>> {
-        if self.cluster.get_health(member) != Health::Responsive {
-            let message = format!("the node {} is unresponsive", member.http_address);
-            return Err(Error::new(ErrorCode::NodeUnreachable, message));
-        }
+    async fn request_head(
+        &self,
+        member: &Member,
+        namespace: &Namespace,
+        should_relay: bool,
+    ) -> Result<Arc<Head>> {
         let known = namespace.get_newest_head();
-        let request = ReadHead { namespace: namespace.name.clone(), known_version: known.version };
-        let reply = self.cluster.call(member, request, CALL_TIMEOUT).await?;
+        let request =
+            ReadHead { namespace: namespace.name.clone(), known_version: known.version, should_relay };
+        let reply = self.cluster.call_if_responsive(member, request, CALL_TIMEOUT).await?;
         Ok(namespace.observe_head(reply.unwrap_or(known)))
     }
 

@@ -2,19 +2,21 @@
 
 mod confirm;
 mod fresh_read;
+mod recent_logs;
+mod relay;
 mod snapshot;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
-use pagevec_catalog::ArtifactId;
-use pagevec_storage::LatencyTracker;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use self::confirm::HeadCalls;
 pub use self::confirm::register_head_handlers;
 use self::fresh_read::FreshRead;
+use self::recent_logs::RecentLogs;
+pub use self::recent_logs::register_log_handler;
 pub use self::snapshot::{Derivation, LoadedIndex, Prepare, Refresh, Snapshot, register_snapshot_handlers};
 use crate::error::{Error, ErrorCode, Result};
 use crate::export::Export;
@@ -37,16 +39,14 @@ pub struct Namespace {
     store_reads: Arc<FreshRead<Arc<Head>>>,
     /// Store reads in place of those of a slow committer and a slow backup.
     fallback_reads: Arc<FreshRead<Arc<Head>, 3>>,
-    confirmations: Arc<FreshRead<Arc<Head>>>,
-    /// Of the calls that ask the committer for the head.
-    committer_latency: Mutex<LatencyTracker>,
+    committer_calls: HeadCalls,
+    relay_calls: HeadCalls,
     /// The newest version that is loaded for queries.
     snapshot: Mutex<Option<Arc<Snapshot>>>,
     snapshot_loading: tokio::sync::Mutex<()>,
     /// An index that is about to be published.
     candidate: Mutex<Option<Arc<LoadedIndex>>>,
-    /// Index sections of the log objects that this node wrote last, for other nodes to fetch.
-    pub recent_logs: Mutex<VecDeque<(ArtifactId, Bytes)>>,
+    pub recent_logs: RecentLogs,
     /// The export that this node served last, while its job is live.
     pub export: Mutex<Option<Arc<Export>>>,
     pub commit_queue: CommitQueue,

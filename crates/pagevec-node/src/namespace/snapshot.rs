@@ -4,7 +4,6 @@ use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{ArtifactId, LogEntry, ManifestDelta};
 use pagevec_index::{DEFAULT_EFFORT, IndexView, LogIndex, LogView, Metric, RunInfo, RunTop, Schema};
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use super::Namespace;
 use super::confirm::race_with_fallback;
 use crate::Node;
-use crate::cluster::{Health, Role, Rpc};
+use crate::cluster::{Role, Rpc};
 use crate::error::{Error, ErrorCode, Result};
 use crate::segments::{RunSet, RunState};
 use crate::state::{Head, Manifest, Run, get_log_index_extent, report_missing_namespace};
@@ -23,7 +22,6 @@ use crate::state::{Head, Manifest, Run, get_log_index_extent, report_missing_nam
 const LOAD_CONCURRENCY: usize = 256;
 /// Time without the committer's copy of a log index after which a node also reads it from the store.
 const LOG_READ_DELAY: Duration = Duration::from_millis(40);
-const FETCH_LOG_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A manifest with the top layers of its runs.
 pub struct LoadedIndex {
@@ -83,18 +81,6 @@ impl Snapshot {
     }
 }
 
-/// Asks the committer for the index section of a log object that it wrote.
-#[derive(Serialize, Deserialize)]
-struct FetchLog {
-    namespace: Arc<str>,
-    id: ArtifactId,
-}
-
-impl Rpc for FetchLog {
-    const METHOD: &'static str = "namespace.fetch_log";
-    type Reply = Bytes;
-}
-
 /// Makes a query node load its share of a manifest that is about to be published.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Prepare {
@@ -128,14 +114,6 @@ impl Rpc for Refresh {
 }
 
 pub fn register_snapshot_handlers(node: &Arc<Node>) {
-    node.register(async |node, request: FetchLog| {
-        let namespace = node.namespaces.open(&request.namespace)?;
-        let recent_logs = namespace.recent_logs.lock();
-        let bytes = recent_logs.iter().find(|(id, _)| *id == request.id).map(|(_, bytes)| bytes.clone());
-        bytes.ok_or_else(|| {
-            Error::new(ErrorCode::VersionRetired, "the committer does not hold this log object")
-        })
-    });
     node.register(async |node, request: Prepare| {
         let namespace = node.namespaces.open(&request.namespace)?;
         let Prepare { schema, manifest_id, derivation, .. } = request;
@@ -295,15 +273,8 @@ impl Node {
         let decode = |bytes| ready(LogIndex::decode(&extent, bytes).map_err(Error::from));
         let artifacts = self.open_artifacts(namespace, Priority::Head);
         let store_read = artifacts.read_decoded(extent, decode);
-        let committer = self.elect_committer(namespace);
-        let index = if self.cluster.get_health(&committer) == Health::Responsive {
-            let request = FetchLog { namespace: namespace.name.clone(), id: entry.id };
-            let fetch =
-                async { decode(self.cluster.call(&committer, request, FETCH_LOG_TIMEOUT).await?).await };
-            race_with_fallback(fetch, LOG_READ_DELAY, store_read).await?
-        } else {
-            store_read.await?
-        };
+        let fetch = async { decode(self.fetch_log(namespace, entry.id).await?).await };
+        let index = race_with_fallback(fetch, LOG_READ_DELAY, store_read).await?;
         let _reservation = self.segments.get_cache().reserve(index.get_memory_bytes() as u64);
         Ok(Arc::new(ReservedLog { index: Arc::new(index), _reservation }))
     }

@@ -29,8 +29,6 @@ const MAX_ATTEMPT_COUNT: u32 = 8;
 const CONFLICT_DELAY: Duration = Duration::from_millis(25);
 /// Every query node keeps the deleted ids in memory until they are indexed.
 const MAX_FILTER_DELETE_COUNT: usize = 1_000_000;
-const MAX_RECENT_LOG_COUNT: usize = 64;
-const MAX_RECENT_LOG_BYTES: usize = 8 << 20;
 
 /// The requests that wait for a swap of one namespace. `None` while no committer task runs.
 #[derive(Default)]
@@ -285,14 +283,7 @@ impl Node {
         let entry = head.log.last().expect("the proposal has added an entry");
         let index_section = Bytes::copy_from_slice(&bytes[..entry.index_length as usize]);
         self.open_artifacts(namespace, Priority::Head).put(entry.id, 0, bytes).await?;
-        let mut recent_logs = namespace.recent_logs.lock();
-        recent_logs.retain(|(id, _)| *id >= head.log[0].id);
-        while recent_logs.len() >= MAX_RECENT_LOG_COUNT
-            || recent_logs.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > MAX_RECENT_LOG_BYTES
-        {
-            recent_logs.pop_front();
-        }
-        recent_logs.push_back((entry.id, index_section));
+        namespace.recent_logs.insert(head, entry.id, index_section);
         Ok(())
     }
 

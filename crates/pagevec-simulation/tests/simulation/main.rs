@@ -8,6 +8,7 @@ mod commits;
 mod head_reads;
 mod panics;
 mod queries;
+mod relays;
 mod seeds;
 mod store_access;
 

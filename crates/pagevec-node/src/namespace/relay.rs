@@ -1,0 +1,42 @@
+//! Relays, which keep the committer's load from growing with a large fleet.
+//!
+//! The query nodes form about as many groups as each group has members. One member calls the committer for its
+//! whole group. A relay never calls another relay, so nodes need not agree on the groups. See `journal/relays.md`.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Namespace;
+use crate::Node;
+use crate::cluster::{Health, Member, MemberState, Role, compute_rendezvous_score};
+
+/// Up to this many query nodes call the committer directly, because a relay is one more node that can stall a query.
+const MAX_DIRECT_NODE_COUNT: usize = 48;
+
+impl Node {
+    /// Returns the number of groups, which is 0 in a fleet without relays.
+    pub(super) fn count_relay_groups(&self) -> usize {
+        let node_count = list_query_nodes(&self.cluster.get_members()).count();
+        if node_count > MAX_DIRECT_NODE_COUNT { node_count.isqrt() } else { 0 }
+    }
+
+    /// Returns the node, possibly the local one, that calls the committer of `namespace` for the local node.
+    pub(super) fn elect_relay(&self, namespace: &Namespace) -> Option<Member> {
+        let group_count = self.count_relay_groups();
+        if group_count == 0 || self.cluster.is_local(&self.elect_committer(namespace)) {
+            return None;
+        }
+        let members = self.cluster.get_members();
+        let local_index = list_query_nodes(&members).position(|member| self.cluster.is_local(member))?;
+        let group = list_query_nodes(&members).skip(local_index % group_count).step_by(group_count);
+        let candidates = group.filter(|member| {
+            member.state == MemberState::Active && self.cluster.get_health(member) == Health::Responsive
+        });
+        // The committer and its backup have the lowest scores.
+        let key_hash = xxh3_64(namespace.name.as_bytes());
+        candidates.max_by_key(|member| compute_rendezvous_score(member.slot, key_hash)).cloned()
+    }
+}
+
+fn list_query_nodes(members: &[Member]) -> impl Iterator<Item = &Member> {
+    members.iter().filter(|member| member.role.includes(Role::Query))
+}

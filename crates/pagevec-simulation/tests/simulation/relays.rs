@@ -1,0 +1,124 @@
+//! A fleet that is large enough to confirm versions and to fetch the log through relays.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagevec_node::Role;
+use pagevec_simulation::{StoreFaults, Topology, run_scenario};
+use tokio::time::sleep;
+
+use super::*;
+
+const FLEET_SIZE: usize = 64;
+/// The reads that one node shares among its callers in a second, with a margin for the requests that end later.
+const MAX_SHARED_READ_COUNT: usize = 150;
+const MAX_FALLBACK_READ_COUNT: usize = 24;
+
+fn create_fleet_topology() -> Topology {
+    Topology { roles: vec![Role::Query; FLEET_SIZE], ..Topology::default() }
+}
+
+/// The work of one second of load.
+struct Work {
+    head_read_count: usize,
+    data_read_count: usize,
+    /// The bytes that each node exchanged with the others.
+    exchanged_bytes: Vec<u64>,
+}
+
+/// Sends 50 counts to each node but `paused_nodes`, and `write_count` writes, in one second. The simulation
+/// checks that each count includes every earlier write, and is no older than any earlier count.
+async fn run_load(simulation: &Simulation, paused_nodes: &[usize], write_count: u64) -> Work {
+    let read_counts = Arc::new([0, 0].map(AtomicUsize::new));
+    let recorded_counts = read_counts.clone();
+    drop(simulation.intercept(move |_, access, key| {
+        if access == Access::Get {
+            recorded_counts[usize::from(is_data_key(key))].fetch_add(1, Ordering::Relaxed);
+        }
+        false
+    }));
+    let initial_bytes: Vec<_> = (0..FLEET_SIZE).map(|node| simulation.get_exchanged_bytes(node)).collect();
+    let nodes: Vec<_> = (0..FLEET_SIZE).filter(|node| !paused_nodes.contains(node)).collect();
+    let counts = (0..50 * nodes.len()).map(async |index| {
+        sleep(Duration::from_millis(20) * index as u32 / nodes.len() as u32).await;
+        simulation.count_rows(nodes[index % nodes.len()], NAME, None).await.unwrap();
+    });
+    let writes = (0..write_count).map(async |index| {
+        sleep(Duration::from_secs(1) * index as u32 / write_count as u32).await;
+        upsert_rows(simulation, nodes[index as usize], 20 * index..20 * (index + 1)).await;
+    });
+    futures::join!(join_all(counts), join_all(writes));
+    let [head_read_count, data_read_count] = [0, 1].map(|index| read_counts[index].load(Ordering::Relaxed));
+    let exchanged_bytes =
+        (0..FLEET_SIZE).map(|node| simulation.get_exchanged_bytes(node) - initial_bytes[node]);
+    Work { head_read_count, data_read_count, exchanged_bytes: exchanged_bytes.collect() }
+}
+
+/// Returns the committer, after a load that has shown every node its usual latency.
+async fn warm_up(simulation: &Simulation) -> usize {
+    let committer = find_committer(simulation).await;
+    for _ in 0..2 {
+        run_load(simulation, &[], 0).await;
+    }
+    committer
+}
+
+#[test]
+fn no_node_takes_part_in_most_of_the_traffic() {
+    run_scenario(create_fleet_topology(), async |simulation| {
+        warm_up(&simulation).await;
+        for (write_count, max_percent) in [(0, 30), (8, 20)] {
+            let work = run_load(&simulation, &[], write_count).await;
+            // Each byte is counted at both ends. Without relays, the committer is one end of all.
+            let total_bytes = work.exchanged_bytes.iter().sum::<u64>() / 2;
+            let percent = 100 * work.exchanged_bytes.iter().max().unwrap() / total_bytes;
+            assert!(percent <= max_percent, "{percent}% of the bytes with {write_count} writes");
+            assert!(work.head_read_count < MAX_SHARED_READ_COUNT, "{} head reads", work.head_read_count);
+            assert_eq!(work.data_read_count, 0);
+        }
+    });
+}
+
+#[test]
+fn paused_relays_and_a_paused_committer_add_one_reader() {
+    run_scenario(create_fleet_topology(), async |simulation| {
+        let committer = warm_up(&simulation).await;
+        let exchanged_bytes = run_load(&simulation, &[], 0).await.exchanged_bytes;
+        let mut relays: Vec<_> = (0..FLEET_SIZE).filter(|&node| node != committer).collect();
+        relays.sort_by_key(|&node| std::cmp::Reverse(exchanged_bytes[node]));
+        relays.truncate(3);
+        relays.iter().for_each(|&relay| simulation.pause_node(relay));
+        let read_count = run_load(&simulation, &relays, 8).await.head_read_count;
+        assert!(read_count < MAX_SHARED_READ_COUNT + FLEET_SIZE, "{read_count} head reads without relays");
+
+        // The resumed relays hold an old version, which they must not pass on.
+        relays.iter().for_each(|&relay| simulation.resume_node(relay));
+        run_load(&simulation, &[], 8).await;
+        sleep(Duration::from_secs(15)).await;
+
+        simulation.pause_node(committer);
+        let read_count = run_load(&simulation, &[committer], 0).await.head_read_count;
+        assert!(
+            read_count < MAX_SHARED_READ_COUNT + FLEET_SIZE,
+            "{read_count} head reads without a committer"
+        );
+    });
+}
+
+#[test]
+fn slow_store_does_not_multiply_relayed_head_reads() {
+    run_scenario(create_fleet_topology(), async |simulation| {
+        warm_up(&simulation).await;
+        let response_delay = Duration::from_millis(600);
+        simulation.set_store_faults(StoreFaults { response_delay, ..StoreFaults::default() });
+        let read_count = run_load(&simulation, &[], 0).await.head_read_count;
+        let max_count = 2 * MAX_SHARED_READ_COUNT + FLEET_SIZE * MAX_FALLBACK_READ_COUNT;
+        assert!(read_count < max_count, "{read_count} head reads in the first second");
+
+        warm_up(&simulation).await;
+        warm_up(&simulation).await;
+        let read_count = run_load(&simulation, &[], 0).await.head_read_count;
+        assert!(read_count < 2 * MAX_SHARED_READ_COUNT, "{read_count} head reads in a later second");
+    });
+}
