@@ -6,6 +6,7 @@ use serde_json::json;
 use crate::check::check_histories;
 use crate::history::History;
 use crate::load::{Load, LoadOptions, Traffic, sleep_window};
+use crate::node_usage::NodeUsage;
 use crate::report::{self, RunReport, compute_figures, format_value};
 use crate::testbed::{Testbed, TestbedOptions};
 
@@ -38,6 +39,9 @@ pub struct BenchmarkOptions {
     /// Instead of the variants, searches from --rate for the highest rate with p99 at most this many ms
     #[arg(long, value_name = "MS")]
     pub capacity_at_p99: Option<f64>,
+    /// Also prints the CPU time of the busiest query node, and the calls and segment loads of all
+    #[arg(long)]
+    pub node_usage: bool,
     #[command(flatten)]
     pub testbed: TestbedOptions,
 }
@@ -45,6 +49,7 @@ pub struct BenchmarkOptions {
 /// The finished runs on one testbed.
 struct Runs<'a> {
     testbed: &'a Testbed,
+    prints_node_usage: bool,
     names: Vec<String>,
     histories: Vec<History>,
 }
@@ -53,7 +58,12 @@ impl Runs<'_> {
     /// Runs a load and returns its p99.
     async fn add_run(&mut self, name: String, options: &LoadOptions) -> Result<f64> {
         let load = Load::start(self.testbed.target.clone(), options, &self.histories, None).await?;
+        let cluster = &self.testbed.cluster;
+        let usage = if self.prints_node_usage { Some(NodeUsage::read(cluster).await?) } else { None };
         sleep_window(options.seconds).await;
+        if let Some(earlier) = usage {
+            print!("{name}:\n{}", NodeUsage::read(cluster).await?.format_since(&earlier, options.rate));
+        }
         let history = load.finish().await?;
         let dimension = self.testbed.target.dataset.get_dimension();
         let p99_ms = compute_figures(std::slice::from_ref(&history), &history.window, dimension).p99_ms;
@@ -89,7 +99,12 @@ impl Runs<'_> {
 /// Runs the benchmark and prints its figures. Fails if an answer is wrong.
 pub async fn run_benchmark(options: &BenchmarkOptions) -> Result<()> {
     let testbed = Testbed::start(&options.testbed).await?;
-    let mut runs = Runs { testbed: &testbed, names: Vec::new(), histories: Vec::new() };
+    let mut runs = Runs {
+        testbed: &testbed,
+        prints_node_usage: options.node_usage,
+        names: Vec::new(),
+        histories: Vec::new(),
+    };
     let mut headline_index = Some(0);
     if let Some(limit_ms) = options.capacity_at_p99 {
         headline_index = runs.search_capacity(&options.testbed.load, limit_ms).await?;

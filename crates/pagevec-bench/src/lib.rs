@@ -14,6 +14,7 @@ pub mod filter_sweep;
 pub mod generate;
 mod history;
 mod load;
+mod node_usage;
 pub mod remote;
 mod report;
 mod retry;

@@ -121,8 +121,9 @@ impl Testbed {
             }
             Err(failure) => return Err(failure.into()),
         }
-        target.warm_nodes().await?;
+        // Warming makes each node confirm the head once per node, and those latencies set its hedge delay.
         cluster.store.configure(&json!({"profile": options.cluster.profile})).await?;
+        target.warm_nodes().await?;
         Ok(Self { cluster, target, setup })
     }
 }

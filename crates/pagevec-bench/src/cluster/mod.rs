@@ -23,7 +23,7 @@ use crate::retry::wait_until;
 use crate::target::Endpoint;
 pub use options::ClusterOptions;
 pub use process::{Monitor, Role};
-use process::{Process, build_pinned_command};
+use process::{Process, build_pinned_command, read_process_usage};
 use proxy::{Isolation, Network};
 
 const STORE_PORT: u16 = 12_000;
@@ -219,12 +219,24 @@ impl Cluster {
     pub async fn sum_metric(&self, series: &str) -> Result<f64> {
         let mut sum = 0.0;
         for node_index in self.list_nodes(Role::Query) {
-            let metrics = self.client.get_metrics(&self.get_endpoint(node_index).url).await;
-            let metrics = metrics.with_context(|| format!("node {node_index} returned no metrics"))?;
-            let value = metrics.lines().find_map(|line| line.strip_prefix(series)?.strip_prefix(' '));
-            sum += value.map_or(Ok(0.0), str::parse)?;
+            sum += self.read_metrics(node_index).await?.get(series).unwrap_or(&0.0);
         }
         Ok(sum)
+    }
+
+    /// Returns the value of each series of a node's metrics.
+    pub async fn read_metrics(&self, node_index: usize) -> Result<BTreeMap<String, f64>> {
+        let metrics = self.client.get_metrics(&self.get_endpoint(node_index).url).await;
+        let metrics = metrics.with_context(|| format!("node {node_index} returned no metrics"))?;
+        let samples = metrics.lines().filter(|line| !line.starts_with('#'));
+        let samples = samples.filter_map(|line| line.rsplit_once(' '));
+        samples.map(|(series, value)| Ok((series.to_owned(), value.parse()?))).collect()
+    }
+
+    /// Returns the CPU time of a node's process so far.
+    pub fn read_cpu_seconds(&self, node_index: usize) -> Result<f64> {
+        let usage = read_process_usage(self.get_process(node_index)?.get_pid());
+        Ok(usage.with_context(|| format!("the process of node {node_index} has ended"))?.cpu_seconds)
     }
 
     fn get_process(&self, node_index: usize) -> Result<&Process> {

@@ -68,7 +68,8 @@ impl Monitor {
     }
 }
 
-fn read_process_usage(pid: u32) -> Option<Usage> {
+/// Returns `None` if the process has ended.
+pub fn read_process_usage(pid: u32) -> Option<Usage> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     let user_and_system_ticks = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
     let ticks: f64 = user_and_system_ticks.map(|field| field.parse::<f64>().ok()).sum::<Option<_>>()?;

@@ -89,6 +89,7 @@ pub struct Segments {
     hedging: Mutex<HedgeControl>,
     call_counter: metrics::Counter,
     task_counter: metrics::Counter,
+    served_task_counter: metrics::Counter,
 }
 
 impl Segments {
@@ -115,6 +116,7 @@ impl Segments {
             hedging: Mutex::default(),
             call_counter: metrics::counter!("pagevec_subqueries_total"),
             task_counter: metrics::counter!("pagevec_segment_tasks_total"),
+            served_task_counter: metrics::counter!("pagevec_segment_tasks_served_total"),
         });
         segments.register_operation::<ScanQuery>();
         segments.register_operation::<SelectQuery>();

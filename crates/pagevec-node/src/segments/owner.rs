@@ -40,6 +40,7 @@ impl Segments {
         Subquery { namespace, operation, runs, items }: Subquery<O>,
     ) -> Result<SubqueryReply<O::Output>> {
         self.observe_runs(&namespace, items.iter().map(|item| item.page.extent.artifact_id));
+        self.served_task_counter.increment(items.len() as u64);
         let mut reply = SubqueryReply { outputs: Vec::new(), missed_indexes: Vec::new(), has_loaded: false };
         let mut accepted = Vec::with_capacity(items.len());
         for (index, item) in items.into_iter().enumerate() {
