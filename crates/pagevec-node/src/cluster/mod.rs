@@ -1,6 +1,7 @@
 //! Membership, failure detection and calls between nodes.
 
 mod directory;
+mod false_suspicions;
 mod frames;
 mod handshake;
 mod member;
@@ -26,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::directory::Directory;
+use self::false_suspicions::FalseSuspicions;
 use self::handshake::Authenticator;
 pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_score};
 use self::membership::HeartbeatWriter;
@@ -74,6 +76,7 @@ pub struct Cluster {
     disconnected_ids: RwLock<Vec<NodeId>>,
     heartbeat_writer: tokio::sync::Mutex<HeartbeatWriter>,
     peers: RwLock<FxHashMap<NodeId, Arc<Peer>>>,
+    false_suspicions: Arc<FalseSuspicions>,
     stopped: CancellationToken,
 }
 
@@ -111,6 +114,7 @@ impl Cluster {
             disconnected_ids: RwLock::default(),
             heartbeat_writer: tokio::sync::Mutex::default(),
             peers: RwLock::default(),
+            false_suspicions: Arc::default(),
             stopped: CancellationToken::new(),
         });
         cluster.list_heartbeats(false).await?;
@@ -192,7 +196,8 @@ impl Cluster {
         if let Some(peer) = self.peers.read().get(&member.id) {
             return peer.clone();
         }
-        self.peers.write().entry(member.id).or_insert_with(|| Arc::new(Peer::new(member.clone()))).clone()
+        let create_peer = || Arc::new(Peer::new(member.clone(), self.false_suspicions.clone()));
+        self.peers.write().entry(member.id).or_insert_with(create_peer).clone()
     }
 
     /// The current record of the local node.
@@ -225,6 +230,11 @@ impl Cluster {
     /// all counted by the time the first of them is [`Health::Unresponsive`].
     pub fn count_stalled_peers(&self) -> usize {
         self.peers.read().values().filter(|peer| peer.is_stalled()).count()
+    }
+
+    /// Whether several peers have recently been silent for long enough to be suspected, and then answered.
+    pub fn has_frequent_false_suspicions(&self) -> bool {
+        self.false_suspicions.are_frequent()
     }
 
     /// The members that do the work of `role`, in rendezvous order for `key`. Members that are joining

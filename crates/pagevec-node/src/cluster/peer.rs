@@ -12,9 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Cluster;
+use super::false_suspicions::FalseSuspicions;
 use super::frames::{Message, MessageKind, MessageReceiver, MessageSender};
 use super::member::Member;
 use super::transport::Stream;
@@ -26,6 +27,8 @@ pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const CHECK_INTERVAL: Duration = Duration::from_millis(40);
 const UNRESPONSIVE_SILENCE: Duration = Duration::from_millis(80);
 const SUSPICION_SILENCE: Duration = Duration::from_millis(600);
+/// Replaces [`SUSPICION_SILENCE`] while false suspicions are frequent. A longer silence was a real outage.
+const EXTENDED_SUSPICION_SILENCE: Duration = Duration::from_secs(5);
 /// A call tolerates silence for this fraction of its timeout, so that a short stall does not abort a
 /// long build task.
 const TIMEOUT_TO_SILENCE_RATIO: u32 = 60;
@@ -64,17 +67,20 @@ struct PeerState {
     is_unanswered: bool,
     is_monitor_idle: bool,
     is_ping_outstanding: bool,
+    /// When the current silence reached [`SUSPICION_SILENCE`].
+    overdue_since: Option<Instant>,
 }
 
 pub struct Peer {
     member: Member,
     state: Mutex<PeerState>,
     call_started: Notify,
+    false_suspicions: Arc<FalseSuspicions>,
 }
 
 impl Peer {
-    pub fn new(member: Member) -> Self {
-        Self { member, state: Mutex::default(), call_started: Notify::new() }
+    pub fn new(member: Member, false_suspicions: Arc<FalseSuspicions>) -> Self {
+        Self { member, state: Mutex::default(), call_started: Notify::new(), false_suspicions }
     }
 
     pub fn get_health(&self) -> Health {
@@ -136,7 +142,8 @@ impl Peer {
         loop {
             let sender = self.state.lock().sender.get_or_insert_default().clone();
             let exchange = async {
-                let stream = timeout(CONNECT_TIMEOUT, self.connect(&cluster)).await??;
+                let connect_timeout = CONNECT_TIMEOUT.max(self.get_suspicion_silence());
+                let stream = timeout(connect_timeout, self.connect(&cluster)).await??;
                 reconnect_delay = MIN_RECONNECT_DELAY;
                 tokio::select! {
                     biased;
@@ -192,6 +199,14 @@ impl Peer {
         }
         (state.health, state.has_received, state.is_unanswered) = (Health::Responsive, true, false);
         state.is_ping_outstanding = false;
+        let silence = state.overdue_since.take().map(|time| SUSPICION_SILENCE + time.elapsed());
+        if silence.is_some_and(|silence| silence < EXTENDED_SUSPICION_SILENCE) {
+            self.false_suspicions.record(self.member.id);
+        }
+    }
+
+    fn get_suspicion_silence(&self) -> Duration {
+        if self.false_suspicions.are_frequent() { EXTENDED_SUSPICION_SILENCE } else { SUSPICION_SILENCE }
     }
 
     /// Returns `Ok` after retiring an idle connection, and an error if the peer stays silent.
@@ -215,7 +230,11 @@ impl Peer {
 
             let mut state = self.state.lock();
             silence = if state.has_received { Duration::ZERO } else { silence + CHECK_INTERVAL };
-            if silence >= SUSPICION_SILENCE {
+            let is_overdue = silence >= SUSPICION_SILENCE;
+            if is_overdue {
+                state.overdue_since.get_or_insert_with(Instant::now);
+            }
+            if is_overdue && silence >= self.get_suspicion_silence() {
                 let reason = format!("no response for {} ms", silence.as_millis());
                 self.suspect(&mut state, silence, &reason);
                 if state.pending_calls.is_empty() || silence >= MAX_SILENCE {

@@ -279,3 +279,28 @@ async fn a_store_outage_changes_no_election() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn only_false_suspicions_of_several_peers_delay_the_next_suspicion() {
+    let fixture = Fixture::new();
+    let nodes = fixture.start_nodes(3).await;
+    // Cuts a peer off during a call, and returns whether the call survived.
+    let call_during_outage = async |peer_index: usize, seconds: u64| {
+        fixture.network.isolate(&format!("peer{peer_index}:1"));
+        let peer = nodes[peer_index].get_local_member();
+        let heal = async {
+            sleep(Duration::from_secs(seconds)).await;
+            fixture.network.heal();
+            sleep(Duration::from_secs(2)).await;
+        };
+        tokio::join!(nodes[0].call(&peer, create_echo(Duration::ZERO), TIMEOUT), heal).0.is_ok()
+    };
+    // Neither long outages nor the short ones of a single peer count.
+    for (peer_index, seconds) in [(1, 6), (2, 6), (1, 1), (1, 1), (2, 1)] {
+        assert!(!call_during_outage(peer_index, seconds).await);
+    }
+    assert!(call_during_outage(1, 3).await);
+    assert!(!call_during_outage(2, 6).await);
+    sleep(Duration::from_secs(10)).await;
+    assert!(!call_during_outage(1, 1).await);
+}

@@ -1,6 +1,7 @@
 //! The query nodes of one membership, and the load that this coordinator observes on each.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -22,6 +23,8 @@ const MIN_STALL_LATENCY: Duration = Duration::from_millis(15);
 const STALL_LIFETIME: Duration = Duration::from_millis(150);
 /// How long a node is assumed to lack a page after it has said so.
 const MISS_LIFETIME: Duration = Duration::from_millis(500);
+/// When a coordinator has counted this many tasks, it halves the count of each node.
+const MAX_RECENT_TASK_COUNT: u32 = 16_384;
 
 /// An exponential moving average of latency that decays while no sample arrives.
 #[derive(Default)]
@@ -54,6 +57,8 @@ impl LatencyAverage {
 pub struct Owner {
     pub member: Member,
     pub observations: Mutex<Observations>,
+    /// The tasks that the local coordinator has sent to it. Older ones count less.
+    recent_task_count: AtomicU32,
 }
 
 /// What the local coordinator has seen of an [`Owner`].
@@ -92,6 +97,37 @@ impl Observations {
 pub struct Fleet {
     pub owners: Vec<Arc<Owner>>,
     pub placer: Placer,
+    memory_bytes: u64,
+    /// The sum over `owners`. Concurrent updates make it approximate, until it is next halved.
+    recent_task_count: AtomicU32,
+}
+
+impl Fleet {
+    fn new(owners: Vec<Arc<Owner>>, placer: Placer) -> Self {
+        let memory_bytes = owners.iter().map(|owner| owner.member.memory_bytes.max(1)).sum();
+        let task_count: u32 =
+            owners.iter().map(|owner| owner.recent_task_count.load(Ordering::Relaxed)).sum();
+        Self { owners, placer, memory_bytes, recent_task_count: task_count.into() }
+    }
+
+    pub fn record_tasks(&self, owner: &Owner, task_count: u32) {
+        owner.recent_task_count.fetch_add(task_count, Ordering::Relaxed);
+        if self.recent_task_count.fetch_add(task_count, Ordering::Relaxed) > MAX_RECENT_TASK_COUNT {
+            let halve = |owner: &Arc<Owner>| {
+                let count = owner.recent_task_count.load(Ordering::Relaxed) / 2;
+                owner.recent_task_count.store(count, Ordering::Relaxed);
+                count
+            };
+            self.recent_task_count.store(self.owners.iter().map(halve).sum(), Ordering::Relaxed);
+        }
+    }
+
+    /// Returns the share of the recent tasks that went to `owner`, divided by its share of the memory.
+    pub fn compute_relative_load(&self, owner: &Owner) -> f32 {
+        let memory_share = owner.member.memory_bytes.max(1) as f32 / self.memory_bytes as f32;
+        let expected_count = memory_share * self.recent_task_count.load(Ordering::Relaxed) as f32;
+        owner.recent_task_count.load(Ordering::Relaxed) as f32 / expected_count.max(1.0)
+    }
 }
 
 /// The fleets of one membership. They are the same unless a node is joining or leaving.
@@ -135,12 +171,16 @@ impl Fleets {
                 return fleet.clone();
             }
             let owners = nodes.iter().map(|&member| {
-                let create_owner =
-                    || Arc::new(Owner { member: member.clone(), observations: Mutex::default() });
+                let create_owner = || {
+                    Arc::new(Owner {
+                        member: member.clone(),
+                        observations: Mutex::default(),
+                        recent_task_count: 0.into(),
+                    })
+                };
                 owners_by_id.entry(member.id).or_insert_with(create_owner).clone()
             });
-            let fleet =
-                Arc::new(Fleet { owners: owners.collect(), placer: Placer::new(&nodes, replica_count) });
+            let fleet = Arc::new(Fleet::new(owners.collect(), Placer::new(&nodes, replica_count)));
             known_fleets.push(fleet.clone());
             fleet
         };

@@ -9,11 +9,14 @@ use tokio::time::Instant;
 use super::fleet::Owner;
 use super::run_set::{Routes, RunSet, SegmentAddress};
 use super::subquery::MissPolicy;
-use crate::cluster::{Cluster, Health, NodeId};
+use crate::cluster::{Cluster, Health, NodeId, Role};
 
 /// The latency at which a node costs as much as two idle ones.
 const COST_DOUBLING_LATENCY: Duration = Duration::from_millis(4);
 const COST_PER_OUTSTANDING_CALL: f32 = 0.25;
+/// The cost of a node that has received twice its share of the recent tasks. Segments differ in popularity, which
+/// does not average out on a node that holds few. See `journal/placement.md`.
+const EXCESS_LOAD_COST: f32 = 1.0;
 /// A node with a stalled call gets only the segments that no other node holds.
 const STALL_COST: f32 = 1000.0;
 /// A local call needs no serialization and no system call.
@@ -118,6 +121,10 @@ impl<'a, 'b> Router<'a, 'b> {
             groups[node].items.push((index, policy));
         }
         groups.retain(|group| !group.items.is_empty());
+        if should_pack {
+            let fleet = &self.routes.serving.fleet;
+            groups.iter().for_each(|group| fleet.record_tasks(group.owner, group.items.len() as u32));
+        }
         // The local scan runs inline, so it must start after the remote requests have been sent.
         groups.sort_by_key(|group| self.cluster.is_local(&group.owner.member));
         Some(groups)
@@ -204,7 +211,10 @@ impl<'a, 'b> Router<'a, 'b> {
     fn find_loading_node(&mut self, address: SegmentAddress) -> Option<usize> {
         let (run_set, routes) = (self.run_set, self.routes);
         let avoided_health = if self.is_stall_widespread() { Health::Suspected } else { self.avoided_health };
-        let stand_ins = std::iter::once(()).flat_map(|()| run_set.rank_owners(routes, address));
+        let cluster = self.cluster;
+        let stand_ins = std::iter::once(())
+            .filter(|()| can_use_stand_ins(cluster, run_set))
+            .flat_map(|()| run_set.rank_owners(routes, address));
         let owners = routes.target.get_owners(address).chain(routes.serving.get_owners(address));
         owners.chain(stand_ins).find_map(|owner| {
             let node = self.observe_node(owner);
@@ -212,12 +222,13 @@ impl<'a, 'b> Router<'a, 'b> {
         })
     }
 
-    /// Whether several nodes are unresponsive at once. The cause is then likely to be an overloaded network or
+    /// Whether several nodes are unresponsive at once, or recently were. The cause is then likely to be an overloaded network or
     /// the local node, and stand-ins that load segments would make it worse.
     pub fn is_stall_widespread(&mut self) -> bool {
         *self.is_stall_widespread.get_or_insert_with(|| {
-            self.cluster.count_stalled_peers()
-                > (self.cluster.get_members().len() / STALLED_FLEET_DIVISOR).max(1)
+            self.cluster.has_frequent_false_suspicions()
+                || self.cluster.count_stalled_peers()
+                    > (self.cluster.get_members().len() / STALLED_FLEET_DIVISOR).max(1)
         })
     }
 
@@ -230,7 +241,12 @@ impl<'a, 'b> Router<'a, 'b> {
             let health = self.cluster.get_health(&owner.member);
             let observations = owner.observations.lock();
             let latency = observations.latency.get(self.now);
-            let base_cost = if self.cluster.is_local(&owner.member) { LOCAL_COST_RATIO } else { 1.0 };
+            let base_cost = if self.cluster.is_local(&owner.member) {
+                LOCAL_COST_RATIO
+            } else {
+                let relative_load = self.routes.serving.fleet.compute_relative_load(owner);
+                1.0 + (relative_load - 1.0).max(0.0) * EXCESS_LOAD_COST
+            };
             let cost = base_cost
                 + latency.div_duration_f32(COST_DOUBLING_LATENCY)
                 + observations.outstanding_call_count as f32 * COST_PER_OUTSTANDING_CALL
@@ -240,4 +256,15 @@ impl<'a, 'b> Router<'a, 'b> {
             self.nodes.len() - 1
         })
     }
+}
+
+/// A node to which most of the fleet is silent is probably cut off or congested itself. It would stand in for every
+/// owner, which helps only if all segments fit into its memory.
+fn can_use_stand_ins(cluster: &Cluster, run_set: &RunSet) -> bool {
+    let members = cluster.get_members();
+    let query_nodes = || members.iter().filter(|member| member.role.includes(Role::Query));
+    let silent_nodes = query_nodes().filter(|member| cluster.get_health(member) != Health::Responsive);
+    2 * silent_nodes.count() <= query_nodes().count()
+        || run_set.get_runs().iter().map(|run| run.info.memory_bytes).sum::<u64>()
+            <= cluster.get_local_member().memory_bytes
 }

@@ -36,7 +36,7 @@ pub struct RunSet {
 
 /// A [`Placement`] with the nodes that it refers to.
 pub struct Assignment {
-    fleet: Arc<Fleet>,
+    pub fleet: Arc<Fleet>,
     placement: Placement,
 }
 

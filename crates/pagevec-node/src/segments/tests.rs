@@ -16,7 +16,7 @@ use roaring::RoaringBitmap;
 use tokio::time::sleep;
 
 use super::*;
-use crate::cluster::{ClusterConfig, MemoryNetwork, Role};
+use crate::cluster::{ClusterConfig, Health, MemoryNetwork, Role};
 use crate::error::{Error, ErrorCode};
 
 const NAMESPACE: &str = "test";
@@ -379,4 +379,85 @@ async fn equal_run_ids_in_two_namespaces_are_placed_apart() {
         let query = SelectQuery { filter: None, mode: SelectMode::Count };
         assert_eq!(nodes[0].segments.select(run_set, query).await.unwrap().count, expected_count);
     }
+}
+
+/// Runs 25 searches per second on 24 nodes with room for about two replicas of each segment. The first four nodes are cut
+/// off for `stall_duration`, and so is every node that loads a segment, as if the load saturated its link.
+/// Returns the number of loads and of failed searches in each of three periods of 10 s.
+async fn count_loads_after_stall(stall_duration: Duration) -> [(usize, usize); 3] {
+    const TICK: Duration = Duration::from_millis(20);
+    const TICKS_PER_PERIOD: usize = 500;
+    let fixture = Fixture::new(0.1266, 2).await;
+    let nodes: Vec<_> = fixture.start_warm_nodes(24).await.into_iter().map(Arc::new).collect();
+    let mut stall_ends = vec![Instant::now(); nodes.len()];
+    stall_ends[..4].fill(Instant::now() + stall_duration);
+    let mut loading_keys = vec![Vec::new(); nodes.len()];
+    let (mut counts, mut searches) = ([(0, 0); 3], Vec::new());
+    for tick in 0..counts.len() * TICKS_PER_PERIOD {
+        fixture.network.heal();
+        for (index, node) in nodes.iter().enumerate() {
+            let keys = node.run_set.list_segments().map(|address| node.run_set.get_page_key(address));
+            let keys: Vec<_> = keys.filter(|key| node.segments.loader.is_loading(key)).collect();
+            for _ in keys.iter().filter(|key| !loading_keys[index].contains(*key)) {
+                counts[tick / TICKS_PER_PERIOD].0 += 1;
+                stall_ends[index] = Instant::now() + stall_duration;
+            }
+            loading_keys[index] = keys;
+            if Instant::now() < stall_ends[index] {
+                fixture.network.isolate(&format!("peer{index}:1"));
+            }
+        }
+        if tick % 2 == 0 {
+            let node = nodes[tick / 2 % nodes.len()].clone();
+            let search = async move { node.search(tick as u64, Strategy::LookAhead).await };
+            searches.push((tick / TICKS_PER_PERIOD, tokio::spawn(search)));
+        }
+        sleep(TICK).await;
+    }
+    fixture.network.heal();
+    for (period, search) in searches {
+        counts[period].1 += usize::from(search.await.unwrap().is_err());
+    }
+    counts
+}
+
+/// The loads once fed each other, at over 1,000 per period. See `journal/stand-ins.md`.
+#[tokio::test(start_paused = true)]
+async fn loads_that_stall_their_nodes_come_to_an_end() {
+    let counts = count_loads_after_stall(Duration::from_millis(800)).await;
+    assert!(counts[0].0 < 150 && counts[1..] == [(0, 0); 2], "loads and failures: {counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_cut_off_stands_in_for_the_fleet_only_if_all_segments_fit() {
+    for (memory_ratio, is_available) in [(1.1, true), (0.5, false)] {
+        let fixture = Fixture::new(memory_ratio, 1).await;
+        let nodes = fixture.start_warm_nodes(5).await;
+        fixture.network.isolate("peer0:1");
+        for seed in 0..5 {
+            assert_eq!(nodes[0].search(seed, Strategy::LookAhead).await.is_ok(), is_available);
+        }
+        assert_eq!(nodes[0].get_cached_bytes(Retention::Secondary) > 0, is_available);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn owners_of_a_popular_segment_get_fewer_other_tasks() {
+    const QUERY_COUNT: usize = 4000;
+    let fixture = Fixture::new(0.5, 2).await;
+    let nodes = fixture.start_warm_nodes(10).await;
+    let TestNode { segments, run_set } = fixture.start_node(10, Role::Indexer).await;
+    let (routes, exclusions) = (segments.get_routes(&run_set), routing::Exclusions::default());
+    let addresses: Vec<_> = run_set.list_segments().collect();
+    let mut task_counts = BTreeMap::<_, usize>::new();
+    for index in 0..QUERY_COUNT {
+        // One segment gets a fifth of the tasks, which is exactly the share of its two owners.
+        let address = addresses[if index % 5 == 0 { 0 } else { index / 5 % addresses.len() }];
+        let router =
+            routing::Router::new(&segments.cluster, &run_set, &routes, &exclusions, Health::Suspected);
+        let groups = router.route([address].into_iter(), true).unwrap();
+        *task_counts.entry(groups[0].owner.member.id).or_default() += 1;
+    }
+    let max_count = task_counts.values().max().unwrap();
+    assert!(*max_count < QUERY_COUNT / nodes.len() * 13 / 10, "{task_counts:?}");
 }
