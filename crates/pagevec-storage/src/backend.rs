@@ -1,18 +1,19 @@
-//! Single attempts against the `object_store` client, and the classification of their errors.
+//! Single attempts against the `object_store` client.
 
 use std::collections::BTreeSet;
-use std::error::Error as _;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, RetryError, UpdateVersion};
+use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
+use crate::failure::{classify_error, find_status, is_bucket_missing};
+use crate::range_client::RangeClient;
 
 /// The store's token for one state of an object. S3 uses the ETag, and GCS the generation.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,16 +38,18 @@ pub struct ObjectEntry {
 pub(crate) struct Backend {
     pub client: Arc<dyn ObjectStore>,
     /// Replaces `client` for range reads.
-    pub range_client: Option<Arc<dyn ObjectStore>>,
+    pub range_client: Option<RangeClient>,
     /// Empty, or ends with a slash.
     pub prefix: String,
 }
 
 impl Backend {
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let client = self.range_client.as_ref().unwrap_or(&self.client);
-        let result = client.get_range(&self.resolve_key(key)?, range.clone()).await;
-        let bytes = result.map_err(|error| classify_error(key, &error))?;
+        let bytes = match &self.range_client {
+            Some(client) => client.get_range(key, || self.resolve_key(key), &range).await?,
+            None => (Box::pin(self.client.get_range(&self.resolve_key(key)?, range.clone())).await)
+                .map_err(|error| classify_error(key, &error))?,
+        };
         if bytes.len() as u64 != range.end - range.start {
             let message = format!("the range {range:?} returned {} bytes", bytes.len());
             return Err(StoreError::Corrupt { key: key.to_owned(), message });
@@ -138,49 +141,5 @@ impl Backend {
     fn resolve_key(&self, key: &str) -> Result<Path, StoreError> {
         Path::parse([&self.prefix, key].concat())
             .map_err(|error| StoreError::Configuration { message: format!("invalid key {key:?}: {error}") })
-    }
-}
-
-fn find_status(error: &object_store::Error) -> Option<u16> {
-    std::iter::successors(error.source(), |&cause| cause.source())
-        .find_map(|cause| cause.downcast_ref::<RetryError>()?.status())
-        .map(|status| status.as_u16())
-}
-
-/// Returns true if the response has one of the S3 error `codes`. The crate exposes them only in its message.
-fn has_code(error: &object_store::Error, codes: &[&str]) -> bool {
-    let message = error.to_string();
-    codes.iter().any(|code| {
-        message.contains(&format!("<Code>{code}<")) || message.contains(&format!("(code: {code})"))
-    })
-}
-
-fn is_bucket_missing(error: &object_store::Error) -> bool {
-    has_code(error, &["NoSuchBucket"])
-}
-
-fn classify_error(key: &str, error: &object_store::Error) -> StoreError {
-    use object_store::Error::{Generic, NotFound, NotImplemented, NotSupported};
-    const TRANSIENT_CODES: [&str; 4] = ["BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout"];
-    /// S3 answers a request to a wrong region with a 301 that has no `Location`. The crate reports no status for it.
-    const BARE_REDIRECT_MESSAGE: &str = "redirect without LOCATION";
-    let message = format!("{key}: {error}");
-    match (error, find_status(error)) {
-        (NotFound { .. }, _) if !is_bucket_missing(error) => StoreError::NotFound { key: key.to_owned() },
-        // An in-process backend has no HTTP status, and names the class of its error directly.
-        (Generic { source, .. }, None) if let Some(error) = source.downcast_ref::<StoreError>() => {
-            error.clone()
-        }
-        (_, Some(429 | 503)) => StoreError::Throttled { message },
-        // A bulk delete reports errors inside a 200, for one key or for the whole request.
-        (_, None | Some(200)) if has_code(error, &["SlowDown"]) => StoreError::Throttled { message },
-        (_, None | Some(200)) if has_code(error, &["AccessDenied"]) => StoreError::Configuration { message },
-        (_, None) if message.contains(BARE_REDIRECT_MESSAGE) => StoreError::Configuration { message },
-        (_, Some(416)) => StoreError::Corrupt { key: key.to_owned(), message: error.to_string() },
-        (_, Some(400)) if has_code(error, &TRANSIENT_CODES) => StoreError::Unavailable { message },
-        (NotImplemented { .. } | NotSupported { .. }, _) | (_, Some(301 | 400 | 401 | 403..=405 | 501)) => {
-            StoreError::Configuration { message }
-        }
-        _ => StoreError::Unavailable { message },
     }
 }

@@ -11,7 +11,7 @@ use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use crate::StoreError;
 use crate::backend::Backend;
-use crate::range_client::build_range_client;
+use crate::range_client::RangeClient;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// S3 reserves this suffix of bucket names.
@@ -99,7 +99,7 @@ impl StoreConfig {
         bucket: &str,
         connector: impl HttpConnector,
         range_transport: Option<HttpClient>,
-    ) -> object_store::Result<(Client, Option<Client>)> {
+    ) -> object_store::Result<(Client, Option<RangeClient>)> {
         let builder = match &self.credentials {
             Credentials::Static { access_key_id, secret_access_key, session_token } => {
                 session_token.iter().fold(
@@ -126,11 +126,9 @@ impl StoreConfig {
             .with_retry(create_retry_config())
             .with_client_options(self.create_client_options());
         let client = builder.clone().with_http_connector(connector).build()?;
-        let range_client = match range_transport {
-            Some(transport) => build_range_client(builder, client.credentials().clone(), transport)?,
-            None => None,
-        };
-        Ok((Arc::new(client), range_client.map(|client| Arc::new(client) as _)))
+        let range_client =
+            range_transport.and_then(|transport| RangeClient::new(&builder, client.clone(), transport));
+        Ok((Arc::new(client), range_client))
     }
 
     #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::ClientOptions;
+use object_store::aws::AmazonS3Builder;
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
-use object_store::{ClientOptions, ObjectStoreExt, StaticCredentialProvider};
 use parking_lot::Mutex;
 
-use crate::range_client::build_range_client;
+use crate::range_client::RangeClient;
 use crate::{
     Credentials, Environment, Priority, Store, StoreConfig, StoreError, SwapOutcome, retry_on_corruption,
 };
@@ -199,27 +199,45 @@ async fn signature_of_a_range_read_is_per_object_and_excludes_the_range() {
     assert_ne!(Some(&signatures[0]), signatures.last());
 }
 
-/// S3 refuses a request with an unsigned `x-amz-*` header.
-#[tokio::test(start_paused = true)]
-async fn signature_of_a_range_read_covers_the_customer_key_headers() {
+#[test]
+fn range_client_declines_settings_that_need_further_headers() {
     let connector = RecordingConnector::default();
-    connector.set_response(206, "good");
     let builder = AmazonS3Builder::new()
         .with_endpoint(ENDPOINT)
         .with_bucket_name("bucket")
-        .with_ssec_encryption("A".repeat(43) + "=");
-    let credential =
-        AwsCredential { key_id: "test-id".into(), secret_key: "test-secret".into(), token: None };
-    let credentials = Arc::new(StaticCredentialProvider::new(credential));
-    let client =
-        build_range_client(builder, credentials, HttpClient::new(connector.clone())).unwrap().unwrap();
-    client.get_range(&"part".into(), 0..4).await.unwrap();
+        .with_access_key_id("test-id")
+        .with_secret_access_key("test-secret")
+        .with_http_connector(connector.clone());
+    let is_accepted = |builder: AmazonS3Builder| {
+        let client = builder.clone().build().unwrap();
+        RangeClient::new(&builder, client, HttpClient::new(connector.clone())).is_some()
+    };
+    assert!(!is_accepted(builder.clone().with_ssec_encryption("A".repeat(43) + "=")));
+    assert!(!is_accepted(builder.clone().with_request_payer(true)));
+    assert!(!is_accepted(builder.clone().with_skip_signature(true)));
+    assert!(is_accepted(builder));
+}
+
+#[tokio::test(start_paused = true)]
+async fn range_read_has_the_url_of_a_plain_read() {
+    let (store, connector) = open_store(206, "good", 0);
+    let key = "a b/+%41=&é?#~*.-_";
+    store.get_range(key, 0..4, Priority::Query).await.unwrap();
+    let _ = store.get(key, Priority::Background).await;
     let recording = connector.0.lock();
-    let headers = recording.requests[0].headers();
-    let authorization = headers["authorization"].to_str().unwrap();
-    assert!(headers.contains_key("x-amz-server-side-encryption-customer-key"));
-    for name in headers.keys().filter(|name| name.as_str().starts_with("x-amz-")) {
-        assert!(authorization.contains(name.as_str()), "{name} is not in {authorization}");
+    assert_eq!(recording.requests[0].uri(), recording.requests[1].uri());
+    assert_eq!(recording.requests[0].headers()["range"], "bytes=0-3");
+}
+
+#[tokio::test(start_paused = true)]
+async fn response_for_another_range_is_an_error() {
+    for (status, range) in [(206, 4..8), (200, 0..4)] {
+        let error =
+            open_store(status, "good", 0).0.get_range("part", range, Priority::Query).await.unwrap_err();
+        assert!(
+            error.to_string().contains("Content-Range") && !error.to_string().contains("good"),
+            "{error}"
+        );
     }
 }
 

@@ -10,6 +10,7 @@ mod corruption;
 mod envelope;
 mod environment;
 mod error;
+mod failure;
 #[cfg(test)]
 mod http_tests;
 mod page_cache;

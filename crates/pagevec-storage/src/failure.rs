@@ -1,0 +1,59 @@
+//! Classifies the failure of one request.
+
+use std::error::Error as _;
+use std::fmt::Display;
+
+use object_store::RetryError;
+
+use crate::StoreError;
+
+pub(crate) fn find_status(error: &object_store::Error) -> Option<u16> {
+    std::iter::successors(error.source(), |&cause| cause.source())
+        .find_map(|cause| cause.downcast_ref::<RetryError>()?.status())
+        .map(|status| status.as_u16())
+}
+
+/// Returns true if `cause` has one of the S3 error `codes`. `object_store` exposes them only in its message.
+fn has_code(cause: &impl Display, codes: &[&str]) -> bool {
+    let message = cause.to_string();
+    codes.iter().any(|code| {
+        message.contains(&format!("<Code>{code}<")) || message.contains(&format!("(code: {code})"))
+    })
+}
+
+pub(crate) fn is_bucket_missing(cause: &impl Display) -> bool {
+    has_code(cause, &["NoSuchBucket"])
+}
+
+pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreError {
+    use object_store::Error::{Generic, NotFound, NotImplemented, NotSupported};
+    /// S3 answers a request to a wrong region with a 301 that has no `Location`. The crate reports no status for it.
+    const BARE_REDIRECT_MESSAGE: &str = "redirect without LOCATION";
+    let status = match error {
+        // An in-process backend has no HTTP status, and names the class of its error directly.
+        Generic { source, .. } if let Some(error) = source.downcast_ref::<StoreError>() => {
+            return error.clone();
+        }
+        NotFound { .. } => Some(404),
+        NotImplemented { .. } | NotSupported { .. } => Some(501),
+        _ => find_status(error).or_else(|| error.to_string().contains(BARE_REDIRECT_MESSAGE).then_some(301)),
+    };
+    classify_response(key, status, error)
+}
+
+/// `cause` includes the body of the response, if there was one.
+pub(crate) fn classify_response(key: &str, status: Option<u16>, cause: &impl Display) -> StoreError {
+    const TRANSIENT_CODES: [&str; 4] = ["BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout"];
+    let message = format!("{key}: {cause}");
+    match status {
+        Some(404) if !is_bucket_missing(cause) => StoreError::NotFound { key: key.to_owned() },
+        Some(429 | 503) => StoreError::Throttled { message },
+        // A bulk delete reports errors inside a 200, for one key or for the whole request.
+        None | Some(200) if has_code(cause, &["SlowDown"]) => StoreError::Throttled { message },
+        None | Some(200) if has_code(cause, &["AccessDenied"]) => StoreError::Configuration { message },
+        Some(416) => StoreError::Corrupt { key: key.to_owned(), message: cause.to_string() },
+        Some(400) if has_code(cause, &TRANSIENT_CODES) => StoreError::Unavailable { message },
+        Some(301 | 400 | 401 | 403..=405 | 501) => StoreError::Configuration { message },
+        _ => StoreError::Unavailable { message },
+    }
+}
