@@ -4,7 +4,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::executor::block_on;
 use pagevec_dataset::{Generator, Neighbor};
@@ -106,11 +106,17 @@ pub fn measure_variants(arguments: &Arguments) -> Result<()> {
             let (backend, start_ns) =
                 (Backend { segments: &segments, work: Mutex::default() }, read_cpu_ns());
             let mut search = Search::with_parameters(index.clone(), request, parameters);
-            let (ids, work) = block_on(search.find_candidates(&LogView::default(), &backend))?;
+            let found = block_on(search.walk_runs(&LogView::default(), &backend))?;
+            let found = found.context("the settings select no walk")?;
             let total_ns = read_cpu_ns() - start_ns;
-            let found_count = truth.iter().filter(|neighbor| ids.contains(&neighbor.id.into())).count();
+            let found_count = truth.iter().filter(|neighbor| found.contains(&neighbor.id.into())).count();
             let owners = backend.work.into_inner().expect("no query panics");
-            Ok(Sample { coverage: found_count as f64 / truth.len() as f64, work, owners, total_ns })
+            Ok(Sample {
+                coverage: found_count as f64 / truth.len() as f64,
+                work: found.work.clone(),
+                owners,
+                total_ns,
+            })
         };
         let samples: Vec<_> =
             queries.par_chunks(dimension).zip(&truths).map(run_query).collect::<Result<_>>()?;

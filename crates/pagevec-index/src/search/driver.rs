@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use super::beam::{BEAM_LIST_FACTOR, search_beam};
-use super::finder::{Context, Finder};
+use super::finder::{Context, Finder, get_initial_width};
 use super::protocol::Candidate;
 use super::read_plan::compute_probability;
 use super::rerank::{RerankCache, Reranker};
 use super::walk::Candidates;
 use super::{IndexView, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
-use crate::{FormatError, LogView, RowId};
+use crate::{FormatError, LogView};
 
 /// About what a record holds besides its vector: the frame, the edges and the id.
 const RECORD_OVERHEAD_BYTES: u64 = 128;
@@ -55,27 +55,27 @@ impl Search {
         Self { index, request, parameters, finder, cache: RerankCache::default() }
     }
 
-    /// Does only the in-memory part of [`Self::run`], which a later call of that reuses. Returns the ids of the
-    /// candidates and the scan work. Does nothing unless the search reads ahead in one round.
-    pub async fn find_candidates<B: SearchBackend>(
+    /// Does only the walk over the runs, which [`Self::run`] reuses on any log. Does nothing unless the search
+    /// reads ahead in one round.
+    pub async fn walk_runs<B: SearchBackend>(
         &mut self,
         log: &LogView,
         backend: &B,
-    ) -> Result<(Vec<RowId>, SearchOutput), B::Error> {
-        let (parameters, mut work) = (self.get_parameters(log), SearchOutput::default());
+    ) -> Result<Option<&Candidates>, B::Error> {
+        let parameters = self.get_parameters(self.count_rows(log));
         let is_look_ahead = !parameters.is_beam && !parameters.is_exhaustive && self.request.top_k > 0;
-        let Some(finder) = self.finder.as_mut().filter(|_| is_look_ahead) else {
-            return Ok((Vec::new(), work));
-        };
-        let context = Context { index: &self.index, log, request: &self.request, backend };
-        let row_count = self.request.top_k.max(MIN_WALK_ROW_COUNT);
-        let found = finder.find_candidates(&context, parameters, row_count, &mut work).await?;
-        Ok((found.rows.into_iter().map(|row| row.id).collect(), work))
+        let Some(finder) = self.finder.as_mut().filter(|_| is_look_ahead) else { return Ok(None) };
+        let width = get_initial_width(&self.request, self.request.top_k.max(MIN_WALK_ROW_COUNT));
+        let query = finder.create_query(parameters, width);
+        Ok(Some(&finder.walk_runs(&self.index, &query, backend).await?.runs))
+    }
+
+    fn count_rows(&self, log: &LogView) -> u64 {
+        self.index.get_row_count() + log.get_live_row_count()
     }
 
     /// A small namespace is searched exhaustively.
-    fn get_parameters(&self, log: &LogView) -> SearchParameters {
-        let row_count = self.index.get_row_count() + log.get_live_row_count();
+    fn get_parameters(&self, row_count: u64) -> SearchParameters {
         let byte_count = row_count * (4 * self.index.get_dimension() as u64 + RECORD_OVERHEAD_BYTES);
         let is_small = byte_count <= self.parameters.max_exact_bytes;
         if is_small { self.parameters.make_exhaustive() } else { self.parameters }
@@ -90,9 +90,9 @@ impl Search {
         log: &LogView,
         backend: &B,
     ) -> Result<SearchOutput, B::Error> {
-        let mut parameters = self.get_parameters(log);
+        let row_count = self.count_rows(log);
+        let mut parameters = self.get_parameters(row_count);
         let (index, request) = (&*self.index, &self.request);
-        let row_count = index.get_row_count() + log.get_live_row_count();
         if request.top_k == 0 || row_count == 0 {
             return Ok(SearchOutput::default());
         }

@@ -28,10 +28,10 @@ pub(super) struct Context<'a, B> {
 
 /// A walk over the runs for one width, and the scan of the log that continues it.
 #[derive(Debug)]
-struct CachedWalk {
+pub(super) struct CachedWalk {
     parameters: SearchParameters,
-    runs: Candidates,
-    log: LogScan,
+    pub runs: Candidates,
+    log: Option<LogScan>,
 }
 
 /// The in-memory half of a search.
@@ -66,6 +66,24 @@ impl Finder {
         ScanQuery { rotated: self.rotated.clone(), filter: self.filter.clone(), parameters, bound }
     }
 
+    /// Returns the walk over the runs for `query`, which is done only once.
+    pub async fn walk_runs<B: SearchBackend>(
+        &mut self,
+        index: &IndexView,
+        query: &ScanQuery,
+        backend: &B,
+    ) -> Result<&mut CachedWalk, B::Error> {
+        let (parameters, width) = (query.parameters, query.get_width());
+        let is_cached =
+            |walk: &CachedWalk| walk.parameters == parameters && walk.runs.bound.get_width() == width;
+        let walk_index = self.walks.iter().position(is_cached).unwrap_or(self.walks.len());
+        if walk_index == self.walks.len() {
+            let runs = walk_runs(index, query, backend).await?;
+            self.walks.push(CachedWalk { parameters, runs, log: None });
+        }
+        Ok(&mut self.walks[walk_index])
+    }
+
     /// Returns the unmasked candidates for the `row_count` nearest rows, and adds the cost to `work`.
     ///
     /// Owners do not know the log, so the walk widens until its masks leave enough candidates.
@@ -79,26 +97,15 @@ impl Finder {
         let Context { index, log, request, backend } = *context;
         let share = if parameters.is_exhaustive { 1.0 } else { MIN_UNMASKED_SHARE };
         let required_count = (f64::from(share) * row_count as f64).round() as usize;
-        let mut width = row_count.saturating_add(request.excluded_id.is_some().into());
+        let mut width = get_initial_width(request, row_count);
         loop {
             let query = self.create_query(parameters, width);
-            let is_cached =
-                |walk: &CachedWalk| walk.parameters == parameters && walk.runs.bound.get_width() == width;
-            let walk_index = match self.walks.iter().position(is_cached) {
-                Some(walk_index) => walk_index,
-                None => {
-                    let runs = walk_runs(index, &query, backend).await?;
-                    self.walks.push(CachedWalk { parameters, log: LogScan::new(runs.clone()), runs });
-                    self.walks.len() - 1
-                }
-            };
-            let walk = &mut self.walks[walk_index];
-            if !walk.log.is_prefix_of(log) {
-                walk.log = LogScan::new(walk.runs.clone());
-            }
-            walk.log.extend(log, index.get_runs().len(), &query, backend).await?;
+            let walk = self.walk_runs(index, &query, backend).await?;
+            walk.log.take_if(|scan| !scan.is_prefix_of(log));
+            let scan = walk.log.get_or_insert_with(|| LogScan::new(walk.runs.clone()));
+            scan.extend(log, index.get_runs().len(), &query, backend).await?;
 
-            let mut found = walk.log.found.clone();
+            let mut found = scan.found.clone();
             work.add_scan_work(&found.work);
             found.prune(&query);
             let is_cut = found.rows.len() >= parameters.get_max_candidate_count(width);
@@ -124,4 +131,9 @@ impl Finder {
             width = width.saturating_mul(WIDENING_FACTOR);
         }
     }
+}
+
+/// Returns the width of the first walk for the `row_count` nearest rows of `request`.
+pub(super) fn get_initial_width(request: &SearchRequest, row_count: usize) -> usize {
+    row_count.saturating_add(request.excluded_id.is_some().into())
 }

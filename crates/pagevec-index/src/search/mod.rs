@@ -32,3 +32,4 @@ pub use request::{Hit, SearchBackend, SearchOutput, SearchRequest, Strategy};
 pub use scored_range::{RangeScorer, ScoredRange};
 pub use segment_scan::execute_scan;
 pub use view::IndexView;
+pub use walk::Candidates;

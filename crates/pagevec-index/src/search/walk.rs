@@ -7,7 +7,7 @@ use super::protocol::{Candidate, RowKey, TaskReply, Work};
 use super::router::Router;
 use super::segment_scan::limit_candidates;
 use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SegmentTask};
-use crate::FormatError;
+use crate::{FormatError, RowId};
 
 /// The most segments in each stage after the first; the last entry repeats.
 const STAGE_SEGMENT_COUNTS: [usize; 3] = [48, 256, 1_024];
@@ -17,22 +17,27 @@ const MAX_FIRST_STAGE_SEGMENT_COUNT: usize = 2;
 
 /// The candidates that a walk over the runs, or a scan of the log after it, has found.
 #[derive(Clone, Debug)]
-pub(super) struct Candidates {
-    pub rows: Vec<Candidate>,
-    pub bound: DistanceBound,
+pub struct Candidates {
+    pub(super) rows: Vec<Candidate>,
+    pub(super) bound: DistanceBound,
     /// About how many deleted or masked rows are within the bound.
-    pub hidden_count: usize,
+    pub(super) hidden_count: usize,
     /// Only the counts of scan work are set.
     pub work: SearchOutput,
 }
 
 impl Candidates {
-    pub fn new(bound: DistanceBound) -> Self {
+    pub(super) fn new(bound: DistanceBound) -> Self {
         Self { rows: Vec::new(), bound, hidden_count: 0, work: SearchOutput::default() }
     }
 
+    /// Returns whether the row with `id` is a candidate.
+    pub fn contains(&self, id: &RowId) -> bool {
+        self.rows.iter().any(|row| row.id == *id)
+    }
+
     /// Drops the rows that the bound rules out, and sorts the others.
-    pub fn prune(&mut self, query: &ScanQuery) {
+    pub(super) fn prune(&mut self, query: &ScanQuery) {
         let limit = query.get_candidate_limit(self.bound.get());
         self.rows.retain(|row| limit.admits(row.estimate, row.error));
         limit_candidates(&mut self.rows, &query.parameters, self.bound.get_width());

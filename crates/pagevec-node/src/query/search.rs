@@ -66,7 +66,7 @@ impl Node {
                 let (walk_guard, walk_end) = oneshot::channel::<()>();
                 let backend = self.create_backend(known, reads);
                 let output = pin!(async {
-                    search.find_candidates(&known.log, &backend).await?;
+                    search.walk_runs(&known.log, &backend).await?;
                     drop(walk_guard);
                     search.run(&known.log, &backend).await
                 });
