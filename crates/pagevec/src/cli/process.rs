@@ -51,9 +51,12 @@ pub fn announce_url(url: &str) {
 /// Starts a thread that returns freed memory to the operating system, more often the smaller `memory_bytes` is.
 ///
 /// The allocator waits a second and for further activity, so that the buffers of several finished tasks stay
-/// resident beside those of the current one. See `journal/indexer-memory.md`.
+/// resident beside those of the current one. See `journal/indexer-memory.md`. Huge pages would keep them resident
+/// too, and do not speed up a build, so this disables them.
 pub fn start_releasing_memory(memory_bytes: u64) -> std::io::Result<()> {
     const MEMORY_BYTES_PER_MS: u64 = 16 << 20;
+    #[cfg(target_os = "linux")]
+    rustix::thread::disable_transparent_huge_pages(true)?;
     let interval = std::time::Duration::from_millis((memory_bytes / MEMORY_BYTES_PER_MS).clamp(10, 1_000));
     let release_forever = move || {
         loop {
