@@ -21,7 +21,7 @@ const MIN_FLEET_ROW_COUNT: u64 = 16_384;
 const ROW_OVERHEAD_BYTES: usize = 56;
 /// Fewer segments mean fewer calls per query. A fleet that is too full for a second replica needs finer
 /// units to balance its memory. See `journal/placement.md`.
-const SEGMENTS_PER_NODE: u64 = 6;
+const SEGMENTS_PER_NODE: u64 = 3;
 const SEGMENTS_PER_FULL_NODE: u64 = 12;
 const MAX_SEGMENT_ROW_COUNT: usize = 262_144;
 
