@@ -73,6 +73,7 @@ impl SegmentContent<'_> {
             groups: group_table,
             group_offsets: PodVec(self.group_offsets),
             codes,
+            centroid_codes: BlockCodes::default(),
             exits: ExitBlocks::default(),
             locations: self.locations,
             storage_blocks: PodVec::default(),
