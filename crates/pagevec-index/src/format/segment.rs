@@ -58,9 +58,6 @@ pub struct Segment {
     /// Groups as ranges of this segment's blocks.
     pub(crate) group_offsets: PodVec<u32>,
     pub(crate) codes: BlockCodes,
-    /// Coarse codes of the blocks' centroids, one block per group.
-    #[serde(skip)]
-    pub(crate) centroid_codes: BlockCodes,
     pub(crate) exits: ExitBlocks,
     pub(crate) locations: RecordLocations,
     /// The address and unit count of each storage block that holds a primary record of this segment.
@@ -92,7 +89,6 @@ impl Segment {
         let has_valid_centroids =
             self.groups.is_valid(dimension) && self.groups.len() + 1 == self.group_offsets.len();
         ensure(has_valid_offsets && has_valid_centroids, "the groups are malformed")?;
-        self.centroid_codes = self.codes.encode_centroids(&self.group_offsets, crate::search::RADIUS_WEIGHT);
         let exit_count = row_count * usize::from(self.exits.count_per_row);
         ensure(self.exits.entries.len() == exit_count, "the exit blocks do not match the rows")?;
         ensure(self.locations.index_rows(row_count), "the record locations do not match the rows")?;

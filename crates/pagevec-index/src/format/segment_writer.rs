@@ -73,7 +73,6 @@ impl SegmentContent<'_> {
             groups: group_table,
             group_offsets: PodVec(self.group_offsets),
             codes,
-            centroid_codes: BlockCodes::default(),
             exits: ExitBlocks::default(),
             locations: self.locations,
             storage_blocks: PodVec::default(),

@@ -33,6 +33,3 @@ pub use scored_range::{RangeScorer, ScoredRange};
 pub use segment_scan::execute_scan;
 pub use view::IndexView;
 pub use walk::Candidates;
-
-/// The weight of a block's squared radius in the estimates from `Segment::centroid_codes`.
-pub(crate) const RADIUS_WEIGHT: f32 = 0.7;

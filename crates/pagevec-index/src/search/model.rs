@@ -171,15 +171,6 @@ impl Scorer {
         self.score_cell(block, self.block_reference) + bonus
     }
 
-    /// Returns the largest estimate from `Segment::centroid_codes` that a block with `min_score` can have.
-    pub fn compute_centroid_limit(&self, min_score: f32, margin_factor: f32) -> Option<f32> {
-        let margin = margin_factor * (self.block_reference - min_score / MARGIN_SLOPE).max(0.0);
-        let (weight, square) = (super::RADIUS_WEIGHT, margin * margin);
-        let root = ((1.0 - weight) * (1.0 - weight) + 4.0 * weight * square).sqrt();
-        (margin < 0.9 && self.bound.is_finite())
-            .then(|| self.bound * (1.0 + weight + root) / (2.0 * (1.0 - square)))
-    }
-
     /// Scores a group, a segment or a run.
     #[inline(always)]
     pub fn score_group(&self, group: &CellShape) -> f32 {

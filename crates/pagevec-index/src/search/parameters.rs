@@ -52,10 +52,6 @@ pub struct SearchParameters {
     pub typical_segment_count: f32,
     /// A segment expands no more groups once a round scans less than this share of the blocks it measured.
     pub min_block_yield: f32,
-    /// The standard errors that the coarse code of a centroid may be beyond its limit.
-    pub centroid_error_multiple: f32,
-    /// Widens the margin from which that limit follows. At 100 no centroid is rejected.
-    pub centroid_margin_factor: f32,
     /// A read must yield this many expected neighbors, plus one such amount per `bytes_per_read`.
     pub read_cost: f32,
     /// The number of bytes that cost as much as one read.
@@ -95,8 +91,6 @@ impl SearchParameters {
             segment_cost: 3_300.0,
             typical_segment_count: 9.0 * segment_factor * top_k_factor,
             min_block_yield: 0.007,
-            centroid_error_multiple: 1.0,
-            centroid_margin_factor: 1.02,
             read_cost: (0.3 * tolerance).min(0.4),
             // A large `top_k` would otherwise read most of the rows near the query several times over.
             bytes_per_read: 2e6 / top_k_factor,

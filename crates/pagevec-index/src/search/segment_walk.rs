@@ -35,7 +35,6 @@ pub(super) struct SegmentWalk<'a, 'b> {
     /// The blocks to measure next.
     requested: Vec<u32>,
     is_requested: Vec<bool>,
-    rejected_count: usize,
     incoming_votes: &'a [Vote],
     /// The votes of the current round, per block.
     votes: Vec<f32>,
@@ -56,7 +55,6 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
             frontier: Vec::with_capacity(FRONTIER_CAPACITY),
             requested: Vec::with_capacity(FRONTIER_CAPACITY),
             is_requested,
-            rejected_count: 0,
             incoming_votes,
             votes,
         }
@@ -96,31 +94,9 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     fn expand_groups(&mut self, count: usize, scorer: &Scorer) -> bool {
         let groups =
             take_best(&mut self.groups, count, scorer.min_group_score, |_, group| scorer.score_group(group));
-        let groups: Vec<u32> = groups.into_iter().map(|(group, _)| group).collect();
-        let limit = scorer.compute_centroid_limit(
-            scorer.min_block_score - FRONTIER_SCORE_SLACK,
-            self.scan.query.parameters.centroid_margin_factor,
-        );
-        if let Some(squared_distance) = limit.filter(|_| self.scan.query.get_filter().is_none()) {
-            let limit = pagevec_vector::ScanLimit {
-                squared_distance,
-                error_multiple: self.scan.query.parameters.centroid_error_multiple,
-            };
-            let mut estimates = Vec::with_capacity(256);
-            let count = self.scan.scanner.scan_blocks(
-                &self.scan.segment.centroid_codes,
-                &groups,
-                limit,
-                |_, _| u64::MAX,
-                &mut estimates,
-            );
-            self.rejected_count = count as usize - estimates.len();
-            estimates.iter().for_each(|estimate| self.request_block(estimate.row as usize));
-        } else {
-            for &group in &groups {
-                get_offset_range(&self.scan.segment.group_offsets, group as usize)
-                    .for_each(|block| self.request_block(block));
-            }
+        for &(group, _) in &groups {
+            get_offset_range(&self.scan.segment.group_offsets, group as usize)
+                .for_each(|block| self.request_block(block));
         }
         !groups.is_empty()
     }
@@ -146,7 +122,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
                 self.is_requested[block] = false;
             }
         });
-        self.requested.drain(..).count() + std::mem::take(&mut self.rejected_count)
+        self.requested.drain(..).count()
     }
 
     /// Calls `visit` with every vote of the pool's rows. Their weights depend on the current bound.

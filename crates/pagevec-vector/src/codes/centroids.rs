@@ -212,12 +212,6 @@ impl CentroidTable {
         convert_to_distance(query, sum, header.scale, header.norm)
     }
 
-    /// Returns the weighted squared radius of cell `index`, less what rounding adds to a squared distance from it.
-    pub(super) fn compute_offset(&self, index: usize, radius_weight: f32) -> f32 {
-        let CentroidHeader { radius, error, .. } = self.headers[index];
-        radius_weight * radius * radius - error * error
-    }
-
     /// Subtracts the decoded centroid `index` from `vector`.
     pub(super) fn subtract_centroid(&self, index: usize, vector: &mut [f32]) {
         let scale = self.headers[index].scale;

@@ -60,29 +60,6 @@ impl Plane {
 impl BlockCodes {
     /// Appends a block of row-major rotated `rows` that `summary` describes.
     pub fn push_block(&mut self, rows: &[f32], summary: &CellSummary) {
-        self.push_offset_block(rows, summary, std::iter::empty());
-    }
-
-    /// Returns 1-bit codes whose rows are the centroids of these blocks, and whose blocks are the groups at
-    /// `group_offsets`. A row's estimate is its squared distance plus `radius_weight` times its squared radius.
-    pub fn encode_centroids(&self, group_offsets: &[u32], radius_weight: f32) -> Self {
-        let (mut codes, mut rows) = (Self::new(self.dimension, 1), Vec::new());
-        for bounds in group_offsets.windows(2) {
-            let blocks = bounds[0] as usize..bounds[1] as usize;
-            rows.clear();
-            rows.resize(blocks.len() * self.dimension, 0.0);
-            for (block, row) in blocks.clone().zip(rows.chunks_exact_mut(self.dimension)) {
-                self.centroids.subtract_centroid(block, row);
-                row.iter_mut().for_each(|value| *value = -*value);
-            }
-            let offsets = blocks.map(|block| self.centroids.compute_offset(block, radius_weight));
-            codes.push_offset_block(&rows, &CellSummary::from_rows(&rows, self.dimension), offsets);
-        }
-        codes
-    }
-
-    /// `offsets` are added to the rows' estimates from the first plane.
-    fn push_offset_block(&mut self, rows: &[f32], summary: &CellSummary, offsets: impl Iterator<Item = f32>) {
         let first_correction = self.corrections.len() as u32;
         let (levels, folded_centroid) = self.push_centroid(summary);
         let mut planes = [Plane::default(), Plane::default()];
@@ -109,7 +86,6 @@ impl BlockCodes {
                 }
             },
         );
-        planes[0].scalars.iter_mut().zip(offsets).for_each(|(scalars, offset)| scalars.0 += offset);
         let words_per_row = self.get_words_per_row();
         let mut scales = [planes[0].pack_scalars(words_per_row), ScalarScales::default()];
         if self.has_second_plane {

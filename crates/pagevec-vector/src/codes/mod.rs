@@ -67,7 +67,7 @@ struct BlockHeader {
 }
 
 /// The codes of a sequence of blocks of rows.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BlockCodes {
     /// The dimension of the rotated vectors.
     dimension: usize,
