@@ -4,7 +4,8 @@ FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY Cargo.toml Cargo.lock ./
 COPY crates crates
-RUN cargo build --profile production --locked --package pagevec
+COPY scripts/build-production.sh scripts/
+RUN rustup component add llvm-tools && scripts/build-production.sh
 
 # The image has glibc, libgcc and CA certificates, and no shell.
 FROM gcr.io/distroless/cc-debian12:nonroot

@@ -4,8 +4,8 @@
 #
 # Usage: scripts/benchmark.sh [DATASET_DIRECTORY] [options of `pagevec-bench benchmark`]
 # DATASET_DIRECTORY holds base.npy and queries.npy (tools/embed_corpus.py). Without it, the data is
-# generated. The store keeps about 16 GB under TMPDIR during the run. PROFILE=production selects the
-# Cargo profile of the published figures, which builds for several minutes longer.
+# generated. The store keeps about 16 GB under TMPDIR during the run. BINARY_DIRECTORY selects binaries
+# that are already built: the published figures use target/production, from scripts/build-production.sh.
 set -euo pipefail
 
 dataset_arguments=()
@@ -16,9 +16,8 @@ fi
 
 root=$(cd "$(dirname "$0")/.." && pwd)
 target_directory=${CARGO_TARGET_DIR:-$root/target}
-profile=${PROFILE:-release}
-cargo build --profile "$profile" --quiet --manifest-path "$root/Cargo.toml" --bins
-exec "$target_directory/$profile/pagevec-bench" benchmark \
+[[ -n ${BINARY_DIRECTORY:-} ]] || cargo build --release --quiet --manifest-path "$root/Cargo.toml" --bins
+exec "${BINARY_DIRECTORY:-$target_directory/release}/pagevec-bench" benchmark \
     --output-directory "$target_directory/bench/headline" \
     --query-nodes 4 --profile brief --block-cache 0 --bytes-per-row 640 --rate 2000 \
     "${dataset_arguments[@]}" "$@"

@@ -5,7 +5,7 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 target_directory=${CARGO_TARGET_DIR:-target}
-cargo build --profile production --locked --quiet --bins
+scripts/build-production.sh
 name=pagevec-$("$target_directory/production/pagevec" --version | cut -d ' ' -f 2)-$(rustc --print host-tuple)
 
 content_directory=$target_directory/dist/$name

@@ -5,7 +5,7 @@
 # Usage: scripts/scenarios.sh [NAME...] [-- options of `pagevec-bench scenario NAME --`]
 # Without names it runs those of docs/cluster.md. A name may be repeated. The rows are imported once, and each
 # scenario starts new processes on hard links to those objects, which takes up to 35 GB under TMPDIR.
-# OUTPUT_DIRECTORY gets the results and the full output. PROFILE selects the Cargo profile.
+# OUTPUT_DIRECTORY gets the results and the full output. BINARY_DIRECTORY selects binaries that are already built.
 set -euo pipefail
 
 names=()
@@ -22,9 +22,8 @@ fi
 root=$(cd "$(dirname "$0")/.." && pwd)
 target_directory=${CARGO_TARGET_DIR:-$root/target}
 output_directory=${OUTPUT_DIRECTORY:-$target_directory/bench/scenarios}
-profile=${PROFILE:-release}
-cargo build --profile "$profile" --quiet --manifest-path "$root/Cargo.toml" --bins
-program=$target_directory/$profile/pagevec-bench
+[[ -n ${BINARY_DIRECTORY:-} ]] || cargo build --release --quiet --manifest-path "$root/Cargo.toml" --bins
+program=${BINARY_DIRECTORY:-$target_directory/release}/pagevec-bench
 store_root=$(mktemp -d -t pagevec-scenarios-XXXXXX)
 trap 'rm -rf "$store_root"' EXIT
 first_cpu=$(awk '/^Cpus_allowed_list/ { print $2 + 0 }' /proc/self/status)
