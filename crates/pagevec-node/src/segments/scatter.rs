@@ -153,19 +153,24 @@ impl<O: Operation> Scatter<'_, O> {
         }
         let delay = hedging.lock().latency.get_stall_latency(Instant::now());
         sleep(delay).await;
-        if !self.operation.is_long() {
-            owner.observations.lock().stalled_at = Some(Instant::now());
+        let has_replicas = || {
             let exclusions = exclude_owner();
             let mut router = self.create_router(&exclusions);
-            if group.iter().all(|&(item, _)| router.has_replica(self.tasks[item].0))
-                && hedging.lock().budget.try_spend()
-            {
+            group.iter().all(|&(item, _)| router.has_replica(self.tasks[item].0))
+        };
+        if !self.operation.is_long() {
+            owner.observations.lock().stalled_at = Some(Instant::now());
+            if has_replicas() && hedging.lock().budget.try_spend() {
                 return;
             }
         }
-        while self.segments.cluster.get_health(&owner.member) < self.get_avoided_health()
-            || self.create_router(&Exclusions::default()).is_stall_widespread()
-        {
+        let cluster = &self.segments.cluster;
+        // After false suspicions, the suspicion that would move the call to a replica takes seconds.
+        let can_hedge = || {
+            !self.create_router(&Exclusions::default()).is_stall_widespread()
+                || cluster.has_frequent_false_suspicions() && has_replicas()
+        };
+        while cluster.get_health(&owner.member) < self.get_avoided_health() || !can_hedge() {
             sleep(HEALTH_POLL_INTERVAL).await;
         }
     }

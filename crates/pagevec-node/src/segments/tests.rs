@@ -461,3 +461,22 @@ async fn owners_of_a_popular_segment_get_fewer_other_tasks() {
     let max_count = task_counts.values().max().unwrap();
     assert!(*max_count < QUERY_COUNT / nodes.len() * 13 / 10, "{task_counts:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_second_replica_hides_a_lost_node_after_false_suspicions() {
+    let fixture = Fixture::new(1.0, 2).await;
+    let nodes = fixture.start_warm_nodes(5).await;
+    for address in ["peer1:1", "peer2:1"] {
+        fixture.network.isolate(address);
+        nodes[0].run_searches().await;
+        sleep(Duration::from_secs(1)).await;
+        fixture.network.heal();
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(nodes[0].segments.cluster.has_frequent_false_suspicions());
+    fixture.network.isolate("peer3:1");
+    let start = Instant::now();
+    // More calls stall than the budget of hedges covers.
+    let results = join_all((0..200).map(|seed| nodes[0].search(seed, Strategy::LookAhead))).await;
+    assert!(results.iter().all(Result::is_ok) && start.elapsed() < READ_LATENCY, "{:?}", start.elapsed());
+}
