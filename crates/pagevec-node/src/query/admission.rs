@@ -31,6 +31,10 @@ const PROBES_PER_ADJUSTMENT: usize = 5;
 /// The lateness of a timer at which the limit falls. A query waits for a CPU about eight times, so it still ends
 /// within 300 ms.
 const TARGET_LATENESS: Duration = Duration::from_millis(16);
+/// The target of a saturated node whose queries take longer than `SLOW_QUERY_DURATION` on average. They also wait
+/// for other nodes, which its timers do not show. A slow store alone causes less lateness than this.
+const SLOW_QUERY_TARGET_LATENESS: Duration = Duration::from_millis(4);
+const SLOW_QUERY_DURATION: Duration = Duration::from_millis(250);
 /// The first decrease needs late intervals in a row for this long, so that a burst refuses nothing.
 const ONSET_DURATION: Duration = Duration::from_millis(500);
 /// At this median lateness the first decrease follows one interval, whatever its length.
@@ -49,19 +53,34 @@ pub struct Admission {
 struct State {
     running_count: usize,
     limit: usize,
-    /// The queries that arrived, and those that met the limit, since the last adjustment.
-    arrival_count: u64,
-    refusal_count: u64,
+    interval: IntervalCounters,
     late_duration: Duration,
     is_observing: bool,
 }
 
+/// The queries since the last adjustment of the limit.
+#[derive(Clone, Copy, Default)]
+struct IntervalCounters {
+    arrival_count: u64,
+    refusal_count: u64,
+    finished_count: u64,
+    /// The sum over the finished queries.
+    duration: Duration,
+}
+
 /// The right to run one query. It is taken before the request is parsed, so that a refusal is cheap.
-pub struct QueryPermit(Arc<Admission>);
+pub struct QueryPermit {
+    admission: Arc<Admission>,
+    start: Instant,
+}
 
 impl Drop for QueryPermit {
     fn drop(&mut self) {
-        self.0.state.lock().running_count -= 1;
+        let duration = self.start.elapsed();
+        let mut state = self.admission.state.lock();
+        state.running_count -= 1;
+        state.interval.finished_count += 1;
+        state.interval.duration += duration;
     }
 }
 
@@ -75,9 +94,9 @@ impl Admission {
         if state.running_count >= BACKLOG_LIMIT && has_backlog() {
             state.limit = state.limit.min(state.running_count);
         }
-        state.arrival_count += 1;
+        state.interval.arrival_count += 1;
         if state.running_count >= state.limit {
-            state.refusal_count += 1;
+            state.interval.refusal_count += 1;
             let message = format!("the node is running its current limit of {} queries", state.limit);
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
@@ -90,7 +109,7 @@ impl Admission {
         if state.running_count > UNSATURATED_MIN_LIMIT && !std::mem::replace(&mut state.is_observing, true) {
             cluster.spawn(self.clone().observe_scheduler());
         }
-        Ok(QueryPermit(self.clone()))
+        Ok(QueryPermit { admission: self.clone(), start: Instant::now() })
     }
 
     async fn observe_scheduler(self: Arc<Self>) {
@@ -124,9 +143,10 @@ impl State {
         latenesses.sort_unstable();
         let median = latenesses[PROBES_PER_ADJUSTMENT / 2];
         let mean = latenesses.iter().sum::<Duration>() / PROBES_PER_ADJUSTMENT as u32;
-        let is_saturated =
-            self.refusal_count as f64 > SATURATION_REFUSAL_FRACTION * self.arrival_count as f64;
-        (self.arrival_count, self.refusal_count) = (0, 0);
+        let IntervalCounters { arrival_count, refusal_count, finished_count, duration } =
+            std::mem::take(&mut self.interval);
+        let is_saturated = refusal_count as f64 > SATURATION_REFUSAL_FRACTION * arrival_count as f64;
+        let is_slow = duration.div_duration_f64(SLOW_QUERY_DURATION) > finished_count as f64;
         let was_late = !self.late_duration.is_zero();
         self.late_duration = if median > TARGET_LATENESS {
             self.late_duration + (PROBE_DELAY + mean) * PROBES_PER_ADJUSTMENT as u32
@@ -138,8 +158,9 @@ impl State {
         if self.limit == max_limit && !has_standing_queue {
             return;
         }
+        let target = if is_saturated && is_slow { SLOW_QUERY_TARGET_LATENESS } else { TARGET_LATENESS };
         // The square root damps the response, because one interval is a noisy sample.
-        let ratio = TARGET_LATENESS.div_duration_f64(mean).sqrt().clamp(MIN_RATIO, MAX_RATIO);
+        let ratio = target.div_duration_f64(mean).sqrt().clamp(MIN_RATIO, MAX_RATIO);
         let base = if ratio < 1.0 { self.limit.min(self.running_count) } else { self.limit };
         let min_limit =
             if is_saturated { SATURATED_MIN_LIMIT } else { UNSATURATED_MIN_LIMIT.min(self.limit) };
@@ -161,7 +182,8 @@ mod tests {
         interval_count: usize,
     ) -> usize {
         for _ in 0..interval_count {
-            (state.arrival_count, state.refusal_count) = (100, refusal_count);
+            state.interval =
+                IntervalCounters { arrival_count: 100, refusal_count, ..IntervalCounters::default() };
             state.adjust_limit(latenesses_ms.map(Duration::from_millis), MAX_LIMIT);
         }
         state.limit
@@ -194,5 +216,19 @@ mod tests {
         assert_eq!(observe_intervals(state, [25; 5], 10, 100), UNSATURATED_MIN_LIMIT);
         assert_eq!(observe_intervals(state, [25; 5], 60, 100), SATURATED_MIN_LIMIT);
         assert_eq!(observe_intervals(state, [0; 5], 60, 7), 59);
+    }
+
+    #[test]
+    fn slow_queries_lower_the_limit_only_under_saturation_and_some_lateness() {
+        for (refusal_count, duration_ms, lateness_ms, expected_limit) in
+            [(60, 500, 9, 67), (60, 200, 9, 120), (10, 500, 9, 120), (60, 500, 1, 120)]
+        {
+            let mut state = create_state(100);
+            let duration = Duration::from_millis(40 * duration_ms);
+            state.interval =
+                IntervalCounters { arrival_count: 100, refusal_count, finished_count: 40, duration };
+            state.adjust_limit([Duration::from_millis(lateness_ms); 5], MAX_LIMIT);
+            assert_eq!(state.limit, expected_limit);
+        }
     }
 }
