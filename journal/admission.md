@@ -63,5 +63,5 @@ The price is the latency under a lasting overload, where twice as many queries s
 
 Query nodes kept far more RSS than `--memory` after they had received an import. With transparent huge pages off in mimalloc, five
 nodes with 500,000 rows had 466 B of RSS per row after the import instead of 1,854. Without an import both settings gave 450 to 520 B. CPU
-per query was 3.59 to 3.70 ms without them and 3.43 to 3.76 ms with them, in three alternating runs each. They are off. Nodes with tens of
-gigabytes of codes may still gain from them, which I did not measure: `MIMALLOC_ALLOW_THP=1` turns them on.
+per query was 3.59 to 3.70 ms without them and 3.43 to 3.76 ms with them, in three alternating runs each. So they were turned off. That was a
+mistake: a better method showed a gain of 9%, and query nodes use them again ([query-cpu.md](query-cpu.md)).

@@ -59,3 +59,9 @@ membership change and put a hot topic on one node. **Hashing stays.**
 
 Two other levers are larger. Choosing among two replicas by set cover saves 16 to 42% of the calls. Doubling the segment size
 saves 14 to 26%. The calls of a query never exceed its tasks, which depend on the data and not on the fleet.
+
+## Segment size
+
+An indexer cut six segments per query node, and now cuts three unless memory is short. On 1M real rows and four nodes that saves 18% of the
+codes and 7% of the CPU time at the same recall ([query-cpu.md](query-cpu.md)), because votes act within a segment in every round and
+between segments only once. Larger segments take longer to load on a stand-in, which the scenarios with one replica test.

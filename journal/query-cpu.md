@@ -46,7 +46,7 @@ CPU time per query relative to the build without the change, per round:
 
 | Change, alone | Ratio | Kept |
 |---|---|---|
-| **Fat link-time optimization, one codegen unit** | 0.939, 0.933 | The `production` profile |
+| **Fat link-time optimization, one codegen unit** | 0.939, 0.933 | Until profile-guided optimization replaced it |
 | Thin link-time optimization, one codegen unit | 0.958, 0.968, 0.961 | No |
 | **Per-thread LIFO cache in front of mimalloc** | 0.956, 0.945, 0.951 | Yes |
 | Its prototype, with one size class per power of two | 0.959, 0.951 | No: it wastes up to half of each block |
@@ -71,10 +71,46 @@ Not built:
 | Option | Why not |
 |---|---|
 | `SO_RCVLOWAT` | A query makes 11.8 `recv` calls in all, for 3 ranges, its request and its RPCs. With TLS the remaining ciphertext length is not known |
-| Range reads without `object_store` | Its layers are 3% of the profile, and it supplies URLs and error classes for every S3 variant |
 | Shorter ranges | 600 KB instead of 800 KB saves 13% of the bytes and adds 6% reads ([read-plan.md](read-plan.md)): about 1.8% of CPU time less, 1% more, and a larger bill (calculated) |
 | Prefetching the hop | Fewer than 1 in 1,000 queries hop |
 | A cheaper log scan | It is 7% of the profile under 350 writes/s, and only a quarter of that is the table lookup kernel. `write/group.rs` did not show |
+
+## What a miss costs
+
+After those changes a query still took 2.19 ms, and cache misses were only an inference. A pointer chase on one core measured them:
+
+| Working set | 4 KB pages | Huge pages |
+|---|---|---|
+| 1 MB | 24 ns | 20 ns |
+| 4 MB | 206 ns | 199 ns |
+| 64 MB | 336 ns | 209 ns |
+| 256 MB | 455 ns | 208 ns |
+
+So this machine has in effect no L3: whatever leaves the L2 costs 200 ns, and a TLB miss under nested paging costs as much again.
+Each query flushes the L2, so the code and the data of every layer are fetched again for the next. That explains a flat profile, and
+says what helps: fewer distinct cache lines and pages per query, not fewer instructions.
+
+By the same side-by-side method, each against the build before it:
+
+| Change, alone | Ratio | Kept |
+|---|---|---|
+| **Huge pages for the heap** | 0.916, 0.927, 0.883 | On query nodes |
+| **Range reads without the layers of `object_store`, and candidates pruned once** (measured together) | 0.975, 0.967 | Yes |
+| **Three segments per node instead of six:** 15,700 codes instead of 19,400, recall 0.983 and 0.984 | 0.937, 0.928 | Yes |
+| **Profile-guided optimization,** without link-time optimization | 0.857, 0.870 | `scripts/build-production.sh` |
+| The search in a task of its own, so that a wake-up skips the HTTP layers | 0.985, 1.011 | No |
+| Non-temporal prefetch of codes and centroids | 1.007, 0.998 | No |
+| No purging, with huge pages | 0.991, 0.994 | No |
+| The program's text copied to huge pages | 1.066, 1.087 | No |
+
+- **Huge pages had been rejected** on alternating runs, whose noise was larger than the gain ([admission.md](admission.md)). The ratio
+  of jemalloc with huge pages had seemed to confirm that, but it also changed the allocator.
+- **Text on huge pages lost,** probably because each process then has its own copy, and the nodes on these CPUs had shared one in the
+  caches. I had expected 5% from fewer TLB misses. The loss shows how much the size of the code matters.
+- **Profile-guided optimization with thin link-time optimization crashed** LLVM 22.1.2 three times, in instruction selection and with
+  a different error each time. That looks like memory corruption, so no such binary is used. With fat link-time optimization it was not tried.
+- The training run is `pagevec demo` on generated rows, so the benchmark's queries are not in it. Its numeric loops have 99% of the
+  counts, and by LLVM's default no code that runs once per query was hot. The script raises that cutoff.
 
 ## Large top_k
 

@@ -41,8 +41,10 @@ At 2,000 reads/s, where almost every response wakes an idle thread:
   mostly misses, and the fourth row of the first table applies.
 - **The direct transport** gains about 16 µs alone on small reads and 70 µs at 500 KB. It writes the request and reads the
   response in the calling task, with `httparse`, directly into the final buffer. hyper needs a connection task, two channels and a
-  second copy of the body. The price is about 250 lines of HTTP/1.1 of our own, limited to range GETs. A proxy, S3 Express or requester-pays
+  second copy of the body. The price is about 250 lines of HTTP/1.1 of our own, limited to range GETs. A proxy, a customer key or requester-pays
   selects the stock client.
+- **The layers of `object_store`** above that transport were still 5% of a query's profile, although this benchmark keeps them in cache.
+  Range reads now skip them ([query-cpu.md](query-cpu.md)).
 - **Unsigned PUT payloads** cut a 32 MiB upload from 1.08-1.27 ms per MiB to 0.33-0.53. The first version sent no checksum at all. A review
   showed that a body damaged on a plaintext connection would then be acknowledged and lost, so `http://` uploads now carry a CRC-64 (not timed).
 - **Allocator:** disabling mimalloc's purging changed 161 and 315 µs (3 KB, 500 KB) to 145 and 278 in one run, which is within the noise. Not adopted.

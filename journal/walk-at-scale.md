@@ -89,8 +89,28 @@ covers one of the two nearest regions. In two segments of such a run, the neares
 
 Each such run costs a task or two and up to 2,000 codes.
 
+## One-bit codes for block centroids
+
+Centroids are 15 of the 24 MB that a walk loads, and I expected a 1-bit code of each to leave about 4. Commit `82b5005` encodes the
+centroids of a group's blocks as the rows of one block, so that the scan kernel rejects most of them before their 4-bit codes are read.
+The margin depends on a block's radius too. Adding 0.7 times its square to each estimate turns that into one limit for all blocks.
+
+40M generated rows in 34 runs; the range is over three or four passes, with three weights of the radius:
+
+| | Coverage | Owners, ms |
+|---|---|---|
+| Effort 15 | 0.9785 | 2.8 to 2.9 |
+| Effort 16 | 0.9847 | 3.7 to 4.1 |
+| The same, with a limit that loses nothing (one pass) | 0.9847 | 3.8 |
+| The same, with a tight limit | 0.9826 to 0.9833 | 2.8 to 3.0 |
+| Effort 19 | 0.9939 | 8.8 to 11.2 |
+| Effort 20 | 0.9955 | 11.6 to 13.6 |
+| The same, with a tight limit | 0.9943 to 0.9947 | 7.6 to 9.7 |
+
+The blocks of an expanded group score too close to the threshold for one bit to separate them. A safe limit gains nothing, and a tight one
+gains 10 to 15% at equal coverage. That is 3% of a query at 100M rows, for 2 more bytes per row and a slower load, so it was removed.
+
 ## Not tried
 
-- One-bit codes for block centroids. Centroids are 15 of the 24 MB that a walk loads, and this would leave about 4.
 - Groups of 512 rows. The model's last row for segments bounds the gain, and the top layer would take 3.2 GB at 4 billion rows.
 - Edges between runs.
