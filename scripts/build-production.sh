@@ -15,7 +15,8 @@ rm -rf "$work_directory"
 # With --target, the flags do not apply to build scripts.
 build_binaries() {
     CARGO_ENCODED_RUSTFLAGS=$(IFS=$'\x1f'; echo "$*") \
-        cargo build --release --locked --quiet --bins --target "$host" --target-dir "$work_directory"
+        cargo build --release --locked --quiet --target "$host" --target-dir "$work_directory" \
+        --package pagevec --package pagevec-store --package pagevec-bench --bins
 }
 binary_directory=$work_directory/$host/release
 
