@@ -105,6 +105,9 @@ By the same side-by-side method, each against the build before it:
 
 - **Huge pages had been rejected** on alternating runs, whose noise was larger than the gain ([admission.md](admission.md)). The ratio
   of jemalloc with huge pages had seemed to confirm that, but it also changed the allocator.
+- **They raise the RSS.** Five nodes with a budget of 320 MB had 551 MB after an import without them, and 920 to 1,215 MB with them. A
+  smaller purge unit changed nothing. The allocator purges only when it is used, so query nodes now force that every 5 s: 703 and
+  717 MB, for the same CPU time (0.981, 0.996).
 - **Text on huge pages lost,** probably because each process then has its own copy, and the nodes on these CPUs had shared one in the
   caches. I had expected 5% from fewer TLB misses. The loss shows how much the size of the code matters.
 - **Profile-guided optimization with thin link-time optimization crashed** LLVM 22.1.2 three times, in instruction selection and with

@@ -1,8 +1,10 @@
 //! Process-wide concerns: logs, available memory and the signals that stop a command.
 
 use std::io::{IsTerminal, Write};
+use std::time::Duration;
 
 use anyhow::Context;
+use pagevec_node::cluster::Role;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -48,16 +50,21 @@ pub fn announce_url(url: &str) {
     let _ = writeln!(std::io::stdout(), "{LISTENING_PREFIX}{url}");
 }
 
-/// Starts a thread that returns freed memory to the operating system, more often the smaller `memory_bytes` is.
+/// Starts a thread that returns freed memory to the operating system.
 ///
-/// The allocator waits a second and for further activity, so that the buffers of several finished tasks stay
-/// resident beside those of the current one. See `journal/indexer-memory.md`. Huge pages would keep them resident
-/// too, and do not speed up a build, so this disables them.
-pub fn start_releasing_memory(memory_bytes: u64) -> std::io::Result<()> {
-    const MEMORY_BYTES_PER_MS: u64 = 16 << 20;
-    #[cfg(target_os = "linux")]
-    rustix::thread::disable_transparent_huge_pages(true)?;
-    let interval = std::time::Duration::from_millis((memory_bytes / MEMORY_BYTES_PER_MS).clamp(10, 1_000));
+/// The allocator waits a second and for further activity, so that the buffers of finished tasks and imports stay
+/// resident. An indexer releases them more often the smaller `memory_bytes` is, and uses no huge pages, which do not
+/// speed up a build. See `journal/indexer-memory.md` and `journal/query-cpu.md`.
+pub fn start_releasing_memory(role: Role, memory_bytes: u64) -> std::io::Result<()> {
+    const INDEXER_MEMORY_BYTES_PER_MS: u64 = 16 << 20;
+    const QUERY_NODE_INTERVAL: Duration = Duration::from_secs(5);
+    let interval = if role == Role::Indexer {
+        #[cfg(target_os = "linux")]
+        rustix::thread::disable_transparent_huge_pages(true)?;
+        Duration::from_millis((memory_bytes / INDEXER_MEMORY_BYTES_PER_MS).clamp(10, 1_000))
+    } else {
+        QUERY_NODE_INTERVAL
+    };
     let release_forever = move || {
         loop {
             std::thread::sleep(interval);
