@@ -13,7 +13,7 @@ version had a fixed limit of 1,024 running queries per node. At 3.5 ms of CPU pe
 | Query latency | Not built. It also rises with a slow store, a cold segment or a heavy filter, where refusing helps nobody. |
 | **Lateness of a timer** | Chosen. A 10 ms timer that fires late shows tasks queueing for a CPU, and nothing else. |
 
-The limit falls to 85% of the running queries when the median of five timers is over 16 ms late, and otherwise grows by 10%. While the
+In the first version, the limit falls to 85% of the running queries when the median of five timers is over 16 ms late, and otherwise grows by 10%. While the
 limit is far above the load, a decrease needs four late intervals in a row. Below 48 running queries no timer runs, so an idle node stays idle.
 
 ## A backlog starves the timer
@@ -50,6 +50,36 @@ would have met the latency limit. A query waits for a CPU about eight times, so 
 | 16 ms, 48 | none refused; p99 340 ms | 114%, 1,581 ms, 130 ms |
 
 The price is the latency under a lasting overload, where twice as many queries share the CPU. The fixed limit was not run for comparison.
+
+## Where queries waited under a lasting overload
+
+At three times the capacity, successful queries had a p99 of 1 to 3.8 s. Ten nodes of one thread shared four CPUs. A build that logged every interval showed three causes.
+
+1. **The median hid the queue.** Typical intervals had latenesses of 6, 7, 25, 25, 153 ms or 1, 3, 13, 97, 125 ms. A timer that starts after a long
+   wait finds the queue just emptied, while most queries are in the long wait. The limit grew in such intervals.
+2. **The floor.** 48 queries on each of ten nodes at 1,140 queries/s take 420 ms on average, by Little's law.
+3. **Other nodes' queues.** A node with more CPU saw little lateness and raised its limit to 100 to 300, while its queries waited for subqueries elsewhere.
+
+The host's speed changed by half within minutes, often with no steal time: the same query took 2.2 to 3.5 ms of CPU. Throughput below is therefore noise,
+and the CPUs were 98 to 100% busy in every run. Each row has three alternating runs of 10 s.
+
+| Variant | Offered | p99 of the successful, ms | Successful queries/s |
+|---|---|---|---|
+| Median, floor 48 | 3,600 | 1,932, 839, 3,839 | 1,744, 1,203, 1,948 |
+| Mean, proportional steps, floor 16 under saturation | 3,600 | 574, 519, 592 | 1,740, 1,095, 1,532 |
+| The same, target 8 ms under saturation | 3,600 | 465, 368, 396 | 1,524, 1,196, 1,135 |
+| The same, target 4 ms under saturation | 3,600 | 280, 280, 296 | 1,155, 1,360, 1,138 |
+| Second row, on a later commit with faster queries | 6,000 | 701, 685, 587 | 1,705, 1,613, 1,625 |
+| **That, with a target of 4 ms only while queries take over 250 ms** | 6,000 | 445, 467, 470 | 1,833, 1,579, 1,816 |
+
+- A floor of 10 alone did not help: one `overload` run had a p99 of 1,546 ms, against 1,053 ms before.
+- A fixed lower target may cost throughput, which is the requirement. One run that changed the target every 2 s gave 1,157, 1,338, 1,243 and 1,148
+  queries/s at 40, 16, 8 and 4 ms. The chosen variant lowers it only when latency is already too high. Its share of CPU samples in search code, which depends less on the host,
+  was 28.4 to 29.5%, against 27.8 to 29.8% without it.
+- The median still decides when limiting begins, so one stall refuses nothing. The onset is now 500 ms instead of four intervals, which took up to 1.3 s.
+  Queries of that first half second are still slow, and set the scenario's p99.
+- Wrong guess: that refusals cost so much CPU that they need a path around the HTTP router. The share of search code was 30.5% with 280 refusals/s and
+  30.3% with 3,850, in one profile each. The whole HTTP stack above the kernel had about 8%. Not built.
 
 ## Limits
 

@@ -46,6 +46,28 @@ its descriptor limit to the hard limit, and reading the proxy's code showed no l
 
 Earlier runs at a load average above 100 failed most latency requirements, with no wrong answer. They are not counted.
 
+## The partition harness took the spare CPU
+
+`cut-off-only-replica` had passed 3 of 9 runs. I sampled CPU time and the descriptors of every process twice a second, one run per row.
+
+| Harness | CPUs of the benchmark's process | Its descriptors 3 s after the start | p99 ms, other node / committer | Stolen CPUs |
+|---|---|---|---|---|
+| Proxies for store and node traffic, on the load generator's runtime | 2.5 | 9,481 | 185 / 179 | 0.3 |
+| The store stalls connections itself | 1.6 | 484 | 119 / 138 | 0.05 |
+| And the proxies between nodes have one thread of their own | 1.25 | not noted | 171 / 167 | 0.5 |
+| No proxies (`replace-run`) | 0.65 | | | |
+
+With the first, the machine had 0.4 of 14 CPUs idle in the fourth second and about 2 later, and each node held five times its normal descriptors before any fault. This run did not
+collapse, so the last step is inferred: once the host takes those two CPUs, reads slow down, each node may open 2,048 connections, and
+the proxies need two descriptors for each. I did not isolate why the first seconds were the slowest. Each proxied connection allocated 136 KB.
+
+The store now stops serving every connection whose first request has the node's access key. As with the proxies, connections open and stay open, no byte is
+delivered in either direction, and both directions continue afterwards. One difference: a PUT that the store has not finished staging when the stall begins
+takes effect after the stall, if at all, instead of during it.
+
+Not built: packet filters on the nodes' sockets, which would cost nothing. A new connection's source does not identify its node, since all come from 127.0.0.1. The
+proxies between nodes stay in the benchmark's process, because the small scenarios run inside a test binary. They hold about 250 descriptors.
+
 ## Defects found
 
 - **Restarting all nodes took up to eight times too long.** Forty nodes with 100M rows and 12 s of loading each took 14 to 94 s to become

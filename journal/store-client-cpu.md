@@ -51,6 +51,26 @@ At 2,000 reads/s, where almost every response wakes an idle thread:
 
 The contract suite passes with these settings against SeaweedFS 4.18, which verifies signatures, over HTTP and over TLS.
 
+## Handshakes in progress
+
+Every read that found no idle connection opened one. When handshakes are slow, reads pile up, and each starts a further handshake. A read
+that times out then closes its connection, so the store's work is lost as well.
+
+To provoke it, `read_cost --query-rate 1000 --lengths 3000` (4,000 reads/s from a cold pool) ran against the test store behind HAProxy on one CPU, with
+RSA-2048 and no session resumption. Three alternating runs each:
+
+| Handshakes in progress | Result | Most connections at the proxy |
+|---|---|---|
+| No limit | All three runs ended with a read that timed out | 870, 881, 830 |
+| **64 per host; other reads take the first connection that is released** | All three completed | 431, 443, 443 |
+
+- A started handshake is completed even if a connection becomes free meanwhile, because both sides have already paid for it.
+- On plaintext loopback the kernel completes a handshake at once, so the limit has no effect there, and it is not what repaired the partition
+  scenarios (`faults.md`). A cold pool still gives each of the 640 parallel reads of a large query its own connection, which a test checks. I did not time `top_k` 10,000.
+- Not built: a limit on the rate of new connections. HTTP/1.1 needs as many connections as the read rate times the latency, so that would refuse work
+  whenever the store is slow for reasons of its own. The in-flight bytes already bound queries to 2,048 connections.
+- Head reads, writes and listings use the stock client, which has no such limit. There are few of them.
+
 ## What remains
 
 At 2,000 reads/s the kernel takes 59% of a 3 KB read, and most of that is thread wakeups: 37% of the samples are in
