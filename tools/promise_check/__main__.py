@@ -18,7 +18,11 @@ def record_history(
     arguments: argparse.Namespace, max_run_rows: int, output_directory: Path, report: Report
 ) -> None:
     cluster = Cluster(
-        arguments.binary_directory.resolve(), output_directory, arguments.base_port, max_run_rows
+        arguments.binary_directory.resolve(),
+        output_directory,
+        arguments.base_port,
+        max_run_rows,
+        arguments.query_nodes,
     )
     scenario = Scenario(cluster, arguments.seed, report)
     try:
@@ -60,7 +64,12 @@ def main() -> int:
     source.add_argument("--history", type=Path, help="checks this history.jsonl instead of running a cluster")
     parser.add_argument("--seconds", type=float, default=120, help="duration of the faults (default: 120)")
     parser.add_argument("--seed", type=int, default=1, help="selects the rows and the faults (default: 1)")
-    parser.add_argument("--base-port", type=int, default=18000, help="first of 12 ports (default: 18000)")
+    parser.add_argument(
+        "--query-nodes", type=int, default=3, help="above 48, relays also get faults (default: 3)"
+    )
+    parser.add_argument(
+        "--base-port", type=int, default=18000, help="first port; each process takes two (default: 18000)"
+    )
     parser.add_argument(
         "--max-run-rows",
         type=int,

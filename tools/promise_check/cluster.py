@@ -9,10 +9,8 @@ from pathlib import Path
 from .client import send_request, wait_until
 from .history import Json
 
-QUERY_NODES = ["query-0", "query-1", "query-2"]
 INDEXERS = ["indexer-0", "indexer-1"]
 STORE = "store"
-PROCESS_NAMES = [STORE, *QUERY_NODES, *INDEXERS]
 ERASURE_DEADLINE_SECONDS = 20
 NODE_FLAGS = (
     "--store s3://pagevec/check --memory 512MiB --threads 2 --flush-interval 1s --gc-grace 500ms "
@@ -23,13 +21,20 @@ NODE_FLAGS = (
 
 class Cluster:
     def __init__(
-        self, binary_directory: Path, output_directory: Path, base_port: int, max_run_rows: int
+        self,
+        binary_directory: Path,
+        output_directory: Path,
+        base_port: int,
+        max_run_rows: int,
+        query_node_count: int,
     ) -> None:
         self.max_run_rows = max_run_rows
         self.binary_directory = binary_directory
         self.output_directory = output_directory
-        self.ports = {name: base_port + 2 * index for index, name in enumerate(PROCESS_NAMES)}
-        self.query_ports = [self.ports[name] for name in QUERY_NODES]
+        self.query_nodes = [f"query-{index}" for index in range(query_node_count)]
+        self.process_names = [STORE, *self.query_nodes, *INDEXERS]
+        self.ports = {name: base_port + 2 * index for index, name in enumerate(self.process_names)}
+        self.query_ports = [self.ports[name] for name in self.query_nodes]
         self.processes: dict[str, subprocess.Popen] = {}
 
     def build_command(self, name: str) -> list[str]:
@@ -81,11 +86,17 @@ class Cluster:
             raise RuntimeError(f"the store refused {settings}: {content!r}")
         return json.loads(content)
 
-    def find_committer(self, namespace: str) -> str:
-        """Returns the committer of `namespace` in the first query node's view, or that node."""
+    def get_committers(self) -> dict[str, str]:
+        """Returns the committer of each namespace in the first query node's view, if that node answers."""
         status = json.loads(send_request(self.query_ports[0], "GET", "/v1/status")[2])
-        for entry in status.get("namespaces", []):
-            for name in QUERY_NODES:
-                if entry["id"] == namespace and str(self.ports[name]) in (entry.get("committer") or ""):
-                    return name
-        return QUERY_NODES[0]
+        return {
+            entry["id"]: name
+            for entry in status.get("namespaces", [])
+            for name in self.query_nodes
+            if str(self.ports[name]) in entry["committer"]
+        }
+
+    def read_counter(self, name: str, metric: str) -> float:
+        """Returns the value of `metric` on the node `name`, which is 0 before its first increment."""
+        lines = send_request(self.ports[name], "GET", "/metrics")[2].decode().splitlines()
+        return sum(float(line.split()[1]) for line in lines if line.startswith(f"{metric} "))

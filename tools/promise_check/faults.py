@@ -5,8 +5,9 @@ import signal
 import time
 from collections import Counter
 
-from .cluster import INDEXERS, QUERY_NODES, STORE, Cluster
+from .cluster import INDEXERS, STORE, Cluster
 from .history import Json
+from .relays import MAX_DIRECT_NODE_COUNT, RelayFinder
 
 STORE_FAULTS: dict[str, Json] = {
     "errors": {"error_rate": 0.25},
@@ -33,6 +34,7 @@ PROCESS_FAULTS = [
     "pause indexer",
     "pause store",
 ]
+RELAY_FAULTS = ["kill relay", "kill relays", "terminate relay", "pause relay", "pause relays"]
 
 
 class FaultInjector:
@@ -42,13 +44,19 @@ class FaultInjector:
         self.random = random.Random(seed)
         self.default_settings = cluster.configure_store({})
         self.fault_counts: Counter[str] = Counter()
+        self.relay_finder = RelayFinder(cluster) if len(cluster.query_nodes) > MAX_DIRECT_NODE_COUNT else None
+        self.process_faults = PROCESS_FAULTS + (RELAY_FAULTS if self.relay_finder else [])
 
     def select_processes(self, target: str) -> list[str]:
         if target == "committer":
-            return [self.cluster.find_committer(self.random.choice(self.namespaces))]
+            namespace = self.random.choice(self.namespaces)
+            return [self.cluster.get_committers().get(namespace, self.cluster.query_nodes[0])]
+        if self.relay_finder and target in ("relay", "relays"):
+            relays = self.relay_finder.find_relays()
+            return relays if target == "relays" else relays[:1]
         return {
-            "query_node": [self.random.choice(QUERY_NODES)],
-            "query_nodes": QUERY_NODES,
+            "query_node": [self.random.choice(self.cluster.query_nodes)],
+            "query_nodes": self.cluster.query_nodes,
             "indexer": [self.random.choice(INDEXERS)],
             "indexers": INDEXERS,
             "store": [STORE],
@@ -88,7 +96,7 @@ class FaultInjector:
             if not pending:
                 store_faults = self.random.sample(list(STORE_FAULTS), len(STORE_FAULTS))
                 for index, process_fault in enumerate(
-                    self.random.sample(PROCESS_FAULTS, len(PROCESS_FAULTS))
+                    self.random.sample(self.process_faults, len(self.process_faults))
                 ):
                     pending.append(
                         (store_faults.pop() if index < len(STORE_FAULTS) // 2 else None, process_fault)

@@ -9,7 +9,7 @@ from functools import partial
 
 from .bucket import find_stored_vectors
 from .client import Client, wait_until
-from .cluster import INDEXERS, PROCESS_NAMES, STORE, Cluster
+from .cluster import INDEXERS, STORE, Cluster
 from .faults import FaultInjector
 from .generator import FIRST_MARKER_ID, IMPORTER, MATTERS, WRITER_COUNT, Generator, generate_search
 from .history import Event
@@ -91,6 +91,8 @@ class Scenario:
                 self.stop.set()
             list(results)
         self.report.figures["faults"] = dict(injector.fault_counts)
+        if injector.relay_finder:
+            injector.relay_finder.check_coverage(self.report)
 
     def release_orphaned_jobs(self, client: Client) -> None:
         """Ends jobs whose creation response was lost. A job's id is the version that registered it."""
@@ -142,14 +144,14 @@ class Scenario:
 
     def run_scenario(self, duration_seconds: float) -> None:
         source = random.Random(self.seed)
-        self.cluster.start_processes(PROCESS_NAMES)
+        self.cluster.start_processes(self.cluster.process_names)
         self.load_twins(source)
         with ThreadPoolExecutor() as pool:
             list(pool.map(self.load_namespace, self.workloads))
         self.self_retrieval.load_base()
         self.run_clients(duration_seconds)
-        self.cluster.stop_processes(PROCESS_NAMES)
-        self.cluster.start_processes(PROCESS_NAMES)
+        self.cluster.stop_processes(self.cluster.process_names)
+        self.cluster.start_processes(self.cluster.process_names)
         self.cluster.configure_store({"profile": "instant"})
         for workload in self.workloads:
             workload.export_rows(0)
