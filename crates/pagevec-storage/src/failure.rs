@@ -25,6 +25,11 @@ pub(crate) fn is_bucket_missing(cause: &impl Display) -> bool {
     has_code(cause, &["NoSuchBucket"])
 }
 
+/// Omits the elements after the message of an S3 error, which can repeat the session token.
+fn describe_cause(cause: &impl Display) -> String {
+    cause.to_string().split_inclusive("</Message>").next().unwrap_or_default().to_owned()
+}
+
 pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreError {
     use object_store::Error::{Generic, NotFound, NotImplemented, NotSupported};
     /// S3 answers a request to a wrong region with a 301 that has no `Location`. The crate reports no status for it.
@@ -35,6 +40,10 @@ pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreErr
             return error.clone();
         }
         NotFound { .. } => Some(404),
+        // The 404 of a credential provider does not show that the object is missing.
+        _ if find_status(error) == Some(404) => {
+            return StoreError::Configuration { message: format!("{key}: {}", describe_cause(error)) };
+        }
         NotImplemented { .. } | NotSupported { .. } => Some(501),
         _ => find_status(error).or_else(|| error.to_string().contains(BARE_REDIRECT_MESSAGE).then_some(301)),
     };
@@ -44,14 +53,14 @@ pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreErr
 /// `cause` includes the body of the response, if there was one.
 pub(crate) fn classify_response(key: &str, status: Option<u16>, cause: &impl Display) -> StoreError {
     const TRANSIENT_CODES: [&str; 4] = ["BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout"];
-    let message = format!("{key}: {cause}");
+    let message = format!("{key}: {}", describe_cause(cause));
     match status {
         Some(404) if !is_bucket_missing(cause) => StoreError::NotFound { key: key.to_owned() },
         Some(429 | 503) => StoreError::Throttled { message },
         // A bulk delete reports errors inside a 200, for one key or for the whole request.
         None | Some(200) if has_code(cause, &["SlowDown"]) => StoreError::Throttled { message },
         None | Some(200) if has_code(cause, &["AccessDenied"]) => StoreError::Configuration { message },
-        Some(416) => StoreError::Corrupt { key: key.to_owned(), message: cause.to_string() },
+        Some(416) => StoreError::Corrupt { key: key.to_owned(), message: describe_cause(cause) },
         Some(400) if has_code(cause, &TRANSIENT_CODES) => StoreError::Unavailable { message },
         Some(301 | 400 | 401 | 403..=405 | 501) => StoreError::Configuration { message },
         _ => StoreError::Unavailable { message },

@@ -267,3 +267,27 @@ async fn error_inside_the_200_of_a_bulk_delete_is_classified_by_its_code() {
         assert!(format!("{error:?}").starts_with(expected), "{error:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn status_404_of_a_credential_provider_is_not_a_missing_object() {
+    let connector = RecordingConnector::default();
+    connector.set_response(404, "");
+    let backend = create_config("s3://bucket").build_backend(connector, None).unwrap();
+    let result = object_store::ObjectStoreExt::get(&backend.client, &"key".into()).await;
+    let Err(object_store::Error::NotFound { source, .. }) = result else { panic!("expected NotFound") };
+    // A credential provider wraps its failed request in this way.
+    let error = crate::failure::classify_error("key", &object_store::Error::Generic { store: "S3", source });
+    assert!(matches!(error, StoreError::Configuration { .. }), "{error:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn error_omits_the_token_that_the_store_repeats() {
+    let body =
+        "<Error><Code>InvalidToken</Code><Message>malformed</Message><Token-0>secret</Token-0></Error>";
+    let (store, _) = open_store(400, body, 0);
+    let range_error = store.get_range("part", 0..4, Priority::Query).await.unwrap_err();
+    for error in [range_error, store.get("head", Priority::Head).await.unwrap_err()] {
+        let message = error.to_string();
+        assert!(message.contains("malformed") && !message.contains("secret"), "{message}");
+    }
+}
