@@ -53,14 +53,11 @@ pub fn announce_url(url: &str) {
 /// Starts a thread that returns freed memory to the operating system.
 ///
 /// The allocator waits a second and for further activity, so that the buffers of finished tasks and imports stay
-/// resident. An indexer releases them more often the smaller `memory_bytes` is, and uses no huge pages, which do not
-/// speed up a build. See `journal/indexer-memory.md` and `journal/query-cpu.md`.
+/// resident. An indexer releases them more often the smaller `memory_bytes` is. See `journal/indexer-memory.md`.
 pub fn start_releasing_memory(role: Role, memory_bytes: u64) -> std::io::Result<()> {
     const INDEXER_MEMORY_BYTES_PER_MS: u64 = 16 << 20;
     const QUERY_NODE_INTERVAL: Duration = Duration::from_secs(5);
     let interval = if role == Role::Indexer {
-        #[cfg(target_os = "linux")]
-        rustix::thread::disable_transparent_huge_pages(true)?;
         Duration::from_millis((memory_bytes / INDEXER_MEMORY_BYTES_PER_MS).clamp(10, 1_000))
     } else {
         QUERY_NODE_INTERVAL
@@ -72,6 +69,14 @@ pub fn start_releasing_memory(role: Role, memory_bytes: u64) -> std::io::Result<
         }
     };
     std::thread::Builder::new().name("pagevec-release".to_owned()).spawn(release_forever).map(drop)
+}
+
+/// Disables huge pages for this process. They do not speed up a build, and add to its resident memory.
+pub fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
+        tracing::warn!(%error, "cannot disable transparent huge pages");
+    }
 }
 
 /// Returns the memory of the machine, or of the container if that is less.

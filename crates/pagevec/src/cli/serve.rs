@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use pagevec_node::Node;
-use pagevec_node::cluster::TcpTransport;
+use pagevec_node::cluster::{Role, TcpTransport};
 use pagevec_storage::{Environment, Store};
 use tokio_util::sync::CancellationToken;
 
@@ -39,6 +39,9 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
         let environment = Environment::system(thread_count);
         let store = Store::connect(&store_config, environment.clone()).await?;
         let config = arguments.create_node_config(http_address);
+        if config.cluster.role == Role::Indexer {
+            super::process::disable_huge_pages();
+        }
         super::process::start_releasing_memory(config.cluster.role, config.cluster.memory_bytes)?;
         anyhow::Ok(Node::start(config, store, environment, Arc::new(transport)).await?)
     };
