@@ -65,3 +65,15 @@ saves 14 to 26%. The calls of a query never exceed its tasks, which depend on th
 An indexer cut six segments per query node, and now cuts three unless memory is short. On 1M real rows and four nodes that saves 18% of the
 codes and 7% of the CPU time at the same recall ([query-cpu.md](query-cpu.md)), because votes act within a segment in every round and
 between segments only once. Larger segments take longer to load on a stand-in, which the scenarios with one replica test.
+
+The limit of 262,144 rows per segment had never been measured. `examples/scale_study` on 40M generated rows in 34 runs, two alternating passes,
+interpolated to a coverage of 0.972:
+
+| Segments | Rows each | Codes | Tasks | Stages | Owners, ms | Coordinator, ms |
+|---|---|---|---|---|---|---|
+| 160 | 250,000 | 66,000 | 24 | 2.5 | 2.3 to 2.5 | 0.6 to 0.7 |
+| 34 | 1.2 million | 52,000 | 13 | 2.1 | 1.8 to 2.0 | 0.7 to 0.8 |
+
+The walk is 13% faster, and half of the tasks and their calls go away. Segments may now reach 256 MiB, where that still leaves twelve per
+node: from about 3 million rows per node on. The test of 100M rows on 40 nodes is below that, so no fleet has run with such segments.
+One node served 14M rows of 64 dimensions at that setting, with recall 0.970 and no violation, also under writes.

@@ -19,11 +19,13 @@ const MIN_FLEET_SHARE: f64 = 1.0 / 16.0;
 const MIN_FLEET_ROW_COUNT: u64 = 16_384;
 /// Memory of a row on its owner beside the code: scalars, id, locations and its share of the block layer.
 const ROW_OVERHEAD_BYTES: usize = 56;
-/// Fewer segments mean fewer calls per query. A fleet that is too full for a second replica needs finer
+/// Fewer segments mean fewer codes and calls per query. A fleet that is too full for a second replica needs finer
 /// units to balance its memory. See `journal/placement.md`.
-const SEGMENTS_PER_NODE: u64 = 3;
-const SEGMENTS_PER_FULL_NODE: u64 = 12;
-const MAX_SEGMENT_ROW_COUNT: usize = 262_144;
+const MIN_SEGMENTS_PER_NODE: u64 = 3;
+const BALANCED_SEGMENTS_PER_NODE: u64 = 12;
+/// A stand-in takes long to load more rows, so a larger segment must be a small share of its node.
+const MAX_COARSE_SEGMENT_ROW_COUNT: u64 = 262_144;
+const MAX_SEGMENT_BYTES: f64 = (256 << 20) as f64;
 
 /// An amount of rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -106,14 +108,41 @@ impl Node {
         let indexer_bytes =
             indexers.iter().map(|member| member.memory_bytes).fold(self.indexer.memory_bytes, u64::min);
         let is_full = spare_bytes < fleet_bytes * FLEET_MEMORY_SHARE / 2.0;
-        let segments_per_node = if is_full { SEGMENTS_PER_FULL_NODE } else { SEGMENTS_PER_NODE };
-        let segment_count = segments_per_node * query_nodes.len().max(1) as u64;
-        let segment_row_count = ((manifest.count_live_rows(&[]) + added_row_count) / segment_count) as usize;
+        let node_row_count =
+            (manifest.count_live_rows(&[]) + added_row_count) / query_nodes.len().max(1) as u64;
         Capacity {
             dimension,
             row_count: fleet_row_count.min(config.max_run_row_count),
             build_bytes: (indexer_bytes as f64 * BUILD_MEMORY_SHARE) as u64,
-            segment_row_count: segment_row_count.min(MAX_SEGMENT_ROW_COUNT).max(config.min_segment_row_count),
+            segment_row_count: choose_segment_row_count(node_row_count, row_bytes, is_full)
+                .max(config.min_segment_row_count),
+        }
+    }
+}
+
+/// Returns the size of new segments, if each query node has `node_row_count` rows in one replica.
+fn choose_segment_row_count(node_row_count: u64, row_bytes: f64, is_full: bool) -> usize {
+    let coarse_count =
+        if is_full { 0 } else { MAX_COARSE_SEGMENT_ROW_COUNT.min(node_row_count / MIN_SEGMENTS_PER_NODE) };
+    let row_count = coarse_count.max(node_row_count / BALANCED_SEGMENTS_PER_NODE);
+    row_count.min((MAX_SEGMENT_BYTES / row_bytes) as u64) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn segments_grow_with_the_rows_per_node_up_to_a_size_in_bytes() {
+        for (node_row_count, row_bytes, is_full, expected) in [
+            (240_000, 256.0, false, 80_000),
+            (240_000, 256.0, true, 20_000),
+            (2_400_000, 256.0, false, 262_144),
+            (6_000_000, 256.0, false, 500_000),
+            (100_000_000, 256.0, false, 1 << 20),
+            (100_000_000, 1024.0, true, 1 << 18),
+        ] {
+            assert_eq!(choose_segment_row_count(node_row_count, row_bytes, is_full), expected);
         }
     }
 }
