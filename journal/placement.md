@@ -77,3 +77,20 @@ interpolated to a coverage of 0.972:
 The walk is 13% faster, and half of the tasks and their calls go away. Segments may now reach 256 MiB, where that still leaves twelve per
 node: from about 3 million rows per node on. The test of 100M rows on 40 nodes is below that, so no fleet has run with such segments.
 One node served 14M rows of 64 dimensions at that setting, with recall 0.970 and no violation, also under writes.
+
+## Few segments per node
+
+260 segments, cut for 40 nodes, on 250 nodes with room for two each. Memory was even: the fullest node had 1.2 times the mean. Scan load was not. Among the
+nodes with exactly two segments it ranged from 0.37 to 2.8 times the mean, so the cause is the popularity of segments, and a tighter bound on bytes cannot help.
+
+| | Most tasks on a node / mean | Calls per query | Fleet CPU per query | CPU per query of the busiest node but the committer |
+|---|---|---|---|---|
+| Before | 2.8 (one run) | 45 | 17 to 19 ms | 0.11 to 0.12 ms |
+| **Coordinators prefer the replica that they have used less** | 1.9 to 2.4 | 45 | 17 to 19 ms | 0.12 to 0.14 ms, with relays |
+| The same, with the rows cut again for 250 nodes (one run) | 1.5 | 79 | 29 ms | 0.19 ms |
+
+At 40 nodes the preference lowers the ratio from 1.5 to between 1.1 and 1.24. It counts only a coordinator's own tasks, so it needs no message. The busiest
+node's CPU time did not fall, and the relays' work, added at the same time, is of the size of the expected gain.
+
+I expected that finer segments would fix the imbalance, and they do. But they add so many calls that even the busiest node does more. **Segments are not cut again.**
+What remains is probably the most popular segment, whose two owners each get half of its tasks.

@@ -77,14 +77,20 @@ histories the same answers passed.
 With one replica, every segment of a slow machine looked hot. Each node had room for two more segments, loaded one every 3 s and evicted the
 last. The store was also collecting the import's garbage during the first run, so part of the difference may be that.
 
-## Not fixed: many small machines
+## Many small machines
 
-`docs/scale.md` has the figures. No machine time was left to test the causes, so these are inferences.
+`docs/scale.md` has the figures. The three causes were first inferred from the separate machines, and then studied on one.
 
-- **The committer.** 40 nodes saturated at 720 queries/s and 100 nodes at 1,200, where hosts were 38% busy on average. The head reads rose
-  from 107 to 450 a second, so confirmations were late. At 12 queries/s per node no two queries share a call, and the cap of 6,700 calls a second
-  is far above what one core and its tunnel can take. Next: one head reader per 16 or so nodes. Head reads then grow with the fleet, but not per query.
-- **Stand-ins.** On 250 nodes a sampled node logged 60 to 190 suspicions in three minutes, and one had loaded 40 pages. A load of 65 MB on one core
-  probably delays its pings, which makes it suspect, which makes others load its segments. This network also delays first packets by seconds in
-  clusters of that size, and the load began without waiting for `/readyz`. Next: reproduce it in the simulation, and let no stand-in load while many peers are suspected.
-- **Segment size.** Segments are cut for the fleet at build time and not again when it grows. `placement.md` asks for ten per node; these had three.
+| Inference | Evidence on the machines | Finding |
+|---|---|---|
+| The committer saturates | 100 nodes saturated at 1,200 queries/s with hosts 38% busy, and head reads rose from 107 to 450 a second | Its work did grow with the rate, and is now capped (`relays.md`). Saturation was not reproduced |
+| Stand-ins feed suspicion | On 250 nodes, 60 to 190 suspicions per node in three minutes, and 40 pages loaded by one | Reproduced in a model, and ended in most of its cases (`stand-ins.md`) |
+| Three segments per node balance poorly | None | True of scan load, not of memory. Finer segments are worse (`placement.md`) |
+
+Other work that grows with the fleet:
+
+- **Calls per query** rise from 24 to 45 between 40 and 250 nodes, as the same 51 tasks fall on more nodes. That is now the main loss.
+- **Loads at startup.** 250 processes that started over 8 s loaded 1,896 segments to hold about 500, and one loaded 48. Each join moves segments. That,
+  and not stand-ins, may explain the 40 pages. Not fixed: loading could wait while members keep arriving.
+- **Connections.** Every node connects to every other, and a listing of the heartbeats has an entry for each. In a profile of 250 nodes, no function of
+  pagevec but the allocator had over 1% of the samples.

@@ -222,8 +222,8 @@ impl<'a, 'b> Router<'a, 'b> {
         })
     }
 
-    /// Whether several nodes are unresponsive at once, or recently were. The cause is then likely to be an overloaded network or
-    /// the local node, and stand-ins that load segments would make it worse.
+    /// Whether several nodes are unresponsive at once, or recently were. The cause is then likely to be an
+    /// overloaded network or the local node, and stand-ins that load segments would make it worse.
     pub fn is_stall_widespread(&mut self) -> bool {
         *self.is_stall_widespread.get_or_insert_with(|| {
             self.cluster.has_frequent_false_suspicions()
