@@ -32,7 +32,7 @@ queries, at the thresholds that `admission.md` has since replaced. The publicati
 | `cut-off-only-replica` | p99 428 ms, worst just after the repair | Not isolated. I first ran it after the changes to admission and head confirmation, and did not rerun the old code | Committer: 149 to 152 ms in three undisturbed runs; the worst second after a repair had 289 ms in the two that I inspected |
 | `cut-off-node`, `lose-third` | One run of two refused 2 to 16% | Probably CPU shortage. The nodes take 8.5 of the 14 CPUs, the store 1.3, and the benchmark with its proxies 2.5. The old admission thresholds refused at the first lasting delay. The load generator's own send delay rose at the same times | Passed in all three runs |
 | `new-bucket` | The bucket never split | The test store reset its 20 s timer at any 200 ms without excess demand | Splits |
-| `overload` | 78% of the peak in one run of three | From one second to the next, CPU per query rose from 2.4 to 3.7 ms, and the load generator's CPU by 25% at the same rate. That points to the host | Open |
+| `overload` | 78% of the peak in one run of three | From one second to the next, CPU per query rose from 2.4 to 3.7 ms, and the load generator's CPU by 25% at the same rate. That points to the host | Open; see below |
 | `lose-indexers` | Worst p99 of 10 s 310 ms, in its one run | The load generator's send delay rose from 3 to 10 ms in the same seconds, and every process got less CPU. That points to other work on the machine | 132 and 105 ms in two runs on later commits |
 
 **The store model was eased for `new-bucket`.** With the new rate limiter alone, every second had 6 to 28% excess demand, and the bucket still did not split in
@@ -42,7 +42,7 @@ queries, at the thresholds that `admission.md` has since replaced. The publicati
 in the run that logged them. Twice the benchmark reached its limit of 20,000 descriptors. The first time, a proxy stopped listening for good, which aborted the run; that is
 fixed. Slow proxies make the nodes open more store connections, which slows the proxies further. I did not find what starts it.
 It happened again on `ba14c4e`: 3,322 queries failed in the first 9 s, and the load generator sent 1 s late from the first second on. The benchmark already raises
-its descriptor limit to the hard limit, and reading the proxy's code showed no leak. That run also missed the p99 for the committer, with 305 ms; the cause is open.
+its descriptor limit to the hard limit, and reading the proxy's code showed no leak. That run also missed the p99 for the committer, with 305 ms. The next section follows this up.
 
 Earlier runs at a load average above 100 failed most latency requirements, with no wrong answer. They are not counted.
 
@@ -67,6 +67,41 @@ takes effect after the stall, if at all, instead of during it.
 
 Not built: packet filters on the nodes' sockets, which would cost nothing. A new connection's source does not identify its node, since all come from 127.0.0.1. The
 proxies between nodes stay in the benchmark's process, because the small scenarios run inside a test binary. They hold about 250 descriptors.
+
+## Runs after those changes
+
+All ran on 14 CPUs beside other work, on one import per series, with no wrong answer. The second series has the last change to admission, faster queries, and three
+segments per node instead of six. A slash separates the loss of another node from that of the committer.
+
+| Scenario | First series | Second series |
+|---|---|---|
+| `cut-off-only-replica` | 184 / 166 ms | 128 / 138; 166 / 134, with 6 writes refused after conflicts; 143 / 132 ms |
+| `cut-off-node` | | 122 / 124 ms |
+| `pause-only-replica` | 118 / 129 ms | 118 / 155 ms |
+| `stall-nodes` | 226 ms | 206 ms |
+| `lose-indexers` | 142 ms | 104 ms |
+| `replace-run` | 234 ms | |
+| `rolling-restart`, `lose-third`, `cold-restart` | | 121 ms; normal after 1 s; normal after 2 s |
+| `throttle`, `store-errors` | | 113%; normal after 0 to 4 s |
+
+No query failed in the first six rows. With one replica, the second in which a node is lost had a p99 of 275 ms in the one inspected run of the first series, and 373 to 483 ms in
+two of the second. The worst 10 s rose from 171 and 209 ms to between 179 and 298 ms. Larger segments for the stand-ins to load are the likely cause.
+
+`overload` still fails when the host slows down between the ramp and the overload:
+
+| Admission | Throughput of the peak | p99 of the successful, ms | Note |
+|---|---|---|---|
+| Before | 97% | 1,053 | |
+| Floor of 10 only | 105% | 1,546 | |
+| Mean lateness | **71%** | 916 | CPU per query rose from 2.3 to 3.4 ms, and steal from 0 to 1.2 CPUs |
+| | 113% | 599 | |
+| | **72%** | 985 | 2.3 to 3.6 ms in the last 8 s, when the load generator also sent late. The 12 s before had 79% |
+| | 98% | 1,251 | No steal, and a fixed loop on the same CPUs kept its speed |
+| | **74%** | 843 | Steal rose to 1.4 of 8 busy CPUs. The fixed loop slowed by only 5% |
+| And the target for slow queries | 89%, 98%, 108% | 654, 648, 1,175 | In the last, 400 to 630 ms after the first 3 s |
+
+The last row passed three of three, but its change does not add throughput, so it probably met a calmer host. That the host causes the misses is inferred: the nodes'
+CPUs were fully busy at either limit in the alternating runs of `admission.md`, but those were too noisy to exclude a loss of some percent from the lower limit.
 
 ## Defects found
 
