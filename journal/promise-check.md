@@ -116,3 +116,47 @@ Seed 1, a release build, both configurations side by side on 18 shared cores, on
 | 100,000 | 24,607 | 1,705 | 122 | 9 | 0.988 to 0.996; 0.979 | 0.967, 0.972 | 37 | 268 s |
 
 It still does not cover partitions, a single node that loses the store, 768 dimensions, or latency.
+
+## A fleet with relays
+
+[Relays](relays.md) operate only above 48 query nodes, so no run above had met one. A third reviewer, a model that wrote none of the system, added
+`--query-nodes`. No route names the relays, so the check samples `pagevec_head_calls_served_total` on every node, and takes the busiest nodes that are
+not committers. It requires more of them than there could be backups. It found 16 to 22 at a time among 52 nodes. Killing seven takes the fleet below 48,
+and their restart above it again. The default fleet's faults for a seed are unchanged.
+
+To test the check, a relay was changed to reply with the head that it held when the call arrived. That build failed after 2 s, with a 404 after an
+acknowledged write. It never reached the load, so this says nothing about subtler staleness.
+
+## The whole check at 8c1adb3
+
+Seed 1, binaries from `scripts/build-production.sh`, one run after the other on six cores of a machine that also ran other tests. No run had a violation.
+Each injected every kind of fault: 21 with three nodes, and 26 with 52.
+
+| Query nodes, `--max-run-rows`, seconds of faults | Reads | Versions | Publications | Unacknowledged writes that committed | Recall@10: means; worst publication | Filtered recall | Own vector missed | `corrupt_data` (finding 5) | Total time |
+|---|---|---|---|---|---|---|---|---|---|
+| 3, 4,000, 120 | 23,049 | 1,645 | 243 | 9 | 0.980 to 0.985; 0.956 | 0.964, 0.980 | 0 of 3,066 | 22 | 252 s |
+| 3, 100,000, 120 | 25,364 | 1,707 | 125 | 9 | 0.990 to 0.997; 0.977 | 0.974, 0.977 | 0 of 3,230 | 19 | 233 s |
+| 52, 100,000, 180 | 40,107 | 3,040 | 192 | 8 | 0.988 to 0.995; 0.971 | 0.966, 0.976 | **4** of 5,141 | 109 | 326 s |
+| The same again | 36,382 | 3,009 | 196 | 7 | 0.988 to 0.995; 0.975 | 0.976, 0.985 | 0 of 4,649 | 154 | 358 s |
+
+**The four misses are unexplained.** They were among 1,680 compacted rows, so within the limit of 1%, and the passing run's history was not kept. The
+second run, with `--keep`, was meant to find their cause, and had none. I guessed that a large fleet's small segments hide rows, because the router
+enters only two segments of a run. Without faults, and with up to 18,000 rows inserted beside the 60,000, 52 nodes missed 0 of 18,000 and three nodes 1 of
+18,000, which does not support that.
+
+## Review of the changed fault harness
+
+The same reviewer compared `cut-off-node` before and after the store's proxies became `stalled_client`, and read `scripts/scenarios.sh`. Both are as strict
+as before.
+
+| Aspect | Finding |
+|---|---|
+| Limits, durations, rates, seeds | Unchanged in every scenario |
+| Loss | Silent in both directions, on open and on new connections, and within a response. In a small run, the store's counters for the node stood still while it was cut off |
+| A PUT in progress | If fully received, it still takes effect, and only its response is withheld, as with the proxies |
+| What became easier | Store traffic no longer passes through the load generator's process, whose delay had counted as the nodes'. Figures from before the change are not comparable |
+| Hedge delays | The nodes now warm with the scenario's store latency instead of none |
+| The copied import | The store never changes a file in place, so the hard links are safe. No scenario's own option changes the size of runs or segments. The query nodes no longer serve the import before a scenario |
+
+Reading the other changes found two defects in the store client, both fixed in 5e40bf5. A credential provider's 404 counted as a missing object, so a
+delete could succeed without deleting. Error messages included the whole S3 response, which can repeat the session token.
