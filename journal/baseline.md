@@ -33,7 +33,7 @@ baseline failed. That may be chance or a later change to admission control; four
 The later commit is no faster. It has 8% fewer reads and slightly higher recall, for 17% more bytes and 14% more scanned codes.
 
 At `0965105`, a first series had compilers on the vCPUs of the store and the client, and its latencies are useless. It was
-repeated with raised scheduling priority, and `docs/performance.md` has that repetition. No query failed in either.
+repeated with raised scheduling priority: 2.25, 2.63 and 2.58 ms of CPU time for the baseline, and 2.29, 2.38 and 1.93 ms with link-time optimization. No query failed in either.
 
 | First series, 2,000 queries/s | p99 ms | CPU ms |
 |---|---|---|
@@ -42,19 +42,22 @@ repeated with raised scheduling priority, and `docs/performance.md` has that rep
 | `production` profile | 269, 812, 239 | 2.25, 2.23, 2.18 |
 | The same: Zipf, 350 writes/s, 384 dimensions | 239, 159, 150 | 2.19, 2.44, 2.10 |
 
-A third series, with no other jobs in the VM, is there too. Its Zipf, write and 384-dimension runs had p99 94, 98 and 95 ms
+A third series, with no other jobs in the VM, had 2.69, 2.52 and 3.02 against 2.10, 1.91 and 2.42 ms. Its Zipf, write and 384-dimension runs had p99 94, 98 and 95 ms
 and took 2.30, 2.45 and 2.19 ms: no less than beside other jobs, so the variation comes from the host.
 
-The rows of `docs/performance.md` at 1,000 queries/s or less, and most recall figures, are from this first series.
+`docs/performance.md` has the series at `8c1adb3`, after the changes of [query-cpu.md](query-cpu.md). Its build without profile-guided optimization
+had frame pointers. That build is only 5% slower there, against 14% side by side, so the larger figure may hold only where nodes evict each other's code more.
 
 ## The LanceDB comparison
 
-`docs/performance.md` has the second series. The first, at `fe3b464` and `4212f91`, gave these queries/s at equal recall:
+`docs/performance.md` has the last series. The first, at `fe3b464` and `4212f91`, and the second, at `0965105`, gave these queries/s at equal recall:
 
 | B/row | pagevec | LanceDB | Ratio by round |
 |---|---|---|---|
 | 640 | 3,833, 3,674, 2,445 | 1,200, 694, 958 | 3.2, 5.3, 2.6 |
 | 171 | 1,541, 1,849, 1,772 | 833, 666, 918 | 1.85, 2.8, 1.9 |
+| 640, second series | 3,833, 3,514, 3,367 | 833, 833, 694 | 4.6, 4.2, 4.9 |
+| 171, second series | 1,688, 1,857, 1,702 | 555, 531, 531 | 3.0, 3.5, 3.2 |
 
 The second series had its 8 vCPUs to itself, but other jobs loaded 14 others. **Its higher ratios come from LanceDB's lower
 figures; pagevec's capacity did not rise.** LanceDB took 7.7 and 9.1 ms of CPU time per query there, against 6.2 and 7.7 in the first
@@ -93,4 +96,4 @@ reads. That run could never be replaced within 171 B per row, and served from th
 
 The headline benchmark, with the `release` profile and no other job, gave a p99 of 360 ms, 2.7 ms of CPU and 89 failed queries. To tell a regression from
 the host, it ran again at the same time as `179d7d9`, on separate vCPUs. The host took 16 to 29% of the CPU time during the load. `2ab55da` had a p99 of 277 ms,
-2.69 ms of CPU and no failure; `179d7d9` had 2.91 ms and 2,296 failures. So the host explains it, and the commits after `0965105` still lack a clean measurement.
+2.69 ms of CPU and no failure; `179d7d9` had 2.91 ms and 2,296 failures. So the host explains it.

@@ -112,6 +112,8 @@ By the same side-by-side method, each against the build before it:
   caches. I had expected 5% from fewer TLB misses. The loss shows how much the size of the code matters.
 - **Profile-guided optimization with thin link-time optimization crashed** LLVM 22.1.2 three times, in instruction selection and with
   a different error each time. That looks like memory corruption, so no such binary is used. With fat link-time optimization it was not tried.
+- Trained only on top-10 queries, it also gains on other requests: 0.92 for `top_k` 100, 0.91 for a filter, 0.95 for exhaustive search and 0.87
+  under writes, one round each. The import built 7,040 rows per CPU-second instead of 6,720. No CPU without AVX-512 was timed.
 - The training run is `pagevec demo` on generated rows, so the benchmark's queries are not in it. Its numeric loops have 99% of the
   counts, and by LLVM's default no code that runs once per query was hot. The script raises that cutoff.
 
