@@ -28,7 +28,7 @@ impl Export {
 }
 
 impl Node {
-    /// Pins the current version until [`Self::cancel_job`], or until the job expires.
+    /// Pins the current version until [`Self::finish_export`], or until the job expires.
     pub async fn begin_export(self: &Arc<Self>, name: &str) -> Result<ExportDescription> {
         let namespace = self.namespaces.open(name)?;
         let committed = self.commit_control(&namespace, Control::BeginExport).await?;
@@ -88,11 +88,20 @@ impl Node {
         Ok(rows)
     }
 
-    async fn load_export(self: &Arc<Self>, namespace: &Arc<Namespace>, job_id: u64) -> Result<Arc<Export>> {
+    /// Releases an export, also one whose node failed before it stored the pinned head. Fails for any other job.
+    pub async fn finish_export(self: &Arc<Self>, name: &str, job_id: u64) -> Result<()> {
+        self.check_export_is_live(&self.namespaces.open(name)?, job_id).await?;
+        self.cancel_job(name, job_id).await
+    }
+
+    async fn check_export_is_live(self: &Arc<Self>, namespace: &Arc<Namespace>, job_id: u64) -> Result<()> {
         let head = self.confirm_head(namespace).await?;
-        head.find_job(job_id)
-            .filter(|job| job.kind == JobKind::Export)
-            .ok_or_else(|| report_missing_job(job_id))?;
+        let export = head.find_job(job_id).filter(|job| job.kind == JobKind::Export);
+        export.map(drop).ok_or_else(|| report_missing_job(job_id))
+    }
+
+    async fn load_export(self: &Arc<Self>, namespace: &Arc<Namespace>, job_id: u64) -> Result<Arc<Export>> {
+        self.check_export_is_live(namespace, job_id).await?;
         if let Some(export) =
             namespace.export.lock().clone().filter(|export| export.snapshot.head.version == job_id)
         {

@@ -238,3 +238,25 @@ fn deleted_row_leaves_an_idle_bucket_by_the_erasure_deadline() {
         assert!(!simulation.contains_bytes(&needle));
     });
 }
+
+/// The promise check found an export that could not be released, and so delayed erasure until it expired.
+#[test]
+fn export_can_be_released_if_its_node_failed_while_beginning_it() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..20).await;
+        let upload =
+            simulation.intercept(|node, access, key| node == 0 && access == Access::Put && is_data_key(key));
+        let begin = simulation.call_node(0, async |node| node.begin_export(NAME).await);
+        let (result, _interception) = futures::join!(begin, async {
+            let interception = upload.await;
+            simulation.kill_node(0);
+            interception
+        });
+        assert!(result.is_err());
+        let job_id = simulation.get_head(NAME).jobs.last().unwrap().id;
+        let description = simulation.call_node(1, async move |node| node.get_export(NAME, job_id).await);
+        assert!(description.await.is_err());
+        simulation.call_node(1, async move |node| node.finish_export(NAME, job_id).await).await.unwrap();
+        assert!(simulation.get_head(NAME).find_job(job_id).is_none());
+    });
+}

@@ -188,8 +188,6 @@ async fn finish_export(
     path: JobPath,
 ) -> Result<Json<JsonValue>, ApiError> {
     let job_id = parse_job_path(path)?.job_id;
-    // This fails unless the job is an export, so a read-only key cannot cancel an import.
-    state.node.get_export(&namespace, job_id).await?;
-    state.node.cancel_job(&namespace, job_id).await?;
+    state.node.finish_export(&namespace, job_id).await?;
     Ok(Json(json!({"status": "OK"})))
 }
