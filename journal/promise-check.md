@@ -160,3 +160,20 @@ as before.
 
 Reading the other changes found two defects in the store client, both fixed in 5e40bf5. A credential provider's 404 counted as a missing object, so a
 delete could succeed without deleting. Error messages included the whole S3 response, which can repeat the session token.
+
+## An export that could not be released
+
+The check ran again on the binaries of the release archive, with the same code as at 8c1adb3. The fleet of 52 passed. **Both runs with three nodes failed:**
+every `DELETE` of one export answered 503 for 240 s. The first fault had killed all query nodes after the export's job was committed, and before its pinned head was stored. The
+route loaded the export only to check that the job is no import, and so could never succeed. Erasure would have waited three days for its expiry. The earlier runs, with the same seed, had missed
+that window by their timing.
+
+The route now checks the job's kind in the head. `export_can_be_released_if_its_node_failed_while_beginning_it` kills a node in that window.
+
+| At 0fd1944, `release` build | Result | Successful queries | Compacted rows missed by their own vector |
+|---|---|---|---|
+| 3 nodes, `--max-run-rows 4000` | Passed | 22,704 | 2 of 1,010 |
+| 3 nodes, `--max-run-rows 100000` | Passed | 24,466 | 0 of 1,161 |
+| 52 nodes | Passed | 27,006 | 0 of 1,223 |
+
+None of these three runs met the window. On the bucket of a failed run, the fixed node released the export at the first request.
