@@ -1,11 +1,9 @@
-//! Query coordinator, segment owner, committer, indexer, membership and RPC.
+//! Query coordinator, segment owner, committer and indexer.
 //!
 //! [`Node`] is the entry point. ARCHITECTURE.md follows one query and one write through the modules.
 
 mod artifacts;
-pub mod cluster;
 mod config;
-pub mod error;
 mod export;
 mod import;
 mod indexer;
@@ -23,5 +21,7 @@ pub use error::{Error, ErrorCode, Result};
 pub use namespace::check_namespace_name;
 pub use node::Node;
 pub use pagevec_catalog::{Publication, PublicationKind};
+pub use pagevec_cluster as cluster;
+pub use pagevec_error as error;
 pub use query::QueryPermit;
 pub use request::*;

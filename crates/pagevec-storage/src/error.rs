@@ -1,5 +1,7 @@
 //! Errors, grouped by what the caller should do next.
 
+use pagevec_error::{Error, ErrorCode};
+
 /// A failed store operation. Transient causes have already been retried, except in [`crate::Store::swap`].
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -29,5 +31,17 @@ impl StoreError {
     /// Returns true if the same request may succeed after a delay.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Throttled { .. } | Self::Unavailable { .. })
+    }
+}
+
+impl From<StoreError> for Error {
+    fn from(error: StoreError) -> Self {
+        let code = match error {
+            StoreError::NotFound { .. } => ErrorCode::VersionRetired,
+            StoreError::Throttled { .. } => ErrorCode::StoreThrottled,
+            StoreError::Unavailable { .. } | StoreError::Configuration { .. } => ErrorCode::StoreUnavailable,
+            StoreError::Corrupt { .. } => ErrorCode::CorruptData,
+        };
+        Self::new(code, error.to_string())
     }
 }

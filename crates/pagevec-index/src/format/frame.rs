@@ -45,6 +45,12 @@ pub struct FormatError {
     pub message: String,
 }
 
+impl From<FormatError> for pagevec_error::Error {
+    fn from(error: FormatError) -> Self {
+        Self::new(pagevec_error::ErrorCode::CorruptData, error.to_string())
+    }
+}
+
 impl FormatError {
     pub fn new(extent: &Extent, message: impl Into<String>) -> Self {
         Self { extent: *extent, message: message.into() }

@@ -37,6 +37,12 @@ pub struct InvalidInput {
     pub row_index: Option<usize>,
 }
 
+impl From<InvalidInput> for pagevec_error::Error {
+    fn from(error: InvalidInput) -> Self {
+        Self::new(pagevec_error::ErrorCode::InvalidInput, error.to_string())
+    }
+}
+
 impl InvalidInput {
     pub fn new(message: impl Into<String>) -> Self {
         Self { message: message.into(), row_index: None }

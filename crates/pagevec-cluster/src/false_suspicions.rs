@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::member::NodeId;
+use crate::member::NodeId;
 
 /// How long a false suspicion is remembered.
 const LIFETIME: Duration = Duration::from_secs(10);

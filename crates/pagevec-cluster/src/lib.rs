@@ -37,7 +37,7 @@ use self::peer::Peer;
 use self::rpc::HandlerTable;
 pub use self::rpc::Rpc;
 pub use self::transport::{Stream, StreamReader, StreamWriter, TcpTransport, Transport};
-use crate::error::{Error, ErrorCode};
+use pagevec_error::{Error, ErrorCode};
 
 /// How the local node presents itself to the cluster.
 #[derive(Clone, Debug)]

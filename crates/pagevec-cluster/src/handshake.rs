@@ -10,9 +10,9 @@ use pagevec_storage::{
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::member::NodeId;
-use super::transport::Stream;
-use crate::error::{Error, ErrorCode};
+use crate::member::NodeId;
+use crate::transport::Stream;
+use pagevec_error::{Error, ErrorCode};
 
 const SECRET_KEY: &str = "cluster/secret";
 const SECRET_ATTEMPT_COUNT: usize = 10;

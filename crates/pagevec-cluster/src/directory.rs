@@ -12,7 +12,7 @@ use pagevec_storage::{ObjectEntry, ObjectVersion};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::member::{Member, MemberState, NodeId};
+use crate::member::{Member, MemberState, NodeId};
 
 pub const HEARTBEAT_DIRECTORY: &str = "nodes";
 const FORMAT_VERSION: u8 = 1;

@@ -12,9 +12,9 @@ use pagevec_storage::{Priority, seal};
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::directory::{Directory, HEARTBEAT_DIRECTORY, format_heartbeat_key};
-use super::{Cluster, Member, MemberState, Rpc};
-use crate::error::Error;
+use crate::directory::{Directory, HEARTBEAT_DIRECTORY, format_heartbeat_key};
+use crate::{Cluster, Member, MemberState, Rpc};
+use pagevec_error::Error;
 
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The duration of a heartbeat round after which the node checks whether it alone has lost the store.
@@ -139,7 +139,7 @@ impl Cluster {
         Ok(())
     }
 
-    pub(super) async fn list_heartbeats(&self, is_periodic: bool) -> Result<(), Error> {
+    pub(crate) async fn list_heartbeats(&self, is_periodic: bool) -> Result<(), Error> {
         let objects = self.store.list(HEARTBEAT_DIRECTORY, None, None, Priority::Head).await?;
         self.update_directory(|directory| directory.record_listing(objects, is_periodic));
         Ok(())
@@ -153,7 +153,7 @@ impl Cluster {
     }
 
     /// Applies `update`, and notifies the watchers if the members have changed.
-    pub(super) fn update_directory(&self, update: impl FnOnce(&mut Directory)) {
+    pub(crate) fn update_directory(&self, update: impl FnOnce(&mut Directory)) {
         let mut directory = self.directory.lock();
         update(&mut directory);
         *self.disconnected_ids.write() = directory.list_disconnected_ids();

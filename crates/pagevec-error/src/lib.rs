@@ -3,8 +3,6 @@
 use std::panic::AssertUnwindSafe;
 
 use futures::FutureExt;
-use pagevec_index::{FormatError, InvalidInput};
-use pagevec_storage::StoreError;
 use serde::{Deserialize, Serialize};
 
 /// The result of a node operation.
@@ -58,12 +56,12 @@ impl Error {
         Self { code, message: message.into() }
     }
 
-    pub(crate) fn is_corrupt(&self) -> bool {
+    pub fn is_corrupt(&self) -> bool {
         self.code == ErrorCode::CorruptData
     }
 
     /// Whether the operation took no effect of its own and may succeed later.
-    pub(crate) fn is_transient(&self) -> bool {
+    pub fn is_transient(&self) -> bool {
         use ErrorCode::*;
         matches!(
             self.code,
@@ -80,31 +78,7 @@ impl Error {
 
 /// Runs `task`, and turns its panic into an error that names `task_name`. A task that others wait for, or that
 /// runs once per namespace, must not end without releasing them.
-pub(crate) async fn catch_panic<T>(task_name: &str, task: impl Future<Output = T>) -> Result<T> {
+pub async fn catch_panic<T>(task_name: &str, task: impl Future<Output = T>) -> Result<T> {
     let outcome = AssertUnwindSafe(task).catch_unwind().await;
     outcome.map_err(|_| Error::new(ErrorCode::Internal, format!("{task_name} panicked")))
-}
-
-impl From<InvalidInput> for Error {
-    fn from(error: InvalidInput) -> Self {
-        Self::new(ErrorCode::InvalidInput, error.to_string())
-    }
-}
-
-impl From<StoreError> for Error {
-    fn from(error: StoreError) -> Self {
-        let code = match error {
-            StoreError::NotFound { .. } => ErrorCode::VersionRetired,
-            StoreError::Throttled { .. } => ErrorCode::StoreThrottled,
-            StoreError::Unavailable { .. } | StoreError::Configuration { .. } => ErrorCode::StoreUnavailable,
-            StoreError::Corrupt { .. } => ErrorCode::CorruptData,
-        };
-        Self::new(code, error.to_string())
-    }
-}
-
-impl From<FormatError> for Error {
-    fn from(error: FormatError) -> Self {
-        Self::new(ErrorCode::CorruptData, error.to_string())
-    }
 }

@@ -14,12 +14,12 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Cluster;
-use super::false_suspicions::FalseSuspicions;
-use super::frames::{Message, MessageKind, MessageReceiver, MessageSender};
-use super::member::Member;
-use super::transport::Stream;
-use crate::error::{Error, ErrorCode};
+use crate::Cluster;
+use crate::false_suspicions::FalseSuspicions;
+use crate::frames::{Message, MessageKind, MessageReceiver, MessageSender};
+use crate::member::Member;
+use crate::transport::Stream;
+use pagevec_error::{Error, ErrorCode};
 
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Silence is measured by counting these intervals instead of reading the clock, so that a pause of

@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::sleep;
 
-use super::transport::{Stream, StreamReader, StreamWriter, Transport};
+use crate::transport::{Stream, StreamReader, StreamWriter, Transport};
 
 const PIPE_BYTES: usize = 64 << 10;
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(20);

@@ -10,8 +10,8 @@ use std::time::Duration;
 use pagevec_storage::Priority;
 use serde::{Deserialize, Serialize};
 
-use super::directory::format_heartbeat_key;
-use super::{Cluster, Member, NodeId, Role, Rpc};
+use crate::directory::format_heartbeat_key;
+use crate::{Cluster, Member, NodeId, Role, Rpc};
 
 const PROBED_PEER_COUNT: usize = 3;
 const PEER_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
@@ -43,7 +43,7 @@ impl Cluster {
         self.disconnected_ids.read().contains(&member.id)
     }
 
-    pub(super) fn register_store_access_handlers(self: &Arc<Self>) {
+    pub(crate) fn register_store_access_handlers(self: &Arc<Self>) {
         let cluster = self.clone();
         self.register(move |ProbeStore| {
             let cluster = cluster.clone();
@@ -58,7 +58,7 @@ impl Cluster {
 
     /// Reports the local node as disconnected if a peer's read succeeds and a later local read fails. That order
     /// keeps the end of a store outage from causing a report.
-    pub(super) async fn check_store_access(self: &Arc<Self>) {
+    pub(crate) async fn check_store_access(self: &Arc<Self>) {
         let ranked_members = self.rank(&self.local_id.to_string(), Role::Query).into_iter();
         let peers = ranked_members.filter(|member| !self.is_local(member)).take(PROBED_PEER_COUNT).collect();
         let replies = self.broadcast(peers, ProbeStore, PEER_PROBE_TIMEOUT).await;

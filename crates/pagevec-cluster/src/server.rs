@@ -10,12 +10,12 @@ use rustc_hash::FxHashMap;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use super::Cluster;
-use super::frames::{Message, MessageKind, MessageReceiver, MessageSender};
-use super::peer::IDLE_TIMEOUT;
-use super::rpc::encode_error;
-use super::transport::Stream;
-use crate::error::{Error, ErrorCode, catch_panic};
+use crate::Cluster;
+use crate::frames::{Message, MessageKind, MessageReceiver, MessageSender};
+use crate::peer::IDLE_TIMEOUT;
+use crate::rpc::encode_error;
+use crate::transport::Stream;
+use pagevec_error::{Error, ErrorCode, catch_panic};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause after a failed accept, which usually means that no file descriptor is free.

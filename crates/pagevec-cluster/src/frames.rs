@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use tokio::io::AsyncReadExt;
 use tokio::sync::Notify;
 
-use super::transport::{StreamReader, StreamWriter};
+use crate::transport::{StreamReader, StreamWriter};
 
 /// The largest payload of one frame.
 pub const MAX_FRAME_BYTES: usize = 64 << 10;

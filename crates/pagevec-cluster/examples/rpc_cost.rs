@@ -1,6 +1,6 @@
 //! Measures the CPU time of a call between nodes, and the delay that large messages add to small ones.
 //!
-//! Run `cargo run --release -p pagevec-node --example rpc_cost`. Each node has a runtime of its own,
+//! Run `cargo run --release -p pagevec-cluster --example rpc_cost`. Each node has a runtime of its own,
 //! and the calls use loopback TCP. CPU time is read from `/proc`, so it needs Linux.
 
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::memory::InMemory;
-use pagevec_node::cluster::{Cluster, ClusterConfig, Member, Role, Rpc, TcpTransport};
+use pagevec_cluster::{Cluster, ClusterConfig, Member, Role, Rpc, TcpTransport};
 use pagevec_storage::{Environment, Store};
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};

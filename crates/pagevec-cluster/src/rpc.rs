@@ -14,8 +14,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::frames::MAX_MESSAGE_BYTES;
-use crate::error::{Error, ErrorCode};
+use crate::frames::MAX_MESSAGE_BYTES;
+use pagevec_error::{Error, ErrorCode};
 
 /// Larger messages are encoded and decoded on the compute pool, away from query tasks.
 const MAX_INLINE_BYTES: usize = 1 << 20;
