@@ -47,6 +47,17 @@ pub struct IndexerConfig {
     /// Deleted positions of a run that stay in the manifest before they move to a bitmap object. They are
     /// also sent with each subquery. `journal/large-manifests.md` has the trade-off against PUTs.
     pub max_pending_delete_count: u64,
+    /// Ids that a publication resolves to positions with one request to the query nodes.
+    pub max_select_id_count: usize,
+    /// Ids of an import that one deduplication pass holds. Indexer memory can lower it.
+    pub max_deduplication_id_count: u64,
+    /// Bytes of rows that one task partitions among regions. Indexer memory can lower it.
+    pub max_partition_input_bytes: u64,
+    /// Approximate size of the objects that a partitioning task writes.
+    pub partition_object_bytes: u64,
+    /// Upper bound on the children of one region, at least 4. More children cost reads, because neighbors are
+    /// spread over more runs.
+    pub max_region_child_count: u16,
     /// Age of the oldest log entry at which the log is indexed.
     pub flush_interval: Duration,
     /// Time between the retirement of an object and its deletion.
@@ -64,6 +75,11 @@ impl Default for IndexerConfig {
             min_segment_row_count: 4096,
             max_probe_count: 512,
             max_pending_delete_count: 128,
+            max_select_id_count: 1_000_000,
+            max_deduplication_id_count: u64::MAX,
+            max_partition_input_bytes: 512 << 20,
+            partition_object_bytes: 32 << 20,
+            max_region_child_count: 256,
             flush_interval: Duration::from_secs(15),
             gc_grace: Duration::from_secs(30),
             erasure_deadline: Duration::from_secs(30 * 24 * 3600),

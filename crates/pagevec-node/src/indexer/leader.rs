@@ -230,8 +230,7 @@ impl Leader {
         let part_count = commit.part_count;
         self.spawn_task(snapshot, Change::Import { job_id, part_count }, |task| async move {
             let sources =
-                list_import_sources(&task.artifacts, job_id, part_count, task.node.indexer.memory_bytes / 8)
-                    .await?;
+                list_import_sources(&task.artifacts, job_id, part_count, &task.node.indexer).await?;
             let row_count = Size::from_sources(&sources).row_count;
             task.run(sources, Vec::new(), false, row_count).await
         });

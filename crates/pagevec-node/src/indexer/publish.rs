@@ -25,7 +25,6 @@ use crate::state::Manifest;
 use crate::write::IndexChange;
 
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(3600);
-const MAX_IDS_PER_SELECT: usize = 1_000_000;
 /// The effort is calibrated again when the row count has changed by this factor.
 const CALIBRATION_FACTOR: f64 = 1.25;
 
@@ -156,7 +155,7 @@ impl Draft<'_> {
                     let mut ids = Vec::new();
                     while let Some(summary) = summaries.try_next().await? {
                         ids.extend(summary.ids);
-                        if ids.len() >= MAX_IDS_PER_SELECT {
+                        if ids.len() >= self.node.indexer.config.max_select_id_count {
                             self.delete_ids(std::mem::take(&mut ids), now_ms).await?;
                         }
                     }

@@ -6,6 +6,7 @@ use pagevec_index::RowId;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 
+use super::Indexer;
 use super::probes::hash_id;
 use super::source::{Encoding, Source};
 use crate::artifacts::Artifacts;
@@ -26,13 +27,13 @@ pub fn read_summaries(
     stream::iter((0..part_count).rev()).map(read).buffered(READ_CONCURRENCY)
 }
 
-/// Returns the parts as sources, without the rows whose id recurs in a later part. At most `memory_bytes`
-/// of ids are held at a time: larger imports take several passes, unless their parts' id ranges are disjoint.
+/// Returns the parts as sources, without the rows whose id recurs in a later part. An import with more ids than
+/// `indexer` holds at a time takes several passes, unless its parts' id ranges are disjoint.
 pub async fn list_import_sources(
     artifacts: &Artifacts,
     job_id: u64,
     part_count: u32,
-    memory_bytes: u64,
+    indexer: &Indexer,
 ) -> Result<Vec<Source>> {
     let mut parts = Vec::new();
     let mut id_ranges = Vec::<(RowId, RowId)>::new();
@@ -44,7 +45,8 @@ pub async fn list_import_sources(
     id_ranges.sort_unstable();
     let row_count: u64 = parts.iter().map(|(_, row_count, _)| row_count).sum();
     let are_disjoint = id_ranges.windows(2).all(|pair| pair[0].1 < pair[1].0);
-    let pass_count = if are_disjoint { 0 } else { (row_count * ID_BYTES).div_ceil(memory_bytes) };
+    let max_id_count = indexer.config.max_deduplication_id_count.min(indexer.memory_bytes / 8 / ID_BYTES);
+    let pass_count = if are_disjoint { 0 } else { row_count.div_ceil(max_id_count) };
     for pass in 0..pass_count {
         let mut later_ids = FxHashSet::default();
         let mut summaries = read_summaries(artifacts, job_id, part_count);

@@ -24,10 +24,8 @@ use crate::error::Result;
 use crate::namespace::LoadedIndex;
 use crate::state::Run;
 
-/// More children cost reads, because neighbors are spread over more runs. Fewer make the tree deep, and a
-/// large share of the rows then waits in inner regions.
+/// Fewer children make the tree deep, and a large fraction of the rows then waits in inner regions.
 const MIN_CHILD_COUNT: u16 = 4;
-const MAX_CHILD_COUNT: u16 = 256;
 /// New children start at this share of the capacity, which leaves room for imbalance and growth.
 const CHILD_LOAD: f64 = 0.6;
 const SAMPLE_ROWS_PER_CHILD: u64 = 512;
@@ -38,7 +36,6 @@ const SAMPLE_MEMORY_SHARE: f64 = 0.2;
 const MIN_SAMPLE_EXTENT_COUNT: u64 = 64;
 /// If one child gets this share of the sample, the rows are too similar to be divided by geometry.
 const MAX_CHILD_SHARE: f64 = 0.75;
-const MAX_PARTITION_BYTES: u64 = 512 << 20;
 /// A failed or cut-off worker is detected long before this.
 const WORKER_TIMEOUT: Duration = Duration::from_secs(12 * 3600);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -141,7 +138,8 @@ impl Task {
                     division
                 }
             };
-            let chunk_bytes = MAX_PARTITION_BYTES.min(bounds.capacity.build_bytes / 3);
+            let chunk_bytes =
+                self.node.indexer.config.max_partition_input_bytes.min(bounds.capacity.build_bytes / 3);
             let partitions = group_sources(pieces, chunk_bytes)
                 .into_iter()
                 .map(|chunk| self.call_worker(chunk, move |input| PartitionRows { input, region: division }));
@@ -190,7 +188,8 @@ impl Task {
 
     /// Chooses the children of a region whose `pieces` amount to `load` runs of full capacity.
     async fn divide_region(&self, pieces: &[Source], load: f64) -> Result<Region> {
-        let child_count = ((load / CHILD_LOAD).ceil() as u16).clamp(MIN_CHILD_COUNT, MAX_CHILD_COUNT);
+        let max_child_count = self.node.indexer.config.max_region_child_count.max(MIN_CHILD_COUNT);
+        let child_count = ((load / CHILD_LOAD).ceil() as u16).clamp(MIN_CHILD_COUNT, max_child_count);
         let (dimension, metric) = (self.schema.dimension, self.schema.metric);
         let indexer = &self.node.indexer;
         // A sampled row is held as `f32` and, during training, as 8-bit codes.
@@ -232,7 +231,10 @@ impl Task {
         let piece_step =
             (pieces.len() as u64 / MIN_SAMPLE_EXTENT_COUNT).min(total / sample_count.max(1)).max(1);
         let chosen = pieces.iter().step_by(piece_step as usize).cloned().collect();
-        group_sources(chosen, MAX_PARTITION_BYTES.min(self.node.indexer.memory_bytes / 16))
+        group_sources(
+            chosen,
+            self.node.indexer.config.max_partition_input_bytes.min(self.node.indexer.memory_bytes / 16),
+        )
     }
 
     /// Returns at most `sample_count` vectors, evenly spaced over `chunks`.

@@ -22,9 +22,6 @@ use crate::artifacts::Artifacts;
 use crate::cluster::Rpc;
 use crate::error::Result;
 
-/// Approximate size of the objects that a partitioning writes.
-const PART_BYTES: u64 = 32 << 20;
-
 /// What both tasks need.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct TaskInput {
@@ -122,19 +119,20 @@ impl Node {
             None => None,
         };
         let (id, key_artifacts) = (input.output_id, artifacts.clone());
+        let part_bytes = self.indexer.config.partition_object_bytes;
         let partition = move || {
             let assign_by_hash = |row_id| (hash_id(row_id, id as u64) % u64::from(region.child_count)) as u32;
             let children = match splitter {
                 Some(splitter) => splitter.assign(&rows.vectors),
                 None => rows.ids.iter().map(assign_by_hash).collect(),
             };
-            encode_children(&key_artifacts, id, &rows, &children, region.child_count)
+            encode_children(&key_artifacts, id, &rows, &children, region.child_count, part_bytes)
         };
         let (parts, sources) = self.compute_for_task(input.is_urgent, partition).await;
         self.upload_parts(
             &artifacts,
             id,
-            PART_BYTES,
+            part_bytes,
             stream::iter((0..).zip(parts.into_iter().map(Bytes::from))),
         )
         .await?;
@@ -183,6 +181,7 @@ fn encode_children(
     rows: &RowBatch,
     children: &[u32],
     child_count: u16,
+    part_bytes: u64,
 ) -> (Vec<Vec<u8>>, Vec<(u16, Source)>) {
     let mut row_indexes = vec![Vec::new(); child_count.into()];
     children.iter().enumerate().for_each(|(index, &child)| row_indexes[child as usize].push(index));
@@ -194,9 +193,9 @@ fn encode_children(
         for index in indexes {
             batch.push(rows.ids[index].clone(), rows.get_vector(index), rows.attributes[index].clone());
         }
-        if parts.last().is_none_or(|part| part.len() as u64 >= PART_BYTES) {
+        if parts.last().is_none_or(|part| part.len() as u64 >= part_bytes) {
             // Untouched capacity takes no memory, whereas growing the part would copy it.
-            parts.push(Vec::with_capacity(rows.get_memory_bytes().min(2 * PART_BYTES as usize)));
+            parts.push(Vec::with_capacity(rows.get_memory_bytes().min(2 * part_bytes as usize)));
         }
         let part = parts.len() - 1;
         let offset = parts[part].len() as u64;
