@@ -5,6 +5,7 @@ Requires: apt-get update; pip install numpy torch transformers selectolax
 Output: base.npy, queries.npy (float32, unit norm) and base_groups.npy (source index per row).
 Chunks are shuffled, so every prefix of base.npy is a uniform sample. Queries are held-out chunks.
 With --question-count, questions.npy holds short questions, which are unlike the data.
+With --short-query-count, short_queries.npy holds phrases of 3 to 6 words, as a person types a search.
 Throughput of the default model is about 40 chunks/s per core with AVX-512 BF16 and about 10 without it.
 """
 
@@ -106,6 +107,17 @@ def compose_questions(chunks: list[str], question_count: int) -> list[str]:
     return list(questions)
 
 
+def compose_short_queries(chunks: list[str]) -> list[str]:
+    """Return 3 to 6 consecutive words of each chunk."""
+    generator = random.Random(0)
+    queries = []
+    for chunk in chunks:
+        word_count = generator.randint(3, 6)
+        start = generator.randint(0, CHUNK_WORD_COUNT - word_count)
+        queries.append(" ".join(chunk.split()[start : start + word_count]))
+    return queries
+
+
 @cache
 def load_model(model_name: str) -> tuple[Any, Any]:
     """Return the tokenizer and the model of this worker process."""
@@ -159,6 +171,7 @@ def main() -> None:
     parser.add_argument("--row-count", type=int, default=1_000_000)
     parser.add_argument("--query-count", type=int, default=130_000)
     parser.add_argument("--question-count", type=int, default=0)
+    parser.add_argument("--short-query-count", type=int, default=0)
     parser.add_argument("--process-count", type=int, default=os.cpu_count())
     parser.add_argument("--source", type=Path, nargs="*", help="directories of .txt or .html files")
     arguments = parser.parse_args()
@@ -177,6 +190,7 @@ def main() -> None:
     snapshot_download(arguments.model, allow_patterns=["*.json", "*.txt", "model.safetensors"])
     for name, texts in (
         ("questions.npy", compose_questions(chunks, arguments.question_count)),
+        ("short_queries.npy", compose_short_queries(chunks[: arguments.short_query_count])),
         ("queries.npy", chunks[: arguments.query_count]),
         ("base.npy", chunks[base_rows]),
     ):
