@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use pagevec_storage::{
-    ObjectVersion, Priority, Store, StoreError, SwapOutcome, retry_on_corruption, seal, unseal,
+    ObjectVersion, Priority, Store, StoreError, SwapOutcome, retry_on_corruption, seal, unseal_upgrading,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::keys::{HEAD_DIRECTORY, format_head_key, parse_head_key};
-use crate::{Head, Receipts};
+use crate::{Head, Receipts, version_1};
 
 /// The content of a head object as it was read or written, with the token for replacing it.
 #[derive(Debug)]
@@ -34,7 +34,7 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
                     object_version: None,
                 });
             };
-            let (head, receipts) = unseal(&key, &bytes)?;
+            let (head, receipts) = unseal_upgrading::<version_1::HeadObject, _>(&key, &bytes)?;
             Ok(Self { head, receipts, object_version: Some(object_version) })
         })
         .await

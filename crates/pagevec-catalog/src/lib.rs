@@ -11,6 +11,7 @@ mod head_store;
 mod keys;
 mod manifest;
 mod receipts;
+pub mod version_1;
 
 pub use delta::ManifestDelta;
 pub use garbage::{Collection, Collector, Retained, list_artifacts};

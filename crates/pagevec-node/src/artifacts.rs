@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagevec_catalog::{ArtifactId, Deletes, format_part_key};
 use pagevec_index::Extent;
-use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal};
+use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal, unseal_upgrading};
 use roaring::RoaringBitmap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -41,10 +41,28 @@ impl Artifacts {
 
     /// Reads a whole object that [`Self::put_sealed`] wrote.
     pub async fn read_sealed<T: DeserializeOwned>(&self, id: ArtifactId, part: u32) -> Result<T> {
+        self.read_object(id, part, unseal).await
+    }
+
+    /// Like [`Self::read_sealed`], for a `T` that was `Version1` in format 1.
+    pub async fn read_upgrading<Version1: Serialize + DeserializeOwned, T: DeserializeOwned>(
+        &self,
+        id: ArtifactId,
+        part: u32,
+    ) -> Result<T> {
+        self.read_object(id, part, unseal_upgrading::<Version1, T>).await
+    }
+
+    async fn read_object<T>(
+        &self,
+        id: ArtifactId,
+        part: u32,
+        decode: fn(&str, &[u8]) -> Result<T, StoreError>,
+    ) -> Result<T> {
         let key = self.format_key(id, part);
         let result = retry_on_corruption(StoreError::is_corrupt, || async {
             let object = self.store.get(&key, self.priority).await?;
-            unseal(&key, &object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?.0)
+            decode(&key, &object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?.0)
         });
         Ok(result.await?)
     }

@@ -108,7 +108,9 @@ impl Node {
             return Ok(export);
         }
         let artifacts = self.open_artifacts(namespace, Priority::Warming);
-        let head = artifacts.read_sealed(make_artifact_id(job_id, 0), 0).await?;
+        let head = artifacts
+            .read_upgrading::<pagevec_catalog::version_1::Head, _>(make_artifact_id(job_id, 0), 0)
+            .await?;
         let snapshot = self.load_snapshot(namespace, head).await?;
         let run_sources =
             (0..snapshot.index.tops.len()).map(|run_index| Source::from_run(&snapshot.index, run_index));

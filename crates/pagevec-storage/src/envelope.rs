@@ -1,4 +1,6 @@
-//! The envelope of every small stored object: magic, format version, checksum and a postcard body.
+//! The envelope of every small stored object: magic, format version, checksum and body.
+//!
+//! The body is MessagePack with field names, so a stored type can gain a field that has a default.
 
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
@@ -7,26 +9,52 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::StoreError;
 
 const MAGIC: [u8; 4] = *b"PVEC";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const HEADER_LENGTH: usize = 16;
 
-fn compute_checksum(context: &str, body: &[u8]) -> [u8; 8] {
-    xxh3_64_with_seed(body, xxh3_64(context.as_bytes())).to_le_bytes()
+type DecodeResult<T> = Result<T, Box<dyn std::error::Error>>;
+
+fn compute_checksum(context: &str, format_version: u32, body: &[u8]) -> [u8; 8] {
+    let seed = xxh3_64(context.as_bytes()) ^ u64::from(format_version ^ 1);
+    xxh3_64_with_seed(body, seed).to_le_bytes()
 }
 
 /// Encodes `value`. The checksum covers `context`, normally the key, so the bytes are invalid under any other.
 pub fn seal<T: Serialize + ?Sized>(context: &str, value: &T) -> Bytes {
-    let mut bytes =
-        postcard::to_extend(value, vec![0; HEADER_LENGTH]).expect("stored types are postcard-compatible");
-    let (header, body) = bytes.split_at_mut(HEADER_LENGTH);
-    header[..4].copy_from_slice(&MAGIC);
-    header[4..8].copy_from_slice(&FORMAT_VERSION.to_le_bytes());
-    header[8..].copy_from_slice(&compute_checksum(context, body));
+    let mut bytes = vec![0; HEADER_LENGTH];
+    rmp_serde::encode::write_named(&mut bytes, value).expect("stored types are MessagePack-compatible");
+    write_header(context, FORMAT_VERSION, &mut bytes);
     bytes.into()
 }
 
-/// Validates and decodes the output of [`seal`] with the same `context`.
+fn write_header(context: &str, format_version: u32, bytes: &mut [u8]) {
+    let (header, body) = bytes.split_at_mut(HEADER_LENGTH);
+    header[..4].copy_from_slice(&MAGIC);
+    header[4..8].copy_from_slice(&format_version.to_le_bytes());
+    header[8..].copy_from_slice(&compute_checksum(context, format_version, body));
+}
+
+/// Validates and decodes the output of [`seal`] with the same `context`. `T` must have the fields that it had in
+/// format 1, or be newer than that format.
 pub fn unseal<T: DeserializeOwned>(context: &str, bytes: &[u8]) -> Result<T, StoreError> {
+    decode_envelope(context, bytes, |body| Ok(postcard::from_bytes(body)?))
+}
+
+/// Like [`unseal`], for a `T` that was `Version1` in format 1. Their fields are matched by name.
+pub fn unseal_upgrading<Version1: Serialize + DeserializeOwned, T: DeserializeOwned>(
+    context: &str,
+    bytes: &[u8],
+) -> Result<T, StoreError> {
+    decode_envelope(context, bytes, |body| {
+        Ok(rmp_serde::from_slice(&rmp_serde::to_vec_named(&postcard::from_bytes::<Version1>(body)?)?)?)
+    })
+}
+
+fn decode_envelope<T: DeserializeOwned>(
+    context: &str,
+    bytes: &[u8],
+    decode_version_1: impl FnOnce(&[u8]) -> DecodeResult<T>,
+) -> Result<T, StoreError> {
     let fail = |message: String| Err(StoreError::Corrupt { key: context.to_owned(), message });
     let Some((header, body)) = bytes.split_first_chunk::<HEADER_LENGTH>() else {
         return fail(format!("length {} is less than the header length {HEADER_LENGTH}", bytes.len()));
@@ -35,13 +63,21 @@ pub fn unseal<T: DeserializeOwned>(context: &str, bytes: &[u8]) -> Result<T, Sto
         return fail(format!("magic is {:02x?}, expected {MAGIC:02x?}", &header[..4]));
     }
     let version = u32::from_le_bytes([header[4], header[5], header[6], header[7]]);
-    if version != FORMAT_VERSION {
-        return fail(format!("format version is {version}, and this build reads {FORMAT_VERSION}"));
-    }
-    if header[8..] != compute_checksum(context, body) {
+    if header[8..] != compute_checksum(context, version, body) {
         return fail(format!("checksum mismatch over {} bytes", body.len()));
     }
-    postcard::from_bytes(body).or_else(|error| fail(format!("cannot decode the body: {error}")))
+    let decoded = match version {
+        1 => decode_version_1(body),
+        FORMAT_VERSION => rmp_serde::from_slice(body).map_err(Into::into),
+        _ => {
+            let message = format!(
+                "object {context} has format version {version}, and this build reads versions 1 to \
+                 {FORMAT_VERSION}: upgrade this node"
+            );
+            return Err(StoreError::Configuration { message });
+        }
+    };
+    decoded.or_else(|error| fail(format!("cannot decode the body: {error}")))
 }
 
 #[cfg(test)]
@@ -55,6 +91,38 @@ mod tests {
         let bytes = seal("heads/a", &(7u64, "text"));
         assert_eq!(unseal::<Sample>("heads/a", &bytes), Ok((7, "text".to_owned())));
         assert!(unseal::<Sample>("heads/b", &bytes).unwrap_err().is_corrupt());
+    }
+
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Original {
+        id: u128,
+    }
+
+    #[derive(Debug, PartialEq, Serialize, serde::Deserialize)]
+    struct Extended {
+        #[serde(default)]
+        row_count: u32,
+        id: u128,
+    }
+
+    fn encode_positionally(format_version: u32, value: &Original) -> Vec<u8> {
+        let mut bytes = postcard::to_extend(value, vec![0; HEADER_LENGTH]).unwrap();
+        write_header("key", format_version, &mut bytes);
+        bytes
+    }
+
+    #[test]
+    fn a_type_can_gain_a_field() {
+        let (original, extended) = (Original { id: u128::MAX }, Extended { row_count: 0, id: u128::MAX });
+        assert_eq!(unseal("key", &seal("key", &original)).as_ref(), Ok(&extended));
+        assert_eq!(unseal("key", &seal("key", &extended)).as_ref(), Ok(&original));
+        assert_eq!(unseal_upgrading::<Original, _>("key", &encode_positionally(1, &original)), Ok(extended));
+    }
+
+    #[test]
+    fn a_newer_format_version_is_not_reported_as_corruption() {
+        let error = unseal::<Original>("key", &encode_positionally(3, &Original { id: 1 })).unwrap_err();
+        assert!(!error.is_corrupt() && error.to_string().contains("format version 3"), "{error}");
     }
 
     #[test]

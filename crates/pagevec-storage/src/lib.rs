@@ -23,7 +23,7 @@ mod store;
 pub use backend::{ObjectEntry, ObjectVersion};
 pub use config::{Credentials, StoreConfig};
 pub use corruption::retry_on_corruption;
-pub use envelope::{seal, unseal};
+pub use envelope::{seal, unseal, unseal_upgrading};
 pub use environment::{Environment, ProcessState};
 pub use error::StoreError;
 pub use page_cache::{PageCache, PageCacheUsage, Reservation, Retention};

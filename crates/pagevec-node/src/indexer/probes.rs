@@ -93,7 +93,9 @@ pub struct Probes(pub Vec<Probe>);
 impl Probes {
     pub async fn read(artifacts: &Artifacts, head: &Head) -> Result<Self> {
         match head.index {
-            Some(index) => artifacts.read_sealed(index.probes_id, 0).await,
+            Some(index) => {
+                artifacts.read_upgrading::<pagevec_catalog::version_1::Probes, _>(index.probes_id, 0).await
+            }
             None => Ok(Self::default()),
         }
     }

@@ -14,7 +14,7 @@ use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_index::{Attributes, Filter, Operator, RowBatch, RowId, SearchRequest, Strategy, Value};
 use pagevec_node::state::{Head, JobKind, Manifest, StoredHead};
 use pagevec_node::{ImportStatus, LookupRequest, Node};
-use pagevec_storage::{Priority, Store, unseal};
+use pagevec_storage::{Priority, Store, unseal_upgrading};
 
 use crate::deployment::{Deployment, wait_until_settled};
 use crate::rows::{FIXTURES, Fixture, LOGGED_WRITES, STAGED_WRITE, Write};
@@ -49,7 +49,7 @@ async fn read_state(store: &Store, name: &str) -> (Arc<Head>, Manifest) {
     let head = StoredHead::read(store, name, Priority::Query).await.unwrap().head;
     let key = format_part_key(name, head.get_manifest_id().unwrap(), 0);
     let (bytes, _) = store.get(&key, Priority::Query).await.unwrap().unwrap();
-    (head, unseal(&key, &bytes).unwrap())
+    (head, unseal_upgrading::<pagevec_catalog::version_1::Manifest, _>(&key, &bytes).unwrap())
 }
 
 fn find_job_id(head: &Head, is_expected: impl Fn(&JobKind) -> bool) -> u64 {
