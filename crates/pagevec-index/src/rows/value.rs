@@ -14,6 +14,10 @@ use super::{InvalidInput, abbreviate_text, ensure_input};
 
 /// Years 0000 to 9999, which ISO 8601 represents without an extension.
 const DATETIME_RANGE_MS: RangeInclusive<i64> = -62_167_219_200_000..=253_402_300_799_999;
+/// Integers that are more probably seconds, days, years or `YYYYMMDD` than Unix milliseconds. As milliseconds, the
+/// first two ranges span 1969-09-07 to 1970-04-26. The third is 9999-12-31 in seconds, a common value for "never".
+const AMBIGUOUS_DATETIME_RANGES: [RangeInclusive<i64>; 3] =
+    [-9_999_999_999..=-1, 1..=9_999_999_999, 253_402_214_400..=253_402_300_799];
 /// A larger `f64` may be the result of rounding another integer.
 const MAX_EXACT_FLOAT_INTEGER: u64 = (1 << f64::MANTISSA_DIGITS) - 1;
 
@@ -71,6 +75,20 @@ pub struct AttributeType {
 }
 
 impl Value {
+    /// Parses a decimal number to the nearest float. An integer that would lose digits is an error, because
+    /// distinct keys or digests would become equal.
+    pub fn parse_float(text: &str) -> Result<Self, InvalidInput> {
+        let number = text.parse().unwrap_or(f64::NAN);
+        ensure_input!(number.is_finite(), "expected a finite float, got {}", abbreviate_text(text));
+        // JavaScript and Go write a large float as its shortest digits, padded with zeros.
+        ensure_input!(
+            text.contains(['.', 'e', 'E']) || text == number.to_string() || text == format!("{number:.0}"),
+            "the integer {} has more digits than a float can hold; write it as a string",
+            abbreviate_text(text)
+        );
+        Ok(Self::Float(number))
+    }
+
     /// The elements of an array, or the scalar itself as the only element.
     pub fn get_elements(&self) -> &[Value] {
         match self {
@@ -148,10 +166,18 @@ impl Value {
         let converted = match (self, expected) {
             (Self::Text(text), ScalarType::Uuid) => Some(Self::Uuid(parse_uuid(text)?)),
             (Self::Text(text), ScalarType::Datetime) => Some(Self::Datetime(parse_datetime(text)?)),
+            (_, ScalarType::Datetime) if let Some(Ok(ms)) = self.to_exact_integer().map(i64::try_from) => {
+                ensure_input!(
+                    !AMBIGUOUS_DATETIME_RANGES.iter().any(|range| range.contains(&ms)),
+                    "the unit of datetime {ms} is ambiguous: as Unix milliseconds it is {}; convert seconds to \
+                     milliseconds, or write the datetime in ISO 8601",
+                    format_datetime(ms)
+                );
+                Some(Self::Datetime(ms))
+            }
             _ => self.to_exact_integer().and_then(|integer| match expected {
                 ScalarType::Int => integer.try_into().ok().map(Self::Int),
                 ScalarType::Uint => integer.try_into().ok().map(Self::Uint),
-                ScalarType::Datetime => integer.try_into().ok().map(Self::Datetime),
                 ScalarType::Float => {
                     (integer as f64 as i128 == integer).then_some(Self::Float(integer as f64))
                 }
@@ -203,6 +229,13 @@ pub(super) fn parse_uuid(text: &str) -> Result<Uuid, InvalidInput> {
 
 /// Parses an ISO 8601 date, or date and time, to Unix milliseconds. A time without an offset is in UTC.
 fn parse_datetime(text: &str) -> Result<i64, InvalidInput> {
+    // chrono accepts a year of any length, and would read 03-04-21 as a day of the year 3.
+    let year = text.trim_start().split('-').next().unwrap_or_default();
+    ensure_input!(
+        year.len() == 4 && year.bytes().all(|byte| byte.is_ascii_digit()),
+        "expected an ISO 8601 datetime that starts with YYYY-MM-DD, got {:?}",
+        abbreviate_text(text)
+    );
     let parse_naive = |format| NaiveDateTime::parse_from_str(text, format);
     DateTime::parse_from_rfc3339(text)
         .or_else(|_| DateTime::parse_from_str(text, "%Y-%m-%dT%H:%M:%S%.f%#z"))

@@ -1,5 +1,6 @@
 //! JSON parsing with errors that name the field, and with exact floats where they matter.
 
+use pagevec_index::Value;
 use pagevec_index::limits::MAX_FILTER_ID_COUNT;
 use serde::de::{self, Deserialize, DeserializeOwned, Deserializer};
 use serde_json::value::RawValue;
@@ -85,9 +86,7 @@ fn correct_floats(json: &mut Json, text: &str) -> anyhow::Result<()> {
             correct_floats(element, raw.get())?;
         }
     } else {
-        *json = serde_json::Number::from_f64(text.parse()?)
-            .ok_or_else(|| anyhow::anyhow!("number out of range"))?
-            .into();
+        *json = Value::parse_float(text)?.to_json();
     }
     Ok(())
 }

@@ -1,0 +1,53 @@
+//! Datetimes and numbers that have several readings, or that would lose digits.
+
+use pagevec_index::{Filter, InvalidInput, SchemaUpdate, Value, WriteRequest};
+use serde_json::{Value as Json, json};
+
+/// Converts `json` as a row's value, and checks that a filter operand is accepted in the same cases.
+fn convert_datetime(json: &Json) -> Result<Json, InvalidInput> {
+    let schema = SchemaUpdate::from_json(&json!({"id": "uint", "vector": "[1]f32", "due": "datetime"}))?;
+    let mut upsert = WriteRequest { schema, ..Default::default() };
+    let delete_filter = Some(Filter::from_json(&json!(["due", "Eq", json]))?);
+    let filter_outcome = WriteRequest { delete_filter, ..upsert.clone() }.conform(None);
+    let attributes = [("due", Value::from_json(json)?.unwrap())].into_iter().collect();
+    upsert.upserts.try_push(1.into(), &[1.0], attributes)?;
+    let outcome = upsert.conform(None);
+    assert_eq!(filter_outcome.is_ok(), outcome.is_ok(), "{json}");
+    outcome.map(|_| upsert.upserts.attributes[0].get("due").unwrap().to_json())
+}
+
+#[test]
+fn a_year_has_four_digits() {
+    for text in ["11-12-09", "1-2-3", "99-01-31 08:00:00", "24-06-30T08:00:00+02", "-12-01-01", "+123-01-01"]
+    {
+        assert!(convert_datetime(&json!(text)).unwrap_err().message.contains("YYYY-MM-DD"), "{text}");
+    }
+    assert_eq!(convert_datetime(&json!("0011-12-09")).unwrap(), "0011-12-09T00:00:00.000Z");
+}
+
+#[test]
+fn integers_that_are_probably_not_milliseconds_are_refused() {
+    let numbers =
+        json!([1_735_689_600, 1_735_689_600.0, -315_619_200, 253_402_300_799i64, 20_250_101, 45_658, 2025]);
+    for number in numbers.as_array().unwrap() {
+        assert!(convert_datetime(number).unwrap_err().message.contains("milliseconds"), "{number}");
+    }
+    for (json, expected) in [
+        (json!(0), "1970-01-01T00:00:00.000Z"),
+        (json!(1_735_689_600_000i64), "2025-01-01T00:00:00.000Z"),
+        (json!(-315_619_200_000i64), "1960-01-01T00:00:00.000Z"),
+        (json!("1970-01-21"), "1970-01-21T00:00:00.000Z"),
+    ] {
+        assert_eq!(convert_datetime(&json).unwrap(), expected);
+    }
+}
+
+#[test]
+fn an_integer_becomes_a_float_only_if_it_keeps_its_digits() {
+    for text in ["18446744073709551617", "-9223372036854775809", "340282366920938463463374607431768211455"] {
+        assert!(Value::parse_float(text).unwrap_err().message.contains("as a string"), "{text}");
+    }
+    for text in ["18446744073709551616", "123456789012345680000", "1e30", "0.1234567890123456789012", "-0"] {
+        assert_eq!(Value::parse_float(text).unwrap(), Value::Float(text.parse().unwrap()));
+    }
+}
