@@ -41,6 +41,8 @@ pub fn get_product_offset(cpu: Cpu, code_sum: i32) -> i32 {
 }
 
 /// Multiplies `rows` with `products.len()` consecutive panels. Codes must not be -128.
+///
+/// Panics unless there are 1 to [`MAX_TILE_PANEL_COUNT`] panels, each as long as a row.
 pub fn multiply_tile(
     cpu: Cpu,
     panels: &[Quads],
@@ -48,11 +50,16 @@ pub fn multiply_tile(
     products: &mut [PanelProducts],
 ) {
     let quad_count = rows[0].len() / QUAD_LENGTH;
+    assert!(
+        (1..=MAX_TILE_PANEL_COUNT).contains(&products.len()),
+        "panel count {} is outside 1..={MAX_TILE_PANEL_COUNT}",
+        products.len()
+    );
     assert_eq!(panels.len(), products.len() * quad_count);
     let rows = rows.map(|row| &row.as_chunks::<QUAD_LENGTH>().0[..quad_count]);
     match cpu.get_instruction_set() {
         #[cfg(target_arch = "x86_64")]
-        // SAFETY: `cpu` proves AVX-512 support, and the lengths were checked above.
+        // SAFETY: `cpu` proves AVX-512 support, and the panel count and lengths were checked above.
         InstructionSet::Avx512 => unsafe {
             match products.len() {
                 1 => x86::multiply_tile_avx512::<1>(panels, rows, products),

@@ -71,3 +71,22 @@ fn extreme_codes_do_not_saturate() {
         assert_eq!((distances[0][0], distances[0][1].round()), (0.0, 16_384.0));
     }
 }
+
+/// The AVX-512 kernel reads its panels without bounds checks.
+#[test]
+fn tile_with_an_unsupported_panel_count_is_refused() {
+    use super::kernel::{LANE_COUNT, MAX_TILE_PANEL_COUNT, TILE_ROW_COUNT, append_panel, multiply_tile};
+    let row = [1i8; 2 * QUAD_LENGTH];
+    for cpu in Cpu::list_supported() {
+        for panel_count in 0..=MAX_TILE_PANEL_COUNT + 1 {
+            let mut panels = Vec::new();
+            (0..panel_count).for_each(|_| append_panel(cpu, [&row; LANE_COUNT], &mut panels));
+            let result = std::panic::catch_unwind(|| {
+                let mut products = vec![Default::default(); panel_count];
+                multiply_tile(cpu, &panels, [&row; TILE_ROW_COUNT], &mut products);
+            });
+            let is_supported = (1..=MAX_TILE_PANEL_COUNT).contains(&panel_count);
+            assert_eq!(result.is_ok(), is_supported, "{panel_count} panels on {cpu:?}");
+        }
+    }
+}
