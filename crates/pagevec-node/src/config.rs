@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use pagevec_index::IndexView;
+
 use crate::cluster::{ClusterConfig, Role};
 use crate::segments::SegmentsConfig;
 
@@ -102,6 +104,20 @@ pub struct Limits {
     pub retained_receipt_count: usize,
     /// Lifetime of an export, and of an import that has not been committed.
     pub job_lifetime: Duration,
+    /// Bytes of row records up to which a namespace is always searched exhaustively. Answers depend on it, so
+    /// all nodes must use the same value.
+    pub max_exact_bytes: u64,
+    /// Bytes of writes that may wait for a swap on one node.
+    pub commit_queue_bytes: usize,
+    /// Size of the log's index sections at which writes are refused. Small query nodes lower it.
+    pub max_log_index_bytes: u64,
+    /// Bytes of writes at which a swap takes no further request.
+    pub max_group_bytes: usize,
+    /// Rows that a delete filter may match. Every query node holds their ids until they are indexed.
+    pub max_filter_delete_count: usize,
+    /// Up to this many query nodes call the committer directly, because a relay is one more node that can
+    /// stall a query.
+    pub max_direct_node_count: usize,
 }
 
 impl Default for Limits {
@@ -113,6 +129,12 @@ impl Default for Limits {
             max_log_entry_count: 768,
             retained_receipt_count: 1024,
             job_lifetime: Duration::from_secs(3 * 24 * 3600),
+            max_exact_bytes: IndexView::DEFAULT_MAX_EXACT_BYTES,
+            commit_queue_bytes: 768 << 20,
+            max_log_index_bytes: 128 << 20,
+            max_group_bytes: 32 << 20,
+            max_filter_delete_count: 1_000_000,
+            max_direct_node_count: 48,
         }
     }
 }

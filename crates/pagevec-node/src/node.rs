@@ -23,9 +23,6 @@ use crate::state::{JobKind, StoredHead, report_missing_namespace};
 use crate::write::register_commit_handler;
 use crate::{NamespaceDescription, NamespacePage};
 
-/// Bytes of writes that may wait for a swap on one node.
-const COMMIT_QUEUE_BYTES: usize = 768 << 20;
-const MAX_LOG_INDEX_BYTES: u64 = 128 << 20;
 const CLOSE_IDLE_INTERVAL: Duration = Duration::from_secs(5);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -60,7 +57,7 @@ impl Node {
             namespaces: Registry::default(),
             indexer: Indexer::new(config.indexer, memory_bytes),
             admission: Admission::new(config.limits.max_query_count),
-            commit_memory: Arc::new(Semaphore::new(COMMIT_QUEUE_BYTES)),
+            commit_memory: Arc::new(Semaphore::new(config.limits.commit_queue_bytes)),
             limits: config.limits,
             store,
             environment,
@@ -217,7 +214,7 @@ impl Node {
     pub(crate) fn get_log_byte_limit(&self) -> u64 {
         let shares =
             self.list_members_with_role(Role::Query).into_iter().map(|member| member.memory_bytes / 3);
-        shares.fold(MAX_LOG_INDEX_BYTES, u64::min)
+        shares.fold(self.limits.max_log_index_bytes, u64::min)
     }
 
     pub(crate) fn open_artifacts(&self, namespace: &Namespace, priority: Priority) -> Artifacts {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_node::{Error, ErrorCode, IndexerConfig, Limits, Node, NodeConfig, Result, Role};
-use pagevec_storage::{Environment, ProcessState, Store};
+use pagevec_storage::{Environment, ProcessState, RequestSizes, Store};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
@@ -31,6 +31,8 @@ pub struct Topology {
     pub block_cache_bytes: u64,
     /// Replicas per segment.
     pub replica_count: usize,
+    /// Sizes of store requests.
+    pub request_sizes: RequestSizes,
 }
 
 impl Default for Topology {
@@ -51,6 +53,7 @@ impl Default for Topology {
             page_cache_bytes: MEMORY_BYTES,
             block_cache_bytes: 0,
             replica_count: 2,
+            request_sizes: RequestSizes::default(),
         }
     }
 }
@@ -89,7 +92,12 @@ impl Simulation {
         config.segments.replica_count = topology.replica_count;
         let node = loop {
             let client = Arc::new(BucketClient { bucket: self.bucket.clone(), node: index });
-            let store = Store::with_block_cache(client, topology.block_cache_bytes, environment.clone());
+            let store = Store::with_settings(
+                client,
+                topology.block_cache_bytes,
+                topology.request_sizes,
+                environment.clone(),
+            );
             match Node::start(config.clone(), store, environment.clone(), self.network.bind(&address)).await {
                 Ok(node) => break node,
                 Err(error) => tracing::debug!(index, %error, "the node failed to start"),

@@ -68,7 +68,10 @@ fn open_store(status: u16, body: &'static str, block_cache_bytes: u64) -> (Store
     connector.set_response(status, body);
     let transport = Some(HttpClient::new(connector.clone()));
     let backend = create_config("s3://bucket/a/b/").build_backend(connector.clone(), transport).unwrap();
-    (Store::from_backend(backend, block_cache_bytes, Environment::simulated(1)), connector)
+    (
+        Store::from_backend(backend, block_cache_bytes, Default::default(), Environment::simulated(1)),
+        connector,
+    )
 }
 
 #[tokio::test(start_paused = true)]

@@ -28,4 +28,4 @@ pub use environment::{Environment, ProcessState};
 pub use error::StoreError;
 pub use page_cache::{PageCache, PageCacheUsage, Reservation, Retention};
 pub use scheduler::{Budget, LatencyTracker, Priority};
-pub use store::{Store, SwapOutcome};
+pub use store::{RequestSizes, Store, SwapOutcome};

@@ -15,11 +15,22 @@ use crate::range_client::create_transport;
 use crate::scheduler::{Operation, Request, Scheduler};
 use crate::{Environment, ObjectEntry, ObjectVersion, Priority, StoreConfig, StoreError};
 
-/// Longer ranges are read in parallel chunks, because one connection carries only about 90 MB/s.
-const RANGE_CHUNK_BYTES: u64 = 8 << 20;
 const PARALLEL_CHUNK_COUNT: usize = 8;
-/// The number of keys in one S3 listing page and in one S3 bulk delete.
-const KEYS_PER_REQUEST: usize = 1000;
+
+/// The sizes at which a [`Store`] divides an operation among requests.
+#[derive(Clone, Copy, Debug)]
+pub struct RequestSizes {
+    /// Longer ranges are read in parallel chunks, because one connection carries only about 90 MB/s.
+    pub range_chunk_bytes: u64,
+    /// The keys in one listing page and in one bulk delete. S3 allows at most 1,000.
+    pub key_count: usize,
+}
+
+impl Default for RequestSizes {
+    fn default() -> Self {
+        Self { range_chunk_bytes: 8 << 20, key_count: 1000 }
+    }
+}
 
 /// The result of a conditional write.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -40,6 +51,7 @@ struct StoreState {
     backend: Backend,
     scheduler: Scheduler,
     range_cache: RangeCache,
+    sizes: RequestSizes,
     environment: Environment,
 }
 
@@ -55,31 +67,38 @@ impl Store {
     pub fn open(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
         let range_transport = create_transport(config.endpoint.as_deref());
         let backend = config.build_backend(ReqwestConnector::default(), range_transport)?;
-        Ok(Self::from_backend(backend, config.block_cache_bytes, environment))
+        Ok(Self::from_backend(backend, config.block_cache_bytes, RequestSizes::default(), environment))
     }
 
     /// Wraps an in-process `client`. It can report throttling as a `Generic` error around a [`StoreError`].
     pub fn new(client: Arc<dyn ObjectStore>, environment: Environment) -> Self {
-        Self::with_block_cache(client, 0, environment)
+        Self::with_settings(client, 0, RequestSizes::default(), environment)
     }
 
-    /// Like [`Store::new`], with the cache of [`StoreConfig::block_cache_bytes`].
-    pub fn with_block_cache(
+    /// Like [`Store::new`], with `sizes` and the cache of [`StoreConfig::block_cache_bytes`].
+    pub fn with_settings(
         client: Arc<dyn ObjectStore>,
-        capacity_bytes: u64,
+        block_cache_bytes: u64,
+        sizes: RequestSizes,
         environment: Environment,
     ) -> Self {
         Self::from_backend(
             Backend { client, range_client: None, prefix: String::new() },
-            capacity_bytes,
+            block_cache_bytes,
+            sizes,
             environment,
         )
     }
 
-    pub(crate) fn from_backend(backend: Backend, block_cache_bytes: u64, environment: Environment) -> Self {
+    pub(crate) fn from_backend(
+        backend: Backend,
+        block_cache_bytes: u64,
+        sizes: RequestSizes,
+        environment: Environment,
+    ) -> Self {
         let scheduler = Scheduler::new(environment.clone());
         let range_cache = RangeCache::new(block_cache_bytes);
-        Self(Arc::new(StoreState { backend, scheduler, range_cache, environment }))
+        Self(Arc::new(StoreState { backend, scheduler, range_cache, sizes, environment }))
     }
 
     /// Returns the environment that the store was created with.
@@ -105,18 +124,18 @@ impl Store {
         self,
         RangeRequest { key, range, priority }: RangeRequest,
     ) -> Result<Bytes, StoreError> {
-        let StoreState { backend, scheduler, .. } = &*self.0;
+        let StoreState { backend, scheduler, sizes, .. } = &*self.0;
         let key = &*key;
         let read_chunk = |start: u64| {
-            let chunk = start..range.end.min(start.saturating_add(RANGE_CHUNK_BYTES));
+            let chunk = start..range.end.min(start.saturating_add(sizes.range_chunk_bytes));
             let request = Request { operation: Operation::Get, key, byte_count: chunk.end - start, priority };
             scheduler.execute(request, move || backend.get_range(key, chunk.clone()))
         };
         let length = range.end - range.start;
-        if length <= RANGE_CHUNK_BYTES {
+        if length <= sizes.range_chunk_bytes {
             return read_chunk(range.start).await;
         }
-        let starts = stream::iter(range.clone().step_by(RANGE_CHUNK_BYTES as usize));
+        let starts = stream::iter(range.clone().step_by(sizes.range_chunk_bytes as usize));
         let mut chunks = starts.map(read_chunk).buffered(PARALLEL_CHUNK_COUNT);
         let mut output = BytesMut::with_capacity(length as usize);
         while let Some(chunk) = chunks.try_next().await? {
@@ -172,11 +191,11 @@ impl Store {
         limit: Option<usize>,
         priority: Priority,
     ) -> impl Stream<Item = Result<Vec<ObjectEntry>, StoreError>> {
-        let StoreState { backend, scheduler, .. } = &*self.0;
+        let StoreState { backend, scheduler, sizes, .. } = &*self.0;
         stream::try_unfold((start_after, limit.unwrap_or(usize::MAX)), move |(cursor, remaining_count)| {
             let directory = directory.clone();
             async move {
-                let page_size = KEYS_PER_REQUEST.min(remaining_count);
+                let page_size = sizes.key_count.min(remaining_count);
                 if page_size == 0 {
                     return Ok(None);
                 }
@@ -193,7 +212,7 @@ impl Store {
 
     /// Deletes `keys` in bulk requests. A missing object is not an error.
     pub async fn delete(&self, keys: Vec<String>) -> Result<(), StoreError> {
-        for batch in keys.chunks(KEYS_PER_REQUEST) {
+        for batch in keys.chunks(self.0.sizes.key_count) {
             let priority = Priority::Background;
             let request = Request { operation: Operation::Delete, key: &batch[0], byte_count: 0, priority };
             let remaining_keys = Mutex::new(batch.iter().cloned().collect());

@@ -164,7 +164,9 @@ impl AlteredRun {
         for part in top.list_record_parts() {
             decode_rows(&part, &self.get_bytes(&part), DIMENSION)?;
         }
-        let index = Arc::new(IndexView::new(Metric::Cosine, DIMENSION, vec![(Arc::new(top), &[])]));
+        let index = Arc::new(
+            IndexView::new(Metric::Cosine, DIMENSION, vec![(Arc::new(top), &[])]).with_max_exact_bytes(0),
+        );
         let filter = Some(Filter::compare("text", Operator::NotEq, "absent"));
         let request = SearchRequest {
             vector: vec![1.0; DIMENSION],
@@ -173,9 +175,7 @@ impl AlteredRun {
             include_attributes: true,
             ..Default::default()
         };
-        let parameters =
-            SearchParameters { max_exact_bytes: 0, ..SearchParameters::new(&request, DEFAULT_EFFORT) };
-        block_on(Search::with_parameters(index, request, parameters).run(&LogView::default(), self))
+        block_on(Search::new(index, request, DEFAULT_EFFORT).run(&LogView::default(), self))
     }
 }
 

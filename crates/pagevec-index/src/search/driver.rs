@@ -77,7 +77,7 @@ impl Search {
     /// A small namespace is searched exhaustively.
     fn get_parameters(&self, row_count: u64) -> SearchParameters {
         let byte_count = row_count * (4 * self.index.get_dimension() as u64 + RECORD_OVERHEAD_BYTES);
-        let is_small = byte_count <= self.parameters.max_exact_bytes;
+        let is_small = byte_count <= self.index.get_max_exact_bytes();
         if is_small { self.parameters.make_exhaustive() } else { self.parameters }
     }
 

@@ -16,9 +16,13 @@ pub struct IndexView {
     /// The path of each run's region in the tree of regions, and whether no run lies below that region.
     regions: Vec<(Vec<u16>, bool)>,
     row_count: u64,
+    max_exact_bytes: u64,
 }
 
 impl IndexView {
+    /// Primary records of this size, and their copies, fit in a few ranges.
+    pub const DEFAULT_MAX_EXACT_BYTES: u64 = 640_000;
+
     /// Creates the view of `runs`, each with the path of its region. A region contains those whose paths extend
     /// its own. A [`SegmentTask`](super::SegmentTask) names a run by its index in `runs`.
     pub fn new(metric: Metric, dimension: usize, runs: Vec<(Arc<RunTop>, &[u16])>) -> Self {
@@ -27,7 +31,17 @@ impl IndexView {
             runs.iter().flat_map(|(_, path)| (0..path.len()).map(|depth| &path[..depth])).collect();
         let (runs, regions) =
             runs.into_iter().map(|(run, path)| (run, (path.to_vec(), !divided_paths.contains(path)))).unzip();
-        Self { metric, dimension, runs, regions, row_count }
+        Self { metric, dimension, runs, regions, row_count, max_exact_bytes: Self::DEFAULT_MAX_EXACT_BYTES }
+    }
+
+    /// Replaces [`Self::DEFAULT_MAX_EXACT_BYTES`].
+    pub fn with_max_exact_bytes(self, max_exact_bytes: u64) -> Self {
+        Self { max_exact_bytes, ..self }
+    }
+
+    /// Returns the bytes of primary records up to which a namespace is always searched exhaustively.
+    pub fn get_max_exact_bytes(&self) -> u64 {
+        self.max_exact_bytes
     }
 
     pub fn get_metric(&self) -> Metric {

@@ -9,14 +9,11 @@ use super::Namespace;
 use crate::Node;
 use crate::cluster::{Health, Member, MemberState, Role, compute_rendezvous_score};
 
-/// Up to this many query nodes call the committer directly, because a relay is one more node that can stall a query.
-const MAX_DIRECT_NODE_COUNT: usize = 48;
-
 impl Node {
     /// Returns the number of groups, which is 0 in a fleet without relays.
     pub(super) fn count_relay_groups(&self) -> usize {
         let node_count = list_query_nodes(&self.cluster.get_members()).count();
-        if node_count > MAX_DIRECT_NODE_COUNT { node_count.isqrt() } else { 0 }
+        if node_count > self.limits.max_direct_node_count { node_count.isqrt() } else { 0 }
     }
 
     /// Returns the node, possibly the local one, that calls the committer of `namespace` for the local node.

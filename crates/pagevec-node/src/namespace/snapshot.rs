@@ -37,13 +37,25 @@ impl LoadedIndex {
     /// Returns the view of the runs from `first_run_index` on.
     pub fn create_partial_view(&self, first_run_index: usize) -> Arc<IndexView> {
         let (runs, tops) = (&self.manifest.runs[first_run_index..], &self.tops[first_run_index..]);
-        create_view(self.view.get_metric(), self.view.get_dimension(), runs, tops)
+        create_view(
+            self.view.get_metric(),
+            self.view.get_dimension(),
+            self.view.get_max_exact_bytes(),
+            runs,
+            tops,
+        )
     }
 }
 
-fn create_view(metric: Metric, dimension: usize, runs: &[Run], tops: &[Arc<ReservedTop>]) -> Arc<IndexView> {
+fn create_view(
+    metric: Metric,
+    dimension: usize,
+    max_exact_bytes: u64,
+    runs: &[Run],
+    tops: &[Arc<ReservedTop>],
+) -> Arc<IndexView> {
     let runs = tops.iter().zip(runs).map(|(reserved, run)| (reserved.top.clone(), &run.region[..]));
-    Arc::new(IndexView::new(metric, dimension, runs.collect()))
+    Arc::new(IndexView::new(metric, dimension, runs.collect()).with_max_exact_bytes(max_exact_bytes))
 }
 
 /// A top layer that counts toward the memory budget for as long as any version uses it.
@@ -246,7 +258,13 @@ impl Node {
         Ok(Arc::new(LoadedIndex {
             manifest_id,
             run_set: Arc::new(RunSet::new(&namespace.name, run_states.collect())),
-            view: create_view(schema.metric, schema.dimension, &manifest.runs, &tops),
+            view: create_view(
+                schema.metric,
+                schema.dimension,
+                self.limits.max_exact_bytes,
+                &manifest.runs,
+                &tops,
+            ),
             live_row_count: manifest.count_live_rows(&[]),
             manifest,
             tops,

@@ -50,6 +50,13 @@ pub struct SegmentsConfig {
     pub join_timeout: Duration,
     /// The time after which a leaving node stops waiting for the others to load its share.
     pub drain_timeout: Duration,
+    /// Tasks that a subquery executes on its I/O thread. A wider stage, as under a selective filter, would keep
+    /// that thread from other queries and pings.
+    pub max_inline_task_count: usize,
+    /// A long operation on resident segments of at most this size in all is as short as a walk.
+    pub max_inline_bytes: u64,
+    /// Segment bytes in one batch of a long operation, which bound how long it occupies a compute thread.
+    pub max_batch_bytes: u64,
     /// Loads segments only when a query needs them, and at a publication evicts those that the recall
     /// probes have loaded. It saves the reads of segments that no query touches, but every publication
     /// then starts cold, so it is off. Enable it only to reproduce that failure. See `journal/faults.md`.
@@ -68,6 +75,9 @@ impl SegmentsConfig {
             warming_bytes_per_second: 256 << 20,
             join_timeout: Duration::from_secs(1800),
             drain_timeout: Duration::from_secs(60),
+            max_inline_task_count: 32,
+            max_inline_bytes: 1 << 20,
+            max_batch_bytes: 16 << 20,
             is_warming_disabled: false,
             is_hedging_disabled: false,
         }

@@ -14,12 +14,6 @@ use crate::error::Result;
 
 /// The batches of long operations that a node loads or executes at once.
 pub const CONCURRENT_BATCH_COUNT: usize = 4;
-/// A wider stage, as under a selective filter, would keep an I/O thread from other queries and pings.
-const MAX_INLINE_TASK_COUNT: usize = 32;
-/// A long operation on resident segments of at most this size in all is as short as a walk.
-const MAX_INLINE_BYTES: u64 = 1 << 20;
-/// Bounds how long a batch occupies a compute thread.
-const MAX_BATCH_BYTES: u64 = 16 << 20;
 /// A batch takes at most this fraction of the cache's capacity, unless it is a single segment.
 const BATCH_CAPACITY_DIVISOR: u64 = 8 * CONCURRENT_BATCH_COUNT as u64;
 
@@ -57,12 +51,12 @@ impl Segments {
         }
         let context = Context { namespace, operation, runs };
         let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();
-        if context.operation.is_long() && (segment_bytes > MAX_INLINE_BYTES || reply.has_loaded) {
+        if context.operation.is_long() && (segment_bytes > self.config.max_inline_bytes || reply.has_loaded) {
             reply.outputs = self.execute_in_batches(&context, accepted).await?;
         } else if !accepted.is_empty() {
             let inputs = self.load_inputs(&context, accepted, Priority::Query).await?;
-            let is_short =
-                inputs.len().saturating_mul(context.operation.estimate_task_cost()) <= MAX_INLINE_TASK_COUNT;
+            let is_short = inputs.len().saturating_mul(context.operation.estimate_task_cost())
+                <= self.config.max_inline_task_count;
             let execute = move || context.operation.execute(inputs);
             // A short scan takes less time than a handoff to another thread and back.
             reply.outputs.push(if is_short { execute() } else { self.environment.compute(execute).await }?);
@@ -75,7 +69,7 @@ impl Segments {
         context: &Context<O>,
         items: Vec<AcceptedItem<O>>,
     ) -> Result<Vec<O::Output>> {
-        let max_bytes = MAX_BATCH_BYTES.min(self.config.memory_bytes / BATCH_CAPACITY_DIVISOR);
+        let max_bytes = self.config.max_batch_bytes.min(self.config.memory_bytes / BATCH_CAPACITY_DIVISOR);
         let (mut batches, mut batch_bytes) = (Vec::<Vec<_>>::new(), 0);
         // The segments are looked up again per batch, so a waiting batch keeps no evicted page alive.
         for (item, _) in items {

@@ -22,13 +22,10 @@ use crate::namespace::Namespace;
 use crate::state::{Head, StoredHead};
 
 const MAX_GROUP_REQUEST_COUNT: usize = 256;
-const MAX_GROUP_BYTES: usize = 32 << 20;
 /// What a request counts toward the node's queue limit beside its rows.
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const MAX_ATTEMPT_COUNT: u32 = 8;
 const CONFLICT_DELAY: Duration = Duration::from_millis(25);
-/// Every query node keeps the deleted ids in memory until they are indexed.
-const MAX_FILTER_DELETE_COUNT: usize = 1_000_000;
 
 /// The requests that wait for a swap of one namespace. `None` while no committer task runs.
 #[derive(Default)]
@@ -125,13 +122,13 @@ pub fn register_commit_handler(node: &Arc<Node>) {
 }
 
 /// Removes from `waiting` the requests of the next swap.
-fn take_group(waiting: &mut VecDeque<Pending>, max_count: usize) -> Vec<Pending> {
+fn take_group(waiting: &mut VecDeque<Pending>, max_count: usize, max_bytes: usize) -> Vec<Pending> {
     let is_control = |pending: &Pending| matches!(*pending.request.operation, Operation::Control(_));
     let mut group = Vec::<Pending>::new();
     let mut byte_count = 0;
     while let Some(next) = waiting.front() {
         let is_repeated = group.iter().any(|other| other.request.request_id == next.request.request_id);
-        let is_full = group.len() >= max_count || byte_count >= MAX_GROUP_BYTES;
+        let is_full = group.len() >= max_count || byte_count >= max_bytes;
         if group
             .first()
             .is_some_and(|first| is_control(first) || !next.is_plain_write() || is_repeated || is_full)
@@ -188,7 +185,8 @@ impl Node {
             };
             *waiting = waiting.drain(..).filter_map(|pending| pending.resolve(&stored)).collect();
             // A swap must not drop the receipts that it adds.
-            *group = take_group(waiting, MAX_GROUP_REQUEST_COUNT.min(self.limits.retained_receipt_count));
+            let max_count = MAX_GROUP_REQUEST_COUNT.min(self.limits.retained_receipt_count);
+            *group = take_group(waiting, max_count, self.limits.max_group_bytes);
             if group.is_empty() {
                 known = Some(stored);
                 continue;
@@ -301,12 +299,11 @@ impl Node {
             _ => return Ok(Vec::new()),
         };
         let snapshot = self.load_snapshot(namespace, head.clone()).await?;
-        let mode = SelectMode::FirstById { limit: MAX_FILTER_DELETE_COUNT + 1, descending: false };
+        let max_count = self.limits.max_filter_delete_count;
+        let mode = SelectMode::FirstById { limit: max_count + 1, descending: false };
         let matches = self.select_rows(namespace, &snapshot, filter.clone(), mode).await?.matches;
-        if matches.len() > MAX_FILTER_DELETE_COUNT {
-            let message = format!(
-                "delete_by_filter matches more than {MAX_FILTER_DELETE_COUNT} rows; narrow the filter"
-            );
+        if matches.len() > max_count {
+            let message = format!("delete_by_filter matches more than {max_count} rows; narrow the filter");
             return Err(Error::new(ErrorCode::InvalidInput, message));
         }
         Ok(matches.into_iter().map(|found| found.id).collect())
