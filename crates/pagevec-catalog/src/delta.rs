@@ -3,11 +3,10 @@
 //! It is sent between nodes and never stored.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Deletes, Manifest, Region, RegionPath, Run};
+use crate::{DeleteSet, Manifest, Region, RegionPath, Run};
 
 /// Turns a base manifest into another one. Its size follows the change, not the number of runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,12 +22,7 @@ pub struct ManifestDelta<R> {
 enum RunChange {
     Remove,
     /// The new deletes, except that `pending` is the symmetric difference from the old ones.
-    ReplaceDeletes(Deletes),
-}
-
-/// Returns `deletes` with the pending positions of `other` inverted. Doing so twice restores `deletes`.
-fn toggle_pending(deletes: &Deletes, other: &Deletes) -> Deletes {
-    Deletes { pending: Arc::new(&*deletes.pending ^ &*other.pending), ..*deletes }
+    ReplaceDeletes(DeleteSet),
 }
 
 impl<R: Clone> ManifestDelta<R> {
@@ -40,7 +34,7 @@ impl<R: Clone> ManifestDelta<R> {
             let change = match target_runs.next_if(|new| new.id == old.id) {
                 None => RunChange::Remove,
                 Some(new) if new.deletes == old.deletes => continue,
-                Some(new) => RunChange::ReplaceDeletes(toggle_pending(&new.deletes, &old.deletes)),
+                Some(new) => RunChange::ReplaceDeletes(new.deletes.toggle_pending(&old.deletes)),
             };
             run_changes.insert(index, change);
         }
@@ -54,7 +48,7 @@ impl<R: Clone> ManifestDelta<R> {
             None => Some(run.clone()),
             Some(RunChange::Remove) => None,
             Some(RunChange::ReplaceDeletes(deletes)) => {
-                Some(Run { deletes: toggle_pending(deletes, &run.deletes), ..run.clone() })
+                Some(Run { deletes: deletes.toggle_pending(&run.deletes), ..run.clone() })
             }
         });
         Manifest {
@@ -71,8 +65,10 @@ mod tests {
     /// Each run is an id, its stored bitmap and its pending positions.
     fn create_manifest(runs: &[(u128, Option<u128>, &[u32])], child_count: u16) -> Manifest<()> {
         let runs = runs.iter().map(|&(id, stored, positions)| {
-            let pending = Arc::new(positions.iter().collect());
-            let deletes = Deletes { stored, pending, count: positions.len() as u32, oldest_ms: None };
+            let mut deletes = DeleteSet::from_positions(positions.iter().collect());
+            if let Some(stored_id) = stored {
+                deletes.set_stored_bitmap(stored_id, &[0].into());
+            }
             Run { id, info: (), row_count: 100, logical_bytes: 0, region: Vec::new(), deletes }
         });
         let regions = [(Vec::new(), Region { splitter_id: None, child_count })].into();

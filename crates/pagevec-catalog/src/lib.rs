@@ -4,15 +4,18 @@
 //! *artifact*: a set of immutable objects that share an id. This crate does not interpret rows, so
 //! the schema, the import state and the run description are type parameters.
 
+mod delete_set;
 mod delta;
 mod garbage;
 mod head;
 mod head_store;
 mod keys;
 mod manifest;
+mod manifest_edit;
 mod receipts;
 pub mod version_1;
 
+pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use garbage::{Collection, Collector, Retained, list_artifacts};
 pub use head::{Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind};
@@ -20,5 +23,6 @@ pub use head_store::{StoredHead, list_namespace_names, list_recent_namespace_nam
 pub use keys::{
     ArtifactId, format_part_key, get_epoch, get_nonce, make_artifact_id, parse_artifact_id, parse_head_key,
 };
-pub use manifest::{Deletes, Manifest, Region, RegionPath, Run};
+pub use manifest::{Manifest, Region, RegionPath, Run};
+pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_edit, preview_edit};
 pub use receipts::{Receipt, Receipts, RequestStatus};

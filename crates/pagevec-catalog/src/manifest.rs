@@ -1,14 +1,12 @@
 //! The manifest: the runs of one index publication, their deleted rows and the region tree.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/format.md`.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::ArtifactId;
+use crate::{ArtifactId, DeleteSet};
 
 /// Child indexes from the root of the region tree, which is the empty path.
 pub type RegionPath = Vec<u16>;
@@ -36,23 +34,7 @@ pub struct Run<R> {
     /// The region whose rows the run holds.
     pub region: RegionPath,
     /// Rows that were deleted or overwritten after the build.
-    pub deletes: Deletes,
-}
-
-/// The deleted positions of a run: the union of `stored` and `pending`.
-///
-/// Random deletes touch every run, so rewriting one bitmap object per run would cost thousands of
-/// PUTs per flush. Positions accumulate in the manifest until they are worth an object.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Deletes {
-    /// An artifact whose part 0 is a sealed bitmap.
-    pub stored: Option<ArtifactId>,
-    /// Positions that are not in `stored`. Successive manifests share them.
-    pub pending: Arc<RoaringBitmap>,
-    /// Number of deleted positions.
-    pub count: u32,
-    /// Wall-clock time of the oldest delete, from which the erasure deadline runs.
-    pub oldest_ms: Option<u64>,
+    pub deletes: DeleteSet,
 }
 
 /// How a region is divided among its children.
@@ -74,7 +56,7 @@ impl<R> Default for Manifest<R> {
 impl<R> Run<R> {
     /// Returns the number of rows that are not deleted.
     pub fn get_live_count(&self) -> u64 {
-        u64::from(self.row_count - self.deletes.count)
+        u64::from(self.row_count) - self.deletes.get_count()
     }
 
     /// Returns the share of `logical_bytes` that is not deleted.
@@ -91,7 +73,7 @@ impl<R> Manifest<R> {
 
     /// Returns every artifact that the manifest references.
     pub fn list_artifact_ids(&self) -> impl Iterator<Item = ArtifactId> {
-        let run_ids = self.runs.iter().flat_map(|run| [Some(run.id), run.deletes.stored]);
+        let run_ids = self.runs.iter().flat_map(|run| [Some(run.id), run.deletes.get_stored_id()]);
         run_ids.chain(self.regions.values().map(|region| region.splitter_id)).flatten()
     }
 }

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_catalog::{ArtifactId, Deletes, format_part_key};
+use futures::{StreamExt, TryStreamExt, stream};
+use pagevec_catalog::{ArtifactId, DeleteSet, format_part_key};
 use pagevec_index::Extent;
 use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal, unseal_upgrading};
 use roaring::RoaringBitmap;
@@ -11,6 +12,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::error::{Error, Result};
+use crate::state::Manifest;
+
+const BITMAP_READ_CONCURRENCY: usize = 64;
 
 /// Access to the artifacts of one namespace at one priority.
 #[derive(Clone)]
@@ -67,11 +71,28 @@ impl Artifacts {
         Ok(result.await?)
     }
 
+    /// Reads a manifest. The delete counts of format 1 can be too high, so its bitmaps are read and counted.
+    pub async fn read_manifest(&self, id: ArtifactId) -> Result<Manifest> {
+        let mut manifest: Manifest =
+            self.read_upgrading::<pagevec_catalog::version_1::Manifest, _>(id, 0).await?;
+        let mut reads = Vec::new();
+        for run in &mut manifest.runs {
+            if let Some(bitmap_id) = run.deletes.get_uncounted_bitmap_id() {
+                reads.push(async move {
+                    run.deletes.set_stored_bitmap(bitmap_id, &self.read_sealed(bitmap_id, 0).await?);
+                    Ok::<_, Error>(())
+                });
+            }
+        }
+        stream::iter(reads).buffer_unordered(BITMAP_READ_CONCURRENCY).try_collect::<()>().await?;
+        Ok(manifest)
+    }
+
     /// Returns all deleted positions of `deletes`.
-    pub async fn read_deletes(&self, deletes: &Deletes) -> Result<RoaringBitmap> {
-        Ok(match deletes.stored {
-            Some(id) => self.read_sealed::<RoaringBitmap>(id, 0).await? | &*deletes.pending,
-            None => (*deletes.pending).clone(),
+    pub async fn read_deletes(&self, deletes: &DeleteSet) -> Result<RoaringBitmap> {
+        Ok(match deletes.get_stored_id() {
+            Some(id) => self.read_sealed::<RoaringBitmap>(id, 0).await? | &**deletes.get_pending(),
+            None => RoaringBitmap::clone(deletes.get_pending()),
         })
     }
 

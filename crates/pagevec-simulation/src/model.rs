@@ -228,13 +228,13 @@ impl Model {
             let manifest: Manifest = unseal(&key, bytes).expect("a stored manifest is valid");
             ids.extend([index.manifest_id, index.probes_id]);
             for run in &manifest.runs {
-                ids.extend([run.id].into_iter().chain(run.deletes.stored));
+                ids.extend([run.id].into_iter().chain(run.deletes.get_stored_id()));
             }
             ids.extend(manifest.regions.values().filter_map(|region| region.splitter_id));
             if !manifest.regions.is_empty() {
                 self.count_event("version with regions");
             }
-            if manifest.runs.iter().any(|run| run.deletes.stored.is_some()) {
+            if manifest.runs.iter().any(|run| run.deletes.get_stored_id().is_some()) {
                 self.count_event("version with a delete bitmap");
             }
         }

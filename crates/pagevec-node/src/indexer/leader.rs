@@ -182,7 +182,7 @@ impl Leader {
     }
 
     fn find_due_time(&self, head: &Head, manifest: &Manifest) -> Option<u64> {
-        let delete_times = manifest.runs.iter().filter_map(|run| run.deletes.oldest_ms);
+        let delete_times = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_ms());
         let erasure_times = delete_times.map(|time_ms| time_ms + self.get_erasure_delay_ms());
         erasure_times.chain(head.jobs.iter().filter_map(|job| job.expires_at_ms)).min()
     }

@@ -83,13 +83,13 @@ pub fn plan_compactions(
 }
 
 fn needs_rewrite(run: &Run, erasure_cutoff_ms: u64) -> bool {
-    f64::from(run.deletes.count) >= f64::from(run.row_count) * MAX_DELETED_SHARE
-        || run.deletes.oldest_ms.is_some_and(|oldest_ms| oldest_ms <= erasure_cutoff_ms)
+    run.deletes.get_count() as f64 >= f64::from(run.row_count) * MAX_DELETED_SHARE
+        || run.deletes.get_oldest_ms().is_some_and(|oldest_ms| oldest_ms <= erasure_cutoff_ms)
 }
 
 #[cfg(test)]
 mod tests {
-    use pagevec_catalog::Deletes;
+    use pagevec_catalog::DeleteSet;
     use pagevec_index::{Extent, RunInfo};
 
     use super::*;
@@ -107,7 +107,7 @@ mod tests {
                 row_count,
                 logical_bytes: 0,
                 region: region.to_vec(),
-                deletes: Deletes::default(),
+                deletes: DeleteSet::default(),
             }
         });
         Manifest { runs: runs.collect(), ..Manifest::default() }
@@ -143,15 +143,15 @@ mod tests {
     #[test]
     fn orders_the_root_first_and_then_the_oldest_run() {
         let mut manifest = create_manifest(&[(&[1], 500), (&[0], 500), (&[], 10)]);
-        manifest.runs.iter_mut().for_each(|run| run.deletes.oldest_ms = Some(0));
+        manifest.runs.iter_mut().for_each(|run| run.deletes.insert_positions(&[0].into(), 0));
         assert_eq!(plan(&manifest, &[]), [(vec![2], false), (vec![0], false), (vec![1], false)]);
     }
 
     #[test]
     fn rewrites_runs_for_their_deletes() {
-        let mut manifest = create_manifest(&[(&[], 1000)]);
         for (count, oldest_ms, expected_count) in [(1, 101, 0), (1, 100, 1), (200, 101, 1), (1000, 101, 1)] {
-            manifest.runs[0].deletes = Deletes { count, oldest_ms: Some(oldest_ms), ..Deletes::default() };
+            let mut manifest = create_manifest(&[(&[], 1000)]);
+            manifest.runs[0].deletes.insert_positions(&(0..count).collect(), oldest_ms);
             assert_eq!(plan(&manifest, &[]).len(), expected_count);
         }
     }

@@ -197,16 +197,13 @@ impl Draft<'_> {
         for run in &mut self.manifest.runs {
             let Some(positions) = positions_by_run.remove(&run.id) else { continue };
             let deletes = &mut run.deletes;
-            deletes.count += positions.difference_len(&deletes.pending) as u32;
-            *Arc::make_mut(&mut deletes.pending) |= positions;
-            deletes.oldest_ms = Some(deletes.oldest_ms.map_or(time_ms, |oldest_ms| oldest_ms.min(time_ms)));
-            if deletes.pending.len() > max_pending_count {
+            deletes.insert_positions(&positions, time_ms);
+            if deletes.get_pending().len() > max_pending_count {
                 let id = self.ids.allocate();
                 updates.push(async move {
                     let deleted = artifacts.read_deletes(deletes).await?;
                     artifacts.put_sealed(id, 0, &deleted).await?;
-                    (deletes.stored, deletes.pending, deletes.count) =
-                        (Some(id), Arc::default(), deleted.len() as u32);
+                    deletes.set_stored_bitmap(id, &deleted);
                     Ok::<_, Error>(())
                 });
             }

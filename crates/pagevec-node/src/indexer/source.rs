@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_catalog::Deletes;
+use pagevec_catalog::DeleteSet;
 use pagevec_index::{Extent, RowBatch, decode_primary_rows};
 use pagevec_storage::{seal, unseal};
 use roaring::RoaringBitmap;
@@ -31,7 +31,7 @@ pub struct Source {
     pub encoding: Encoding,
     pub extents: Vec<Extent>,
     /// Positions to leave out.
-    pub deletes: Deletes,
+    pub deletes: DeleteSet,
     /// Size of the live rows. It is an estimate for a share of a run.
     pub size: Size,
 }
@@ -58,7 +58,7 @@ impl Source {
         let live_count = row_count - excluded.len();
         let size = Size { row_count: live_count, byte_count: extent.length / row_count.max(1) * live_count };
         let extents = if live_count > 0 { vec![extent] } else { Vec::new() };
-        Self { encoding, extents, deletes: Deletes { pending: excluded.into(), ..Deletes::default() }, size }
+        Self { encoding, extents, deletes: DeleteSet::from_positions(excluded), size }
     }
 
     /// Returns one source per log entry, without the rows that later entries supersede.

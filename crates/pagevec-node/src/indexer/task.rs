@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
-use pagevec_catalog::{ArtifactId, Deletes, Region, RegionPath, get_epoch, get_nonce, make_artifact_id};
+use pagevec_catalog::{ArtifactId, DeleteSet, Region, RegionPath, get_epoch, get_nonce, make_artifact_id};
 use pagevec_index::build::{LayoutOptions, Splitter};
 use pagevec_index::{RowBatch, RunOptions, Schema};
 use parking_lot::Mutex;
@@ -177,7 +177,7 @@ impl Task {
                 info,
                 logical_bytes,
                 region,
-                deletes: Deletes::default(),
+                deletes: DeleteSet::default(),
             };
             let mut output = self.output.lock();
             output.runs.push(run);

@@ -223,9 +223,7 @@ impl Node {
         });
         let manifest = match (derived, manifest_id) {
             (Some(manifest), _) => manifest,
-            (None, Some(id)) => {
-                artifacts.read_upgrading::<pagevec_catalog::version_1::Manifest, _>(id, 0).await?
-            }
+            (None, Some(id)) => artifacts.read_manifest(id).await?,
             (None, None) => Manifest::default(),
         };
         let loaded_tops: FxHashMap<_, _> = loaded

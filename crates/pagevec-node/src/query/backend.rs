@@ -115,6 +115,6 @@ impl SearchBackend for Backend<'_> {
     }
 
     fn may_have_deletes(&self, run_index: u32) -> bool {
-        self.run_set.get_runs()[self.first_run_index + run_index as usize].deletes.count > 0
+        self.run_set.get_runs()[self.first_run_index + run_index as usize].deletes.get_count() > 0
     }
 }

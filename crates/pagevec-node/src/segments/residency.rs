@@ -167,10 +167,9 @@ impl Segments {
             let page = Page::Segment(run_set.get_segment(address).into());
             share.insert(run_set.get_page_key(address), (page, retention));
             let run = &run_set.get_runs()[address.run_index];
-            if let Some(artifact_id) = run.deletes.stored {
+            if let Some(artifact_id) = run.deletes.get_stored_id() {
                 // A bitmap takes at most 2 bytes per position and 8 per container of 65,536 positions.
-                let max_bytes =
-                    2 * u64::from(run.deletes.count) + 8 * u64::from((run.info.row_count >> 16) + 2);
+                let max_bytes = 2 * run.deletes.get_count() + 8 * u64::from((run.info.row_count >> 16) + 2);
                 let key = run_set.namespace.get_deletes_key(artifact_id);
                 share.insert(key, (Page::Deletes { artifact_id, max_bytes }, Retention::Primary));
             }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::Deletes;
+use pagevec_catalog::DeleteSet;
 use pagevec_index::{RunInfo, RunTop, SegmentInfo};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -16,7 +16,7 @@ use super::placement::{Placement, RunShape};
 pub struct RunState {
     pub top: Arc<RunTop>,
     pub info: RunInfo,
-    pub deletes: Deletes,
+    pub deletes: DeleteSet,
 }
 
 /// Identifies a segment within a [`RunSet`].
@@ -101,7 +101,7 @@ impl RunSet {
     }
 
     pub(super) fn get_pending_deletes(&self, run_index: usize) -> Option<Arc<RoaringBitmap>> {
-        let pending = &self.runs[run_index].deletes.pending;
+        let pending = self.runs[run_index].deletes.get_pending();
         (!pending.is_empty()).then(|| pending.clone())
     }
 

@@ -222,7 +222,7 @@ impl<O: Operation> Scatter<'_, O> {
         run_indexes.sort_unstable();
         run_indexes.dedup();
         let runs = run_indexes.iter().map(|&run_index| RunDeletes {
-            stored: self.run_set.get_runs()[run_index].deletes.stored,
+            stored: self.run_set.get_runs()[run_index].deletes.get_stored_id(),
             pending: self.run_set.get_pending_deletes(run_index),
         });
         let items = group.iter().map(|&(item, miss_policy)| {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
-use pagevec_catalog::{Deletes, format_part_key};
+use pagevec_catalog::{DeleteSet, format_part_key};
 use pagevec_index::build::LayoutOptions;
 use pagevec_index::*;
 use pagevec_storage::{Priority, Retention, seal};
@@ -53,7 +53,7 @@ fn build_run(id: u128, row_count: u64) -> StoredRun {
     );
     let parts = parts.into_inner();
     let top = Arc::new(RunTop::decode(&info.top, slice_part(&parts, &info.top)).unwrap());
-    StoredRun { state: RunState { top, info, deletes: Deletes::default() }, parts }
+    StoredRun { state: RunState { top, info, deletes: DeleteSet::default() }, parts }
 }
 
 fn slice_part(parts: &BTreeMap<u32, Bytes>, extent: &Extent) -> Bytes {
@@ -279,8 +279,8 @@ async fn a_select_applies_deletes_on_nodes_smaller_than_the_run() {
     let key = format_part_key(NAMESPACE, 7, 0);
     let stored: RoaringBitmap = (0..1000).collect();
     fixture.store.put(&key, seal(&key, &stored), Priority::Background).await.unwrap();
-    let deletes =
-        Deletes { stored: Some(7), pending: Arc::new((5000..5010).collect()), ..Deletes::default() };
+    let mut deletes = DeleteSet::from_positions((5000..5010).collect());
+    deletes.set_stored_bitmap(7, &stored);
     let run_set = RunSet::new(NAMESPACE, vec![RunState { deletes, ..RUNS[0].state.clone() }]);
     let query = SelectQuery { filter: None, mode: SelectMode::Count };
     assert_eq!(nodes[0].segments.select(&run_set, query).await.unwrap().count, ROW_COUNT - 1010);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use pagevec_catalog::{Deletes, IndexPointer, Receipts, Region, format_part_key, make_artifact_id};
+use pagevec_catalog::{DeleteSet, IndexPointer, Receipts, Region, format_part_key, make_artifact_id};
 use pagevec_index::build::LayoutOptions;
 use pagevec_index::{
     Attributes, DEFAULT_EFFORT, IdType, Metric, RowBatch, RowId, RunOptions, Schema, write_run,
@@ -50,18 +50,15 @@ fn create_probe(rows: &RowBatch) -> Probe {
 }
 
 /// Returns deletes as they are after a long time of uniform overwrites.
-fn draw_deletes(config: &IndexerConfig, random: &Environment) -> Deletes {
+fn draw_deletes(config: &IndexerConfig, random: &Environment) -> DeleteSet {
     let first_position = ROWS_PER_RUN as u32;
     let draw_position =
         |_| first_position + random.draw_u64() as u32 % (CLAIMED_ROWS_PER_RUN - first_position);
     let pending: RoaringBitmap =
         (0..=random.draw_u64() % config.max_pending_delete_count).map(draw_position).collect();
-    Deletes {
-        stored: None,
-        count: pending.len() as u32,
-        pending: pending.into(),
-        oldest_ms: Some(random.get_unix_time_ms()),
-    }
+    let mut deletes = DeleteSet::default();
+    deletes.insert_positions(&pending, random.get_unix_time_ms());
+    deletes
 }
 
 /// Stores a settled namespace of `run_count` runs, and returns its head and manifest.

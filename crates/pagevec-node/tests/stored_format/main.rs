@@ -3,6 +3,7 @@
 //! If a test here fails after a change to a stored type, the change has broken the format: see `docs/format.md`.
 //! Never regenerate the files. A new format version adds a directory of its own.
 
+mod delete_counts;
 mod deployment;
 mod generator;
 mod rows;
@@ -127,8 +128,8 @@ async fn fixture_has_every_kind_of_state() {
         assert_eq!(head.schema, Some(fixture.create_schema()));
         assert_eq!(head.log.len(), LOGGED_WRITES.len());
         assert!(manifest.runs.len() > 1);
-        assert!(manifest.runs.iter().any(|run| run.deletes.stored.is_some()));
-        assert!(manifest.runs.iter().any(|run| !run.deletes.pending.is_empty()));
+        assert!(manifest.runs.iter().any(|run| run.deletes.get_stored_id().is_some()));
+        assert!(manifest.runs.iter().any(|run| !run.deletes.get_pending().is_empty()));
         let is_divided = manifest.regions.values().any(|region| region.splitter_id.is_some());
         assert_eq!(is_divided, fixture.name != "integers");
     }

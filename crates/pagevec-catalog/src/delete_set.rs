@@ -1,0 +1,77 @@
+//! The deleted positions of a run.
+//!
+//! The names of fields are the stored format: see `docs/format.md`.
+
+use std::sync::Arc;
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::ArtifactId;
+
+/// The union of two disjoint bitmaps: a stored one, and the pending positions in the manifest.
+///
+/// Random deletes touch every run, so rewriting one bitmap object per run would cost thousands of
+/// PUTs per flush. Positions accumulate in the manifest until they are worth an object.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct DeleteSet {
+    stored: Option<ArtifactId>,
+    /// The length of the stored bitmap, which is never empty. Format 1 did not record it.
+    #[serde(default)]
+    stored_count: u64,
+    /// Successive manifests share this bitmap.
+    pending: Arc<RoaringBitmap>,
+    oldest_ms: Option<u64>,
+}
+
+impl DeleteSet {
+    /// Returns the set of `positions`, with no stored bitmap and no erasure deadline.
+    pub fn from_positions(positions: RoaringBitmap) -> Self {
+        Self { pending: Arc::new(positions), ..Self::default() }
+    }
+
+    /// Returns the number of deleted positions.
+    pub fn get_count(&self) -> u64 {
+        self.stored_count + self.pending.len()
+    }
+
+    /// Returns the artifact whose part 0 is the stored bitmap.
+    pub fn get_stored_id(&self) -> Option<ArtifactId> {
+        self.stored
+    }
+
+    /// Returns the positions that are not in the stored bitmap.
+    pub fn get_pending(&self) -> &Arc<RoaringBitmap> {
+        &self.pending
+    }
+
+    /// Returns the wall-clock time of the oldest delete, from which the erasure deadline runs.
+    pub fn get_oldest_ms(&self) -> Option<u64> {
+        self.oldest_ms
+    }
+
+    /// Returns the stored bitmap of a format 1 manifest. It can overlap the pending positions, and
+    /// [`Self::get_count`] is valid only after it has been passed to [`Self::set_stored_bitmap`].
+    pub fn get_uncounted_bitmap_id(&self) -> Option<ArtifactId> {
+        self.stored.filter(|_| self.stored_count == 0)
+    }
+
+    /// Adds `positions`, which were deleted at `time_ms` and must not be in the stored bitmap.
+    pub fn insert_positions(&mut self, positions: &RoaringBitmap, time_ms: u64) {
+        if !positions.is_empty() {
+            *Arc::make_mut(&mut self.pending) |= positions;
+            self.oldest_ms = Some(self.oldest_ms.map_or(time_ms, |oldest_ms| oldest_ms.min(time_ms)));
+        }
+    }
+
+    /// Records that the artifact `id` holds `bitmap`, which must include the previous stored bitmap.
+    pub fn set_stored_bitmap(&mut self, id: ArtifactId, bitmap: &RoaringBitmap) {
+        (self.stored, self.stored_count) = (Some(id), bitmap.len());
+        self.pending = Arc::new(&*self.pending - bitmap);
+    }
+
+    /// Returns this set with the pending positions of `other` inverted. Doing so twice restores it.
+    pub(crate) fn toggle_pending(&self, other: &Self) -> Self {
+        Self { pending: Arc::new(&*self.pending ^ &*other.pending), ..*self }
+    }
+}

@@ -1,0 +1,125 @@
+//! The only way to derive the next manifest: a pure function that checks that rows are conserved.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roaring::RoaringBitmap;
+
+use crate::{ArtifactId, Manifest, Region, RegionPath, Run};
+
+/// Row positions by run id.
+pub type RunPositions = BTreeMap<ArtifactId, RoaringBitmap>;
+
+/// The result of one flush, import or compaction.
+#[derive(Clone, Debug)]
+pub struct ManifestEdit<R> {
+    /// The rows from which `added_runs` were built.
+    pub input: EditInput,
+    /// The runs to append.
+    pub added_runs: Vec<Run<R>>,
+    /// The region that is no longer divided, together with its descendants.
+    pub removed_region: Option<RegionPath>,
+    /// The regions that were divided. A region that is already divided keeps its children.
+    pub added_regions: BTreeMap<RegionPath, Region>,
+    /// Live rows to delete, in existing runs and in `added_runs`.
+    pub deleted_positions: RunPositions,
+    /// A wall-clock time at or before each delete of `deleted_positions`.
+    pub delete_time_ms: u64,
+}
+
+/// The rows that the added runs of an edit must hold.
+#[derive(Clone, Debug)]
+pub enum EditInput {
+    /// This many rows of the log or of an import.
+    NewRows(u64),
+    /// The live rows of these runs, which the edit removes.
+    Runs(BTreeSet<ArtifactId>),
+}
+
+/// An edit that would lose or duplicate rows. Each variant is a defect in the code that made the edit.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EditError {
+    #[error("run {0:032x} is not in the manifest")]
+    UnknownRun(ArtifactId),
+    #[error("run {0:032x} is already in the manifest")]
+    DuplicateRun(ArtifactId),
+    #[error("the edit deletes positions of run {0:032x} that are not live rows")]
+    PositionsNotLive(ArtifactId),
+    #[error("the compaction deletes rows of run {0:032x}, which is not its output")]
+    UnrelatedDelete(ArtifactId),
+    #[error("the added runs hold {actual_count} rows, expected {expected_count}")]
+    RowCountMismatch { expected_count: u64, actual_count: u64 },
+}
+
+/// Returns `base` with the runs and regions of `edit`, but without its deletes. The result serves to find
+/// positions in the added runs, and must not be published.
+pub fn preview_edit<R: Clone>(base: &Manifest<R>, edit: &ManifestEdit<R>) -> Manifest<R> {
+    let mut manifest = base.clone();
+    if let EditInput::Runs(input_ids) = &edit.input {
+        manifest.runs.retain(|run| !input_ids.contains(&run.id));
+    }
+    if manifest.runs.is_empty() {
+        manifest.regions.clear();
+    }
+    if let Some(removed_path) = &edit.removed_region {
+        manifest.regions.retain(|path, _| !path.starts_with(removed_path));
+    }
+    manifest.runs.extend(edit.added_runs.iter().cloned());
+    for (path, region) in &edit.added_regions {
+        manifest.regions.entry(path.clone()).or_insert(*region);
+    }
+    manifest
+}
+
+/// Returns the manifest that follows `base`, unless `edit` would lose or duplicate rows.
+pub fn apply_edit<R: Clone>(base: &Manifest<R>, edit: ManifestEdit<R>) -> Result<Manifest<R>, EditError> {
+    let live_counts: BTreeMap<_, _> = base.runs.iter().map(|run| (run.id, run.get_live_count())).collect();
+    let mut added_ids = BTreeSet::new();
+    for run in &edit.added_runs {
+        if live_counts.contains_key(&run.id) || !added_ids.insert(run.id) {
+            return Err(EditError::DuplicateRun(run.id));
+        }
+    }
+    let mut manifest = preview_edit(base, &edit);
+    delete_positions(&mut manifest, &edit.deleted_positions, edit.delete_time_ms)?;
+
+    let count_live_rows = |runs: &[Run<R>]| runs.iter().map(Run::get_live_count).sum::<u64>();
+    let (expected_count, actual_count) = match &edit.input {
+        EditInput::NewRows(row_count) => (*row_count, count_live_rows(&edit.added_runs)),
+        EditInput::Runs(input_ids) => {
+            if let Some(id) = edit.deleted_positions.keys().find(|id| !added_ids.contains(id)) {
+                return Err(EditError::UnrelatedDelete(*id));
+            }
+            let input_counts =
+                input_ids.iter().map(|id| live_counts.get(id).ok_or(EditError::UnknownRun(*id)));
+            // Rows that were deleted from the inputs during the build must be deleted from the outputs.
+            let outputs = &manifest.runs[manifest.runs.len() - added_ids.len()..];
+            (input_counts.sum::<Result<u64, _>>()?, count_live_rows(outputs))
+        }
+    };
+    if actual_count != expected_count {
+        return Err(EditError::RowCountMismatch { expected_count, actual_count });
+    }
+    Ok(manifest)
+}
+
+fn delete_positions<R>(
+    manifest: &mut Manifest<R>,
+    deleted_positions: &RunPositions,
+    time_ms: u64,
+) -> Result<(), EditError> {
+    let mut runs: BTreeMap<_, _> = manifest.runs.iter_mut().map(|run| (run.id, run)).collect();
+    for (id, positions) in deleted_positions {
+        let run = runs.get_mut(id).ok_or(EditError::UnknownRun(*id))?;
+        if positions.max() >= Some(run.row_count)
+            || positions.len() > run.get_live_count()
+            || !positions.is_disjoint(run.deletes.get_pending())
+        {
+            return Err(EditError::PositionsNotLive(*id));
+        }
+        run.deletes.insert_positions(positions, time_ms);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests;
