@@ -1,5 +1,8 @@
 //! Files in a bucket, named by URLs such as `s3://bucket/directory/file`.
 
+use std::collections::BTreeSet;
+use std::path::Path;
+
 use anyhow::Context;
 use pagevec_storage::{Environment, ObjectEntry, Priority, Store};
 
@@ -17,16 +20,21 @@ pub fn open_bucket(bucket_url: &str, connection: &ConnectionArguments) -> anyhow
     Ok(Store::open(&connection.create_store_config(bucket_url)?, Environment::system(1))?)
 }
 
-/// Lists the objects directly in `directory`, in key order.
+/// Lists the objects in `directory` and its subdirectories, in key order.
 pub async fn list_directory(store: &Store, directory: &str) -> anyhow::Result<Vec<ObjectEntry>> {
     let directory = directory.trim_end_matches('/');
-    let mut entries = store.list(directory, None, None, Priority::Background).await?;
-    entries.retain(|entry| {
-        let (parent, name) = entry.key.rsplit_once('/').unwrap_or(("", &entry.key));
-        // The S3 console stores a subdirectory as an empty object `name/`, which the client lists without the slash.
-        parent == directory && (entry.size > 0 || name.contains('.'))
-    });
-    Ok(entries)
+    let entries = store.list(directory, None, None, Priority::Background).await?;
+    let parents: BTreeSet<&Path> =
+        entries.iter().flat_map(|entry| Path::new(&entry.key).ancestors().skip(1)).collect();
+    // The S3 console stores a directory as an empty object `name/`, which the client lists without the slash. EMR
+    // stores it as `name_$folder$`.
+    let is_marker = |key: &str| {
+        key == directory
+            || key.ends_with("_$folder$")
+            || parents.contains(Path::new(key))
+            || Path::new(key).extension().is_none()
+    };
+    Ok(entries.iter().filter(|entry| entry.size > 0 || !is_marker(&entry.key)).cloned().collect())
 }
 
 /// Finds the size and version of one object, by listing from just before its key.

@@ -7,6 +7,7 @@ mod export;
 mod formats;
 mod import;
 mod input;
+mod manifest;
 mod node_pool;
 mod progress;
 mod protocol;

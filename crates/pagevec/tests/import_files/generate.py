@@ -1,6 +1,6 @@
 """Writes the files in this directory with NumPy, pandas, polars and pyarrow, for the import tests.
 
-Every file holds the same six vectors. Run it after `pip install numpy pandas polars pyarrow`.
+All files draw on the same six vectors. Run it after `pip install numpy pandas polars pyarrow`.
 """
 
 import datetime
@@ -38,9 +38,6 @@ def write_matrices():
     np.concatenate([np.array(VECTORS.shape, np.int32), VECTORS.view(np.int32).ravel()]).tofile("matrix.fbin")
     for codec in ["none", "snappy", "gzip", "brotli", "lz4", "zstd"]:
         pq.write_table(pa.table({"vector": list(VECTORS)}), f"matrix_{codec}.parquet", compression=codec)
-    pd.DataFrame({"vector": list(VECTORS)}, index=[5, 1, 4, 9, 2, 3]).to_parquet(
-        "matrix_unnamed_index.parquet"
-    )
 
 
 def write_tables():
@@ -97,8 +94,34 @@ def write_other_files():
     pq.write_table(pa.table({"id": [1, None], "vector": list(VECTORS[:2])}), "invalid_id.parquet")
 
 
+def write_pandas_indexes():
+    for name, index in [("strings", ["memo", "memo"]), ("integers", [5, 5]), ("range", range(700, 702))]:
+        pd.DataFrame({"vector": list(VECTORS[:2])}, index=index).to_parquet(f"index_{name}.parquet")
+
+
+def write_extreme_values():
+    def write_columns(name, columns, **options):
+        pq.write_table(pa.table({"vector": list(VECTORS[:3]), **columns}), f"{name}.parquet", **options)
+
+    dates = [datetime.datetime(year, 2, 3, 4, 5, 6, 789999) for year in [1601, 4501, 9998]]
+    columns = {"nested": [{"a": 1, "b": date} for date in dates], "due": dates, "history": [dates, [], None]}
+    write_columns("int96", columns, use_deprecated_int96_timestamps=True)
+    columns = {
+        "single": pa.array([0.3, 2.0**30, 3e10], pa.float32()),
+        "half": pa.array(np.array([0.3, 4112, np.nan], np.float16)),
+        "weights": pa.array([[0.9, 1e-7], [], None], pa.list_(pa.float32())),
+        "whole": pa.array([100, 2**63, 2**64 - 1], pa.decimal128(38, 0)),
+    }
+    write_columns("numbers", columns)
+    write_columns("invalid_wide", {"key": pa.array([1, 2**53 + 1, 3], pa.decimal128(38, 9))})
+    write_columns("invalid_float_id", {"id": pa.array(np.array([1, 2, 2**24 + 1], np.float32))})
+    write_columns("page_checksums", {}, write_page_checksum=True, compression="none", use_dictionary=False)
+
+
 if __name__ == "__main__":
     os.chdir(pathlib.Path(__file__).parent)
     write_matrices()
     write_tables()
     write_other_files()
+    write_pandas_indexes()
+    write_extreme_values()

@@ -1,6 +1,6 @@
 //! `pagevec import`, `pagevec export` and their routes against running nodes.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use pagevec_dataset::npy::encode_rows;
@@ -223,34 +223,141 @@ async fn an_import_continues_on_another_node_when_its_node_is_killed() {
     assert_has_vectors(&survivor.api, "docs").await;
 }
 
-#[tokio::test]
-async fn a_resumed_export_still_writes_its_original_version() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &["--flush-interval", "1h"]).await;
-    // Each write is a log object, and so a part. Ten parts make two files.
-    for id in 0..10 {
+/// Starts a node whose namespace `docs` is exported as three files, because each write is a part.
+async fn start_node_with_three_export_files(store: &TestStore) -> Node {
+    let node = Node::start(store, &["--flush-interval", "1h"]).await;
+    for id in 0..18 {
         node.api.upsert_row("docs", id).await.expect_success();
     }
+    node
+}
+
+fn list_paths(directory: &Path) -> Vec<PathBuf> {
+    let mut paths: Vec<_> =
+        std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+    paths.sort();
+    paths
+}
+
+fn flip_data_bit(path: &Path) {
+    let mut content = std::fs::read(path).unwrap();
+    content[30] ^= 1;
+    std::fs::write(path, content).unwrap();
+}
+
+#[tokio::test]
+async fn a_resumed_export_rewrites_bad_files_at_its_original_version() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = start_node_with_three_export_files(&store).await;
     let expected = list_rows(&node.api, "docs").await;
     let export = Reply::receive(node.api.create_request(Method::POST, "/v1/namespaces/docs/exports"))
         .await
         .expect_success();
-    let format_name = |number| format!("docs-{}-00000{number}-of-000002.parquet", export["export_id"]);
-    std::fs::write(directory.path().join(format_name(1)), "written before the crash").unwrap();
-    node.api.post_body("docs", json!({"delete_by_filter": ["id", "Gte", 0]})).await.expect_success();
+    let paths = [1, 2, 3].map(|number| {
+        directory.path().join(format!("docs-{}-00000{number}-of-000003.parquet", export["export_id"]))
+    });
+    node.api.post_body("docs", json!({"deletes": Vec::from_iter(0..18)})).await.expect_success();
+    let mut command = create_bulk_command("export", &node.api, "docs", directory.path());
+    // A directory with the name of the last file interrupts the export.
+    std::fs::create_dir(&paths[2]).unwrap();
+    while !paths.iter().all(|path| path.exists()) {
+        assert!(expect_failure(&mut command).await.contains("interrupted"));
+    }
+    std::fs::remove_dir(&paths[2]).unwrap();
+    std::fs::write(&paths[2], "").unwrap();
+    flip_data_bit(&paths[1]);
 
-    let stderr =
-        expect_success(&mut create_bulk_command("export", &node.api, "docs", directory.path())).await;
-    assert!(stderr.contains("1 of 2 files"), "{stderr}");
-    assert_eq!(std::fs::read(directory.path().join(format_name(1))).unwrap(), b"written before the crash");
-    expect_success(&mut create_bulk_command(
-        "import",
-        &node.api,
-        "copy",
-        directory.path().join(format_name(2)),
-    ))
+    let stderr = expect_success(&mut command).await;
+    let is_rewritten =
+        paths.map(|path| stderr.contains(&format!("rewriting {}", path.file_name().unwrap().display())));
+    assert_eq!(is_rewritten, [false, true, true], "{stderr}");
+    expect_success(&mut create_bulk_command("import", &node.api, "copy", directory.path())).await;
+    assert_eq!(list_rows(&node.api, "copy").await, expected);
+}
+
+#[tokio::test]
+async fn an_incomplete_or_damaged_export_is_not_restored() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = start_node_with_three_export_files(&store).await;
+    let output_directory = directory.path().join("week=12");
+    expect_success(&mut create_bulk_command("export", &node.api, "docs", &output_directory)).await;
+    let mut import = create_bulk_command("import", &node.api, "copy", directory.path());
+    let paths = list_paths(&output_directory);
+    let content = std::fs::read(&paths[2]).unwrap();
+    let faults: [(&dyn Fn(), &str); 4] = [
+        (&|| std::fs::remove_file(&paths[2]).unwrap(), "000003-of-000003.parquet is missing"),
+        (&|| std::fs::copy(&paths[0], &paths[2]).map(drop).unwrap(), "000003-of-000003.parquet is missing"),
+        (&|| std::fs::write(&paths[2], "").unwrap(), "truncated"),
+        (&|| flip_data_bit(&paths[2]), "damaged"),
+    ];
+    for (apply_fault, expected) in faults {
+        apply_fault();
+        let message = expect_failure(&mut import).await;
+        assert!(message.contains(expected), "{message}");
+        assert_eq!(node.api.count_rows("copy").await.status, 404);
+        std::fs::write(&paths[2], &content).unwrap();
+    }
+    let expected = list_rows(&node.api, "docs").await;
+    expect_success(
+        create_bulk_command("import", &node.api, "partial", &paths[2]).arg("--allow-partial-export"),
+    )
     .await;
-    assert_eq!(list_rows(&node.api, "copy").await, json!(expected.as_array().unwrap()[8..]));
+    assert_eq!(list_rows(&node.api, "partial").await, json!(expected.as_array().unwrap()[16..]));
+    std::fs::rename(&paths[2], output_directory.join("renamed.parquet")).unwrap();
+    expect_success(&mut import).await;
+    assert_eq!(list_rows(&node.api, "copy").await, expected);
+
+    expect_success(&mut create_bulk_command("export", &node.api, "docs", directory.path().join("week=13")))
+        .await;
+    assert!(expect_failure(&mut import).await.contains("different exports"));
+}
+
+#[tokio::test]
+async fn a_bucket_directory_is_imported_recursively_in_numeric_order() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    for (key, body) in [
+        ("", Vec::new()),
+        ("team=a.b/", Vec::new()),
+        ("team=a.b/part10.npy", encode_rows(&[2.0], 1)),
+        ("team=a.b/part9.npy", encode_rows(&[1.0], 1)),
+        ("team=c%252Fd/late/part0.npy", encode_rows(&[3.0], 1)),
+        ("_temporary/0/part0.npy", encode_rows(&[4.0], 1)),
+    ] {
+        let request = node.api.http.put(format!("{}/pagevec/in/{key}", store.get_endpoint()));
+        Reply::receive(request.body(body)).await.expect_success();
+    }
+    let mut command = create_bulk_command("import", &node.api, "docs", "s3://pagevec/in/");
+    expect_success(allow_bucket_access(&mut command, &store)).await;
+    let expected = json!([
+        {"id": 0, "vector": [1.0], "team": "a.b"},
+        {"id": 1, "vector": [2.0], "team": "a.b"},
+        {"id": 2, "vector": [3.0], "team": "c/d"},
+    ]);
+    assert_eq!(list_rows(&node.api, "docs").await, expected);
+}
+
+#[tokio::test]
+async fn a_schema_entry_without_a_type_takes_the_type_of_the_file() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let path = directory.path().join("rows.jsonl");
+    std::fs::write(&path, json!({"id": 1, "vector": [1], "body": "x".repeat(5000), "rank": 0.5}).to_string())
+        .unwrap();
+    let flag = json!({"body": {"filterable": false}, "rank": {"filterable": false}}).to_string();
+    expect_success(create_bulk_command("import", &node.api, "docs", &path).args(["--schema", &flag])).await;
+    let schema = node.api.get_path("/v2/namespaces/docs/metadata").await.expect_success()["schema"].take();
+    assert_eq!(schema["body"], json!({"type": "string", "filterable": false}));
+    assert_eq!(schema["rank"], json!({"type": "float", "filterable": false}));
+}
+
+#[tokio::test]
+async fn a_write_refuses_an_integer_that_would_lose_digits() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    let body = r#"{"upsert_rows": [{"id": 1, "vector": [1], "hashes": [1, 36893488147419103233]}]}"#;
+    let reply = Reply::receive(node.api.create_request(Method::POST, "/v2/namespaces/docs").body(body)).await;
+    reply.expect_error(400, "invalid_input", "hashes: the integer 36893488147419103233");
 }
 
 #[tokio::test]

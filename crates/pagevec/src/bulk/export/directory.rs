@@ -1,6 +1,6 @@
 //! An output directory, local or in a bucket, in which files appear whole or not at all.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
@@ -9,6 +9,7 @@ use pagevec_storage::{Priority, Store};
 use tempfile::NamedTempFile;
 
 use crate::bulk::bucket::{list_directory, open_bucket, split_bucket_url};
+use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
 use crate::cli::ConnectionArguments;
 
@@ -17,6 +18,7 @@ pub enum OutputDirectory {
     /// The prefix is empty or ends with a slash.
     Remote {
         store: Store,
+        bucket_url: String,
         prefix: String,
     },
 }
@@ -28,28 +30,38 @@ impl OutputDirectory {
             return Ok(Self::Local(location.into()));
         };
         let prefix = if key.is_empty() || key.ends_with('/') { key.to_owned() } else { format!("{key}/") };
-        Ok(Self::Remote { store: open_bucket(bucket_url, connection)?, prefix })
+        Ok(Self::Remote {
+            store: open_bucket(bucket_url, connection)?,
+            bucket_url: bucket_url.to_owned(),
+            prefix,
+        })
     }
 
-    /// Lists the names of the files, except hidden ones.
-    pub async fn list_names(&self) -> anyhow::Result<BTreeSet<String>> {
-        let mut names: BTreeSet<String> = match self {
-            Self::Local(path) => (std::fs::read_dir(path)?)
-                .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-                .collect::<std::io::Result<_>>()?,
-            Self::Remote { store, prefix } => list_directory(store, prefix)
-                .await?
-                .iter()
-                .map(|entry| entry.key[prefix.len()..].to_owned())
-                .collect(),
-        };
-        names.retain(|name| !name.starts_with('.'));
-        Ok(names)
+    /// Lists the files by name, except hidden ones. The value is an error if the entry is not a readable file.
+    pub async fn list_files(&self) -> anyhow::Result<BTreeMap<String, anyhow::Result<InputFile>>> {
+        let mut files = BTreeMap::new();
+        match self {
+            Self::Local(path) => {
+                for entry in std::fs::read_dir(path)? {
+                    let entry = entry?;
+                    let file = InputFile::from_path(&entry.path().to_string_lossy());
+                    files.insert(entry.file_name().to_string_lossy().into_owned(), file);
+                }
+            }
+            Self::Remote { store, bucket_url, prefix } => {
+                for entry in list_directory(store, prefix).await? {
+                    let file = InputFile::from_object(store.clone(), bucket_url, &entry);
+                    files.insert(entry.key[prefix.len()..].to_owned(), Ok(file));
+                }
+            }
+        }
+        files.retain(|name, _| !name.starts_with('.'));
+        Ok(files)
     }
 
     pub async fn write_file(&self, name: &str, content: Vec<u8>) -> anyhow::Result<()> {
         match self {
-            Self::Remote { store, prefix } => {
+            Self::Remote { store, prefix, .. } => {
                 Ok(store.put(&format!("{prefix}{name}"), content.into(), Priority::Background).await?)
             }
             Self::Local(directory) => {
@@ -74,9 +86,9 @@ pub fn create_hidden_file(path: &Path) -> anyhow::Result<NamedTempFile> {
     file.with_context(|| format!("cannot create {}", path.display()))
 }
 
-/// Makes the file durable and then gives it its name.
+/// Makes the file durable, and then its name.
 pub fn publish_file(file: NamedTempFile, path: &Path) -> anyhow::Result<()> {
     file.as_file().sync_all()?;
     file.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(())
+    Ok(std::fs::File::open(path.with_file_name("."))?.sync_all()?)
 }

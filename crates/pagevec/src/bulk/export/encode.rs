@@ -21,6 +21,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
 
+use crate::bulk::manifest::{CREATED_BY, ExportFileName, FileManifest};
 use crate::bulk::protocol::{ExportResponse, PARQUET_SCHEMA_KEY};
 
 /// Columns are encoded in slices, because the encoder needs several bytes of scratch memory per vector component.
@@ -41,6 +42,7 @@ pub struct ParquetFile<W: Write>(SerializedFileWriter<W>);
 pub fn create_parquet_file<W: Write + Send>(
     output: W,
     export: &ExportResponse,
+    file_name: Option<&ExportFileName>,
 ) -> anyhow::Result<(ParquetFile<W>, RowGroupEncoder)> {
     let schema = export.schema.parse_schema()?;
     let names = [ID_FIELD, VECTOR_FIELD].into_iter().chain(schema.attributes.keys().map(String::as_str));
@@ -50,15 +52,18 @@ pub fn create_parquet_file<W: Write + Send>(
     let table = Arc::new(arrow_schema::Schema::new(fields.collect::<Vec<_>>()));
     // Embeddings neither repeat nor compress, and their minimum and maximum help no reader.
     let vector_path = ColumnPath::new([VECTOR_FIELD, "list", "element"].map(String::from).to_vec());
+    let mut metadata = vec![
+        KeyValue::new(PARQUET_SCHEMA_KEY.to_owned(), serde_json::to_string(&export.schema)?),
+        KeyValue::new("pagevec.index_version".to_owned(), export.index_version.to_string()),
+    ];
+    metadata.extend(FileManifest::create_entries(file_name));
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)
         .set_column_compression(vector_path.clone(), Compression::UNCOMPRESSED)
         .set_column_dictionary_enabled(vector_path.clone(), false)
         .set_column_statistics_enabled(vector_path, EnabledStatistics::None)
-        .set_key_value_metadata(Some(vec![
-            KeyValue::new(PARQUET_SCHEMA_KEY.to_owned(), serde_json::to_string(&export.schema)?),
-            KeyValue::new("pagevec.index_version".to_owned(), export.index_version.to_string()),
-        ]));
+        .set_created_by(CREATED_BY.to_owned())
+        .set_key_value_metadata(Some(metadata));
     let options = ArrowWriterOptions::new().with_properties(properties.build());
     let (writer, factory) =
         ArrowWriter::try_new_with_options(output, table.clone(), options)?.into_serialized_writer()?;

@@ -2,10 +2,12 @@
 
 mod directory;
 mod encode;
+#[cfg(test)]
+mod tests;
 
-use std::collections::BTreeSet;
 use std::io::Write;
 use std::ops::Range;
+use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Instant;
@@ -20,6 +22,9 @@ use reqwest::Method;
 use self::directory::{OutputDirectory, create_hidden_file, publish_file};
 use self::encode::create_parquet_file;
 use super::bucket::split_bucket_url;
+use super::formats::read_manifest;
+use super::input::InputFile;
+use super::manifest::{ExportFileName, compute_checksum_patch};
 use super::node_pool::{NodePool, TransferArguments, is_not_found};
 use super::progress::{PARTS_TEMPLATE, start_progress_bar};
 use super::protocol::ExportResponse;
@@ -68,12 +73,18 @@ async fn export_to_file(
 ) -> anyhow::Result<(ExportJob, usize)> {
     let file = create_hidden_file(&path)?;
     let job = ExportJob::open(pool, transfer, None).await?;
-    let outcome = job.write_parts(0..job.export.part_count, file).await;
+    let outcome = job.write_parts(0..job.export.part_count, None, file).await;
     if outcome.is_err() {
         job.pool.release_job(&job.path).await;
     }
     let (file, row_count) = outcome?;
-    run_blocking(move || publish_file(file, &path)).await?;
+    run_blocking(move || {
+        let (offset, checksum) =
+            compute_checksum_patch(&InputFile::from_path(&file.path().to_string_lossy())?)?;
+        file.as_file().write_all_at(checksum.as_bytes(), offset)?;
+        publish_file(file, &path)
+    })
+    .await?;
     Ok((job, row_count))
 }
 
@@ -84,38 +95,67 @@ async fn export_to_directory(
     directory: &OutputDirectory,
 ) -> anyhow::Result<(ExportJob, usize)> {
     const NOT_RESUMABLE: &str = "the directory is not empty, and its files are not from an unfinished export";
-    let existing_names = directory.list_names().await?;
+    let mut existing_files = directory.list_files().await?;
     let name_prefix = format!("{}-", transfer.namespace.trim_start_matches(['.', '_']));
     let parse_job_id = |name: &String| name.strip_prefix(&name_prefix)?.split('-').next()?.parse().ok();
-    let job_id = existing_names.first().map(|name| parse_job_id(name).context(NOT_RESUMABLE)).transpose()?;
+    let job_id =
+        existing_files.keys().next().map(|name| parse_job_id(name).context(NOT_RESUMABLE)).transpose()?;
     let job = match ExportJob::open(pool, transfer, job_id).await {
         Err(error) if job_id.is_some() && is_not_found(&error) => return Err(error.context(NOT_RESUMABLE)),
         job => job?,
     };
     let ExportResponse { export_id, part_count, .. } = job.export;
     let file_count = part_count.div_ceil(PARTS_PER_FILE).max(1);
-    let names: Vec<String> = (1..=file_count)
-        .map(|number| format!("{name_prefix}{export_id}-{number:06}-of-{file_count:06}.parquet"))
-        .collect();
-    ensure!(existing_names.is_subset(&names.iter().cloned().collect::<BTreeSet<_>>()), NOT_RESUMABLE);
-    if !existing_names.is_empty() {
-        eprintln!("resuming: {} of {file_count} files are already written", existing_names.len());
+    let existing_count = existing_files.len();
+    let files = (1..=file_count).map(|file_number| {
+        let name =
+            ExportFileName { export_name: format!("{name_prefix}{export_id}"), file_number, file_count };
+        (existing_files.remove(&name.to_string()), name)
+    });
+    let files: Vec<_> = files.collect();
+    ensure!(existing_files.is_empty(), NOT_RESUMABLE);
+    if existing_count > 0 {
+        eprintln!("resuming: {existing_count} of {file_count} files exist, and will be verified");
     }
     let writes =
-        futures::stream::iter(names.iter().zip(0..)).map(async |(name, file_index): (&String, u32)| {
-            let parts = file_index * PARTS_PER_FILE..part_count.min((file_index + 1) * PARTS_PER_FILE);
-            if existing_names.contains(name) {
-                job.progress.inc(parts.len() as u64);
-                return Ok(0);
+        futures::stream::iter(files).map(async |(existing_file, name): (Option<_>, ExportFileName)| {
+            let parts =
+                (name.file_number - 1) * PARTS_PER_FILE..part_count.min(name.file_number * PARTS_PER_FILE);
+            if let Some(file) = existing_file {
+                let expected_name = name.clone();
+                match run_blocking(move || verify_file(&file?, &expected_name)).await {
+                    Ok(row_count) => {
+                        job.progress.inc(parts.len() as u64);
+                        return Ok(row_count);
+                    }
+                    Err(error) => job.progress.suspend(|| eprintln!("rewriting {name}: {error:#}")),
+                }
             }
-            let (content, row_count) = job.write_parts(parts, Vec::new()).await?;
-            directory.write_file(name, content).await.map(|()| row_count)
+            let (content, row_count) = job.write_parts(parts, Some(&name), Vec::new()).await?;
+            let content = run_blocking(move || insert_checksum(content)).await?;
+            directory.write_file(&name.to_string(), content).await.map(|()| row_count)
         });
     let row_counts: anyhow::Result<Vec<usize>> =
         writes.buffer_unordered(PARALLEL_FILE_COUNT).try_collect().await;
     let row_count =
         row_counts.context("the export was interrupted; repeat the command to resume it")?.iter().sum();
     Ok((job, row_count))
+}
+
+/// Checks that `file` is the undamaged file `expected_name`, and returns its row count. It blocks.
+fn verify_file(file: &InputFile, expected_name: &ExportFileName) -> anyhow::Result<usize> {
+    let manifest = read_manifest(file)?.context("the file has no checksum")?;
+    ensure!(manifest.file_name.as_ref() == Some(expected_name), "the file was exported under another name");
+    manifest.verify_checksum(file)?;
+    Ok(manifest.row_count.try_into()?)
+}
+
+fn insert_checksum(content: Vec<u8>) -> anyhow::Result<Vec<u8>> {
+    let content = Bytes::from(content);
+    let (offset, checksum) = compute_checksum_patch(&InputFile::from_bytes("export", content.clone()))?;
+    let mut content = Vec::from(content);
+    content[offset as usize..][..checksum.len()].copy_from_slice(checksum.as_bytes());
+    Ok(content)
 }
 
 /// A version that the cluster keeps readable until the job is released.
@@ -149,9 +189,10 @@ impl ExportJob {
     async fn write_parts<W: Write + Send + 'static>(
         &self,
         parts: Range<u32>,
+        file_name: Option<&ExportFileName>,
         output: W,
     ) -> anyhow::Result<(W, usize)> {
-        let (mut file, encoder) = create_parquet_file(output, &self.export)?;
+        let (mut file, encoder) = create_parquet_file(output, &self.export, file_name)?;
         let encoder = Arc::new(encoder);
         let row_groups = futures::stream::iter(parts).map(async |part_index| {
             let path = format!("{}/parts/{part_index}", self.path);

@@ -6,12 +6,13 @@ use arrow_array::types::*;
 use arrow_array::{Array, ArrowPrimitiveType, ListArray};
 use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{DataType, Field, TimeUnit};
+use half::f16;
 use pagevec_index::{AttributeType, ScalarType, Uuid, Value};
 
 const MS_PER_DAY: i64 = 86_400_000;
 
 /// Reads the element of an array at an index where it is not null.
-type ScalarReader = fn(&dyn Array, usize) -> Value;
+type ScalarReader = fn(&dyn Array, usize) -> anyhow::Result<Value>;
 
 /// Converts the values of one column.
 #[derive(Clone, Copy)]
@@ -24,32 +25,75 @@ fn get_native<T: ArrowPrimitiveType>(array: &dyn Array, index: usize) -> T::Nati
     array.as_primitive::<T>().value(index)
 }
 
-fn read_int<T: ArrowPrimitiveType<Native: Into<i64>>>(array: &dyn Array, index: usize) -> Value {
-    Value::Int(get_native::<T>(array, index).into())
+fn read_int<T: ArrowPrimitiveType<Native: Into<i64>>>(
+    array: &dyn Array,
+    index: usize,
+) -> anyhow::Result<Value> {
+    Ok(Value::Int(get_native::<T>(array, index).into()))
 }
 
-fn read_uint<T: ArrowPrimitiveType<Native: Into<u64>>>(array: &dyn Array, index: usize) -> Value {
-    Value::Uint(get_native::<T>(array, index).into())
+fn read_uint<T: ArrowPrimitiveType<Native: Into<u64>>>(
+    array: &dyn Array,
+    index: usize,
+) -> anyhow::Result<Value> {
+    Ok(Value::Uint(get_native::<T>(array, index).into()))
 }
 
-fn read_float<T: ArrowPrimitiveType<Native: Into<f64>>>(array: &dyn Array, index: usize) -> Value {
-    Value::Float(get_native::<T>(array, index).into())
+fn round_to_digits(number: f64, digit_count: u32) -> f64 {
+    format!("{number:.*e}", digit_count as usize - 1).parse().unwrap_or(number)
 }
 
-fn read_timestamp<T: ArrowTimestampType, const UNITS_PER_MS: i64>(array: &dyn Array, index: usize) -> Value {
-    Value::Datetime(get_native::<T>(array, index).div_euclid(UNITS_PER_MS))
+/// Widens a float to the decimal that its author wrote, so that 0.7 equals 0.7 in a filter. `shortest` is the
+/// shortest decimal that rounds to `exact`. An integer such as 2^30 has no short decimal, and keeps its digits.
+fn widen_float(exact: f64, shortest: f64, max_integer_digit_count: u32) -> Value {
+    let is_long_integer = exact != shortest
+        && exact.fract() == 0.0
+        && round_to_digits(shortest, max_integer_digit_count) != shortest;
+    Value::Float(if is_long_integer { exact } else { shortest })
 }
 
-/// Goes through the decimal text, which rounds once and so equals the same number in a JSON filter.
-fn read_decimal(array: &dyn Array, index: usize) -> Value {
-    Value::Float(
-        array.as_primitive::<Decimal128Type>().value_as_string(index).parse().unwrap_or(f64::INFINITY),
-    )
+fn read_float32(array: &dyn Array, index: usize) -> anyhow::Result<Value> {
+    let number = get_native::<Float32Type>(array, index);
+    Ok(widen_float(number.into(), number.to_string().parse()?, f32::DIGITS))
 }
 
-fn read_whole_decimal(array: &dyn Array, index: usize) -> Value {
-    i64::try_from(get_native::<Decimal128Type>(array, index))
-        .map_or_else(|_| read_decimal(array, index), Value::Int)
+/// `f16` is displayed as an `f32`, which is not its shortest decimal. An integer is rounded only to two digits,
+/// because three would turn 8192 into 8190.
+fn read_float16(array: &dyn Array, index: usize) -> anyhow::Result<Value> {
+    let number = get_native::<Float16Type>(array, index);
+    let mut decimals = (1..=f32::DIGITS).map(|digit_count| round_to_digits(number.into(), digit_count));
+    let shortest = decimals.find(|&decimal| f16::from_f64(decimal) == number);
+    Ok(widen_float(number.into(), shortest.unwrap_or(number.into()), 2))
+}
+
+fn read_timestamp<T: ArrowTimestampType, const UNITS_PER_MS: i64>(
+    array: &dyn Array,
+    index: usize,
+) -> anyhow::Result<Value> {
+    Ok(Value::Datetime(get_native::<T>(array, index).div_euclid(UNITS_PER_MS)))
+}
+
+/// Goes through the decimal text, which rounds once and so equals the same number in a JSON filter. A whole number
+/// stays an integer, so that validation refuses a conversion that would lose digits.
+fn read_decimal(array: &dyn Array, index: usize) -> anyhow::Result<Value> {
+    let text = array.as_primitive::<Decimal128Type>().value_as_string(index);
+    let text = text.trim_end_matches('0').strip_suffix('.').unwrap_or(&text);
+    let integer = text.parse().map(Value::Int).or_else(|_| text.parse().map(Value::Uint));
+    Ok(integer.or_else(|_| Value::parse_float(text))?)
+}
+
+/// Checks that a float16 or float32 column has no id so large that it may be another id, rounded.
+pub fn check_id_precision(data_type: &DataType, id: &Value) -> anyhow::Result<()> {
+    let bit_count = match data_type {
+        DataType::Float16 => f16::MANTISSA_DIGITS,
+        DataType::Float32 => f32::MANTISSA_DIGITS,
+        _ => return Ok(()),
+    };
+    ensure!(
+        *id < Value::Float(f64::from(1u32 << bit_count)),
+        "the id {id} may be rounded, because its column has type {data_type}; store ids as integers"
+    );
+    Ok(())
 }
 
 impl ValueReader {
@@ -65,10 +109,10 @@ impl ValueReader {
             DataType::Null if !is_array => return Ok(None),
             // Every list is empty, so no element is ever read.
             DataType::Null | DataType::Utf8 => {
-                (ScalarType::Text, |array, index| array.as_string::<i32>().value(index).into())
+                (ScalarType::Text, |array, index| Ok(array.as_string::<i32>().value(index).into()))
             }
             DataType::Boolean => {
-                (ScalarType::Bool, |array, index| Value::Bool(array.as_boolean().value(index)))
+                (ScalarType::Bool, |array, index| Ok(Value::Bool(array.as_boolean().value(index))))
             }
             DataType::Int8 => (ScalarType::Int, read_int::<Int8Type>),
             DataType::Int16 => (ScalarType::Int, read_int::<Int16Type>),
@@ -78,13 +122,15 @@ impl ValueReader {
             DataType::UInt16 => (ScalarType::Uint, read_uint::<UInt16Type>),
             DataType::UInt32 => (ScalarType::Uint, read_uint::<UInt32Type>),
             DataType::UInt64 => (ScalarType::Uint, read_uint::<UInt64Type>),
-            DataType::Float16 => (ScalarType::Float, read_float::<Float16Type>),
-            DataType::Float32 => (ScalarType::Float, read_float::<Float32Type>),
-            DataType::Float64 => (ScalarType::Float, read_float::<Float64Type>),
-            DataType::Decimal128(_, 0) => (ScalarType::Int, read_whole_decimal),
+            DataType::Float16 => (ScalarType::Float, read_float16),
+            DataType::Float32 => (ScalarType::Float, read_float32),
+            DataType::Float64 => {
+                (ScalarType::Float, |array, index| Ok(Value::Float(get_native::<Float64Type>(array, index))))
+            }
+            DataType::Decimal128(_, 0) => (ScalarType::Int, read_decimal),
             DataType::Decimal128(..) => (ScalarType::Float, read_decimal),
             DataType::Date32 => (ScalarType::Datetime, |array, index| {
-                Value::Datetime(i64::from(get_native::<Date32Type>(array, index)) * MS_PER_DAY)
+                Ok(Value::Datetime(i64::from(get_native::<Date32Type>(array, index)) * MS_PER_DAY))
             }),
             DataType::Timestamp(TimeUnit::Millisecond, _) => {
                 (ScalarType::Datetime, read_timestamp::<TimestampMillisecondType, 1>)
@@ -96,7 +142,7 @@ impl ValueReader {
                 (ScalarType::Datetime, read_timestamp::<TimestampNanosecondType, 1_000_000>)
             }
             DataType::FixedSizeBinary(16) if is_uuid => (ScalarType::Uuid, |array, index| {
-                Value::Uuid(Uuid::from_slice(array.as_fixed_size_binary().value(index)).unwrap_or_default())
+                Ok(Value::Uuid(Uuid::from_slice(array.as_fixed_size_binary().value(index))?))
             }),
             other => bail!("type {other} is not supported; leave the column out with --exclude-column"),
         };
@@ -109,13 +155,15 @@ impl ValueReader {
             return Ok(None);
         }
         let Some(lists) = column.as_list_opt::<i32>() else {
-            let value = (self.read_scalar)(column, row);
+            let value = (self.read_scalar)(column, row)?;
             return Ok((!matches!(value, Value::Float(number) if number.is_nan())).then_some(value));
         };
         let elements = lists.value(row);
         ensure!(elements.logical_null_count() == 0, "the list has a null element");
         Ok(Some(Value::Array(
-            (0..elements.len()).map(|index| (self.read_scalar)(&elements, index)).collect(),
+            (0..elements.len())
+                .map(|index| (self.read_scalar)(&elements, index))
+                .collect::<anyhow::Result<_>>()?,
         )))
     }
 }

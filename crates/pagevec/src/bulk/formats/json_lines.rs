@@ -8,8 +8,9 @@ use anyhow::{Context, anyhow, ensure};
 use flate2::bufread::MultiGzDecoder;
 use pagevec_index::{Attributes, RowId, Value};
 use serde::de::{Deserializer, Error, IgnoredAny, MapAccess, Visitor};
+use serde_json::value::RawValue;
 
-use super::{Chunk, ChunkTask, ChunkTasks, ColumnRole, ReadOptions, RowLocations};
+use super::{Chunk, ChunkTask, ChunkTasks, ColumnNames, ColumnRole, ReadOptions, RowLocations};
 use crate::bulk::input::{InputFile, InputReader};
 use crate::wire::{ExactJson, WireVector};
 
@@ -115,7 +116,12 @@ fn append_line(chunk: &mut Chunk, line: &[u8], options: &ReadOptions) -> anyhow:
         chunk.has_ids = row.id.is_some();
     }
     ensure!(chunk.has_ids == row.id.is_some(), "either every row or no row must have an id");
+    chunk.column_names.extend(row.column_names);
     Ok(chunk.rows.try_push(row.id.unwrap_or(RowId::Integer(0)), &row.vector, row.attributes)?)
+}
+
+fn parse_value(json: &RawValue) -> anyhow::Result<Option<Value>> {
+    Ok(Value::from_json(&serde_json::from_str::<ExactJson>(json.get())?.0)?)
 }
 
 #[derive(Default)]
@@ -123,6 +129,7 @@ struct Row {
     id: Option<RowId>,
     vector: Vec<f32>,
     attributes: Attributes,
+    column_names: ColumnNames,
 }
 
 struct RowVisitor<'a>(&'a ReadOptions);
@@ -135,7 +142,7 @@ impl<'de> Visitor<'de> for RowVisitor<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<Row, A::Error> {
-        let (mut row, mut names) = (Row::default(), std::collections::BTreeSet::new());
+        let mut row = Row::default();
         while let Some(name) = map.next_key::<String>()? {
             match self.0.classify_column(&name) {
                 ColumnRole::Excluded => drop(map.next_value::<IgnoredAny>()?),
@@ -145,19 +152,20 @@ impl<'de> Visitor<'de> for RowVisitor<'_> {
                     let value = value.ok_or_else(|| Error::custom("the id is null"))?;
                     row.id = Some(value.try_into().map_err(Error::custom)?);
                 }
-                ColumnRole::Attribute => match Value::from_json(&map.next_value::<ExactJson>()?.0) {
-                    Ok(Some(value)) => row.attributes.insert(name.as_str(), value),
-                    Ok(None) => {}
-                    Err(error) => {
-                        return Err(Error::custom(format!("field {name:?} (see --exclude-column): {error}")));
+                ColumnRole::Attribute => {
+                    let value = parse_value(map.next_value()?);
+                    let name_field =
+                        |error| Error::custom(format!("field {name:?} (see --exclude-column): {error}"));
+                    if let Some(value) = value.map_err(name_field)? {
+                        row.attributes.insert(name.as_str(), value);
                     }
-                },
+                }
             }
-            if let Some(name) = names.replace(name) {
+            if let Some(name) = row.column_names.replace(name) {
                 return Err(Error::custom(format!("duplicate field {name:?}")));
             }
         }
-        self.0.check_columns(names.iter().map(String::as_str)).map_err(Error::custom)?;
+        self.0.check_columns(row.column_names.iter().map(String::as_str)).map_err(Error::custom)?;
         Ok(row)
     }
 }

@@ -9,13 +9,15 @@ mod matrix;
 mod parquet;
 mod read_ahead;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Context;
 use pagevec_index::{ID_FIELD, RowBatch, SchemaUpdate, VECTOR_FIELD};
 
 pub use self::matrix::Matrix;
+pub use self::parquet::read_manifest;
 use super::input::InputFile;
+use super::manifest::ExportFileName;
 
 /// The approximate size of a chunk, and so of an uploaded part.
 pub const DEFAULT_CHUNK_BYTES: usize = 32 << 20;
@@ -68,11 +70,26 @@ pub struct ReadOptions {
     /// Column to leave out; repeatable. All other columns become attributes
     #[arg(long = "exclude-column", value_name = "NAME")]
     pub excluded_columns: Vec<String>,
+    /// Id of the first row, if the files have no ids. Rows with these ids are replaced [default: 0, and replacing a row is an error]
+    #[arg(long, value_name = "ID")]
+    pub first_id: Option<u64>,
+    /// Import files of an export although some of its files are missing
+    #[arg(long)]
+    pub allow_partial_export: bool,
+}
+
+pub type ColumnNames = BTreeSet<String>;
+
+/// Whether two column names differ at most in case and in surrounding spaces or punctuation, as `id` and `_ID` do.
+pub fn is_similar_name(left: &str, right: &str) -> bool {
+    let normalize_name =
+        |name: &str| name.trim_matches(|character: char| !character.is_alphanumeric()).to_lowercase();
+    normalize_name(left) == normalize_name(right)
 }
 
 /// What a column of a table becomes.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum ColumnRole {
+pub enum ColumnRole {
     Id,
     Vector,
     Attribute,
@@ -84,12 +101,23 @@ impl ReadOptions {
         self.vector_column.as_deref().unwrap_or(VECTOR_FIELD)
     }
 
-    fn classify_column(&self, name: &str) -> ColumnRole {
+    pub fn classify_column(&self, name: &str) -> ColumnRole {
         match name {
             _ if self.excluded_columns.iter().any(|excluded| excluded == name) => ColumnRole::Excluded,
             _ if name == self.get_vector_column() => ColumnRole::Vector,
             _ if name == self.id_column.as_deref().unwrap_or(ID_FIELD) => ColumnRole::Id,
             _ => ColumnRole::Attribute,
+        }
+    }
+
+    /// Checks that each excluded column is among the `names` of all files, so that a typing error stores nothing.
+    pub fn check_excluded_columns(&self, names: &ColumnNames) -> anyhow::Result<()> {
+        match self.excluded_columns.iter().find(|name| !names.contains(*name)) {
+            Some(name) => anyhow::bail!(
+                "--exclude-column {name:?} is not among the columns {:?}",
+                Vec::from_iter(names)
+            ),
+            None => Ok(()),
         }
     }
 
@@ -112,6 +140,8 @@ pub struct Chunk {
     pub rows: RowBatch,
     pub has_ids: bool,
     pub locations: RowLocations,
+    /// The columns of these rows, including the excluded ones.
+    pub column_names: ColumnNames,
     /// The types that the file declares.
     pub schema: SchemaUpdate,
     /// The share of the file's size that the chunk accounts for, for the progress bar.
@@ -147,13 +177,40 @@ pub type ChunkTask = Box<dyn FnOnce() -> anyhow::Result<Chunk> + Send>;
 /// The chunks of one file, in order. Iteration blocks.
 pub type ChunkTasks = Box<dyn Iterator<Item = anyhow::Result<ChunkTask>> + Send>;
 
+/// What is known about a file before its rows are read.
+#[derive(Default)]
+pub struct FileHeader {
+    /// `None` if only the rows name the columns.
+    pub column_names: Option<ColumnNames>,
+    /// Whether `pagevec export` wrote the file.
+    pub is_exported: bool,
+    /// The original name of a file of a directory export.
+    pub export_file_name: Option<ExportFileName>,
+}
+
 /// Reads and checks the header of `file`. A format that states its size is found to be truncated here.
-pub fn open_file(file: InputFile, options: &ReadOptions, chunk_bytes: usize) -> anyhow::Result<ChunkTasks> {
-    Ok(match options.format.map_or_else(|| Format::from_file_name(&file.name), Ok)? {
-        Format::Npy => Matrix::open_npy(file)?.into_tasks(chunk_bytes),
-        Format::Fvecs => Matrix::open_fvecs(file)?.into_tasks(chunk_bytes),
-        Format::Fbin => Matrix::open_fbin(file)?.into_tasks(chunk_bytes),
-        Format::Parquet => parquet::open_parquet(file, options, chunk_bytes)?,
-        Format::Jsonl => json_lines::open_json_lines(file, options.clone(), chunk_bytes)?,
-    })
+pub fn open_file(
+    file: InputFile,
+    options: &ReadOptions,
+    chunk_bytes: usize,
+) -> anyhow::Result<(FileHeader, ChunkTasks)> {
+    let matrix = match options.format.map_or_else(|| Format::from_file_name(&file.name), Ok)? {
+        Format::Parquet => return parquet::open_parquet(file, options, chunk_bytes),
+        Format::Jsonl => {
+            return Ok((
+                FileHeader::default(),
+                json_lines::open_json_lines(file, options.clone(), chunk_bytes)?,
+            ));
+        }
+        Format::Npy => Matrix::open_npy(file)?,
+        Format::Fvecs => Matrix::open_fvecs(file)?,
+        Format::Fbin => Matrix::open_fbin(file)?,
+    };
+    if let Some(name) = &options.id_column {
+        anyhow::bail!("the file holds only vectors, so --id-column {name:?} does not apply");
+    }
+    Ok((
+        FileHeader { column_names: Some(ColumnNames::new()), ..FileHeader::default() },
+        matrix.into_tasks(chunk_bytes),
+    ))
 }

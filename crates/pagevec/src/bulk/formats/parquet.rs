@@ -5,25 +5,30 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use arrow_array::RecordBatch;
 use arrow_array::cast::AsArray;
-use pagevec_index::{Attributes, IdType, RowId, ScalarType, SchemaUpdate, Value};
+use arrow_schema::{DataType, Field, TimeUnit};
+use pagevec_index::{Attributes, IdType, ScalarType, SchemaUpdate, Value};
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
+use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use serde::Deserialize;
 
-use super::arrow_values::{ValueReader, check_vector_type, read_vector};
+use super::arrow_values::{ValueReader, check_id_precision, check_vector_type, read_vector};
 use super::read_ahead::ReadAheadSource;
-use super::{Chunk, ChunkTask, ChunkTasks, ColumnRole, ReadOptions, RowLocations};
+use super::{Chunk, ChunkTask, ChunkTasks, ColumnNames, ColumnRole, FileHeader, ReadOptions, RowLocations};
 use crate::bulk::input::InputFile;
+use crate::bulk::manifest::{ExportFileName, FileManifest, find_metadata};
 use crate::bulk::protocol::{PARQUET_SCHEMA_KEY, WireSchema};
 
-/// The prefix of the columns in which pandas stores an index that has no name.
-const PANDAS_INDEX_PREFIX: &str = "__index_level_";
+/// The column in which pandas stores an index that has no name.
+const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
 
 /// Where a column's values come from.
 enum ValueSource {
     Stored(ValueReader),
-    /// pandas stores a named index of evenly spaced integers in its metadata only.
+    /// pandas stores an index of evenly spaced integers in its metadata only.
     Range {
         start: i64,
         step: i64,
@@ -32,6 +37,7 @@ enum ValueSource {
 
 /// How the columns of one file map to rows.
 struct TableLayout {
+    column_names: ColumnNames,
     vector_column: String,
     id: Option<(String, ValueSource)>,
     attributes: Vec<(String, ValueSource)>,
@@ -42,18 +48,73 @@ pub fn open_parquet(
     file: InputFile,
     options: &ReadOptions,
     chunk_bytes: usize,
+) -> anyhow::Result<(FileHeader, ChunkTasks)> {
+    let source = ReadAheadSource::new(file.clone());
+    let footer = read_footer(&source)?;
+    let metadata = footer.metadata().file_metadata();
+    let layout = TableLayout::new(footer.schema(), metadata, options)?;
+    let manifest = FileManifest::from_metadata(metadata);
+    let export_file_name = match &manifest {
+        Some(manifest) => manifest.file_name.clone(),
+        None => find_metadata(metadata, PARQUET_SCHEMA_KEY).and(ExportFileName::parse_path(&file.name)),
+    };
+    let is_exported = manifest.is_some() || export_file_name.is_some();
+    let header =
+        FileHeader { column_names: Some(layout.column_names.clone()), is_exported, export_file_name };
+    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(source, footer);
+    let tasks = create_tasks(builder, Arc::new(layout), file.size, chunk_bytes)?;
+    // As the first chunk, the verification overlaps with decoding, and its error precedes those of the rows.
+    let verification = manifest.map(|manifest| {
+        Ok(Box::new(move || manifest.verify_checksum(&file).map(|()| Chunk::default())) as ChunkTask)
+    });
+    Ok((header, Box::new(verification.into_iter().chain(tasks))))
+}
+
+pub fn read_manifest(file: &InputFile) -> anyhow::Result<Option<FileManifest>> {
+    let footer = read_footer(&ReadAheadSource::new(file.clone()))?;
+    Ok(FileManifest::from_metadata(footer.metadata().file_metadata()))
+}
+
+/// Requests INT96 timestamps in milliseconds. The default, nanoseconds, wraps outside the years 1678 to 2261.
+fn read_footer(source: &ReadAheadSource) -> anyhow::Result<ArrowReaderMetadata> {
+    let footer = ArrowReaderMetadata::load(source, ArrowReaderOptions::new().with_skip_arrow_metadata(true))
+        .context("the file is truncated or is not Parquet")?;
+    let (leaves, mut fields) = (footer.parquet_schema(), footer.schema().fields().to_vec());
+    for (leaf_index, leaf) in leaves.columns().iter().enumerate() {
+        if leaf.physical_type() == PhysicalType::INT96 {
+            let name = leaves.get_column_root(leaf_index).name();
+            for field in fields.iter_mut().filter(|field| field.name() == name) {
+                *field = convert_to_milliseconds(field);
+            }
+        }
+    }
+    let options = ArrowReaderOptions::new().with_schema(Arc::new(arrow_schema::Schema::new(fields)));
+    Ok(ArrowReaderMetadata::try_new(footer.metadata().clone(), options)?)
+}
+
+/// Covers the nesting that [`ValueReader`] supports.
+fn convert_to_milliseconds(field: &Field) -> Arc<Field> {
+    Arc::new(field.clone().with_data_type(match field.data_type() {
+        DataType::Timestamp(..) => DataType::Timestamp(TimeUnit::Millisecond, None),
+        DataType::List(element) => DataType::List(convert_to_milliseconds(element)),
+        other => other.clone(),
+    }))
+}
+
+fn create_tasks(
+    builder: ParquetRecordBatchReaderBuilder<ReadAheadSource>,
+    layout: Arc<TableLayout>,
+    file_bytes: u64,
+    chunk_bytes: usize,
 ) -> anyhow::Result<ChunkTasks> {
-    let file_bytes = file.size;
-    let reader_options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
-    let builder =
-        ParquetRecordBatchReaderBuilder::try_new_with_options(ReadAheadSource::new(file), reader_options)
-            .context("the file is truncated or is not Parquet")?;
     let metadata = builder.metadata().clone();
     let row_count = u64::try_from(metadata.file_metadata().num_rows())?;
-    let layout = Arc::new(TableLayout::new(builder.schema(), metadata.file_metadata(), options)?);
     if row_count == 0 {
-        let task: ChunkTask =
-            Box::new(move || Ok(Chunk { schema: layout.schema.clone(), ..Chunk::default() }));
+        ensure!(
+            metadata.row_groups().iter().all(|group| group.num_rows() == 0),
+            "the file has rows, but its footer states 0"
+        );
+        let task: ChunkTask = Box::new(move || Ok(layout.create_chunk(0)));
         return Ok(Box::new(std::iter::once(Ok(task))));
     }
     let fields = builder.schema().fields().iter().enumerate();
@@ -99,13 +160,9 @@ fn estimate_row_bytes(metadata: &ParquetMetaData, projection: &ProjectionMask) -
     sizes.max().unwrap_or(0).max(1)
 }
 
-fn find_metadata<'a>(metadata: &'a FileMetaData, key: &str) -> Option<&'a str> {
-    metadata.key_value_metadata()?.iter().find(|entry| entry.key == key)?.value.as_deref()
-}
-
 #[derive(Deserialize)]
 struct PandasRangeIndex {
-    name: String,
+    name: Option<String>,
     start: i64,
     stop: i64,
     step: i64,
@@ -125,19 +182,21 @@ impl TableLayout {
         metadata: &FileMetaData,
         options: &ReadOptions,
     ) -> anyhow::Result<Self> {
-        let range_index =
-            find_pandas_range_index(metadata).filter(|index| table.index_of(&index.name).is_err());
-        let names = table
-            .fields()
-            .iter()
-            .map(|field| field.name())
-            .chain(range_index.iter().map(|index| &index.name));
-        options.check_columns(names.map(String::as_str))?;
+        let mut column_names: ColumnNames = table.fields().iter().map(|field| field.name().clone()).collect();
+        // Every data frame has a range without a name, so that is a column only if --id-column asks for it.
+        let requested_name = options.id_column.clone().filter(|name| name == PANDAS_INDEX_COLUMN);
+        let range_index = find_pandas_range_index(metadata)
+            .and_then(|PandasRangeIndex { name, start, step, .. }| {
+                Some((name.or(requested_name)?, ValueSource::Range { start, step }))
+            })
+            .filter(|(name, _)| column_names.insert(name.clone()));
+        options.check_columns(column_names.iter().map(String::as_str))?;
         let exported = match find_metadata(metadata, PARQUET_SCHEMA_KEY) {
             Some(json) => serde_json::from_str::<WireSchema>(json)?.parse_update()?,
             None => SchemaUpdate::default(),
         };
         let mut layout = Self {
+            column_names,
             vector_column: options.get_vector_column().to_owned(),
             id: None,
             attributes: Vec::new(),
@@ -149,7 +208,6 @@ impl TableLayout {
             let describe_column = || format!("column {name:?}");
             match role {
                 ColumnRole::Excluded => {}
-                ColumnRole::Attribute if name.starts_with(PANDAS_INDEX_PREFIX) => {}
                 ColumnRole::Vector => check_vector_type(field.data_type()).with_context(describe_column)?,
                 _ => match ValueReader::new(field).with_context(describe_column)? {
                     Some(reader) => layout.add_column(name, role, ValueSource::Stored(reader), &exported),
@@ -157,13 +215,8 @@ impl TableLayout {
                 },
             }
         }
-        if let Some(PandasRangeIndex { name, start, step, .. }) = range_index {
-            layout.add_column(
-                &name,
-                options.classify_column(&name),
-                ValueSource::Range { start, step },
-                &exported,
-            );
+        if let Some((name, source)) = range_index {
+            layout.add_column(&name, options.classify_column(&name), source, &exported);
         }
         Ok(layout)
     }
@@ -192,10 +245,18 @@ impl TableLayout {
         name == self.vector_column || self.id.iter().chain(&self.attributes).any(|column| column.0 == name)
     }
 
+    fn create_chunk(&self, first_row: u64) -> Chunk {
+        Chunk {
+            has_ids: self.id.is_some(),
+            locations: RowLocations::Rows { first_row },
+            column_names: self.column_names.clone(),
+            schema: self.schema.clone(),
+            ..Chunk::default()
+        }
+    }
+
     fn convert_batch(&self, batch: &RecordBatch, first_row: u64) -> anyhow::Result<Chunk> {
-        let locations = RowLocations::Rows { first_row };
-        let mut chunk =
-            Chunk { has_ids: self.id.is_some(), locations, schema: self.schema.clone(), ..Chunk::default() };
+        let mut chunk = self.create_chunk(first_row);
         let read_column = |(name, source): &(String, ValueSource)| -> anyhow::Result<Vec<Option<Value>>> {
             let rows = 0..batch.num_rows();
             match *source {
@@ -215,16 +276,18 @@ impl TableLayout {
         let mut columns = self.attributes.iter().map(read_column).collect::<anyhow::Result<Vec<_>>>()?;
         let (vectors, mut vector) = (batch[self.vector_column.as_str()].as_list::<i32>(), Vec::new());
         chunk.rows.vectors.reserve(vectors.values().len());
+        let id_column = self.id.as_ref().and_then(|(name, _)| batch.column_by_name(name));
         let mut append_row = |row: usize| -> anyhow::Result<()> {
             let id = match &mut ids {
-                Some(ids) => ids[row].take().context("the id is null")?.try_into()?,
-                None => RowId::Integer(0),
+                Some(ids) => ids[row].take().context("the id is null")?,
+                None => Value::Uint(0),
             };
+            id_column.map_or(Ok(()), |column| check_id_precision(column.data_type(), &id))?;
             read_vector(vectors, row, &mut vector)?;
             let values = self.attributes.iter().zip(&mut columns);
             let attributes: Attributes =
                 values.filter_map(|((name, _), values)| Some((name, values[row].take()?))).collect();
-            Ok(chunk.rows.try_push(id, &vector, attributes)?)
+            Ok(chunk.rows.try_push(id.try_into()?, &vector, attributes)?)
         };
         (0..batch.num_rows())
             .try_for_each(|row| append_row(row).with_context(|| chunk.locations.describe_row(row)))?;

@@ -3,22 +3,30 @@
 //! Files are cut into chunks, decoded in parallel, validated in order against the growing schema, and uploaded
 //! in parallel. Every stage has a bounded queue. Nothing is visible before the commit that follows the last part.
 
+mod builder;
+mod distinct_ids;
+mod files;
+mod partitions;
 mod parts;
+mod row_numbers;
 #[cfg(test)]
 mod tests;
+mod types;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
-use pagevec_index::{Metric, RowBatch, SchemaUpdate, parse_metric};
+use pagevec_index::RowBatch;
 use reqwest::Method;
 use sha2::{Digest, Sha256};
 
-use self::parts::{Part, PartBuilder, read_parts};
-use super::bucket::{find_object, list_directory, open_bucket, split_bucket_url};
+use self::builder::Part;
+use self::files::resolve_files;
+use self::parts::{PartStream, read_parts};
+use self::types::TypeOptions;
 use super::formats::{DEFAULT_CHUNK_BYTES, ReadOptions};
 use super::input::InputFile;
 use super::node_pool::{NodePool, TransferArguments, is_not_found, is_refusal};
@@ -33,20 +41,13 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Debug, clap::Args)]
 pub struct ImportArguments {
-    /// Paths, or URLs such as s3://BUCKET/KEY. A URL that ends with a slash means every file in that directory
+    /// Paths, or URLs such as s3://BUCKET/KEY. A directory, or a URL that ends with a slash, means every file below it
     #[arg(required = true, value_name = "FILE")]
     files: Vec<String>,
     #[command(flatten)]
     transfer: TransferArguments,
-    /// cosine_distance or euclidean_squared [default: that of the namespace or of an exported file, else cosine_distance]
-    #[arg(long, value_parser = parse_metric)]
-    metric: Option<Metric>,
-    /// Types to declare, as in a write request: '{"id": "uuid", "sent": "datetime"}'
-    #[arg(long, value_name = "JSON", value_parser = parse_schema_flag)]
-    schema: Option<SchemaUpdate>,
-    /// Id of the first row, if the files have no ids
-    #[arg(long, value_name = "ID", default_value_t = 0)]
-    first_id: u64,
+    #[command(flatten)]
+    type_options: TypeOptions,
     /// Approximate size of an uploaded part
     #[arg(long, value_name = "BYTES", hide = true, default_value_t = DEFAULT_CHUNK_BYTES as u64,
         value_parser = clap::value_parser!(u64).range(1..=MAX_PART_BYTES as u64))]
@@ -55,10 +56,6 @@ pub struct ImportArguments {
     read_options: ReadOptions,
     #[command(flatten, next_help_heading = "Files in a bucket")]
     connection: ConnectionArguments,
-}
-
-fn parse_schema_flag(json: &str) -> anyhow::Result<SchemaUpdate> {
-    Ok(SchemaUpdate::from_json(&serde_json::from_str(json)?)?)
 }
 
 /// Imports the files, and returns once their rows are indexed and published.
@@ -74,11 +71,11 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
         };
     let resume_key = Some(compute_resume_key(&arguments, &files));
     let total_bytes = files.iter().map(|file| file.size).sum();
-    let declared = SchemaUpdate { metric: arguments.metric, ..arguments.schema.clone().unwrap_or_default() };
-    let builder = PartBuilder::new(current_schema, declared, arguments.first_id);
     let concurrency = arguments.transfer.concurrency.get();
-    let mut parts =
-        read_parts(files, arguments.read_options, arguments.part_size as usize, concurrency, builder).await?;
+    let ImportArguments { read_options, type_options, part_size, .. } = &arguments;
+    let PartStream { mut parts, id_notice } =
+        read_parts(files, read_options, type_options, current_schema, *part_size as usize, concurrency)
+            .await?;
 
     // The first part supplies the dimension and the id type, and most mistakes show before a job exists.
     let first_part = parts.try_next().await?.context("the files have no rows")?;
@@ -91,6 +88,9 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
     if let ImportState::Uploading { parts: stored_parts } = job.pool.get_json(&job.path).await? {
         let parts = futures::stream::iter([Ok(first_part)]).chain(parts);
         job.upload_and_commit(parts, stored_parts.into_iter().collect(), total_bytes, concurrency).await?;
+        if let Some(notice) = id_notice.get() {
+            eprintln!("{notice}");
+        }
     } else {
         eprintln!("resuming: every part is already uploaded");
     }
@@ -102,42 +102,12 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn resolve_files(
-    locations: &[String],
-    connection: &ConnectionArguments,
-) -> anyhow::Result<Vec<InputFile>> {
-    let (mut files, mut stores) = (Vec::new(), BTreeMap::new());
-    for location in locations {
-        let Some((bucket_url, key)) = split_bucket_url(location) else {
-            files.push(InputFile::from_path(location)?);
-            continue;
-        };
-        if !stores.contains_key(bucket_url) {
-            stores.insert(bucket_url, open_bucket(bucket_url, connection)?);
-        }
-        let store = &stores[bucket_url];
-        let mut entries = Vec::new();
-        if key.is_empty() || key.ends_with('/') {
-            entries = list_directory(store, key).await.with_context(|| format!("cannot list {location}"))?;
-            // Spark and Hadoop leave markers and checksums beside the data.
-            entries.retain(|entry| !entry.key[key.len()..].starts_with(['_', '.']));
-            ensure!(!entries.is_empty(), "{location} has no files");
-        } else {
-            entries.push(find_object(store, key).await.with_context(|| format!("cannot open {location}"))?);
-        }
-        files.extend(entries.iter().map(|entry| InputFile::from_object(store.clone(), bucket_url, entry)));
-    }
-    Ok(files)
-}
-
 /// Identifies everything that determines the content of the parts.
 fn compute_resume_key(arguments: &ImportArguments, files: &[InputFile]) -> String {
-    let ImportArguments { metric, schema, first_id, part_size, read_options, .. } = arguments;
+    let ImportArguments { type_options, part_size, read_options, .. } = arguments;
     let release = env!("CARGO_PKG_VERSION");
-    let mut hasher = Sha256::new_with_prefix(format!(
-        "{:?}",
-        (release, metric, schema, first_id, part_size, read_options)
-    ));
+    let mut hasher =
+        Sha256::new_with_prefix(format!("{:?}", (release, type_options, part_size, read_options)));
     for file in files {
         hasher.update(format!("{:?}", (&file.revision, file.size)));
     }

@@ -1,12 +1,15 @@
 //! From files to parts, without a node. `tests/import_files/generate.py` wrote the files.
 
+mod misreads;
+
 use std::path::{Path, PathBuf};
 
 use futures::TryStreamExt;
-use pagevec_index::{RowBatch, RowId, SchemaUpdate};
+use pagevec_index::{RowBatch, RowId};
 use serde_json::{Value as Json, json};
 
-use super::parts::{PartBuilder, read_parts};
+use super::parts::read_parts;
+use super::types::{TypeOptions, parse_schema_flag};
 use crate::bulk::formats::ReadOptions;
 use crate::bulk::input::InputFile;
 
@@ -41,16 +44,23 @@ async fn read_rows(
     schema: Json,
     chunk_bytes: usize,
 ) -> Result<RowBatch, String> {
-    let builder = PartBuilder::new(None, SchemaUpdate::from_json(&schema).unwrap(), 0);
+    let types = TypeOptions { schema: parse_schema_flag(&schema.to_string()).unwrap(), ..Default::default() };
+    Ok(read_rows_and_notice(files, options, &types, chunk_bytes).await?.0)
+}
+
+async fn read_rows_and_notice(
+    files: &[InputFile],
+    options: &ReadOptions,
+    types: &TypeOptions,
+    chunk_bytes: usize,
+) -> Result<(RowBatch, Option<String>), String> {
     let read_all = async {
-        let (mut parts, mut rows) = (
-            read_parts(files.to_vec(), options.clone(), chunk_bytes, 2, builder).await?,
-            RowBatch::default(),
-        );
-        while let Some(part) = parts.try_next().await? {
+        let mut stream = read_parts(files.to_vec(), options, types, None, chunk_bytes, 2).await?;
+        let mut rows = RowBatch::default();
+        while let Some(part) = stream.parts.try_next().await? {
             rows.append(part.rows);
         }
-        anyhow::Ok(rows)
+        anyhow::Ok((rows, stream.id_notice.get().cloned()))
     };
     read_all.await.map_err(|error| format!("{error:#}"))
 }

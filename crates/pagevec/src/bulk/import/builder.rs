@@ -1,0 +1,165 @@
+//! Validates chunks in order, against the flags and the growing schema.
+
+use anyhow::{Context, anyhow};
+use pagevec_index::{InvalidInput, RowBatch, RowId, Schema, WriteRequest};
+use rustc_hash::FxHashMap;
+
+use super::distinct_ids::{DEFAULT_ID_MEMORY_BYTES, DistinctIdCounter};
+use super::partitions::Partitions;
+use super::row_numbers::RowNumbering;
+use super::types::TypeOptions;
+use crate::bulk::formats::{Chunk, ColumnNames, FileHeader, ReadOptions};
+use crate::bulk::input::InputFile;
+use crate::bulk::manifest::check_export_is_complete;
+use crate::bulk::protocol::MAX_PART_BYTES;
+
+/// Validated rows with distinct ids.
+pub struct Part {
+    pub rows: RowBatch,
+    /// The schema that covers this part and all earlier ones.
+    pub schema: Schema,
+    pub input_bytes: u64,
+}
+
+/// The state that validation carries from one chunk to the next.
+pub struct PartBuilder {
+    schema: Option<Schema>,
+    options: ReadOptions,
+    types: TypeOptions,
+    partitions: Partitions,
+    numbering: RowNumbering,
+    /// The columns of all headers and paths, and of the rows so far.
+    column_names: ColumnNames,
+    /// The number of rows that have their own id.
+    identified_row_count: usize,
+    /// A failure of its temporary files does not stop the import.
+    distinct_ids: std::io::Result<DistinctIdCounter>,
+}
+
+impl PartBuilder {
+    /// Checks what `headers` reveal about `files`. `schema` is that of the namespace, if it exists.
+    pub fn new(
+        schema: Option<Schema>,
+        options: ReadOptions,
+        types: TypeOptions,
+        files: &[InputFile],
+        headers: &[FileHeader],
+    ) -> anyhow::Result<Self> {
+        if !options.allow_partial_export {
+            check_export_is_complete(&Vec::from_iter(
+                headers.iter().flat_map(|header| &header.export_file_name),
+            ))?;
+        }
+        let mut partitions = Partitions::default();
+        // An export is restored as it was, wherever it is kept.
+        for (file, header) in files.iter().zip(headers).filter(|(_, header)| !header.is_exported) {
+            partitions.add_path(&file.name, header.column_names.as_ref())?;
+        }
+        let header_names = headers.iter().flat_map(|header| &header.column_names).flatten();
+        let column_names = header_names.chain(&partitions.column_names).cloned().collect();
+        if headers.iter().all(|header| header.column_names.is_some()) {
+            options.check_excluded_columns(&column_names)?;
+        }
+        Ok(Self {
+            numbering: RowNumbering::new(options.first_id, files),
+            schema,
+            options,
+            types,
+            partitions,
+            column_names,
+            identified_row_count: 0,
+            distinct_ids: Ok(DistinctIdCounter::new(DEFAULT_ID_MEMORY_BYTES)),
+        })
+    }
+
+    /// `path` names the file of `chunk`.
+    pub fn build_parts(&mut self, path: &str, mut chunk: Chunk) -> anyhow::Result<Vec<Part>> {
+        if chunk.rows.is_empty() && chunk.schema.dimension.is_none() {
+            return Ok(Vec::new());
+        }
+        let types = self.types.choose_types(
+            self.schema.as_ref(),
+            std::mem::take(&mut chunk.schema),
+            &chunk.rows.attributes,
+        );
+        if !chunk.rows.is_empty() {
+            self.numbering.assign_ids(&mut chunk).with_context(|| chunk.locations.describe_row(0))?;
+        }
+        let get_type = |name: &str| Some(types.attributes.get(name)?.attribute_type.scalar);
+        self.partitions.add_attributes(path, &mut chunk, &self.options, get_type)?;
+        let Chunk { mut rows, has_ids, locations, column_names, input_bytes, .. } = chunk;
+        self.column_names.extend(column_names);
+        self.types.convert_datetimes(&types, &mut rows.attributes);
+        let row_count = rows.len();
+        let kept_indexes = remove_overwritten_rows(&mut rows);
+        let mut request = WriteRequest { upserts: rows, schema: types, ..Default::default() };
+        let mut schema =
+            request.conform(self.schema.as_ref()).map_err(|InvalidInput { message, row_index }| {
+                let hint = suggest_flags(&message);
+                match row_index {
+                    Some(index) => {
+                        anyhow!("{}: {message}{hint}", locations.describe_row(kept_indexes[index]))
+                    }
+                    None => anyhow!("{message}{hint}"),
+                }
+            })?;
+        self.types.apply_untyped_entries(&mut schema)?;
+        self.schema = Some(schema.clone());
+        if has_ids {
+            self.identified_row_count += row_count;
+            if let Ok(Err(error)) = self.distinct_ids.as_mut().map(|ids| ids.add_ids(&request.upserts.ids)) {
+                self.distinct_ids = Err(error);
+            }
+        }
+        let batches = split_rows(request.upserts, MAX_PART_BYTES);
+        let input_bytes = input_bytes / batches.len() as u64;
+        Ok(batches.into_iter().map(|rows| Part { rows, schema: schema.clone(), input_bytes }).collect())
+    }
+
+    /// Makes the checks that need all rows. Returns what the user should know about the ids.
+    pub fn finish_validation(self) -> anyhow::Result<Option<String>> {
+        let Some(schema) = &self.schema else { return Ok(None) };
+        self.options.check_excluded_columns(&self.column_names)?;
+        self.types.check_flags_applied(schema, &self.column_names)?;
+        let row_count = self.identified_row_count;
+        Ok(match self.distinct_ids.and_then(DistinctIdCounter::count_ids) {
+            Ok(id_count) if id_count == row_count => self.numbering.describe_ids(),
+            Ok(id_count) => Some(format!(
+                "warning: {} of {row_count} rows are replaced by a later row with the same id (see --id-column)",
+                row_count - id_count
+            )),
+            Err(error) => {
+                Some(format!("warning: cannot count the repeated ids in the temporary directory: {error}"))
+            }
+        })
+    }
+}
+
+fn suggest_flags(message: &str) -> &'static str {
+    match message {
+        _ if message.contains("datetime") && !message.contains("expected an ISO") => {
+            " (see --schema and --datetime-unit)"
+        }
+        _ if message.contains("attribute") => " (see --schema and --exclude-column)",
+        _ => "",
+    }
+}
+
+/// Keeps the last row of each id, as happens between parts. Returns the original indexes of the kept rows.
+fn remove_overwritten_rows(rows: &mut RowBatch) -> Vec<usize> {
+    let last_indexes: FxHashMap<&RowId, usize> = rows.ids.iter().zip(0..).collect();
+    let is_kept: Vec<bool> = rows.ids.iter().zip(0..).map(|(id, index)| last_indexes[id] == index).collect();
+    rows.retain_rows(|index| is_kept[index]);
+    (0..is_kept.len()).filter(|&index| is_kept[index]).collect()
+}
+
+/// Halves `rows` until each piece occupies at most `max_bytes`, which also bounds its encoded size.
+fn split_rows(mut rows: RowBatch, max_bytes: usize) -> Vec<RowBatch> {
+    if rows.len() <= 1 || rows.get_memory_bytes() <= max_bytes {
+        return vec![rows];
+    }
+    let (middle, dimension) = (rows.len() / 2, rows.dimension);
+    let (ids, attributes) = (rows.ids.split_off(middle), rows.attributes.split_off(middle));
+    let tail = RowBatch { dimension, ids, vectors: rows.vectors.split_off(middle * dimension), attributes };
+    [rows, tail].into_iter().flat_map(|half| split_rows(half, max_bytes)).collect()
+}

@@ -1,0 +1,79 @@
+//! Hive-style partition columns, whose values are stored only in directory names such as `matter=m7/`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use anyhow::Context;
+use pagevec_index::{ScalarType, Value};
+use percent_encoding::percent_decode_str;
+
+use crate::bulk::formats::{Chunk, ColumnNames, ColumnRole, ReadOptions};
+
+/// How Hive, Spark and Arrow write a null.
+const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// The partition values of all files of an import.
+#[derive(Default)]
+pub struct Partitions {
+    values_by_path: BTreeMap<Arc<str>, BTreeMap<String, String>>,
+    /// The columns with a value that is not an integer in its usual form. `007` is a string.
+    text_columns: ColumnNames,
+    pub column_names: ColumnNames,
+}
+
+impl Partitions {
+    /// A column in `stored_names` is read from the file, with its nulls, and not from `path`.
+    pub fn add_path(&mut self, path: &Arc<str>, stored_names: Option<&ColumnNames>) -> anyhow::Result<()> {
+        let directory = path.rsplit_once('/').map_or("", |(directory, _)| directory);
+        let decode_text = |text| {
+            let decoded = percent_decode_str(text).decode_utf8().map(String::from);
+            decoded.with_context(|| format!("{path}: the percent-encoded text {text:?} is not UTF-8"))
+        };
+        let pairs = directory.split('/').filter_map(|component| component.split_once('='));
+        for (name, text) in pairs.filter(|(name, _)| !name.is_empty()) {
+            let (name, text) = (decode_text(name)?, decode_text(text)?);
+            self.column_names.insert(name.clone());
+            if text != NULL_PARTITION && !stored_names.is_some_and(|names| names.contains(&name)) {
+                if !text.parse().is_ok_and(|number: i64| number.to_string() == text) {
+                    self.text_columns.insert(name.clone());
+                }
+                self.values_by_path.entry(path.clone()).or_default().insert(name, text);
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds the values of `path` to the rows that lack them. `get_type` returns a column's type, if it is known.
+    pub fn add_attributes(
+        &self,
+        path: &str,
+        chunk: &mut Chunk,
+        options: &ReadOptions,
+        get_type: impl Fn(&str) -> Option<ScalarType>,
+    ) -> anyhow::Result<()> {
+        for (name, text) in self.values_by_path.get(path).into_iter().flatten() {
+            let role = options.classify_column(name);
+            anyhow::ensure!(
+                role != ColumnRole::Id || chunk.has_ids,
+                "the directory {name}={text} cannot supply ids; store them in the files, or pass --exclude-column {name:?}"
+            );
+            if role != ColumnRole::Attribute {
+                continue;
+            }
+            let inferred = if self.text_columns.contains(name) { ScalarType::Text } else { ScalarType::Int };
+            let value = match get_type(name).unwrap_or(inferred) {
+                ScalarType::Int => text.parse().ok().map(Value::Int),
+                ScalarType::Uint => text.parse().ok().map(Value::Uint),
+                ScalarType::Float => Value::parse_float(text).ok(),
+                ScalarType::Bool => text.to_ascii_lowercase().parse().ok().map(Value::Bool),
+                ScalarType::Text | ScalarType::Uuid | ScalarType::Datetime => None,
+            };
+            // Validation converts the text, or reports that it does not have the column's type.
+            let value = value.unwrap_or_else(|| text.as_str().into());
+            for attributes in chunk.rows.attributes.iter_mut().filter(|row| row.get(name).is_none()) {
+                attributes.insert(name, value.clone());
+            }
+        }
+        Ok(())
+    }
+}

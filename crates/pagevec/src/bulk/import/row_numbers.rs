@@ -1,0 +1,73 @@
+//! Numbers the rows of files that have no ids, unless that is probably a mistake.
+
+use anyhow::{Context, bail, ensure};
+use pagevec_index::{ID_FIELD, RowId};
+
+use crate::bulk::formats::{Chunk, is_similar_name};
+use crate::bulk::input::InputFile;
+
+pub struct RowNumbering {
+    /// The value of `--first-id`.
+    first_id: Option<u64>,
+    /// `None` until a row is numbered.
+    last_id: Option<u64>,
+    has_ids: Option<bool>,
+    misordered_files: Option<[String; 2]>,
+}
+
+impl RowNumbering {
+    pub fn new(first_id: Option<u64>, files: &[InputFile]) -> Self {
+        let mut pairs = files.windows(2).map(|pair| [pair[0].name.to_string(), pair[1].name.to_string()]);
+        let misordered_files = pairs.find(|[first, second]| is_misordered(first, second));
+        Self { first_id, last_id: None, has_ids: None, misordered_files }
+    }
+
+    pub fn assign_ids(&mut self, chunk: &mut Chunk) -> anyhow::Result<()> {
+        ensure!(
+            *self.has_ids.get_or_insert(chunk.has_ids) == chunk.has_ids,
+            "either every row or no row must have an id"
+        );
+        if chunk.has_ids {
+            ensure!(
+                self.first_id.is_none(),
+                "the rows have ids, so --first-id does not apply; omit it, or drop the ids with --exclude-column"
+            );
+            return Ok(());
+        }
+        if let Some([first, second]) = &self.misordered_files {
+            bail!(
+                "ids would be row numbers, but {first} is listed before {second}, as in a shell's sorted \
+                 expansion; list the files in numeric order, or pass their directory"
+            );
+        }
+        let mut names = chunk.column_names.iter().filter(|name| is_similar_name(name, ID_FIELD));
+        if self.first_id.is_none()
+            && let Some(name) =
+                names.find(|name| chunk.rows.attributes.iter().any(|row| row.get(name).is_some()))
+        {
+            bail!(
+                "there is no column {ID_FIELD:?}, but there is {name:?}; pass --id-column {name:?} to use it, or \
+                 --first-id to number the rows"
+            );
+        }
+        for id in &mut chunk.rows.ids {
+            let number = self.last_id.map_or(self.first_id.or(Some(0)), |last_id| last_id.checked_add(1));
+            *id = RowId::Integer(number.context("the row numbers from --first-id overflow")?);
+            self.last_id = number;
+        }
+        Ok(())
+    }
+
+    pub fn describe_ids(&self) -> Option<String> {
+        let (first_id, last_id) = (self.first_id.unwrap_or(0), self.last_id?);
+        Some(format!("the ids are the row numbers {first_id} to {last_id} (see --id-column and --first-id)"))
+    }
+}
+
+/// Whether two names differ only in their numbers, and `first` has more digits: `emb_10.npy` and `emb_2.npy`.
+fn is_misordered(first: &str, second: &str) -> bool {
+    let remove_digits = |name: &str| name.replace(|character: char| character.is_ascii_digit(), "");
+    first.len() > second.len()
+        && remove_digits(first) == remove_digits(second)
+        && alphanumeric_sort::compare_str(first, second).is_gt()
+}

@@ -1,0 +1,156 @@
+//! The flags that declare types, and their application to rows.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, bail, ensure};
+use pagevec_index::{
+    AttributeSchema, AttributeType, Attributes, ID_FIELD, Metric, ScalarType, Schema, SchemaUpdate,
+    VECTOR_FIELD, Value, parse_metric,
+};
+use serde_json::Value as Json;
+
+use crate::bulk::formats::{ColumnNames, is_similar_name};
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct TypeOptions {
+    /// cosine_distance or euclidean_squared [default: that of the namespace or of an exported file, else cosine_distance]
+    #[arg(long, value_parser = parse_metric)]
+    pub metric: Option<Metric>,
+    /// Types and options, as in a write request: '{"sent": "datetime", "text": {"filterable": false}}'
+    #[arg(long, value_name = "JSON", value_parser = parse_schema_flag, default_value = "{}", hide_default_value = true)]
+    pub schema: DeclaredSchema,
+    /// Unit of the numbers in datetime attributes [default: ms, and a number that suggests another unit is an error]
+    #[arg(long, value_name = "UNIT")]
+    pub datetime_unit: Option<DatetimeUnit>,
+}
+
+/// The value of `--schema`.
+#[derive(Clone, Debug, Default)]
+pub struct DeclaredSchema {
+    typed: SchemaUpdate,
+    /// Whether each attribute that is declared without a type is filterable.
+    untyped: BTreeMap<String, bool>,
+}
+
+pub fn parse_schema_flag(text: &str) -> anyhow::Result<DeclaredSchema> {
+    let (mut json, mut untyped_names): (Json, _) = (serde_json::from_str(text)?, Vec::new());
+    for (name, entry) in json.as_object_mut().into_iter().flatten() {
+        if entry.is_object() && entry["type"].is_null() && name != ID_FIELD && name != VECTOR_FIELD {
+            // With a provisional type, the options are validated like those of any other entry.
+            entry["type"] = "string".into();
+            untyped_names.push(name.clone());
+        }
+    }
+    let mut typed = SchemaUpdate::from_json(&json)?;
+    let untyped = untyped_names.iter().filter_map(|name| typed.attributes.remove_entry(name));
+    let untyped = untyped.map(|(name, attribute)| (name, attribute.filterable)).collect();
+    Ok(DeclaredSchema { typed, untyped })
+}
+
+/// The discriminant is the length in nanoseconds.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum DatetimeUnit {
+    S = 1_000_000_000,
+    Ms = 1_000_000,
+    Us = 1_000,
+    Ns = 1,
+}
+
+impl DatetimeUnit {
+    /// Converts Unix times to datetimes. An overflow saturates, which validation then reports as out of range.
+    fn convert_value(self, value: &Value) -> Value {
+        let nanoseconds = match *value {
+            Value::Int(number) => i128::from(number) * self as i128,
+            Value::Uint(number) => i128::from(number) * self as i128,
+            // A float resolves about a microsecond, so 0.123 s may be stored as 0.1229999.
+            Value::Float(number) => {
+                ((number * (f64::from(self as u32) / 1e3)).round() as i128).saturating_mul(1_000)
+            }
+            Value::Array(ref elements) => {
+                return Value::Array(elements.iter().map(|element| self.convert_value(element)).collect());
+            }
+            _ => return value.clone(),
+        };
+        Value::Datetime(nanoseconds.div_euclid(Self::Ms as i128).try_into().unwrap_or(i64::MAX))
+    }
+}
+
+impl TypeOptions {
+    /// The flags override the types that a file stores, and so does the schema so far. Values are then converted:
+    /// pandas, for example, stores an integer column as floats in exactly those files where it has gaps.
+    pub fn choose_types(
+        &self,
+        current: Option<&Schema>,
+        mut stored: SchemaUpdate,
+        rows: &[Attributes],
+    ) -> SchemaUpdate {
+        let DeclaredSchema { typed, untyped } = &self.schema;
+        if let Some(schema) = current {
+            stored.id_type = None;
+            stored.attributes.extend(schema.attributes.clone());
+        }
+        stored.attributes.extend(typed.attributes.clone());
+        for (name, &filterable) in untyped {
+            if let Some(attribute) = stored.attributes.get_mut(name) {
+                attribute.filterable &= filterable;
+                continue;
+            }
+            // Validation would infer a filterable string, and refuse a long one. It can infer every other type.
+            let mut values = rows.iter().filter_map(|row| row.get(name));
+            if let Some(value) = values.find(|value| matches!(value.get_elements(), [Value::Text(_), ..])) {
+                let attribute_type = AttributeType { scalar: ScalarType::Text, is_array: value.is_array() };
+                stored.attributes.insert(name.clone(), AttributeSchema { attribute_type, filterable });
+            }
+        }
+        stored.metric = self.metric.or(stored.metric);
+        stored.dimension = typed.dimension.or(stored.dimension);
+        stored.id_type = typed.id_type.or(stored.id_type);
+        stored
+    }
+
+    /// Applies the entries without a type to the inferred `schema`. Only the first part's schema is sent to the nodes.
+    pub fn apply_untyped_entries(&self, schema: &mut Schema) -> anyhow::Result<()> {
+        for (name, filterable) in &self.schema.untyped {
+            let attribute = schema.attributes.get_mut(name).with_context(|| {
+                format!(
+                    "--schema needs a \"type\" for {name:?}, because the first rows have no such attribute"
+                )
+            })?;
+            attribute.filterable &= filterable;
+        }
+        Ok(())
+    }
+
+    pub fn convert_datetimes(&self, types: &SchemaUpdate, rows: &mut [Attributes]) {
+        let Some(unit) = self.datetime_unit else { return };
+        for (name, _) in types.attributes.iter().filter(|(_, attribute)| is_datetime(attribute)) {
+            for row in rows.iter_mut() {
+                if let Some(value) = row.get(name) {
+                    row.insert(name, unit.convert_value(value));
+                }
+            }
+        }
+    }
+
+    /// Checks that no flag has missed the column that it was meant for. Declaring an unused attribute is allowed.
+    pub fn check_flags_applied(&self, schema: &Schema, column_names: &ColumnNames) -> anyhow::Result<()> {
+        let declared = &self.schema.typed.attributes;
+        for name in declared.keys().filter(|name| !column_names.contains(*name)) {
+            let mut undeclared = column_names
+                .iter()
+                .filter(|name| schema.attributes.contains_key(*name) && !declared.contains_key(*name));
+            if let Some(column) = undeclared.find(|column| is_similar_name(column, name)) {
+                bail!("--schema declares {name:?}, but the column is named {column:?}");
+            }
+        }
+        ensure!(
+            self.datetime_unit.is_none() || schema.attributes.values().any(is_datetime),
+            "--datetime-unit applies to no attribute; declare one as datetime with --schema"
+        );
+        Ok(())
+    }
+}
+
+fn is_datetime(attribute: &AttributeSchema) -> bool {
+    attribute.attribute_type.scalar == ScalarType::Datetime
+}

@@ -1,0 +1,135 @@
+//! What the files of an export record about themselves, so that a missing or damaged one is detected.
+//!
+//! Each file has its own manifest in its Parquet footer: its name within the export, which states the number of
+//! files, its row count, and a checksum. See `journal/input-validation.md`.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::ops::Range;
+
+use anyhow::{Context, bail, ensure};
+use parquet::file::FOOTER_SIZE;
+use parquet::file::metadata::{FileMetaData, FooterTail, KeyValue};
+use xxhash_rust::xxh3::Xxh3;
+
+use super::input::InputFile;
+
+/// A tool that rewrites a file may copy its metadata, but it replaces the footer's `created_by`.
+pub const CREATED_BY: &str = concat!("pagevec version ", env!("CARGO_PKG_VERSION"));
+const FILE_NAME_KEY: &str = "pagevec.file_name";
+const CHECKSUM_KEY: &str = "pagevec.checksum";
+const CHECKSUM_PLACEHOLDER: &str = "????????????????????????????????";
+
+/// The name of a file of a directory export, such as `docs-15-000002-of-000004.parquet`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ExportFileName {
+    /// The namespace and the export id.
+    pub export_name: String,
+    /// Counts from 1.
+    pub file_number: u32,
+    pub file_count: u32,
+}
+
+impl ExportFileName {
+    /// Parses the last component of `path`.
+    pub fn parse_path(path: &str) -> Option<Self> {
+        let (prefix, file_count) = path.rsplit('/').next()?.strip_suffix(".parquet")?.rsplit_once("-of-")?;
+        let (export_name, file_number) = prefix.rsplit_once('-')?;
+        let (file_number, file_count) = (file_number.parse().ok()?, file_count.parse().ok()?);
+        let name = Self { export_name: export_name.to_owned(), file_number, file_count };
+        path.ends_with(&name.to_string()).then_some(name)
+    }
+}
+
+impl fmt::Display for ExportFileName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}-{:06}-of-{:06}.parquet", self.export_name, self.file_number, self.file_count)
+    }
+}
+
+/// Checks that `names` is empty or has all the files of one export.
+pub fn check_export_is_complete(names: &[&ExportFileName]) -> anyhow::Result<()> {
+    let Some(&first) = names.first() else { return Ok(()) };
+    let ExportFileName { export_name, file_count, .. } = first;
+    if let Some(other) =
+        names.iter().find(|name| (&name.export_name, &name.file_count) != (export_name, file_count))
+    {
+        bail!("{first} and {other} belong to different exports; import one export at a time");
+    }
+    let file_numbers: BTreeSet<u32> = names.iter().map(|name| name.file_number).collect();
+    if let Some(file_number) = (1..=*file_count).find(|number| !file_numbers.contains(number)) {
+        bail!(
+            "the export is incomplete: it has {} of {file_count} files, and {} is missing; pass \
+             --allow-partial-export to import only these files",
+            file_numbers.len(),
+            ExportFileName { file_number, ..first.clone() }
+        );
+    }
+    Ok(())
+}
+
+pub fn find_metadata<'a>(metadata: &'a FileMetaData, key: &str) -> Option<&'a str> {
+    metadata.key_value_metadata()?.iter().find(|entry| entry.key == key)?.value.as_deref()
+}
+
+/// The manifest of one file.
+pub struct FileManifest {
+    /// `None` if the export is a single file.
+    pub file_name: Option<ExportFileName>,
+    pub row_count: i64,
+    /// XXH3-128 in hexadecimal, of every byte of the file except these digits.
+    checksum: String,
+}
+
+impl FileManifest {
+    /// The footer entries of a new file. [`compute_checksum_patch`] completes them.
+    pub fn create_entries(file_name: Option<&ExportFileName>) -> [KeyValue; 2] {
+        [
+            KeyValue::new(FILE_NAME_KEY.to_owned(), file_name.map(ToString::to_string).unwrap_or_default()),
+            KeyValue::new(CHECKSUM_KEY.to_owned(), CHECKSUM_PLACEHOLDER.to_owned()),
+        ]
+    }
+
+    /// Returns `None` for a file of release 0.1.0 or of another program.
+    pub fn from_metadata(metadata: &FileMetaData) -> Option<Self> {
+        metadata.created_by().filter(|writer| writer.starts_with("pagevec "))?;
+        Some(Self {
+            file_name: find_metadata(metadata, FILE_NAME_KEY).and_then(ExportFileName::parse_path),
+            row_count: metadata.num_rows(),
+            checksum: find_metadata(metadata, CHECKSUM_KEY)?.to_owned(),
+        })
+    }
+
+    /// Reads the whole file, and blocks.
+    pub fn verify_checksum(&self, file: &InputFile) -> anyhow::Result<()> {
+        let (_, actual) = compute_checksum(file, &self.checksum)?;
+        ensure!(
+            actual == self.checksum,
+            "the file is damaged: its checksum is {actual}, but it was exported with {}",
+            self.checksum
+        );
+        Ok(())
+    }
+}
+
+/// Returns the offset of the placeholder in a newly written file, and the checksum to write there. It blocks.
+pub fn compute_checksum_patch(file: &InputFile) -> anyhow::Result<(u64, String)> {
+    compute_checksum(file, CHECKSUM_PLACEHOLDER)
+}
+
+/// Returns the offset of `stored_checksum` in the file, and the checksum of all other bytes.
+fn compute_checksum(file: &InputFile, stored_checksum: &str) -> anyhow::Result<(u64, String)> {
+    let footer_end = file.size.saturating_sub(FOOTER_SIZE as u64);
+    let tail = FooterTail::try_from(&file.read_range(footer_end..file.size)?[..])?;
+    let footer_start = footer_end.saturating_sub(tail.metadata_length() as u64);
+    let index =
+        memchr::memmem::rfind(&file.read_range(footer_start..footer_end)?, stored_checksum.as_bytes());
+    let offset = footer_start + index.context("the footer has no checksum")? as u64;
+    let (mut hasher, buffer_bytes) = (Xxh3::new(), file.get_buffer_bytes());
+    for Range { start, end } in [0..offset, offset + stored_checksum.len() as u64..file.size] {
+        for start in (start..end).step_by(buffer_bytes) {
+            hasher.update(&file.read_range(start..end.min(start + buffer_bytes as u64))?);
+        }
+    }
+    Ok((offset, format!("{:032x}", hasher.digest128())))
+}
