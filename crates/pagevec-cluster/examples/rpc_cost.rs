@@ -35,6 +35,7 @@ fn start_node(index: usize, store: &Store) -> (Runtime, Arc<Cluster>) {
         Cluster::start(config, store.clone(), store.get_environment().clone(), transport).await.unwrap()
     });
     cluster.register(|Probe(payload)| async move { Ok(Bytes::copy_from_slice(&payload[..1024])) });
+    runtime.block_on(cluster.join()).unwrap();
     (runtime, cluster)
 }
 

@@ -15,22 +15,25 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::member::{Member, MemberState, NodeId};
 
 pub const HEARTBEAT_DIRECTORY: &str = "nodes";
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// The number of successive listings without a new heartbeat after which a node expires.
 pub const EXPIRY_LISTING_COUNT: u32 = 4;
 
 /// The key holds the whole record, with a format version and a checksum, so that one LIST describes
 /// every node.
 pub fn format_heartbeat_key(member: &Member) -> String {
-    let record = postcard::to_allocvec(&(FORMAT_VERSION, member)).expect("a member is serializable");
-    let checksum = xxh3_64(&record) as u32;
-    format!("{HEARTBEAT_DIRECTORY}/{checksum:08x}.{}", BASE64_URL_SAFE_NO_PAD.encode(record))
+    format_record_key(&postcard::to_allocvec(&(FORMAT_VERSION, member)).expect("a member is serializable"))
 }
 
+pub fn format_record_key(record: &[u8]) -> String {
+    format!("{HEARTBEAT_DIRECTORY}/{:08x}.{}", xxh3_64(record) as u32, BASE64_URL_SAFE_NO_PAD.encode(record))
+}
+
+/// Ignores the bytes after the known fields, so that a later release can append fields.
 fn parse_heartbeat_key(key: &str) -> Option<Member> {
     let record = BASE64_URL_SAFE_NO_PAD.decode(key.rsplit_once('.')?.1).ok()?;
-    let (_, member): (u8, Member) = postcard::from_bytes(&record).ok()?;
-    (format_heartbeat_key(&member) == key).then_some(member)
+    let ((format_version, member), _) = postcard::take_from_bytes::<(u8, Member)>(&record).ok()?;
+    (format_version == FORMAT_VERSION && format_record_key(&record) == key).then_some(member)
 }
 
 struct Entry {
@@ -44,6 +47,9 @@ struct Entry {
     has_just_stopped: bool,
     /// Whether it has reported since its last sign of life that it cannot reach the store.
     is_disconnected: bool,
+    /// Whether it has rejected a connection since its last announcement. A heartbeat does not clear this, because
+    /// it may be replicated from another bucket.
+    has_rejected: bool,
 }
 
 impl Entry {
@@ -71,7 +77,9 @@ impl Directory {
     /// Records what a live peer has said about itself.
     pub fn record_announcement(&mut self, member: Member) {
         if member.id != self.local.id {
-            self.merge_record(member).record_sign_of_life();
+            let entry = self.merge_record(member);
+            entry.record_sign_of_life();
+            entry.has_rejected = false;
         }
     }
 
@@ -80,6 +88,22 @@ impl Directory {
         self.peers.entry(id).and_modify(|entry| {
             entry.has_just_stopped |= !std::mem::replace(&mut entry.is_stopped, true);
         });
+    }
+
+    /// Removes a peer from the view until its next announcement. Returns false if it already was removed.
+    pub fn record_rejection(&mut self, id: NodeId) -> bool {
+        self.peers.get_mut(&id).is_some_and(|entry| !std::mem::replace(&mut entry.has_rejected, true))
+    }
+
+    /// The peers that have rejected a connection, and whose heartbeats changed in the last listing.
+    pub fn list_rejecting_peers(&self) -> Vec<Member> {
+        let entries =
+            self.peers.values().filter(|entry| entry.has_rejected && entry.unchanged_listing_count == 0);
+        entries.map(|entry| entry.member.clone()).collect()
+    }
+
+    pub fn contains_peer(&self, id: NodeId) -> bool {
+        self.peers.contains_key(&id)
     }
 
     /// Records whether a node, which may be the local one, is cut off from the store.
@@ -128,6 +152,7 @@ impl Directory {
             is_stopped: false,
             has_just_stopped: false,
             is_disconnected: false,
+            has_rejected: false,
         };
         let entry = self.peers.entry(new_entry.member.id).or_insert(new_entry);
         entry.member.state = entry.member.state.max(state);
@@ -137,7 +162,10 @@ impl Directory {
     /// The live nodes in slot order. Of several processes in one slot, only the newest counts.
     pub fn list_members(&self) -> Vec<Member> {
         let mut newest_by_slot = BTreeMap::<u64, &Member>::new();
-        let live_entries = self.peers.values().filter(|entry| !entry.is_stopped && !entry.is_expired());
+        let live_entries = self
+            .peers
+            .values()
+            .filter(|entry| !entry.is_stopped && !entry.has_rejected && !entry.is_expired());
         for member in live_entries.map(|entry| &entry.member) {
             let newest = newest_by_slot.entry(member.slot).or_insert(member);
             if member.generation >= newest.generation {

@@ -62,6 +62,8 @@ struct SenderState {
     writer: Option<StreamWriter>,
     /// Whole frames, in the order of transmission.
     encoded: BytesMut,
+    /// Whether `writer` may have buffered bytes, as TLS does when the socket is full.
+    needs_flush: bool,
     /// The unsent remainders of messages that need several frames.
     large_messages: Vec<Message>,
 }
@@ -73,10 +75,10 @@ impl MessageSender {
         if message.payload.len() > MAX_FRAME_BYTES {
             state.large_messages.push(message);
         } else {
-            let was_idle = state.encoded.is_empty();
+            let was_idle = state.encoded.is_empty() && !state.needs_flush;
             encode_next_frame(&mut message, &mut state.encoded);
             // Writing from the calling task saves a task wake-up per message. `run` waits on the
-            // stream only while `encoded` has bytes, so the no-op waker never replaces its waker.
+            // stream only while bytes are unsent, so the no-op waker never replaces its waker.
             let mut context = Context::from_waker(Waker::noop());
             if was_idle && matches!(state.poll_write(&mut context), Poll::Ready(Ok(()))) {
                 return;
@@ -112,10 +114,15 @@ impl SenderState {
     fn poll_write(&mut self, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let Some(writer) = &mut self.writer else { return Poll::Pending };
         while !self.encoded.is_empty() {
+            self.needs_flush = true;
             match ready!(writer.as_mut().poll_write(context, &self.encoded))? {
                 0 => return Poll::Ready(Err(io::ErrorKind::WriteZero.into())),
                 written_bytes => self.encoded.advance(written_bytes),
             }
+        }
+        if self.needs_flush {
+            ready!(writer.as_mut().poll_flush(context))?;
+            self.needs_flush = false;
         }
         Poll::Ready(Ok(()))
     }
@@ -194,7 +201,12 @@ impl MessageReceiver {
     async fn fill_buffer(&mut self, byte_count: usize) -> io::Result<()> {
         while self.buffer.len() < byte_count {
             self.buffer.reserve((byte_count - self.buffer.len()).max(READ_BUFFER_BYTES));
-            if self.reader.read_buf(&mut self.buffer).await? == 0 {
+            let is_closed = match self.reader.read_buf(&mut self.buffer).await {
+                // Nodes close a connection without a TLS alert, because frames have their own lengths.
+                Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => true,
+                result => result? == 0,
+            };
+            if is_closed {
                 return Err(io::Error::new(io::ErrorKind::UnexpectedEof, "the peer closed the connection"));
             }
         }

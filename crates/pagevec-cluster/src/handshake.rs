@@ -1,109 +1,62 @@
-//! Mutual authentication of two nodes by challenge and response.
+//! Connection setup: the TLS handshake, and then the server's authorization of the client.
 //!
-//! The secret is in the bucket, so whoever may read the data may join the cluster, and nothing has to
-//! be configured. The secret never crosses a node-to-node connection. The traffic is not encrypted.
+//! TLS shows that both nodes know the secret, but so does a node on a copy of the bucket. No name distinguishes a
+//! copy: it can have the same bucket name and prefix, and one bucket can have several endpoints. So a server
+//! authorizes a client only if the client's heartbeat is in the server's bucket. Every node writes its heartbeat
+//! before its first call, and a node on a copy writes it only to the copy.
 
 use std::io;
 
-use pagevec_storage::{
-    Environment, Priority, Store, StoreError, SwapOutcome, retry_on_corruption, seal, unseal,
-};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::member::NodeId;
-use crate::transport::Stream;
-use pagevec_error::{Error, ErrorCode};
+use crate::tls::Session;
+use crate::{Cluster, Member, NodeId, Stream};
 
-const SECRET_KEY: &str = "cluster/secret";
-const SECRET_ATTEMPT_COUNT: usize = 10;
-/// Starts every connection. The last byte is the protocol version.
-const PREAMBLE: [u8; 8] = *b"pagevec\x01";
-
-type Nonce = [u8; 32];
-
-/// Proves the identity of the local node and checks that of its peers.
-pub struct Authenticator {
-    secret: [u8; 32],
-    local_id: NodeId,
-    environment: Environment,
-}
-
-impl Authenticator {
-    /// Reads the cluster secret, or creates it if this is the first node.
-    pub async fn load(store: &Store, local_id: NodeId, environment: Environment) -> Result<Self, Error> {
-        for _ in 0..SECRET_ATTEMPT_COUNT {
-            let read_secret = || async {
-                let object = store.get(SECRET_KEY, Priority::Background).await?;
-                object.map(|(bytes, _)| unseal(SECRET_KEY, &bytes)).transpose()
-            };
-            if let Some(secret) = retry_on_corruption(StoreError::is_corrupt, read_secret).await? {
-                return Ok(Self { secret, local_id, environment });
-            }
-            let secret = generate_nonce(&environment);
-            // After a conflict or an unknown outcome, the next read shows which secret won.
-            if let SwapOutcome::Applied(_) = store.swap(SECRET_KEY, seal(SECRET_KEY, &secret), None).await {
-                return Ok(Self { secret, local_id, environment });
-            }
-        }
-        let message = format!("could not create {SECRET_KEY} in {SECRET_ATTEMPT_COUNT} attempts");
-        Err(Error::new(ErrorCode::StoreUnavailable, message))
-    }
-
-    /// The connecting side. Another process at the address of `expected_id` counts as a refused
-    /// connection, because it shows that the expected process has ended.
-    pub async fn initiate(&self, stream: &mut Stream, expected_id: NodeId) -> io::Result<()> {
-        let client_nonce = generate_nonce(&self.environment);
-        stream.writer.write_all(&[&PREAMBLE[..], &client_nonce].concat()).await?;
-        let server_id = NodeId(u64::from_le_bytes(read_array(stream).await?));
-        if server_id != expected_id {
-            let message = format!("expected node {expected_id}, but node {server_id} answered");
+impl Cluster {
+    /// The client side. [`io::ErrorKind::ConnectionRefused`] means that the process of `member` has ended, and
+    /// [`io::ErrorKind::PermissionDenied`] that the process at its address is not in this cluster.
+    pub(crate) async fn open_session(&self, member: &Member) -> io::Result<Session> {
+        let mut session = self.tls.connect(self.transport.connect(&member.rpc_address).await?).await?;
+        if session.peer_id != member.id {
+            let message = format!("expected node {}, but node {} answered", member.id, session.peer_id);
             return Err(io::Error::new(io::ErrorKind::ConnectionRefused, message));
         }
-        let nonces = [client_nonce, read_array(stream).await?];
-        check_proof(stream, self.compute_proof("server", server_id, &nonces)).await?;
-        stream.writer.write_all(self.compute_proof("client", server_id, &nonces).as_bytes()).await
-    }
-
-    /// The accepting side.
-    pub async fn respond(&self, stream: &mut Stream) -> io::Result<()> {
-        let preamble = read_array(stream).await?;
-        if preamble != PREAMBLE {
-            let (expected, received) = (PREAMBLE.escape_ascii(), preamble.escape_ascii());
-            return Err(io::Error::other(format!("expected the preamble {expected}, received {received}")));
+        let is_authorized = session.stream.reader.read_u8().await? == 1;
+        if !is_authorized {
+            let message = format!(
+                "its bucket has no heartbeat of node {}; one of the two may use a copy of the other's bucket",
+                self.local_id
+            );
+            return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
-        let nonces = [read_array(stream).await?, generate_nonce(&self.environment)];
-        let proof = self.compute_proof("server", self.local_id, &nonces);
-        let response = [&self.local_id.0.to_le_bytes()[..], &nonces[1], proof.as_bytes()].concat();
-        stream.writer.write_all(&response).await?;
-        check_proof(stream, self.compute_proof("client", self.local_id, &nonces)).await
+        self.authorized_ids.lock().insert(member.id);
+        Ok(session)
     }
 
-    /// `side` keeps one side's proof from being replayed as the other's, and `server_id` keeps a proof
-    /// from being relayed to another node.
-    fn compute_proof(&self, side: &str, server_id: NodeId, nonces: &[Nonce; 2]) -> blake3::Hash {
-        let transcript = [side.as_bytes(), &server_id.0.to_le_bytes(), nonces.as_flattened()].concat();
-        blake3::keyed_hash(&self.secret, &transcript)
+    /// The server side. After the TLS handshake it sends one byte: 1 if the client is authorized, otherwise 0.
+    pub(crate) async fn accept_session(&self, stream: Stream) -> io::Result<Stream> {
+        let Session { mut stream, peer_id, .. } = self.tls.accept(stream).await?;
+        let is_authorized = self.authorize_client(peer_id).await?;
+        stream.writer.write_u8(is_authorized.into()).await?;
+        stream.writer.flush().await?;
+        if !is_authorized {
+            tracing::warn!(node = %peer_id, "rejected a node without a heartbeat in this bucket; it may use a copy");
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
+        self.authorized_ids.lock().insert(peer_id);
+        Ok(stream)
     }
-}
 
-async fn check_proof(stream: &mut Stream, expected: blake3::Hash) -> io::Result<()> {
-    // Comparison of `blake3::Hash` values takes constant time.
-    if blake3::Hash::from_bytes(read_array(stream).await?) == expected {
-        return Ok(());
+    async fn authorize_client(&self, id: NodeId) -> io::Result<bool> {
+        let is_known = || self.authorized_ids.lock().contains(&id) || self.directory.lock().contains_peer(id);
+        if is_known() {
+            return Ok(true);
+        }
+        // One listing authorizes all the nodes that started before it.
+        let _guard = self.authorization_lock.lock().await;
+        if !is_known() {
+            self.list_heartbeats(false).await.map_err(io::Error::other)?;
+        }
+        Ok(is_known())
     }
-    Err(io::Error::new(io::ErrorKind::PermissionDenied, format!("the peer does not know {SECRET_KEY}")))
-}
-
-async fn read_array<const LENGTH: usize>(stream: &mut Stream) -> io::Result<[u8; LENGTH]> {
-    let mut bytes = [0; LENGTH];
-    stream.reader.read_exact(&mut bytes).await?;
-    Ok(bytes)
-}
-
-fn generate_nonce(environment: &Environment) -> Nonce {
-    let mut nonce = Nonce::default();
-    for word in nonce.as_chunks_mut().0 {
-        *word = environment.draw_u64().to_le_bytes();
-    }
-    nonce
 }

@@ -1,5 +1,6 @@
 //! Membership, failure detection and calls between nodes.
 
+mod credentials;
 mod directory;
 mod false_suspicions;
 mod frames;
@@ -13,29 +14,32 @@ mod server;
 mod store_access;
 #[cfg(test)]
 mod tests;
+mod tls;
 mod transport;
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use pagevec_storage::{Environment, Store};
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::credentials::{Credentials, compute_node_id};
 use self::directory::Directory;
 use self::false_suspicions::FalseSuspicions;
-use self::handshake::Authenticator;
 pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_score};
 use self::membership::HeartbeatWriter;
 pub use self::memory_network::MemoryNetwork;
 pub use self::peer::Health;
 use self::peer::Peer;
-use self::rpc::HandlerTable;
 pub use self::rpc::Rpc;
+use self::rpc::{HandlerTable, PROTOCOL_VERSIONS};
+use self::tls::TlsEndpoint;
 pub use self::transport::{Stream, StreamReader, StreamWriter, TcpTransport, Transport};
 use pagevec_error::{Error, ErrorCode};
 
@@ -49,11 +53,19 @@ pub struct ClusterConfig {
     pub http_address: String,
     /// The time between two heartbeats. A silent node expires after about four intervals.
     pub heartbeat_interval: Duration,
+    /// A connection uses the highest version that is in the ranges of both nodes.
+    protocol_versions: RangeInclusive<u16>,
 }
 
 impl ClusterConfig {
     pub fn new(role: Role, memory_bytes: u64, http_address: String) -> Self {
-        Self { role, memory_bytes, http_address, heartbeat_interval: Duration::from_secs(5) }
+        Self {
+            role,
+            memory_bytes,
+            http_address,
+            heartbeat_interval: Duration::from_secs(5),
+            protocol_versions: PROTOCOL_VERSIONS,
+        }
     }
 }
 
@@ -67,7 +79,11 @@ pub struct Cluster {
     store: Store,
     environment: Environment,
     transport: Arc<dyn Transport>,
-    authenticator: Authenticator,
+    tls: TlsEndpoint,
+    /// The nodes that a connection has shown to use this bucket. They stay authorized after their heartbeats expire.
+    authorized_ids: Mutex<FxHashSet<NodeId>>,
+    /// Held while the heartbeats are listed for an unknown client.
+    authorization_lock: tokio::sync::Mutex<()>,
     handlers: HandlerTable,
     directory: Mutex<Directory>,
     members: RwLock<Arc<Vec<Member>>>,
@@ -90,8 +106,9 @@ impl Cluster {
         transport: Arc<dyn Transport>,
     ) -> Result<Arc<Self>, Error> {
         let rpc_address = transport.get_address();
+        let credentials = Credentials::load(&store, &environment).await?;
         let local = Member {
-            id: NodeId(environment.draw_u64()),
+            id: compute_node_id(&credentials.certificate),
             role: config.role,
             state: MemberState::Joining,
             memory_bytes: config.memory_bytes,
@@ -100,10 +117,14 @@ impl Cluster {
             rpc_address: rpc_address.into(),
             http_address: config.http_address.into(),
         };
+        let tls = TlsEndpoint::new(credentials, config.protocol_versions)
+            .map_err(|error| Error::new(ErrorCode::Internal, format!("cannot configure TLS: {error}")))?;
         let cluster = Arc::new(Self {
             local_id: local.id,
             heartbeat_interval: config.heartbeat_interval,
-            authenticator: Authenticator::load(&store, local.id, environment.clone()).await?,
+            tls,
+            authorized_ids: Mutex::default(),
+            authorization_lock: tokio::sync::Mutex::default(),
             store,
             environment,
             transport,
@@ -153,7 +174,8 @@ impl Cluster {
             .insert::<R>(Arc::new(move |request| handler(request).boxed()), self.environment.clone());
     }
 
-    /// Calls `member`, which may be the local node. The request is sent at most once.
+    /// Calls `member`, which may be the local node. The request is sent at most once. Other nodes
+    /// accept calls only after the caller's [`Self::join`].
     ///
     /// Fails with [`ErrorCode::NodeUnreachable`] when `timeout` passes or, earlier, when the peer is
     /// suspected. The handler may have run in both cases.
@@ -167,8 +189,9 @@ impl Cluster {
             if self.is_local(member) {
                 return self.handlers.handle_local(request).await;
             }
+            let min_protocol_version = request.get_min_protocol_version();
             let payload = rpc::encode_request(request, &self.environment).await?;
-            let reply = self.get_peer(member).call(self, payload, timeout).await?;
+            let reply = self.get_peer(member).call(self, payload, min_protocol_version, timeout).await?;
             rpc::decode_reply::<R>(reply, &self.environment).await
         };
         tokio::time::timeout(timeout, exchange).await.unwrap_or_else(|_| {

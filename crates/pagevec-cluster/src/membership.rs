@@ -88,6 +88,10 @@ impl Cluster {
 
     async fn announce(self: &Arc<Self>) {
         let peers = self.get_members().iter().filter(|member| !self.is_local(member)).cloned().collect();
+        self.announce_to(peers).await;
+    }
+
+    async fn announce_to(self: &Arc<Self>, peers: Vec<Member>) {
         let replies = self.broadcast(peers, Announce(self.get_local_member()), ANNOUNCEMENT_TIMEOUT).await;
         self.update_directory(|directory| {
             replies.into_iter().for_each(|member| directory.record_announcement(member));
@@ -110,6 +114,15 @@ impl Cluster {
                 self.update_directory(|directory| directory.set_disconnected(self.local_id, false));
                 self.announce().await;
             }
+            self.retry_rejected_announcements();
+        }
+    }
+
+    /// A peer on the same bucket also rejects this node if the local heartbeat has expired, as after a pause.
+    fn retry_rejected_announcements(self: &Arc<Self>) {
+        let (cluster, peers) = (self.clone(), self.directory.lock().list_rejecting_peers());
+        if !peers.is_empty() {
+            self.spawn(async move { cluster.announce_to(peers).await });
         }
     }
 

@@ -51,6 +51,9 @@ pub enum Health {
 struct PendingCall {
     reply: oneshot::Sender<Result<Bytes, Error>>,
     tolerated_silence: Duration,
+    min_protocol_version: u16,
+    /// Present until the protocol version of the connection is known.
+    unsent_payload: Option<Bytes>,
 }
 
 #[derive(Default)]
@@ -58,6 +61,8 @@ struct PeerState {
     health: Health,
     /// Present while the task that maintains the connection runs.
     sender: Option<Arc<MessageSender>>,
+    /// Present while a connection is open.
+    protocol_version: Option<u16>,
     pending_calls: BTreeMap<u64, PendingCall>,
     last_call_id: u64,
     /// Whether a frame has arrived since the last check.
@@ -103,35 +108,45 @@ impl Peer {
         self: &Arc<Self>,
         cluster: &Arc<Cluster>,
         payload: Bytes,
+        min_protocol_version: u16,
         call_timeout: Duration,
     ) -> Result<Bytes, Error> {
         let (reply, reply_receiver) = oneshot::channel();
         let tolerated_silence = call_timeout / TIMEOUT_TO_SILENCE_RATIO;
-        let (sender, call_id, is_first_call) = {
+        let (sender, call_id, is_first_call, is_connected) = {
             let mut state = self.state.lock();
             if state.health == Health::Suspected {
-                return Err(self.report_unreachable("it is suspected to have failed"));
+                return Err(self.create_unreachable_error("it is suspected to have failed"));
             }
+            if let Some(version) = state.protocol_version {
+                self.check_protocol_version(version, min_protocol_version)?;
+            }
+            let is_connected = state.protocol_version.is_some();
+            let unsent_payload = (!is_connected).then(|| payload.clone());
             let is_first_call = state.sender.is_none();
             state.last_call_id += 1;
             let call_id = state.last_call_id;
-            state.pending_calls.insert(call_id, PendingCall { reply, tolerated_silence });
+            let call = PendingCall { reply, tolerated_silence, min_protocol_version, unsent_payload };
+            state.pending_calls.insert(call_id, call);
             state.is_unanswered = true;
             if std::mem::take(&mut state.is_monitor_idle) {
                 self.call_started.notify_one();
             }
-            (state.sender.get_or_insert_default().clone(), call_id, is_first_call)
+            (state.sender.get_or_insert_default().clone(), call_id, is_first_call, is_connected)
         };
         if is_first_call {
             cluster.spawn(self.clone().maintain_connection(cluster.clone()));
         }
-        sender.send(Message { kind: MessageKind::Request, call_id, payload });
+        if is_connected {
+            sender.send(Message { kind: MessageKind::Request, call_id, payload });
+        }
         let cancel_guard = scopeguard::guard((), |()| {
             self.state.lock().pending_calls.remove(&call_id);
             sender.discard(call_id);
             sender.send(Message::without_payload(MessageKind::Cancel, call_id));
         });
-        let reply = reply_receiver.await.unwrap_or_else(|_| Err(self.report_unreachable("call dropped")))?;
+        let reply =
+            reply_receiver.await.unwrap_or_else(|_| Err(self.create_unreachable_error("call dropped")))?;
         scopeguard::ScopeGuard::into_inner(cancel_guard);
         Ok(reply)
     }
@@ -143,7 +158,7 @@ impl Peer {
             let sender = self.state.lock().sender.get_or_insert_default().clone();
             let exchange = async {
                 let connect_timeout = CONNECT_TIMEOUT.max(self.get_suspicion_silence());
-                let stream = timeout(connect_timeout, self.connect(&cluster)).await??;
+                let stream = timeout(connect_timeout, self.connect(&cluster, &sender)).await??;
                 reconnect_delay = MIN_RECONNECT_DELAY;
                 tokio::select! {
                     biased;
@@ -157,6 +172,14 @@ impl Peer {
                 result = self.monitor_silence(&sender) => result,
             };
             let Err(error) = result else { return };
+            // The view changes first, so that `join` returns without the members of another cluster.
+            if error.kind() == io::ErrorKind::PermissionDenied {
+                cluster.update_directory(|directory| {
+                    if directory.record_rejection(self.member.id) {
+                        tracing::warn!(peer = %self.member.http_address, %error, "peer is not in this cluster");
+                    }
+                });
+            }
             self.fail_connection(&error);
             if error.kind() == io::ErrorKind::ConnectionRefused {
                 cluster.update_directory(|directory| directory.mark_stopped(self.member.id));
@@ -172,11 +195,32 @@ impl Peer {
         }
     }
 
-    async fn connect(&self, cluster: &Cluster) -> io::Result<Stream> {
-        let mut stream = cluster.transport.connect(&self.member.rpc_address).await?;
-        cluster.authenticator.initiate(&mut stream, self.member.id).await?;
-        self.record_frame(&mut self.state.lock());
-        Ok(stream)
+    /// Opens a session, and queues the waiting requests that its protocol version supports.
+    async fn connect(&self, cluster: &Cluster, sender: &MessageSender) -> io::Result<Stream> {
+        let session = cluster.open_session(&self.member).await?;
+        let mut state = self.state.lock();
+        self.record_frame(&mut state);
+        state.protocol_version = Some(session.protocol_version);
+        for (call_id, mut call) in std::mem::take(&mut state.pending_calls) {
+            if let Err(error) =
+                self.check_protocol_version(session.protocol_version, call.min_protocol_version)
+            {
+                call.reply.send(Err(error)).ok();
+            } else if let Some(payload) = call.unsent_payload.take() {
+                sender.send(Message { kind: MessageKind::Request, call_id, payload });
+                state.pending_calls.insert(call_id, call);
+            }
+        }
+        Ok(session.stream)
+    }
+
+    fn check_protocol_version(&self, version: u16, min_version: u16) -> Result<(), Error> {
+        if version < min_version {
+            let reason =
+                format!("the call needs protocol version {min_version}, and the connection has {version}");
+            return Err(self.create_unreachable_error(&reason));
+        }
+        Ok(())
     }
 
     async fn receive_replies(&self, mut receiver: MessageReceiver) -> io::Result<()> {
@@ -222,7 +266,7 @@ impl Peer {
             if is_idle && timeout(IDLE_TIMEOUT, self.call_started.notified()).await.is_err() {
                 let mut state = self.state.lock();
                 if state.is_monitor_idle {
-                    state.sender = None;
+                    (state.sender, state.protocol_version) = (None, None);
                     return Ok(());
                 }
             }
@@ -253,7 +297,7 @@ impl Peer {
         let mut state = self.state.lock();
         self.suspect(&mut state, Duration::MAX, &error.to_string());
         // Requests queued for the failed connection must not reach the next one.
-        state.sender = Some(Arc::default());
+        (state.sender, state.protocol_version) = (Some(Arc::default()), None);
         state.is_unanswered = false;
     }
 
@@ -264,11 +308,11 @@ impl Peer {
             metrics::counter!("pagevec_peer_suspicions_total").increment(1);
         }
         for (_, call) in state.pending_calls.extract_if(.., |_, call| call.tolerated_silence <= silence) {
-            call.reply.send(Err(self.report_unreachable(reason))).ok();
+            call.reply.send(Err(self.create_unreachable_error(reason))).ok();
         }
     }
 
-    fn report_unreachable(&self, reason: &str) -> Error {
+    fn create_unreachable_error(&self, reason: &str) -> Error {
         let message = format!("the node {} is unreachable: {reason}", self.member.http_address);
         Error::new(ErrorCode::NodeUnreachable, message)
     }

@@ -1,6 +1,8 @@
 //! Typed calls: their serialization, and the table of handlers.
 
 use std::any::Any;
+use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -8,7 +10,6 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use pagevec_storage::Environment;
 use parking_lot::RwLock;
-use postcard::ser_flavors::Flavor;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -17,14 +18,26 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::frames::MAX_MESSAGE_BYTES;
 use pagevec_error::{Error, ErrorCode};
 
+/// The protocol versions of this build. Version 1 had no TLS.
+pub const PROTOCOL_VERSIONS: RangeInclusive<u16> = 2..=2;
 /// Larger messages are encoded and decoded on the compute pool, away from query tasks.
 const MAX_INLINE_BYTES: usize = 1 << 20;
 
 /// The request of a remote call.
+///
+/// Requests and replies are MessagePack with field and variant names. A new field needs `#[serde(default)]`, and
+/// older nodes ignore it. If ignoring it would change a result, or for a new method or enum variant, raise the end of
+/// `PROTOCOL_VERSIONS` and implement [`Self::get_min_protocol_version`].
 pub trait Rpc: Serialize + DeserializeOwned + Send + 'static {
     /// Names the call on the wire and in errors. Unique among the calls.
     const METHOD: &'static str;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+
+    /// The lowest protocol version whose nodes handle this request correctly. A call to an older node fails with
+    /// [`ErrorCode::NodeUnreachable`] without being sent.
+    fn get_min_protocol_version(&self) -> u16 {
+        *PROTOCOL_VERSIONS.start()
+    }
 }
 
 type TypedHandler<R> = Arc<dyn Fn(R) -> BoxFuture<'static, Result<<R as Rpc>::Reply, Error>> + Send + Sync>;
@@ -68,7 +81,7 @@ impl HandlerTable {
     pub async fn handle_local<R: Rpc>(&self, request: R) -> Result<R::Reply, Error> {
         let handler = (self.registrations.read().get(&get_method_id::<R>()))
             .and_then(|registration| registration.typed.downcast_ref::<TypedHandler<R>>().cloned());
-        handler.ok_or_else(|| report_missing_handler(R::METHOD))?(request).await
+        handler.ok_or_else(|| create_missing_handler_error(R::METHOD))?(request).await
     }
 
     /// Handles the output of [`encode_request`], and returns the input of [`decode_reply`].
@@ -77,7 +90,7 @@ impl HandlerTable {
         let handler = self.registrations.read().get(&method_id).map(|entry| entry.encoded.clone());
         let reply = match handler {
             Some(handler) => handler(payload.slice(size_of::<u64>()..)).await,
-            None => Err(report_missing_handler(&format!("{method_id:016x}"))),
+            None => Err(create_missing_handler_error(&format!("{method_id:016x}"))),
         };
         reply.unwrap_or_else(encode_error)
     }
@@ -88,13 +101,13 @@ fn get_method_id<R: Rpc>() -> u64 {
 }
 
 /// The node is starting or stopping, so the caller should try another.
-fn report_missing_handler(method: &str) -> Error {
+fn create_missing_handler_error(method: &str) -> Error {
     Error::new(ErrorCode::NodeUnreachable, format!("the node has no handler for the method {method}"))
 }
 
 /// Encodes a failed reply to any call.
 pub fn encode_error(error: Error) -> Bytes {
-    postcard::to_allocvec(&Err::<(), _>(error)).expect("an error is serializable").into()
+    rmp_serde::to_vec_named(&Err::<(), _>(error)).expect("an error is serializable").into()
 }
 
 pub async fn encode_request<R: Rpc>(request: R, environment: &Environment) -> Result<Bytes, Error> {
@@ -109,12 +122,11 @@ async fn encode_message<T>(prefix: &[u8], value: T, environment: &Environment) -
 where
     T: Serialize + Send + 'static,
 {
-    let output = BoundedOutput::new(prefix, MAX_INLINE_BYTES);
-    if let Ok(payload) = postcard::serialize_with_flavor(&value, output) {
+    if let Ok(payload) = BoundedOutput::new(prefix, MAX_INLINE_BYTES).encode_value(&value) {
         return Ok(payload);
     }
     let output = BoundedOutput::new(prefix, MAX_MESSAGE_BYTES);
-    environment.compute(move || postcard::serialize_with_flavor(&value, output)).await.map_err(|error| {
+    environment.compute(move || output.encode_value(&value)).await.map_err(|error| {
         let message = format!("cannot encode a message in at most {MAX_MESSAGE_BYTES} bytes: {error}");
         Error::new(ErrorCode::Internal, message)
     })
@@ -125,7 +137,7 @@ where
     T: DeserializeOwned + Send + 'static,
 {
     let length = payload.len();
-    let decode = move || postcard::from_bytes(&payload);
+    let decode = move || rmp_serde::from_slice(&payload);
     let result = if length > MAX_INLINE_BYTES { environment.compute(decode).await } else { decode() };
     result.map_err(|error| {
         let type_name = std::any::type_name::<T>();
@@ -145,26 +157,28 @@ impl BoundedOutput {
         bytes.extend_from_slice(prefix);
         Self { bytes, limit_bytes }
     }
+
+    fn encode_value(mut self, value: &impl Serialize) -> Result<Bytes, rmp_serde::encode::Error> {
+        rmp_serde::encode::write_named(&mut self, value)?;
+        Ok(self.bytes.into())
+    }
 }
 
-impl Flavor for BoundedOutput {
-    type Output = Bytes;
-
+impl io::Write for BoundedOutput {
     #[inline]
-    fn try_extend(&mut self, data: &[u8]) -> postcard::Result<()> {
+    fn write_all(&mut self, data: &[u8]) -> io::Result<()> {
         if self.bytes.len() + data.len() > self.limit_bytes {
-            return Err(postcard::Error::SerializeBufferFull);
+            return Err(io::ErrorKind::FileTooLarge.into());
         }
         self.bytes.extend_from_slice(data);
         Ok(())
     }
 
-    #[inline]
-    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
-        self.try_extend(&[byte])
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.write_all(data).map(|()| data.len())
     }
 
-    fn finalize(self) -> postcard::Result<Bytes> {
-        Ok(self.bytes.into())
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }

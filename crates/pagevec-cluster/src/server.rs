@@ -44,11 +44,12 @@ struct Connection {
 }
 
 /// Returns the reason why the connection ended.
-async fn serve_connection(cluster: Arc<Cluster>, mut stream: Stream) -> io::Error {
-    let handshake = timeout(HANDSHAKE_TIMEOUT, cluster.authenticator.respond(&mut stream)).await;
-    if let Err(error) = handshake.unwrap_or_else(|elapsed| Err(elapsed.into())) {
-        return error;
-    }
+async fn serve_connection(cluster: Arc<Cluster>, stream: Stream) -> io::Error {
+    let stream = match timeout(HANDSHAKE_TIMEOUT, cluster.accept_session(stream)).await {
+        Ok(Ok(stream)) => stream,
+        Ok(Err(error)) => return error,
+        Err(elapsed) => return elapsed.into(),
+    };
     let connection = scopeguard::guard(Arc::new(Connection::default()), |connection| {
         let running_calls = std::mem::take(&mut *connection.running_calls.lock());
         running_calls.values().for_each(AbortHandle::abort);

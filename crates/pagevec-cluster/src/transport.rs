@@ -10,7 +10,7 @@ use tokio::net::{TcpListener, TcpStream};
 
 /// The receiving half of a [`Stream`].
 pub type StreamReader = Pin<Box<dyn AsyncRead + Send>>;
-/// The sending half of a [`Stream`]. It must not need flushing.
+/// The sending half of a [`Stream`].
 pub type StreamWriter = Pin<Box<dyn AsyncWrite + Send>>;
 
 /// A reliable, ordered, bidirectional byte stream.

@@ -1,3 +1,7 @@
+mod authorization;
+mod encryption;
+mod protocol_versions;
+
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
@@ -28,9 +32,26 @@ fn create_echo(delay: Duration) -> Echo {
     Echo { payload: Bytes::from_static(b"payload"), delay }
 }
 
+async fn call_echo(caller: &Arc<Cluster>, callee: &Cluster) -> Result<Bytes, Error> {
+    caller.call(&callee.get_local_member(), create_echo(Duration::ZERO), TIMEOUT).await
+}
+
+/// Asserts that each of `nodes` has exactly `nodes` as its members, and can call all of them.
+async fn assert_one_cluster(nodes: &[Arc<Cluster>]) {
+    let mut expected_members: Vec<_> = nodes.iter().map(|node| node.get_local_member()).collect();
+    expected_members.sort_by_key(|member| member.slot);
+    for caller in nodes {
+        assert_eq!(*caller.get_members(), expected_members);
+        for callee in nodes {
+            call_echo(caller, callee).await.unwrap();
+        }
+    }
+}
+
 struct Fixture {
     network: Arc<MemoryNetwork>,
     store: Store,
+    protocol_versions: RangeInclusive<u16>,
     running_handler_count: Arc<AtomicUsize>,
 }
 
@@ -38,7 +59,7 @@ impl Fixture {
     fn new() -> Self {
         let store = Store::new(Arc::new(InMemory::new()), Environment::simulated(1));
         let network = MemoryNetwork::new(Duration::from_millis(1));
-        Self { network, store, running_handler_count: Arc::default() }
+        Self { network, store, protocol_versions: PROTOCOL_VERSIONS, running_handler_count: Arc::default() }
     }
 
     async fn start_node_with(
@@ -47,7 +68,8 @@ impl Fixture {
         store: &Store,
         transport: Arc<dyn Transport>,
     ) -> Arc<Cluster> {
-        let config = ClusterConfig::new(Role::All, 1 << 30, format!("{name}:80"));
+        let mut config = ClusterConfig::new(Role::All, 1 << 30, format!("{name}:80"));
+        config.protocol_versions = self.protocol_versions.clone();
         let cluster =
             Cluster::start(config, store.clone(), store.get_environment().clone(), transport).await.unwrap();
         let running_handler_count = self.running_handler_count.clone();
@@ -203,30 +225,6 @@ async fn a_timeout_cancels_the_remote_handler() {
     assert_eq!(fixture.running_handler_count.load(Ordering::Relaxed), 1);
     sleep(Duration::from_millis(10)).await;
     assert_eq!(fixture.running_handler_count.load(Ordering::Relaxed), 0);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_node_of_another_bucket_is_rejected() {
-    let fixture = Fixture::new();
-    let node = fixture.start_node("peer").await;
-    let other_store = Store::new(Arc::new(InMemory::new()), Environment::simulated(2));
-    let stranger = fixture.start_node_with("other", &other_store, fixture.network.bind("other:1")).await;
-    let error =
-        stranger.call(&node.get_local_member(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap_err();
-    assert!(error.message.contains("does not know cluster/secret"), "{error}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_caller_with_a_wrong_proof_is_disconnected() {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
-
-    let fixture = Fixture::new();
-    let _node = fixture.start_node("peer").await;
-    let mut stream = fixture.network.bind("other:1").connect("peer:1").await.unwrap();
-    let ping_frame = [0, 0, 0, 0, 3, 1, 0, 0, 0, 0, 0, 0, 0, 0];
-    stream.writer.write_all(&[&b"pagevec\x01"[..], &[0; 64], &ping_frame].concat()).await.unwrap();
-    let received_bytes = stream.reader.read_to_end(&mut Vec::new()).await.unwrap();
-    assert_eq!(received_bytes, 8 + 32 + 32, "only the node id, its nonce and its proof");
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

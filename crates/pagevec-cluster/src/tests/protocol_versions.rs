@@ -1,0 +1,110 @@
+//! Nodes of different releases in one cluster.
+
+use super::*;
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct OldRow {
+    id: u64,
+}
+
+/// `weight` comes first, so that a positional encoding would misread `id`.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct NewRow {
+    #[serde(default)]
+    weight: u64,
+    id: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct OldRequest {
+    rows: Vec<OldRow>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct NewRequest {
+    /// A node that ignored this field would return a wrong result.
+    #[serde(default)]
+    excluded_id: Option<u64>,
+    rows: Vec<NewRow>,
+}
+
+impl Rpc for OldRequest {
+    const METHOD: &'static str = "test.filter_rows";
+    type Reply = Vec<OldRow>;
+}
+
+impl Rpc for NewRequest {
+    const METHOD: &'static str = OldRequest::METHOD;
+    type Reply = Vec<NewRow>;
+
+    fn get_min_protocol_version(&self) -> u16 {
+        if self.excluded_id.is_some() { 3 } else { 2 }
+    }
+}
+
+async fn start_nodes_with_versions(ranges: &[RangeInclusive<u16>]) -> (Fixture, Vec<Arc<Cluster>>) {
+    let (mut fixture, mut nodes) = (Fixture::new(), Vec::new());
+    for (index, range) in ranges.iter().enumerate() {
+        fixture.protocol_versions = range.clone();
+        let node = fixture.start_node(&format!("peer{index}")).await;
+        if *range.end() == 2 {
+            node.register(async |request: OldRequest| Ok(request.rows));
+        } else {
+            node.register(async |NewRequest { excluded_id, rows }| {
+                Ok(rows.into_iter().filter(|row| Some(row.id) != excluded_id).collect())
+            });
+        }
+        nodes.push(node);
+    }
+    (fixture, nodes)
+}
+
+fn create_new_request(excluded_id: Option<u64>) -> NewRequest {
+    NewRequest { excluded_id, rows: vec![NewRow { weight: 9, id: 4 }] }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_protocol_versions_share_a_cluster() {
+    let (_fixture, nodes) = start_nodes_with_versions(&[2..=3, 2..=2, 2..=3]).await;
+    assert_one_cluster(&nodes).await;
+    let (old_member, new_member) = (nodes[1].get_local_member(), nodes[2].get_local_member());
+    let reply = nodes[1].call(&new_member, OldRequest { rows: vec![OldRow { id: 5 }] }, TIMEOUT).await;
+    assert_eq!(reply.unwrap(), [OldRow { id: 5 }]);
+    // After the delay the connections are closed, so the first call is queued before the version is known.
+    for delay in [Duration::ZERO, 2 * peer::IDLE_TIMEOUT] {
+        sleep(delay).await;
+        let call = |member, excluded_id| nodes[0].call(member, create_new_request(excluded_id), TIMEOUT);
+        let error = call(&old_member, Some(4)).await.unwrap_err();
+        assert!(error.message.contains("needs protocol version 3, and the connection has 2"), "{error}");
+        assert_eq!(call(&new_member, Some(4)).await.unwrap(), []);
+        assert_eq!(call(&old_member, None).await.unwrap(), [NewRow { weight: 0, id: 4 }]);
+        assert_eq!(call(&new_member, None).await.unwrap(), [NewRow { weight: 9, id: 4 }]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_without_a_common_protocol_version_is_not_a_member() {
+    let (_fixture, nodes) = start_nodes_with_versions(&[2..=2, 3..=4, 4..=5]).await;
+    assert_one_cluster(&nodes[1..]).await;
+    sleep(Duration::from_secs(1)).await;
+    let error = call_echo(&nodes[1], &nodes[0]).await.unwrap_err();
+    assert!(error.message.contains("no protocol version from 3 to 4"), "{error}");
+    sleep(EXPIRY_DELAY).await;
+    assert_one_cluster(&nodes[1..]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn heartbeats_can_gain_fields_and_those_of_format_1_are_ignored() {
+    for (format_version, expected_member_count) in [(1_u8, 1), (2, 2)] {
+        let (fixture, nodes) = start_nodes_with_versions(&[PROTOCOL_VERSIONS]).await;
+        let member = Member { id: NodeId(7), slot: 7, ..nodes[0].get_local_member() };
+        let record = postcard::to_allocvec(&(format_version, member, "new field")).unwrap();
+        fixture
+            .store
+            .put(&directory::format_record_key(&record), Bytes::new(), Priority::Head)
+            .await
+            .unwrap();
+        nodes[0].list_heartbeats(false).await.unwrap();
+        assert_eq!(nodes[0].get_members().len(), expected_member_count);
+    }
+}

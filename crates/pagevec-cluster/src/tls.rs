@@ -1,0 +1,120 @@
+//! Mutual TLS 1.3 over a [`Stream`], with the protocol version negotiated by ALPN.
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
+use tokio_rustls::rustls::client::Resumption;
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::version::TLS13;
+use tokio_rustls::rustls::{self, AlertDescription, ClientConfig, RootCertStore, ServerConfig};
+use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
+
+use crate::credentials::{Credentials, SECRET_KEY, SERVER_NAME, compute_node_id};
+use crate::frames::MAX_FRAME_BYTES;
+use crate::member::NodeId;
+use crate::transport::Stream;
+
+/// rustls reads 4 KiB at a time, which would take several system calls for one subquery.
+const READ_BUFFER_BYTES: usize = 32 << 10;
+/// Exceeds an encrypted frame, so that a frame takes one system call.
+const WRITE_BUFFER_LIMIT: Option<usize> = Some(2 * MAX_FRAME_BYTES);
+
+/// An encrypted stream to a node that knows the cluster secret.
+pub struct Session {
+    pub stream: Stream,
+    pub peer_id: NodeId,
+    /// The highest version that both nodes support.
+    pub protocol_version: u16,
+}
+
+pub struct TlsEndpoint {
+    connector: TlsConnector,
+    acceptor: TlsAcceptor,
+    protocol_versions: RangeInclusive<u16>,
+}
+
+impl TlsEndpoint {
+    pub fn new(
+        Credentials { authority, certificate, private_key }: Credentials,
+        protocol_versions: RangeInclusive<u16>,
+    ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
+        let provider = Arc::new(aws_lc_rs::default_provider());
+        let mut roots = RootCertStore::empty();
+        roots.add(authority)?;
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(vec![certificate.clone()], private_key.clone_key())?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(vec![certificate], private_key)?;
+        // The server selects its first name that the client offers.
+        server.alpn_protocols = protocol_versions.clone().rev().map(format_protocol_name).collect();
+        client.alpn_protocols = server.alpn_protocols.clone();
+        // Session tickets are cached by server name, which all nodes share.
+        (client.resumption, server.send_tls13_tickets) = (Resumption::disabled(), 0);
+        Ok(Self { connector: Arc::new(client).into(), acceptor: Arc::new(server).into(), protocol_versions })
+    }
+
+    /// Fails with [`io::ErrorKind::PermissionDenied`] if the server has another secret or no common version.
+    pub async fn connect(&self, stream: Stream) -> io::Result<Session> {
+        let name = SERVER_NAME.try_into().expect("SERVER_NAME is a DNS name");
+        let stream = self.connector.connect(name, join_halves(stream)).await;
+        self.create_session(stream.map_err(|error| self.classify_connect_error(error))?.into())
+    }
+
+    pub async fn accept(&self, stream: Stream) -> io::Result<Session> {
+        self.create_session(self.acceptor.accept(join_halves(stream)).await?.into())
+    }
+
+    fn create_session(
+        &self,
+        mut stream: TlsStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
+    ) -> io::Result<Session> {
+        match &mut stream {
+            TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(WRITE_BUFFER_LIMIT),
+            TlsStream::Server(stream) => stream.get_mut().1.set_buffer_limit(WRITE_BUFFER_LIMIT),
+        }
+        let (_, state) = stream.get_ref();
+        let certificate = state.peer_certificates().and_then(<[_]>::first);
+        let peer_id = compute_node_id(certificate.expect("both verifiers require a certificate"));
+        let protocol_version = (self.protocol_versions.clone())
+            .find(|&version| state.alpn_protocol() == Some(&format_protocol_name(version)))
+            .ok_or_else(|| self.create_version_error())?;
+        let (reader, writer) = tokio::io::split(stream);
+        let stream = Stream { reader: Box::pin(reader), writer: Box::pin(writer) };
+        Ok(Session { stream, peer_id, protocol_version })
+    }
+
+    fn classify_connect_error(&self, error: io::Error) -> io::Error {
+        match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+            Some(rustls::Error::InvalidCertificate(cause)) => {
+                let message = format!("the peer does not know {SECRET_KEY} (certificate error: {cause})");
+                io::Error::new(io::ErrorKind::PermissionDenied, message)
+            }
+            Some(rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol)) => {
+                self.create_version_error()
+            }
+            _ => error,
+        }
+    }
+
+    fn create_version_error(&self) -> io::Error {
+        let (min_version, max_version) = self.protocol_versions.clone().into_inner();
+        let message = format!("the peer supports no protocol version from {min_version} to {max_version}");
+        io::Error::new(io::ErrorKind::PermissionDenied, message)
+    }
+}
+
+fn join_halves(stream: Stream) -> impl AsyncRead + AsyncWrite + Unpin + Send {
+    tokio::io::join(BufReader::with_capacity(READ_BUFFER_BYTES, stream.reader), stream.writer)
+}
+
+fn format_protocol_name(version: u16) -> Vec<u8> {
+    format!("pagevec/{version}").into_bytes()
+}
