@@ -57,7 +57,7 @@ impl InputFile {
         Self {
             name: name.into(),
             size: bytes.len() as u64,
-            revision: String::new(),
+            revision: name.to_owned(),
             content: Content::Memory(bytes),
         }
     }

@@ -40,9 +40,15 @@ pub async fn resolve_files(
 }
 
 pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
-    if !std::path::Path::new(location).is_dir() {
+    let root = std::path::Path::new(location);
+    if !root.is_dir() {
         return Ok(vec![InputFile::from_path(location)?]);
     }
+    // The shell's expansion of `directory/*` includes it.
+    ensure!(
+        !root.ends_with("_temporary"),
+        "{location} holds the unfinished output of a job; pass its parent directory"
+    );
     let mut paths = Vec::new();
     for entry in WalkDir::new(location).follow_links(true) {
         let entry = entry.with_context(|| format!("cannot list {location}"))?;

@@ -1,5 +1,7 @@
 //! Numbers the rows of files that have no ids, unless that is probably a mistake.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, bail, ensure};
 use pagevec_index::{ID_FIELD, RowId};
 
@@ -12,14 +14,13 @@ pub struct RowNumbering {
     /// `None` until a row is numbered.
     last_id: Option<u64>,
     has_ids: Option<bool>,
-    misordered_files: Option<[String; 2]>,
+    /// Why the list of files would give wrong row numbers.
+    file_list_error: Option<anyhow::Error>,
 }
 
 impl RowNumbering {
     pub fn new(first_id: Option<u64>, files: &[InputFile]) -> Self {
-        let mut pairs = files.windows(2).map(|pair| [pair[0].name.to_string(), pair[1].name.to_string()]);
-        let misordered_files = pairs.find(|[first, second]| is_misordered(first, second));
-        Self { first_id, last_id: None, has_ids: None, misordered_files }
+        Self { first_id, last_id: None, has_ids: None, file_list_error: check_file_list(files).err() }
     }
 
     pub fn assign_ids(&mut self, chunk: &mut Chunk) -> anyhow::Result<()> {
@@ -34,11 +35,8 @@ impl RowNumbering {
             );
             return Ok(());
         }
-        if let Some([first, second]) = &self.misordered_files {
-            bail!(
-                "ids would be row numbers, but {first} is listed before {second}, as in a shell's sorted \
-                 expansion; list the files in numeric order, or pass their directory"
-            );
+        if let Some(error) = self.file_list_error.take() {
+            bail!("ids would be row numbers, but {error}");
         }
         let mut names = chunk.column_names.iter().filter(|name| is_similar_name(name, ID_FIELD));
         if self.first_id.is_none()
@@ -62,6 +60,21 @@ impl RowNumbering {
         let (first_id, last_id) = (self.first_id.unwrap_or(0), self.last_id?);
         Some(format!("the ids are the row numbers {first_id} to {last_id} (see --id-column and --first-id)"))
     }
+}
+
+fn check_file_list(files: &[InputFile]) -> anyhow::Result<()> {
+    let mut revisions = BTreeSet::new();
+    if let Some(file) = files.iter().find(|file| !revisions.insert(&file.revision)) {
+        bail!("{} is listed twice, which would duplicate its rows", file.name);
+    }
+    for [InputFile { name: first, .. }, InputFile { name: second, .. }] in files.array_windows() {
+        ensure!(
+            !is_misordered(first, second),
+            "{first} is listed before {second}, as in a shell's sorted expansion; list the files in numeric \
+             order, or pass their directory"
+        );
+    }
+    Ok(())
 }
 
 /// Whether two names differ only in their numbers, and `first` has more digits: `emb_10.npy` and `emb_2.npy`.

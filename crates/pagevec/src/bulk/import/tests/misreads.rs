@@ -194,6 +194,9 @@ async fn row_numbers_follow_the_numeric_order_of_files() {
     let mut files = resolve_local_path(directory.path().to_str().unwrap()).unwrap();
     assert_rows(&files, "", (0..3).map(|id| json!({"id": id, "number": id})).collect()).await;
 
+    assert_refused(&[files[0].clone(), files[0].clone()], "", "listed twice").await;
+    assert!(resolve_local_path(directory.path().join("_temporary").to_str().unwrap()).is_err());
+
     files.sort_by_key(|file| file.name.clone());
     assert_refused(&files, "", "numeric order").await;
     assert_rows(&files, "--id-column number", json!([{"id": 2}, {"id": 1}, {"id": 0}])).await;
