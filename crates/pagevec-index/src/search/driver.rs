@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use super::beam::{BEAM_LIST_FACTOR, search_beam};
+use super::exhaustive::{get_round_row_count, read_truncated_rows, search_exhaustively};
 use super::finder::{Context, Finder, get_initial_width};
 use super::protocol::Candidate;
-use super::read_plan::compute_probability;
 use super::rerank::{RerankCache, Reranker};
 use super::walk::Candidates;
 use super::{IndexView, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
@@ -15,8 +15,6 @@ use crate::{FormatError, LogView};
 const RECORD_OVERHEAD_BYTES: u64 = 128;
 /// The walk looks for at least this many rows, because fewer give too few votes to steer by.
 const MIN_WALK_ROW_COUNT: usize = 10;
-/// A round that reads every promising candidate reads up to twice `top_k` plus this many.
-const ROUND_ROW_COUNT: usize = 512;
 /// The most read rounds after the first. Three rounds of up to 80 ms fit in 300 ms.
 const MAX_HOP_COUNT: usize = 2;
 /// A hop reads the rows that are at least this likely to be among the nearest.
@@ -129,29 +127,6 @@ impl Search {
     }
 }
 
-/// Reads candidates nearest first, until the exact k-th distance rules out the rest.
-async fn search_exhaustively<B: SearchBackend>(
-    finder: &mut Finder,
-    reranker: &mut Reranker<'_, B>,
-) -> Result<(), B::Error> {
-    let top_k = reranker.context.request.top_k;
-    let mut candidates = reranker.find_candidates(finder, top_k).await?.rows;
-    while !candidates.is_empty() {
-        let round: Vec<Candidate> =
-            candidates.drain(..get_round_row_count(top_k).min(candidates.len())).collect();
-        reranker.read_all(round).await?;
-        let limit = reranker.query.get_candidate_limit(reranker.get_exact_bound());
-        candidates.retain(|row| {
-            limit.admits(row.estimate, row.error) && !reranker.read_keys.contains(&row.get_key())
-        });
-    }
-    Ok(())
-}
-
-fn get_round_row_count(top_k: usize) -> usize {
-    top_k.saturating_mul(2).saturating_add(ROUND_ROW_COUNT)
-}
-
 /// Reads the probable neighbors in one round, then hops while that promises enough new neighbors.
 async fn search_ahead<B: SearchBackend>(
     finder: &mut Finder,
@@ -173,7 +148,7 @@ async fn search_ahead<B: SearchBackend>(
         let bound = reranker.get_exact_bound();
         let estimate_gain = |candidates: &mut Vec<Candidate>, reranker: &Reranker<B>| {
             candidates.retain(|row| !reranker.read_keys.contains(&row.get_key()));
-            candidates.iter().map(|row| compute_probability(row, bound)).sum::<f32>()
+            candidates.iter().map(|row| reranker.compute_improvement_probability(row)).sum::<f32>()
         };
         if estimate_gain(&mut candidates, reranker) >= min_gain {
             // The rows that were read are much farther than estimated. That happens where many rows are about
@@ -191,9 +166,10 @@ async fn search_ahead<B: SearchBackend>(
         if estimate_gain(&mut candidates, reranker) < min_gain {
             break;
         }
-        let likely = candidates.extract_if(.., |row| compute_probability(row, bound) >= MIN_HOP_PROBABILITY);
+        let likely = candidates
+            .extract_if(.., |row| reranker.compute_improvement_probability(row) >= MIN_HOP_PROBABILITY);
         let round: Vec<Candidate> = likely.take(get_round_row_count(top_k)).collect();
         reranker.read_all(round).await?;
     }
-    Ok(())
+    read_truncated_rows(reranker).await
 }

@@ -116,9 +116,10 @@ impl Finder {
             let mut ties = found
                 .rows
                 .chunk_by(|left, right| (left.estimate, left.error) == (right.estimate, right.error));
-            let hides_duplicates = ties.any(|rows| {
-                rows.len() >= width && rows.iter().filter(|row| is_visible(row)).count() < request.top_k
-            });
+            let hides_duplicates = !parameters.is_exhaustive
+                && ties.any(|rows| {
+                    rows.len() >= width && rows.iter().filter(|row| is_visible(row)).count() < request.top_k
+                });
             let masked = found.rows.extract_if(.., |row| !is_visible(row));
             found.hidden_count += masked.filter(|row| row.estimate <= found.bound.get()).count();
             let is_within =

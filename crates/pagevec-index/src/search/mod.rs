@@ -7,6 +7,7 @@
 mod beam;
 mod bound;
 mod driver;
+mod exhaustive;
 mod finder;
 mod log_scan;
 mod math;
@@ -21,6 +22,7 @@ mod router;
 mod scored_range;
 mod segment_scan;
 mod segment_walk;
+mod truncation;
 mod view;
 mod walk;
 

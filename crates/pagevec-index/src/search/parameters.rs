@@ -35,6 +35,10 @@ pub struct SearchParameters {
     /// A namespace with at most this many bytes of primary records is always searched exhaustively.
     /// All of them and their copies fit in a few ranges.
     pub max_exact_bytes: u64,
+    /// A search fails if the records that it reads beyond its truncated candidate list occupy more memory.
+    pub max_rescan_bytes: u64,
+    /// A candidate list holds this many rows plus 4 per neighbor. An exhaustive search has a longer one.
+    pub base_candidate_count: usize,
     /// Candidates carry whole storage blocks in place of their records.
     pub is_beam: bool,
     /// A row is a candidate if its estimate is at most this many standard errors above the bound.
@@ -83,6 +87,8 @@ impl SearchParameters {
         let parameters = Self {
             is_exhaustive: false,
             max_exact_bytes: 640_000,
+            max_rescan_bytes: 128 << 20,
+            base_candidate_count: 1_024,
             is_beam: request.strategy == Strategy::Beam,
             candidate_error_multiple: 2.3 + 0.05 * level.max(0.0),
             min_block_score: -2.5 - 0.28 * scan_level,
@@ -119,9 +125,9 @@ impl SearchParameters {
     /// Returns the most candidates that a segment or a walk keeps for the `width` nearest rows.
     pub(super) fn get_max_candidate_count(&self, width: usize) -> usize {
         if self.is_exhaustive {
-            width.saturating_mul(8).saturating_add(16_384)
+            width.saturating_mul(8).saturating_add(self.base_candidate_count.saturating_mul(16))
         } else {
-            width.saturating_mul(4).saturating_add(1_024)
+            width.saturating_mul(4).saturating_add(self.base_candidate_count)
         }
     }
 }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::SearchParameters;
 use super::bound::DistanceBound;
 use super::model::Provenance;
+use super::truncation::Truncations;
 use crate::format::Addresses;
 use crate::{Filter, RowId};
 
@@ -101,7 +102,14 @@ impl Candidate {
     pub fn get_key(&self) -> RowKey {
         (self.source, self.position)
     }
+
+    pub fn get_code_key(&self) -> CodeKey {
+        (self.estimate.to_bits(), self.error.to_bits())
+    }
 }
+
+/// The bits of an estimate and of its error. Rows with equal codes and centroids have equal keys.
+pub(super) type CodeKey = (u32, u32);
 
 /// The source and the position of a row.
 pub(super) type RowKey = (u32, u32);
@@ -112,6 +120,7 @@ pub(super) struct TaskReply {
     pub run_index: u32,
     pub segment_index: u32,
     pub candidates: Vec<Candidate>,
+    pub truncations: Truncations,
     /// Votes for blocks of the run's other segments.
     pub votes: Vec<Vote>,
     /// The number of deleted rows that were found within the bound.

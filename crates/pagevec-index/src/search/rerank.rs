@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use pagevec_vector::convert_to_squared_distance;
+use pagevec_vector::{Metric, convert_to_squared_distance};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bound::DistanceBound;
 use super::finder::{Context, Finder};
+use super::log_scan::estimate_log_rows;
 use super::math::get_sort_key;
-use super::protocol::{Candidate, RowKey, Work};
-use super::read_plan::plan_reads;
+use super::protocol::{Candidate, CodeKey, RowKey, Work};
+use super::read_plan::{compute_probability, plan_reads};
+use super::truncation::Truncations;
 use super::walk::{Candidates, create_row_tasks, run_stage};
 use super::{
     Hit, RangeScorer, ScanQuery, ScoredRange, SearchBackend, SearchOutput, SearchRequest, SegmentTask,
@@ -19,6 +21,10 @@ use crate::{Extent, FormatError, LogView, RowId};
 
 /// A read plan for more candidates takes over a millisecond.
 const MAX_INLINE_CANDIDATE_COUNT: usize = 1_024;
+/// The memory of a scored record besides its stored fields.
+const SCORED_RECORD_BYTES: u64 = 64;
+/// An approximate search treats squared distances within this fraction as equal. It is a few `f32` rounding steps.
+const TIE_TOLERANCE: f32 = 4e-7;
 
 /// What a search keeps between runs, so that a newer log repeats no read and no task.
 #[derive(Debug, Default)]
@@ -55,7 +61,15 @@ pub(super) struct Reranker<'a, B> {
     cache: &'a mut RerankCache,
     ranges: Vec<Arc<ScoredRange>>,
     /// Every candidate so far. They are live, match the filter and are not masked.
-    candidate_keys: FxHashSet<RowKey>,
+    candidate_codes: FxHashMap<RowKey, CodeKey>,
+    /// The squared distance of the first candidate that was read with each code.
+    code_distances: FxHashMap<CodeKey, f32>,
+    /// Whether two candidates with equal codes had different distances, so that ties are not duplicates.
+    pub has_code_collision: bool,
+    /// The rows that were dropped from the widest candidate list.
+    pub truncations: Truncations,
+    /// The memory of the records that were read.
+    pub retained_bytes: u64,
     pub read_keys: FxHashSet<RowKey>,
     /// The nearest rows that may be returned, by distance and then by id.
     pub nearest: Vec<(ScoredRow, RowId)>,
@@ -64,8 +78,20 @@ pub(super) struct Reranker<'a, B> {
 
 impl<'a, B: SearchBackend> Reranker<'a, B> {
     pub fn new(context: Context<'a, B>, query: ScanQuery, cache: &'a mut RerankCache) -> Self {
-        let (ranges, candidate_keys, read_keys, nearest, output) = Default::default();
-        Self { context, query, cache, ranges, candidate_keys, read_keys, nearest, output }
+        Self {
+            context,
+            query,
+            cache,
+            ranges: Vec::new(),
+            candidate_codes: FxHashMap::default(),
+            code_distances: FxHashMap::default(),
+            has_code_collision: false,
+            truncations: Truncations::default(),
+            retained_bytes: 0,
+            read_keys: FxHashSet::default(),
+            nearest: Vec::new(),
+            output: SearchOutput::default(),
+        }
     }
 
     /// Returns the candidates for the `row_count` nearest rows that were not candidates before.
@@ -74,25 +100,26 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         finder: &mut Finder,
         row_count: usize,
     ) -> Result<Candidates, B::Error> {
-        let found =
+        let mut found =
             finder.find_candidates(&self.context, self.query.parameters, row_count, &mut self.output).await?;
+        self.truncations = std::mem::take(&mut found.truncations);
         Ok(Candidates { rows: self.register_candidates(found.rows), ..found })
     }
 
     /// Returns those of `candidates` that are new and not masked.
     pub fn register_candidates(&mut self, mut candidates: Vec<Candidate>) -> Vec<Candidate> {
         let Context { request, log, .. } = self.context;
-        self.candidate_keys.reserve(candidates.len());
+        self.candidate_codes.reserve(candidates.len());
         candidates.retain(|row| {
             !is_masked(request, log, self.is_run(row.source), &row.id)
-                && self.candidate_keys.insert(row.get_key())
+                && self.candidate_codes.insert(row.get_key(), row.get_code_key()).is_none()
         });
         candidates
     }
 
     /// Returns how many of the nearest rows were read without being candidates.
     pub fn count_unexpected_rows(&self) -> usize {
-        self.nearest.iter().filter(|(row, _)| !self.candidate_keys.contains(&row.key)).count()
+        self.nearest.iter().filter(|(row, _)| !self.candidate_codes.contains_key(&row.key)).count()
     }
 
     fn is_run(&self, source: u32) -> bool {
@@ -108,6 +135,39 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
                     .get_segment()
                     .space
             }
+        }
+    }
+
+    pub fn get_source_row_count(&self, source: u32) -> u32 {
+        let Context { index, log, .. } = self.context;
+        match (source as usize).checked_sub(index.get_runs().len()) {
+            None => index.get_runs()[source as usize].get_row_count(),
+            Some(entry_index) => log.get_entries()[entry_index].index.get_segment().get_row_count(),
+        }
+    }
+
+    /// Returns the largest squared distance at which an unread row is worth reading. Only an exhaustive search
+    /// reads a row that can at best tie with the k-th.
+    pub fn get_improvement_bound(&self) -> f32 {
+        let bound = self.get_exact_bound();
+        let reads_ties = self.query.is_exhaustive() || self.nearest.len() < self.context.request.top_k;
+        if reads_ties { bound } else { bound - self.get_tie_tolerance(bound) }
+    }
+
+    fn get_tie_tolerance(&self, squared_distance: f32) -> f32 {
+        match self.context.index.get_metric() {
+            Metric::Cosine => TIE_TOLERANCE * squared_distance.max(1.0),
+            Metric::EuclideanSquared => (TIE_TOLERANCE * squared_distance).max(f32::MIN_POSITIVE),
+        }
+    }
+
+    /// Returns the probability that the unread `candidate` is nearer than the k-th row so far.
+    pub fn compute_improvement_probability(&self, candidate: &Candidate) -> f32 {
+        let bound = self.get_improvement_bound();
+        match self.code_distances.get(&candidate.get_code_key()).filter(|_| !self.has_code_collision) {
+            _ if bound < 0.0 => 0.0,
+            Some(&distance) => f32::from(distance <= bound),
+            None => compute_probability(candidate, bound),
         }
     }
 
@@ -164,8 +224,11 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
                 (0..).zip(&range.records).filter(|(_, record)| offsets.contains(&record.offset))
             {
                 let (key, distance) = ((source, record.position), record.distance);
+                let fields = range.get_fields(record_index as usize);
+                let field_bytes = fields.vector_bytes.len() + fields.edge_bytes.len() + fields.tail.len();
+                self.retained_bytes += SCORED_RECORD_BYTES + field_bytes as u64;
                 // The log is scanned in full, so its rows that are not candidates are of no use.
-                let is_useful = self.is_run(source) || self.candidate_keys.contains(&key);
+                let is_useful = self.is_run(source) || self.candidate_codes.contains_key(&key);
                 if is_useful && self.read_keys.insert(key) && distance <= limit {
                     rows.push(ScoredRow {
                         key,
@@ -177,7 +240,19 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             }
             self.ranges.push(range.clone());
         }
+        self.record_code_distances(&rows);
         self.admit_rows(rows).await
+    }
+
+    fn record_code_distances(&mut self, rows: &[ScoredRow]) {
+        for row in rows {
+            if let Some(&code) = self.candidate_codes.get(&row.key) {
+                let distance = convert_to_squared_distance(self.context.index.get_metric(), row.distance);
+                let first_distance = *self.code_distances.entry(code).or_insert(distance);
+                self.has_code_collision |=
+                    (distance - first_distance).abs() > self.get_tie_tolerance(distance);
+            }
+        }
     }
 
     /// Reads, verifies and scores the `extents` that are not cached.
@@ -209,7 +284,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             if count_nearer(old) + count_nearer(new) >= self.context.request.top_k {
                 break;
             }
-            let (record, is_candidate) = (self.get_record(&row), self.candidate_keys.contains(&row.key));
+            let (record, is_candidate) = (self.get_record(&row), self.candidate_codes.contains_key(&row.key));
             let id = record.decode_id()?;
             let fails_filter = match self.query.get_filter().filter(|_| !is_candidate) {
                 Some(filter) => !filter.matches(&id, &record.decode_id_and_attributes()?.1),
@@ -262,6 +337,25 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         self.collect_candidates(query, tasks).await
     }
 
+    /// Returns all candidates within the squared distance `limit` among the unread rows at `keys`.
+    pub async fn rescan_rows(
+        &mut self,
+        mut keys: Vec<RowKey>,
+        limit: f32,
+    ) -> Result<Vec<Candidate>, B::Error> {
+        let Context { index, log, backend, .. } = self.context;
+        keys.iter().for_each(|key| _ = self.candidate_codes.remove(key));
+        keys.sort_unstable();
+        let log_keys = keys.split_off(keys.partition_point(|key| self.is_run(key.0)));
+        let query = ScanQuery { bound: DistanceBound::new(log_keys.len(), limit, 0.0), ..self.query.clone() };
+        let log_rows =
+            estimate_log_rows(log, index.get_runs().len(), &log_keys, &query, backend, &mut self.output)
+                .await?;
+        let mut candidates = self.register_candidates(log_rows);
+        candidates.extend(self.estimate_rows(keys, limit).await?);
+        Ok(candidates)
+    }
+
     /// Runs `tasks` and returns their new candidates.
     pub async fn collect_candidates(
         &mut self,
@@ -284,7 +378,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         {
             keys.extend(self.get_record(row).get_edges().map(|position| (row.key.0, position)));
         }
-        keys.retain(|key| !self.read_keys.contains(key) && !self.candidate_keys.contains(key));
+        keys.retain(|key| !self.read_keys.contains(key) && !self.candidate_codes.contains_key(key));
         keys
     }
 

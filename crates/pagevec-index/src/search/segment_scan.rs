@@ -3,11 +3,12 @@
 use pagevec_vector::{Cpu, Estimate, ScanLimit, Scanner, TILE_ROW_COUNT};
 
 use super::bound::DistanceBound;
-use super::math::{get_sort_key, keep_smallest};
+use super::math::get_sort_key;
 use super::model::Provenance;
 use super::protocol::{Candidate, TaskReply, Work};
 use super::segment_walk::SegmentWalk;
-use super::{ScanQuery, ScanReply, SearchParameters, SegmentTask};
+use super::truncation::{DropReason, Truncations};
+use super::{ScanQuery, ScanReply, SegmentTask};
 use crate::{FormatError, ResolvedFilter, Segment, SegmentData};
 
 /// The most blocks that a flat scan covers with one value of the bound.
@@ -37,6 +38,7 @@ pub fn execute_scan(
         reply.deleted_count =
             scan.deleted_estimates.iter().filter(|&&estimate| estimate <= scan.bound.get()).count() as u32;
         reply.candidates = scan.collect_candidates();
+        reply.truncations = scan.truncations;
         Ok(reply)
     };
     Ok(ScanReply { tasks: tasks.iter().map(execute).collect::<Result<_, _>>()? })
@@ -77,6 +79,8 @@ pub(super) struct SegmentScan<'a> {
     pub pool: Vec<(Estimate, Provenance)>,
     deleted_estimates: Vec<f32>,
     ties: TieLimit,
+    /// Their source is 0, since only the coordinator numbers sources.
+    pub truncations: Truncations,
     /// The output of the scanner, kept for its allocation.
     estimates: Vec<Estimate>,
     pub scanned_code_count: u64,
@@ -101,6 +105,7 @@ impl<'a> SegmentScan<'a> {
             data,
             filter,
             ties: TieLimit::new(bound.get_width()),
+            truncations: Truncations::default(),
             bound,
             pool: Vec::new(),
             estimates: Vec::new(),
@@ -163,6 +168,16 @@ impl<'a> SegmentScan<'a> {
                 self.deleted_estimates.push(row.squared_distance);
             } else if self.ties.admits((row.squared_distance, row.error)) || self.query.is_exhaustive() {
                 self.pool.push((row, provenances.get(row.block_index as usize).copied().unwrap_or_default()));
+                // The last retained tie is recorded, so that the result does not depend on the dropped ones.
+                if self.ties.is_at_limit() && !self.query.is_exhaustive() {
+                    let key = (0, first_position + row.row);
+                    self.truncations.insert_row(
+                        key,
+                        (row.squared_distance, row.error),
+                        limit,
+                        DropReason::Tie,
+                    );
+                }
             } else {
                 self.matching_row_count -= 1;
             }
@@ -192,7 +207,8 @@ impl<'a> SegmentScan<'a> {
         Ok(rows)
     }
 
-    fn scan_positions(&mut self, positions: &[u32]) -> Result<(), FormatError> {
+    /// Adds the near rows among the ascending `positions` to the pool.
+    pub fn scan_positions(&mut self, positions: &[u32]) -> Result<(), FormatError> {
         let rows = self.find_rows(positions)?;
         let mut blocks: Vec<u32> =
             rows.iter().map(|&row| self.segment.codes.find_block(row) as u32).collect();
@@ -216,9 +232,20 @@ impl<'a> SegmentScan<'a> {
         let (segment, limit, parameters) = (self.segment, self.get_limit(), &self.query.parameters);
         self.pool.retain(|(row, _)| limit.admits(row.squared_distance, row.error));
         let max_count = parameters.get_max_candidate_count(self.bound.get_width());
-        keep_smallest(&mut self.pool, max_count, |(row, _)| {
-            (get_sort_key(row.squared_distance - row.error), row.row)
-        });
+        if self.pool.len() > max_count {
+            self.pool.select_nth_unstable_by_key(max_count, |(row, _)| {
+                (get_sort_key(row.squared_distance - row.error), row.row)
+            });
+            for (row, _) in self.pool.drain(max_count..) {
+                let key = (0, segment.get_first_position() + row.row);
+                self.truncations.insert_row(
+                    key,
+                    (row.squared_distance, row.error),
+                    limit,
+                    DropReason::Capacity,
+                );
+            }
+        }
         self.pool.iter().for_each(|(row, _)| segment.locations.prefetch_row(row.row as usize));
         let create_candidate = |&(row, provenance): &(Estimate, Provenance)| {
             let (mut unit_count, mut addresses) = segment.locations.get(row.row as usize);
@@ -239,7 +266,7 @@ impl<'a> SegmentScan<'a> {
             }
         };
         let mut candidates = self.pool.iter().map(create_candidate).collect();
-        limit_candidates(&mut candidates, parameters, self.bound.get_width());
+        limit_candidates(&mut candidates, self.query, &self.bound, &mut self.truncations);
         candidates
     }
 }
@@ -261,18 +288,45 @@ impl TieLimit {
         self.count = if std::mem::replace(&mut self.previous, row) == row { self.count + 1 } else { 1 };
         self.count <= self.max_count
     }
+
+    #[inline]
+    fn is_at_limit(&self) -> bool {
+        self.count == self.max_count
+    }
 }
 
-/// Sorts `candidates` by their optimistic distance and bounds their number, however many rows are duplicates.
-pub(super) fn limit_candidates(candidates: &mut Vec<Candidate>, parameters: &SearchParameters, width: usize) {
+/// Sorts `candidates` by their optimistic distance.
+pub(super) fn sort_candidates(candidates: &mut [Candidate]) {
     let get_key = |row: &Candidate| (get_sort_key(row.estimate - row.error), row.error.to_bits());
     candidates.sort_unstable_by(|left, right| {
         get_key(left)
             .cmp(&get_key(right))
             .then_with(|| (&left.id, left.source).cmp(&(&right.id, right.source)))
     });
-    // Rarely, vectors that differ have equal codes, so an exhaustive search keeps more ties than it can return.
-    let mut ties = TieLimit::new(if parameters.is_exhaustive { width.saturating_add(64) } else { width });
-    candidates.retain(|row| ties.admits((row.estimate, row.error)));
-    candidates.truncate(parameters.get_max_candidate_count(width));
+}
+
+/// Sorts `candidates`, bounds their number, and records the dropped ones in `truncations`.
+pub(super) fn limit_candidates(
+    candidates: &mut Vec<Candidate>,
+    query: &ScanQuery,
+    bound: &DistanceBound,
+    truncations: &mut Truncations,
+) {
+    sort_candidates(candidates);
+    let limit = query.get_candidate_limit(bound.get());
+    let mut remaining_count = query.parameters.get_max_candidate_count(bound.get_width());
+    // Different vectors can have equal codes, so an exhaustive search reads all ties.
+    let mut ties = TieLimit::new(if query.is_exhaustive() { usize::MAX } else { bound.get_width() });
+    candidates.retain(|row| {
+        let reason = match ties.admits((row.estimate, row.error)) {
+            false => DropReason::Tie,
+            true if remaining_count == 0 => DropReason::Capacity,
+            true => {
+                remaining_count -= 1;
+                return true;
+            }
+        };
+        truncations.insert_row(row.get_key(), (row.estimate, row.error), limit, reason);
+        false
+    });
 }

@@ -6,6 +6,7 @@ use super::bound::DistanceBound;
 use super::protocol::{Candidate, RowKey, TaskReply, Work};
 use super::router::Router;
 use super::segment_scan::limit_candidates;
+use super::truncation::Truncations;
 use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SegmentTask};
 use crate::{FormatError, RowId};
 
@@ -20,6 +21,7 @@ const MAX_FIRST_STAGE_SEGMENT_COUNT: usize = 2;
 pub struct Candidates {
     pub(super) rows: Vec<Candidate>,
     pub(super) bound: DistanceBound,
+    pub(super) truncations: Truncations,
     /// About how many deleted or masked rows are within the bound.
     pub(super) hidden_count: usize,
     /// Only the counts of scan work are set.
@@ -28,7 +30,13 @@ pub struct Candidates {
 
 impl Candidates {
     pub(super) fn new(bound: DistanceBound) -> Self {
-        Self { rows: Vec::new(), bound, hidden_count: 0, work: SearchOutput::default() }
+        Self {
+            rows: Vec::new(),
+            bound,
+            truncations: Truncations::default(),
+            hidden_count: 0,
+            work: SearchOutput::default(),
+        }
     }
 
     /// Returns whether the row with `id` is a candidate.
@@ -40,7 +48,7 @@ impl Candidates {
     pub(super) fn prune(&mut self, query: &ScanQuery) {
         let limit = query.get_candidate_limit(self.bound.get());
         self.rows.retain(|row| limit.admits(row.estimate, row.error));
-        limit_candidates(&mut self.rows, &query.parameters, self.bound.get_width());
+        limit_candidates(&mut self.rows, query, &self.bound, &mut self.truncations);
     }
 }
 
@@ -68,6 +76,7 @@ pub(super) async fn walk_runs<B: SearchBackend>(
             found
                 .bound
                 .insert_rows(reply.candidates.iter().map(|row| (row.estimate, row.error, row.provenance)));
+            found.truncations.merge_segment(reply.run_index, &reply.truncations);
             found.hidden_count += reply.deleted_count as usize;
             found.rows.append(&mut reply.candidates);
         }

@@ -1,5 +1,6 @@
 //! Search against exact search, on an in-memory namespace.
 
+mod distributions;
 mod model;
 
 use std::collections::BTreeSet;

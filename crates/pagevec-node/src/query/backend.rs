@@ -114,6 +114,10 @@ impl SearchBackend for Backend<'_> {
         self.reads.artifacts.store.get_environment().compute(work).await
     }
 
+    fn create_limit_error(&self, message: String) -> Error {
+        Error::new(crate::ErrorCode::InvalidInput, message)
+    }
+
     fn may_have_deletes(&self, run_index: u32) -> bool {
         self.run_set.get_runs()[self.first_run_index + run_index as usize].deletes.get_count() > 0
     }

@@ -11,6 +11,8 @@ use super::{BlockCodes, BlockHeader};
 const CODE_VARIANCES: [f32; 2] = [0.363, 0.42];
 /// Per plane, the variance per dimension that table and query rounding add to `<q, y>`, in squared steps.
 const QUERY_VARIANCES: [f32; 2] = [1.5, 6.0];
+/// Per plane, the largest magnitude of an element of `y`.
+const MAX_CODE_MAGNITUDES: [f32; 2] = [1.0, 3.0];
 /// Standard error of `f32` rounding in the rotation, relative to the norms involved.
 const ROUNDING_ERROR: f32 = 4e-7;
 /// How many tiles ahead the scan prefetches.
@@ -81,7 +83,7 @@ struct Survivor {
 pub struct Scanner {
     query: QuantizedQuery,
     tables: Vec<[u8; TABLE_BYTES_PER_WORD]>,
-    /// The norm of the uncentered query times [`ROUNDING_ERROR`].
+    /// The sum of the norms of the query before and after centering, times [`ROUNDING_ERROR`].
     rounding_error: f32,
     /// Whether the origin is the centroid of the one block that this scanner scans.
     is_local: bool,
@@ -92,8 +94,10 @@ pub struct Scanner {
 impl Scanner {
     /// Prepares the `rotated` query for codes whose rows were centered on `origin`, which is empty for zero.
     pub fn new(rotated: &[f32], origin: &[f32], cpu: crate::Cpu) -> Self {
-        let rounding_error = ROUNDING_ERROR * crate::compute_dot_product(rotated, rotated).sqrt();
-        Self::from_query(QuantizedQuery::new(rotated, origin, cpu), rounding_error, false)
+        let query = QuantizedQuery::new(rotated, origin, cpu);
+        let centered_norm = if origin.is_empty() { 0.0 } else { query.squared_norm.sqrt() };
+        let norm = crate::compute_dot_product(rotated, rotated).sqrt();
+        Self::from_query(query, ROUNDING_ERROR * (norm + centered_norm), false)
     }
 
     fn from_query(query: QuantizedQuery, rounding_error: f32, is_local: bool) -> Self {
@@ -177,8 +181,14 @@ impl Scanner {
         let (query_norm, centroid_gap) = (query.squared_norm.sqrt(), centroid_distance.sqrt());
         let centroid_error =
             if self.is_local { 0.0 } else { 0.58 * query.step * (query_norm + centroid_gap) };
-        let rounding_error = self.rounding_error * (centroid_gap + self.rounding_error);
-        (slope, centroid_error + rounding_error + header.scales[plane].offset_step)
+        // Rounding displaces a row in proportion to its own norm, which may be far above that of the query.
+        let displacement = self.rounding_error + ROUNDING_ERROR * centroid_gap;
+        let rounding_error = displacement * (centroid_gap + displacement) + f32::MIN_POSITIVE;
+        // A 16-bit factor is off by up to half a step, and `|<q, y>| <= |q| |y|`. Five errors cover that product.
+        let (scales, slope) = (&header.scales[plane], slope + displacement);
+        let max_dot = query_norm * MAX_CODE_MAGNITUDES[plane] * (query.values.len() as f32).sqrt();
+        let scalar_error = scales.offset_step + scales.factor_step * (0.1 * max_dot + 0.5 * slope);
+        (slope, centroid_error + rounding_error + scalar_error)
     }
 
     fn scan_tile(
