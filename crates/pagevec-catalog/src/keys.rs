@@ -46,8 +46,15 @@ pub(crate) fn list_artifact_directories(namespace: &str) -> impl Iterator<Item =
     (0..PREFIX_COUNT).map(move |prefix| format!("{prefix:02x}/n-{namespace}"))
 }
 
-pub(crate) fn format_head_key(namespace: &str) -> String {
+/// Returns the key of the head of `namespace`.
+pub fn format_head_key(namespace: &str) -> String {
     format!("{HEAD_DIRECTORY}/{namespace}{HEAD_SUFFIX}")
+}
+
+/// Returns the key of the head's copy. It sorts before the head, so a tool that copies a live bucket in key
+/// order never produces a copy that is newer than its head.
+pub fn format_head_copy_key(namespace: &str) -> String {
+    format!("head-copies/{namespace}!copy")
 }
 
 /// Returns the namespace name if `key` is that of a head.

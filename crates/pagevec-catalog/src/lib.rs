@@ -8,21 +8,28 @@ mod delete_set;
 mod delta;
 mod garbage;
 mod head;
+mod head_copy;
 mod head_store;
 mod keys;
 mod manifest;
 mod manifest_edit;
 mod receipts;
+mod recovery;
+mod retention;
 pub mod version_1;
 
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
-pub use garbage::{Collection, Collector, Retained, list_artifacts};
+pub use garbage::{GarbageCollector, ListingStatistics, find_proven_version, list_artifacts};
 pub use head::{Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind};
+pub use head_copy::HeadCopy;
 pub use head_store::{StoredHead, list_namespace_names, list_recent_namespace_names};
 pub use keys::{
-    ArtifactId, format_part_key, get_epoch, get_nonce, make_artifact_id, parse_artifact_id, parse_head_key,
+    ArtifactId, format_head_copy_key, format_head_key, format_part_key, get_epoch, get_nonce,
+    make_artifact_id, parse_artifact_id, parse_head_key,
 };
 pub use manifest::{Manifest, Region, RegionPath, Run};
 pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_edit, preview_edit};
 pub use receipts::{Receipt, Receipts, RequestStatus};
+pub use recovery::{Recovery, RecoveryError, recover_head};
+pub use retention::{PinCache, Retained, read_manifest, read_pinned_head, write_pinned_head};

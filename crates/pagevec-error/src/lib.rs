@@ -48,6 +48,8 @@ pub enum ErrorCode {
     CorruptData,
     /// A defect in pagevec.
     Internal,
+    /// The head is missing or older than a published version. An operator must restore it.
+    HeadLost,
 }
 
 impl Error {

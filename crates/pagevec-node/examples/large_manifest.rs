@@ -16,7 +16,7 @@ mod namespace;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_catalog::{Collector, Retained, format_part_key};
+use pagevec_catalog::{GarbageCollector, Retained, format_part_key};
 use pagevec_node::IndexerConfig;
 use pagevec_storage::{Environment, Store};
 use rustix::time::{ClockId, clock_gettime};
@@ -120,6 +120,6 @@ async fn main() {
         (1..PARTS_PER_RUN).for_each(|part| bucket.add_listed_key(format_part_key(NAME, run.id, part)));
     }
     let (stopwatch, retained) = (Stopwatch::start(bucket), Retained::new(&head, &manifest, None));
-    Collector::default().collect(&store, NAME, &retained, |_| false, Duration::ZERO).await.unwrap();
+    GarbageCollector::default().list_garbage(&store, NAME, &retained, |_| false).await.unwrap();
     stopwatch.print_costs("collection pass", 1, bucket, 0);
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::make_artifact_id;
+use pagevec_catalog::{read_pinned_head, write_pinned_head};
 use pagevec_index::RowBatch;
 use pagevec_storage::Priority;
 
@@ -36,8 +36,7 @@ impl Node {
         let describe = async {
             let message = "the reply that described the pinned version was lost";
             let head = committed.head.ok_or(Error::new(ErrorCode::NodeUnreachable, message))?;
-            let artifacts = self.open_artifacts(&namespace, Priority::Warming);
-            artifacts.put_sealed(make_artifact_id(job_id, 0), 0, &head).await?;
+            write_pinned_head(&self.store, name, &head).await?;
             self.get_export(name, job_id).await
         };
         let description = describe.await;
@@ -107,10 +106,7 @@ impl Node {
         {
             return Ok(export);
         }
-        let artifacts = self.open_artifacts(namespace, Priority::Warming);
-        let head = artifacts
-            .read_upgrading::<pagevec_catalog::version_1::Head, _>(make_artifact_id(job_id, 0), 0)
-            .await?;
+        let head = Arc::new(read_pinned_head(&self.store, &namespace.name, job_id).await?);
         let snapshot = self.load_snapshot(namespace, head).await?;
         let run_sources =
             (0..snapshot.index.tops.len()).map(|run_index| Source::from_run(&snapshot.index, run_index));

@@ -18,7 +18,7 @@ mod write;
 pub use cluster::{Member, Role};
 pub use config::{IndexerConfig, Limits, NodeConfig};
 pub use error::{Error, ErrorCode, Result};
-pub use namespace::check_namespace_name;
+pub use namespace::{check_namespace_name, recover_head};
 pub use node::Node;
 pub use pagevec_catalog::{Publication, PublicationKind};
 pub use pagevec_cluster as cluster;

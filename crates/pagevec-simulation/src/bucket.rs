@@ -25,6 +25,8 @@ pub enum Access {
     Put,
     /// A conditional write.
     Swap,
+    /// The conditional write of a head's copy, which follows the head's `Swap`.
+    CopySwap,
     /// A bulk delete. Its key is the first one.
     Delete,
 }

@@ -190,6 +190,7 @@ impl Simulation {
             .unwrap_or(Err(Error::new(ErrorCode::OutcomeUnknown, "connection lost")));
         if let Err(error) = &result {
             assert_ne!(error.code, ErrorCode::Internal, "node {index} reported a defect: {error}");
+            assert!(error.code != ErrorCode::HeadLost || self.has_replaced_objects(), "false alarm: {error}");
             tracing::debug!(index, %error, "a client request failed");
             self.count_event(format!("error {:?}", error.code));
         }

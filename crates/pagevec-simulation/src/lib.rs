@@ -8,6 +8,7 @@ mod fleet;
 mod jobs;
 mod model;
 mod object_store;
+mod operator;
 mod random;
 mod reads;
 mod runner;

@@ -56,7 +56,11 @@ impl BucketClient {
 impl ObjectStore for BucketClient {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let (path, bytes) = (location.to_string(), Bytes::from(payload));
-        let access = if options.mode == PutMode::Overwrite { Access::Put } else { Access::Swap };
+        let access = match options.mode {
+            PutMode::Overwrite => Access::Put,
+            _ if path.starts_with("head-copies/") => Access::CopySwap,
+            _ => Access::Swap,
+        };
         let put = move |content: &mut Content| {
             let stored = content.objects.get(&path);
             match options.mode {

@@ -19,7 +19,7 @@ use crate::range_client::RangeClient;
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ObjectVersion {
     e_tag: Option<String>,
-    generation: Option<String>,
+    pub(crate) generation: Option<String>,
 }
 
 /// One object of a listing.

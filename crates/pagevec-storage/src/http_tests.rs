@@ -19,6 +19,7 @@ const ENDPOINT: &str = "http://127.0.0.1:9";
 struct Recording {
     status: u16,
     body: &'static str,
+    version_id: Option<&'static str>,
     requests: Vec<HttpRequest>,
     client_count: usize,
 }
@@ -49,12 +50,14 @@ impl HttpService for RecordingConnector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         self.0.lock().requests.push(request);
         tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-        let Recording { status, body, .. } = *self.0.lock();
+        let Recording { status, body, version_id, .. } = *self.0.lock();
         let response = http::Response::builder()
             .status(status)
             .header("etag", "\"1\"")
             .header("content-length", body.len())
             .header("content-range", "bytes 0-3/4");
+        let response =
+            version_id.into_iter().fold(response, |response, id| response.header("x-amz-version-id", id));
         Ok(response.body(Bytes::from(body).into()).unwrap())
     }
 }
@@ -292,5 +295,16 @@ async fn error_omits_the_token_that_the_store_repeats() {
     for error in [range_error, store.get("head", Priority::Head).await.unwrap_err()] {
         let message = error.to_string();
         assert!(message.contains("malformed") && !message.contains("secret"), "{message}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_id_shows_a_versioned_bucket() {
+    for (version_id, expected) in [(None, false), (Some("null"), false), (Some("v-41"), true)] {
+        let (store, connector) = open_store(200, "", 0);
+        connector.0.lock().version_id = version_id;
+        let (_, version) = store.get("key", Priority::Head).await.unwrap().unwrap();
+        assert_eq!(version.shows_versioning("s3://bucket"), expected);
+        assert!(!version.shows_versioning("gs://bucket"));
     }
 }

@@ -13,10 +13,18 @@ const WRITER_COUNT: usize = 4;
 const MAX_RACE_COUNT: usize = 8;
 const RACE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
+impl ObjectVersion {
+    /// Returns whether the bucket at `store_url` keeps noncurrent versions. S3 and Azure then send a version id,
+    /// which is `null` while versioning is suspended. GCS always sends a generation, so it tells nothing.
+    pub(crate) fn shows_versioning(&self, store_url: &str) -> bool {
+        !store_url.starts_with("gs://") && self.generation.as_ref().is_some_and(|id| id != "null")
+    }
+}
+
 impl Store {
     /// Races conditional creates and then conditional updates of a temporary object, and fails if two writers
-    /// win. Passing does not prove that the store stays atomic under its own faults.
-    pub async fn verify_conditional_writes(&self) -> Result<(), StoreError> {
+    /// win. Passing does not prove that the store stays atomic under its own faults. Returns the object's version.
+    pub async fn verify_conditional_writes(&self) -> Result<ObjectVersion, StoreError> {
         let mut keys = Vec::new();
         let result = loop {
             let key = format!("{DIRECTORY}/{:032x}", self.get_environment().draw_u128());
@@ -30,16 +38,18 @@ impl Store {
         if result.as_ref().is_err_and(StoreError::is_transient) {
             return result;
         }
-        result.and(self.delete(keys).await)
+        let deletion = self.delete(keys).await;
+        result.and_then(|version| deletion.map(|()| version))
     }
 
-    async fn race_creates_and_updates(&self, key: &str) -> Result<(), StoreError> {
+    async fn race_creates_and_updates(&self, key: &str) -> Result<ObjectVersion, StoreError> {
         self.race_swaps(key, "If-None-Match", None).await?;
         // Readers take their expected version from a GET, so the second race does too.
         let Some((_, version)) = self.get(key, Priority::Head).await? else {
             return Err(StoreError::Configuration { message: format!("{key} is missing after a write") });
         };
-        self.race_swaps(key, "If-Match", Some(&version)).await
+        self.race_swaps(key, "If-Match", Some(&version)).await?;
+        Ok(version)
     }
 
     async fn race_swaps(

@@ -59,7 +59,13 @@ impl Store {
     /// Opens the store of `config`, and refuses it unless [`Store::verify_conditional_writes`] passes.
     pub async fn connect(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
         let store = Self::open(config, environment)?;
-        store.verify_conditional_writes().await?;
+        if store.verify_conditional_writes().await?.shows_versioning(&config.url) {
+            tracing::warn!(
+                store = config.url,
+                "the bucket has versioning enabled, so deleted rows stay in noncurrent object versions beyond \
+                 --erasure-deadline: suspend versioning, or add a lifecycle rule that expires noncurrent versions"
+            );
+        }
         Ok(store)
     }
 

@@ -11,19 +11,20 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_catalog::list_namespace_names;
+use pagevec_catalog::{ArtifactId, list_namespace_names, read_manifest};
 use pagevec_storage::Priority;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::garbage_collection::get_erasure_delay_ms;
 use super::leader::Leader;
 use crate::Node;
 use crate::cluster::{Health, Member, Role, Rpc};
-use crate::error::{Error, Result, catch_panic};
+use crate::error::{Error, ErrorCode, Result, catch_panic};
 use crate::namespace::Namespace;
-use crate::state::{Head, StoredHead};
+use crate::state::{Head, Manifest, StoredHead};
 
 const NOTIFICATION_INTERVAL: Duration = Duration::from_millis(500);
 const WAKE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,6 +33,8 @@ const STANDBY_INTERVAL: Duration = Duration::from_secs(2);
 /// A takeover abandons the builds in progress, so the leader has to fail this many checks in a row.
 const TAKEOVER_FAILURE_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The delay after a failed term doubles up to this, because each attempt costs a swap and a log line.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// Bounds the error that a jump of the wall clock causes in a sleep.
 const MAX_SLEEP: Duration = Duration::from_secs(600);
 /// A swap with an unknown outcome is looked for once more after this delay. If it is applied later, the next
@@ -46,9 +49,17 @@ pub struct MaintenanceSignal {
     is_notification_pending: Mutex<Option<bool>>,
     is_supervised: AtomicBool,
     changed: Notify,
+    is_takeover: AtomicBool,
+    /// A manifest's id, and the wall-clock time of its oldest delete.
+    oldest_delete: Mutex<(Option<ArtifactId>, Option<u64>)>,
 }
 
 impl MaintenanceSignal {
+    /// Returns whether the term before this node's latest one ended without settling the namespace.
+    pub fn is_takeover(&self) -> bool {
+        self.is_takeover.load(Ordering::SeqCst)
+    }
+
     /// Waits until the head may have changed.
     pub async fn wait(&self) {
         self.changed.notified().await;
@@ -126,11 +137,16 @@ impl Node {
     /// Leads the namespace whenever it has work and no other live leader, until no work is scheduled.
     async fn supervise(self: Arc<Self>, namespace: Arc<Namespace>) {
         let signal = &namespace.maintenance;
-        let mut failure_count = 0;
+        let (mut failure_count, mut retry_delay) = (0, RETRY_DELAY);
         loop {
             timeout(Duration::ZERO, signal.wait()).await.ok();
             let check = self.check_leader(&namespace, &mut failure_count);
-            match catch_panic("the maintenance leader", check).await.flatten() {
+            let start = Instant::now();
+            let result = catch_panic("the maintenance leader", check).await.flatten();
+            if result.is_ok() || start.elapsed() > MAX_RETRY_DELAY {
+                retry_delay = RETRY_DELAY;
+            }
+            match result {
                 Ok(Some(due_ms)) => {
                     let get_delay =
                         || Duration::from_millis(due_ms.saturating_sub(self.environment.get_unix_time_ms()));
@@ -147,6 +163,20 @@ impl Node {
                         return;
                     }
                 }
+                // `VersionRetired` is a missing object. A takeover can cause that once, but not repeatedly.
+                Err(error)
+                    if matches!(
+                        error.code,
+                        ErrorCode::HeadLost | ErrorCode::CorruptData | ErrorCode::VersionRetired
+                    ) =>
+                {
+                    if retry_delay > RETRY_DELAY || error.code != ErrorCode::VersionRetired {
+                        tracing::error!(%error, namespace = %namespace.name, ?retry_delay, "maintenance is stopped");
+                        metrics::counter!("pagevec_maintenance_failures_total").increment(1);
+                    }
+                    sleep(self.environment.add_jitter(retry_delay)).await;
+                    retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+                }
                 Err(error) => {
                     tracing::info!(%error, namespace = %namespace.name, "maintenance was interrupted");
                     sleep(self.environment.add_jitter(RETRY_DELAY)).await;
@@ -162,8 +192,9 @@ impl Node {
         failure_count: &mut u32,
     ) -> Result<Option<u64>> {
         let head = self.confirm_head(namespace).await?;
-        if head.maintenance_due_ms.is_none_or(|due_ms| due_ms > self.environment.get_unix_time_ms()) {
-            return Ok(head.maintenance_due_ms);
+        let due_ms = self.find_maintenance_time(namespace, &head).await?;
+        if due_ms.is_none_or(|due_ms| due_ms > self.environment.get_unix_time_ms()) {
+            return Ok(due_ms);
         }
         let holder = self.find_job_holder(&head).filter(|_| *failure_count < TAKEOVER_FAILURE_COUNT);
         match holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer)) {
@@ -174,10 +205,39 @@ impl Node {
             }
             _ => {
                 *failure_count = 0;
+                namespace
+                    .maintenance
+                    .is_takeover
+                    .store(head.find_maintenance_job().is_some(), Ordering::SeqCst);
                 Leader::run_term(self, namespace).await?;
             }
         }
         Ok(Some(0))
+    }
+
+    /// Returns the wall-clock time from which `head` has work. The stored time follows from the erasure deadline
+    /// of the last leader, and this node's may be shorter.
+    async fn find_maintenance_time(&self, namespace: &Namespace, head: &Head) -> Result<Option<u64>> {
+        let Some(stored_ms) =
+            head.maintenance_due_ms.filter(|&due_ms| due_ms > self.environment.get_unix_time_ms())
+        else {
+            return Ok(head.maintenance_due_ms);
+        };
+        let (manifest_id, mut oldest_delete_ms) = *namespace.maintenance.oldest_delete.lock();
+        if manifest_id != head.get_manifest_id() {
+            let find_oldest = |manifest: &Manifest| {
+                manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_ms()).min()
+            };
+            oldest_delete_ms = match namespace.get_snapshot() {
+                Some(loaded) if loaded.index.manifest_id == head.get_manifest_id() => {
+                    find_oldest(&loaded.index.manifest)
+                }
+                _ => find_oldest(&read_manifest(&self.store, &namespace.name, head).await?),
+            };
+            *namespace.maintenance.oldest_delete.lock() = (head.get_manifest_id(), oldest_delete_ms);
+        }
+        let erasure_delay_ms = get_erasure_delay_ms(&self.indexer.config);
+        Ok(Some(oldest_delete_ms.map_or(stored_ms, |time_ms| stored_ms.min(time_ms + erasure_delay_ms))))
     }
 
     /// Scans the heads at startup and whenever a member disappears, and again for the swaps that were in flight.

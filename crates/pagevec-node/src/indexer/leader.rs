@@ -14,7 +14,7 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::capacity::Size;
-use super::collection::{CollectionPass, CollectionSchedule};
+use super::garbage_collection::{GcPass, GcSchedule, get_erasure_delay_ms};
 use super::planner::plan_compactions;
 use super::probes::Probes;
 use super::publish::{Change, Draft};
@@ -40,7 +40,7 @@ const MAX_SLEEP: Duration = Duration::from_secs(10);
 
 enum Event {
     TaskEnded(u32, Result<TaskOutput>),
-    Collected(CollectionPass),
+    Collected(GcPass),
 }
 
 struct RunningTask {
@@ -58,7 +58,7 @@ pub struct Leader {
     tasks: BTreeMap<u32, RunningTask>,
     next_task_number: u32,
     events: JoinSet<Event>,
-    collection: CollectionSchedule,
+    gc_schedule: GcSchedule,
     /// The first log entry, and when this leader first saw it. Its age does not depend on another node's clock.
     oldest_log: Option<(ArtifactId, Instant)>,
     /// After a failure, no task starts before this time.
@@ -82,7 +82,7 @@ impl Leader {
             tasks: BTreeMap::new(),
             next_task_number: 0,
             events: JoinSet::new(),
-            collection: CollectionSchedule::new(node.indexer.config.gc_grace),
+            gc_schedule: GcSchedule::new(&node.indexer.config, namespace),
             oldest_log: None,
             backoff_end: Instant::now(),
         };
@@ -148,8 +148,8 @@ impl Leader {
         let empty_manifest = Manifest::default();
         let manifest = snapshot.as_ref().map_or(&empty_manifest, |snapshot| &snapshot.index.manifest);
         let is_idle = self.tasks.is_empty() && head.log.is_empty();
-        if is_idle && self.collection.is_clean_at(head.version) {
-            let control = match self.collection.has_undecided_log() {
+        if is_idle && self.gc_schedule.is_clean_at(head.version) {
+            let control = match self.gc_schedule.has_undecided_log() {
                 true => Control::Advance,
                 false => Control::Settle {
                     expected_version: head.version,
@@ -169,21 +169,17 @@ impl Leader {
                 .is_some_and(|number| number >= first_future_number || running_numbers.contains(&number))
         };
         if let Some(pass) =
-            self.collection.start_pass(&self.node, &self.namespace, &head, manifest, job_id, is_in_progress)
+            self.gc_schedule.start_pass(&self.node, &self.namespace, &head, manifest, job_id, is_in_progress)
         {
             self.events.spawn(self.node.environment.bind_task(async { Event::Collected(pass.await) }));
         }
-        Ok(Some(self.collection.get_start_time(head.version).map_or(wake_time, |time| time.min(wake_time))))
-    }
-
-    /// Half of the deadline is left for the rewrite and the collection.
-    fn get_erasure_delay_ms(&self) -> u64 {
-        self.node.indexer.config.erasure_deadline.as_millis() as u64 / 2
+        Ok(Some(self.gc_schedule.get_start_time(head.version).map_or(wake_time, |time| time.min(wake_time))))
     }
 
     fn find_due_time(&self, head: &Head, manifest: &Manifest) -> Option<u64> {
         let delete_times = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_ms());
-        let erasure_times = delete_times.map(|time_ms| time_ms + self.get_erasure_delay_ms());
+        let erasure_times =
+            delete_times.map(|time_ms| time_ms + get_erasure_delay_ms(&self.node.indexer.config));
         erasure_times.chain(head.jobs.iter().filter_map(|job| job.expires_at_ms)).min()
     }
 
@@ -239,7 +235,7 @@ impl Leader {
     fn start_compactions(&mut self, snapshot: &Arc<Snapshot>, now_ms: u64) {
         let (index, node) = (&snapshot.index, &self.node);
         let capacity = node.compute_capacity(snapshot.get_schema().dimension, &index.manifest, 0);
-        let erasure_cutoff_ms = now_ms.saturating_sub(self.get_erasure_delay_ms());
+        let erasure_cutoff_ms = now_ms.saturating_sub(get_erasure_delay_ms(&self.node.indexer.config));
         let compactions =
             plan_compactions(&index.manifest, &self.list_busy_ids(), &capacity, erasure_cutoff_ms);
         let max_task_count =
@@ -291,12 +287,12 @@ impl Leader {
         let (number, output) = match event {
             Event::TaskEnded(number, output) => (number, output),
             Event::Collected(pass) => {
-                self.collection.end_pass(pass);
+                self.gc_schedule.end_pass(pass);
                 return Ok(());
             }
         };
         let task = self.tasks.remove(&number).expect("each task ends once");
-        self.collection.invalidate();
+        self.gc_schedule.invalidate();
         let candidate = async {
             let output = output?;
             retry_transient(&self.node.environment, RETRY_DELAY, || async {

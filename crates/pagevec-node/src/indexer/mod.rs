@@ -4,8 +4,8 @@
 //! `task` on `worker`s, and passes the output through `publish` and its recall `gate`.
 
 mod capacity;
-mod collection;
 mod election;
+mod garbage_collection;
 mod gate;
 mod leader;
 mod planner;

@@ -11,8 +11,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::select_ok;
-use pagevec_storage::{LatencyTracker, Priority};
+use futures::future::select;
+use pagevec_storage::LatencyTracker;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -21,7 +21,7 @@ use super::Namespace;
 use super::fresh_read::FreshRead;
 use crate::Node;
 use crate::cluster::{Member, Role, Rpc};
-use crate::error::Result;
+use crate::error::{ErrorCode, Result};
 use crate::state::{Head, StoredHead};
 
 /// Minimum time between the starts of two store reads of one head by one node.
@@ -44,6 +44,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 struct ReadHead {
     namespace: Arc<str>,
     known_version: u64,
+    /// The read fails if the head is older than this.
+    min_version: u64,
     /// Whether the receiver is to ask the committer instead of the store.
     should_relay: bool,
 }
@@ -64,6 +66,7 @@ pub fn register_head_handlers(node: &Arc<Node>) {
     node.register(async |node, request: ReadHead| {
         metrics::counter!("pagevec_head_calls_served_total").increment(1);
         let namespace = node.namespaces.open(&request.namespace)?;
+        namespace.head_guard.observe_published_version(request.min_version);
         let head = match request.should_relay {
             true => node.join_committer_call(&namespace).await?,
             false => node.join_head_read(&namespace).await?,
@@ -142,8 +145,12 @@ impl Node {
         should_relay: bool,
     ) -> Result<Arc<Head>> {
         let known = namespace.get_newest_head();
-        let request =
-            ReadHead { namespace: namespace.name.clone(), known_version: known.version, should_relay };
+        let request = ReadHead {
+            namespace: namespace.name.clone(),
+            known_version: known.version,
+            min_version: namespace.head_guard.get_min_version(),
+            should_relay,
+        };
         let reply = self.cluster.call_if_responsive(member, request, CALL_TIMEOUT).await?;
         Ok(namespace.observe_head(reply.unwrap_or(known)))
     }
@@ -161,35 +168,50 @@ impl Node {
     }
 
     async fn read_head(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
-        Ok(self.read_stored_head(&namespace).await?.head.clone())
+        Ok(self.read_and_observe_head(&namespace, false).await?.head.clone())
     }
 
-    /// Reads the head object from the store.
+    /// Reads the head object from the store, as the base of a swap.
     pub(crate) async fn read_stored_head(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
     ) -> Result<Arc<StoredHead>> {
+        self.read_and_observe_head(namespace, true).await
+    }
+
+    async fn read_and_observe_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        is_for_swap: bool,
+    ) -> Result<Arc<StoredHead>> {
         metrics::counter!("pagevec_head_reads_total").increment(1);
-        let stored = StoredHead::read(&self.store, &namespace.name, Priority::Head).await?;
+        let stored = self.read_checked_head(namespace, is_for_swap).await?;
         // A swap with an unknown outcome can be applied after the indexers have looked for work.
         if stored.head.maintenance_due_ms == Some(0) && stored.head.find_maintenance_job().is_none() {
             self.notify_indexer(namespace);
         }
-        Ok(namespace.observe_stored_head(stored))
+        let stored = namespace.observe_stored_head(stored);
+        if stored.head.version > 0 && namespace.head_copy.get_version() == 0 {
+            self.start_head_copy(namespace);
+        }
+        Ok(stored)
     }
 }
 
 /// Returns the first success of `primary` and `fallback`, or the last error. `fallback` starts when
-/// `primary` fails or has taken `delay`.
+/// `primary` fails or has taken `delay`. A lost head is final, because another node may know fewer versions.
 pub(super) async fn race_with_fallback<T>(
     primary: impl Future<Output = Result<T>> + Send,
     delay: Duration,
     fallback: impl Future<Output = Result<T>> + Send,
 ) -> Result<T> {
     let mut primary = primary.boxed();
-    match tokio::time::timeout(delay, &mut primary).await {
-        Ok(Ok(value)) => Ok(value),
-        Ok(Err(_)) => fallback.await,
-        Err(_) => Ok(select_ok([primary, fallback.boxed()]).await?.0),
-    }
+    let should_fall_back =
+        |result: &Result<T>| result.as_ref().is_err_and(|error| error.code != ErrorCode::HeadLost);
+    let (result, other) = match tokio::time::timeout(delay, &mut primary).await {
+        Ok(result) if should_fall_back(&result) => return fallback.await,
+        Ok(result) => return result,
+        Err(_) => select(primary, fallback.boxed()).await.factor_first(),
+    };
+    if should_fall_back(&result) { other.await } else { result }
 }

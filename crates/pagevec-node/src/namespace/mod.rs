@@ -2,6 +2,8 @@
 
 mod confirm;
 mod fresh_read;
+mod head_copy;
+mod head_guard;
 mod recent_logs;
 mod relay;
 mod snapshot;
@@ -15,6 +17,9 @@ use tokio::time::Instant;
 use self::confirm::HeadCalls;
 pub use self::confirm::register_head_handlers;
 use self::fresh_read::FreshRead;
+use self::head_copy::HeadCopyState;
+use self::head_guard::HeadGuard;
+pub use self::head_guard::recover_head;
 use self::recent_logs::RecentLogs;
 pub use self::recent_logs::register_log_handler;
 pub use self::snapshot::{Derivation, LoadedIndex, Prepare, Refresh, Snapshot, register_snapshot_handlers};
@@ -36,6 +41,8 @@ pub struct Namespace {
     newest_head: Mutex<Arc<Head>>,
     /// The newest head object that this node has read or written itself.
     stored_head: Mutex<Option<Arc<StoredHead>>>,
+    pub head_guard: HeadGuard,
+    head_copy: HeadCopyState,
     store_reads: Arc<FreshRead<Arc<Head>>>,
     /// Store reads in place of those of a slow committer and a slow backup.
     fallback_reads: Arc<FreshRead<Arc<Head>, 3>>,
@@ -58,8 +65,13 @@ impl Namespace {
         self.newest_head.lock().clone()
     }
 
+    /// Returns the cached head object, if a swap may start from it without a checked read.
     pub fn get_stored_head(&self) -> Option<Arc<StoredHead>> {
-        self.stored_head.lock().clone()
+        let min_version = self.head_guard.get_min_version().max(1);
+        self.stored_head
+            .lock()
+            .clone()
+            .filter(|stored| stored.head.version >= min_version && !self.head_guard.has_fault())
     }
 
     pub fn get_snapshot(&self) -> Option<Arc<Snapshot>> {
@@ -72,6 +84,7 @@ impl Namespace {
 
     /// Records a published version, and returns the newest one known.
     fn observe_head(&self, head: Arc<Head>) -> Arc<Head> {
+        self.head_guard.observe_published_version(head.version);
         let mut newest = self.newest_head.lock();
         if head.version > newest.version {
             self.export.lock().take_if(|export| export.has_ended(&head));
@@ -84,7 +97,8 @@ impl Namespace {
     pub fn observe_stored_head(&self, stored: StoredHead) -> Arc<StoredHead> {
         self.observe_head(stored.head.clone());
         let mut newest = self.stored_head.lock();
-        newest.take_if(|newest| newest.head.version < stored.head.version);
+        // A restored object has the same version, but may need another token for its replacement.
+        newest.take_if(|newest| newest.head.version <= stored.head.version);
         newest.get_or_insert_with(|| Arc::new(stored)).clone()
     }
 }

@@ -166,7 +166,20 @@ impl Node {
             *namespace.candidate.lock() = None;
             self.segments.deactivate(&namespace.name);
         }
-        let snapshot = Arc::new(self.load_snapshot(namespace, head).await?);
+        let snapshot = match self.load_snapshot(namespace, head.clone()).await {
+            // Garbage collection never deletes an object that the current version references.
+            Err(error)
+                if error.code == ErrorCode::VersionRetired
+                    && self.confirm_head(namespace).await?.has_same_content(&head) =>
+            {
+                let message = format!(
+                    "version {} of namespace {:?} is current, but {error}: restore that object",
+                    head.version, namespace.name
+                );
+                return Err(Error::new(ErrorCode::CorruptData, message));
+            }
+            result => Arc::new(result?),
+        };
         let previous = namespace.snapshot.lock().replace(snapshot.clone());
         if previous.is_none_or(|previous| !Arc::ptr_eq(&previous.index, &snapshot.index)) {
             namespace.candidate.lock().take_if(|candidate| Arc::ptr_eq(candidate, &snapshot.index));

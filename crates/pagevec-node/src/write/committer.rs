@@ -117,7 +117,13 @@ pub fn register_commit_handler(node: &Arc<Node>) {
             VecDeque::new()
         };
         namespace.commit_queue.0.lock().get_or_insert_with(start_task).push_back(pending);
-        receiver.await.map_err(|_| Error::new(ErrorCode::NodeUnreachable, "the committer has stopped"))?
+        let reply = receiver
+            .await
+            .map_err(|_| Error::new(ErrorCode::NodeUnreachable, "the committer has stopped"))??;
+        if let CommitReply::Committed(committed) = &reply {
+            node.wait_for_head_copy(&namespace, committed.version).await?;
+        }
+        Ok(reply)
     });
 }
 

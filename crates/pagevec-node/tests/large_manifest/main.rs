@@ -8,7 +8,7 @@ mod namespace;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_catalog::{Collector, Retained, format_part_key, make_artifact_id};
+use pagevec_catalog::{GarbageCollector, Retained, format_part_key, make_artifact_id};
 use pagevec_node::IndexerConfig;
 use pagevec_storage::{Environment, Store};
 
@@ -37,6 +37,8 @@ async fn only_the_leader_reads_a_new_manifest() {
     *bucket.traffic.lock() = Traffic::default();
     let start_bytes = fleet.network.get_delivered_bytes();
     assert_eq!(fleet.flush_rows(1, 1).await, 2);
+    // The term ends with a listing.
+    tokio::time::sleep(3 * config.gc_grace).await;
     let traffic = *bucket.traffic.lock();
     assert!(traffic.list_count > 0);
     assert!(traffic.get_bytes < 2 * manifest_bytes, "{traffic:?}, manifest of {manifest_bytes} bytes");
@@ -57,8 +59,9 @@ async fn a_collection_pass_lists_each_page_once() {
     (0..64).for_each(|part| bucket.add_listed_key(format_part_key(NAME, garbage_id, part)));
 
     let retained = Retained::new(&head, &manifest, None);
-    let collection =
-        Collector::default().collect(&store, NAME, &retained, |_| false, Duration::ZERO).await.unwrap();
-    assert_eq!((collection.deleted_count, collection.kept_count), (64, PART_COUNT as usize + 2));
+    let mut collector = GarbageCollector::default();
+    let listing = collector.list_garbage(&store, NAME, &retained, |_| false).await.unwrap();
+    let deleted_count = collector.delete_expired(&store, &retained, Duration::ZERO).await.unwrap();
+    assert_eq!((deleted_count, listing.kept_count), (64, PART_COUNT as usize + 2));
     assert_eq!(bucket.traffic.lock().list_count, 2 * 32);
 }

@@ -180,3 +180,19 @@ async fn version_1_accepts_writes_and_is_compacted() {
         check_searches(&node, fixture, &expected).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn export_of_version_1_retains_only_its_references() {
+    const LATER_WRITE: Write = Write { revision: 101, upserts: 1..500, step: 2, deletes: 0..1 };
+    let (deployment, fixture) = (Deployment::load(FIXTURE_DIRECTORY).await, &FIXTURES[2]);
+    let (store, name) = (&deployment.store, fixture.name);
+    let export_id = find_job_id(&read_state(store, name).await.0, |kind| *kind == JobKind::Export);
+    let garbage_key = format_part_key(name, pagevec_catalog::make_artifact_id(1, 5), 0);
+    store.put(&garbage_key, "older than the export".into(), Priority::Head).await.unwrap();
+    let node = deployment.start_query_node().await;
+    deployment.start_indexer(fixture).await;
+    node.write(name, fixture.create_request(&LATER_WRITE)).await.unwrap();
+    wait_until_settled(&node, name).await;
+    assert_eq!(store.get(&garbage_key, Priority::Head).await, Ok(None));
+    check_export(&deployment.start_query_node().await, name, export_id, &compute_stored_table(fixture)).await;
+}

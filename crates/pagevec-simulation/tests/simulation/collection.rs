@@ -253,7 +253,7 @@ fn export_can_be_released_if_its_node_failed_while_beginning_it() {
             interception
         });
         assert!(result.is_err());
-        let job_id = simulation.get_head(NAME).jobs.last().unwrap().id;
+        let job_id = simulation.get_head(NAME).list_pinned_versions().next().unwrap();
         let description = simulation.call_node(1, async move |node| node.get_export(NAME, job_id).await);
         assert!(description.await.is_err());
         simulation.call_node(1, async move |node| node.finish_export(NAME, job_id).await).await.unwrap();

@@ -5,10 +5,12 @@
 
 mod collection;
 mod commits;
+mod head_loss;
 mod head_reads;
 mod panics;
 mod queries;
 mod relays;
+mod retention;
 mod seeds;
 mod store_access;
 

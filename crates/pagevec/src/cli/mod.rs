@@ -4,6 +4,7 @@ mod demo;
 mod dev;
 mod local_cluster;
 mod process;
+mod recover_head;
 mod serve;
 mod serve_arguments;
 mod status;
@@ -31,6 +32,8 @@ pub enum Command {
     Export(crate::bulk::ExportArguments),
     /// Show nodes, namespaces, versions, recall and backlog
     Status(status::StatusArguments),
+    /// Replace a missing, corrupt or rolled-back head of a namespace
+    RecoverHead(recover_head::RecoverHeadArguments),
     /// The store process of `dev` and `demo`, which therefore need no second executable
     #[command(hide = true)]
     TestStore {
@@ -55,6 +58,9 @@ pub fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Import(arguments) => run_future(None, crate::bulk::run_import(*arguments)),
         Command::Export(arguments) => run_future(None, crate::bulk::run_export(arguments)),
         Command::Status(arguments) => run_future(Some(NonZeroUsize::MIN), status::run_status(arguments)),
+        Command::RecoverHead(arguments) => {
+            run_future(Some(NonZeroUsize::MIN), recover_head::run_recover_head(arguments))
+        }
         Command::TestStore { options, exit_with_stdin } => {
             let store = TestStore::start(options)?;
             let serve = async {

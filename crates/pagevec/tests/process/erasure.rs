@@ -93,3 +93,23 @@ async fn deleted_and_overwritten_rows_leave_the_bucket() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn lowered_erasure_deadline_applies_after_a_restart_without_a_write() {
+    let directory = tempfile::tempdir().unwrap();
+    let options = StoreOptions { data_directory: Some(directory.path().into()), ..StoreOptions::default() };
+    let store = TestStore::start(options).unwrap();
+    let node = Node::start(&store, &["--gc-grace", "0s"]).await;
+    let rows: Vec<_> = (0..200).map(create_row).collect();
+    for body in [json!({"upsert_rows": rows}), json!({"deletes": [format_id(31)]})] {
+        node.api.post_body("docs", body).await.expect_success();
+        let is_settled =
+            async || node.api.get_path("/v2/namespaces/docs/metadata").await.body["is_settled"] == true;
+        wait_until("the write is indexed", is_settled).await;
+    }
+    let is_erased = async || find_stored_rows(directory.path(), 31..32).is_empty();
+    assert!(!is_erased().await);
+    drop(node);
+    let _node = Node::start(&store, &["--gc-grace", "0s", "--erasure-deadline", "3s"]).await;
+    wait_until("the row has left the bucket", is_erased).await;
+}

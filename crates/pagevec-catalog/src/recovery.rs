@@ -1,0 +1,110 @@
+//! Replacing a lost, corrupt or rolled-back head at an operator's request.
+
+use std::sync::Arc;
+
+use pagevec_storage::{Store, StoreError, SwapOutcome, seal, unseal, unseal_upgrading};
+use rustc_hash::FxHashSet;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::head_copy::{HeadContent, read_replaceable};
+use crate::{
+    Head, JobKind, Manifest, find_proven_version, format_head_copy_key, format_head_key, format_part_key,
+    list_artifacts, read_manifest, version_1,
+};
+
+/// The recovered head skips this many versions, because running nodes may know versions that left no object.
+const SKIPPED_VERSION_COUNT: u64 = 1_000_000;
+
+/// The result of [`recover_head`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recovery {
+    /// The version whose rows the namespace has again. With 0, the namespace does not exist.
+    pub source_version: u64,
+    /// The version of the new head.
+    pub version: u64,
+}
+
+/// The reason why [`recover_head`] has not replaced the head.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each message describes its variant and fields")]
+pub enum RecoveryError {
+    #[error("the bucket has no object of this namespace")]
+    NamespaceNotFound,
+    #[error(
+        "version {proven_version} was published, but the newest readable head or copy has version \
+         {source_version} (0 is an empty namespace): restore a newer head, or pass --accept-data-loss to \
+         discard every write after version {source_version}"
+    )]
+    DataLoss { source_version: u64, proven_version: u64 },
+    #[error(
+        "version {source_version} references the missing object {key}: restore that object, or delete the head \
+         and its copy and pass --accept-data-loss to discard the namespace"
+    )]
+    MissingObject { source_version: u64, key: String },
+    #[error("the head changed during the recovery, so the namespace may be working again")]
+    Conflict,
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+/// Publishes the content of the head or of its copy, whichever is newer, as a new version. Nodes may be running.
+/// If the bucket proves a later version, that requires `accepts_data_loss`, and its objects become garbage.
+pub async fn recover_head<S, I, R>(
+    store: &Store,
+    namespace: &str,
+    accepts_data_loss: bool,
+) -> Result<Recovery, RecoveryError>
+where
+    S: Clone + Serialize + DeserializeOwned,
+    I: Clone + Serialize + DeserializeOwned,
+    R: DeserializeOwned,
+{
+    let (head_key, copy_key) = (format_head_key(namespace), format_head_copy_key(namespace));
+    // In this order, concurrent writes cannot make an intact head seem older than the other two.
+    let proven_version = find_proven_version(store, namespace, 0).await?;
+    let (copy, _) = read_replaceable::<HeadContent<S, I>>(store, &copy_key, unseal).await?;
+    let (current, object_version) =
+        read_replaceable(store, &head_key, unseal_upgrading::<version_1::HeadObject, _>).await?;
+    let source = copy.into_iter().chain(current).max_by_key(|(head, _)| head.version);
+    if source.is_none() && object_version.is_none() && proven_version == 0 {
+        return Err(RecoveryError::NamespaceNotFound);
+    }
+    let (source, receipts) = source.unwrap_or_default();
+    let (source_version, proven_version) = (source.version, proven_version.max(1));
+    if source_version < proven_version && !accepts_data_loss {
+        return Err(RecoveryError::DataLoss { source_version, proven_version });
+    }
+    if let Some(key) = find_missing_artifact::<S, I, R>(store, namespace, &source).await? {
+        return Err(RecoveryError::MissingObject { source_version, key });
+    }
+    let version = source_version.max(proven_version) + SKIPPED_VERSION_COUNT;
+    let mut head = Head { version, maintenance_due_ms: Some(0), ..Arc::unwrap_or_clone(source) };
+    // The leader's plans may derive from a discarded version.
+    head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
+    match store.swap(&head_key, seal(&head_key, &(&head, &receipts)), object_version.as_ref()).await {
+        SwapOutcome::Applied(_) => Ok(Recovery { source_version, version }),
+        SwapOutcome::Conflict => Err(RecoveryError::Conflict),
+        SwapOutcome::Unknown(error) => Err(error.into()),
+    }
+}
+
+/// Returns the first key of an artifact that `head` references and of which the bucket has no object.
+async fn find_missing_artifact<S, I, R: DeserializeOwned>(
+    store: &Store,
+    namespace: &str,
+    head: &Head<S, I>,
+) -> Result<Option<String>, StoreError> {
+    let manifest: Manifest<R> = match read_manifest(store, namespace, head).await {
+        Err(StoreError::NotFound { key }) => return Ok(Some(key)),
+        result => result?,
+    };
+    let mut missing_ids: FxHashSet<_> =
+        head.list_artifact_ids().chain(manifest.list_artifact_ids()).collect();
+    let mark_as_present = |id| {
+        missing_ids.remove(&id);
+        false
+    };
+    list_artifacts(store, namespace, 0, mark_as_present).await?;
+    Ok(missing_ids.into_iter().min().map(|id| format_part_key(namespace, id, 0)))
+}

@@ -1,0 +1,163 @@
+//! Reading the copy of a head, and updating it before a commit is acknowledged.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_catalog::HeadCopy;
+use pagevec_index::Schema;
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Namespace;
+use crate::Node;
+use crate::error::{Error, ErrorCode, Result, catch_panic};
+use crate::state::ImportState;
+
+/// How long the committer, which normally writes the copy itself, relies on its knowledge of the copy.
+const COMMITTER_CACHE_LIFETIME: Duration = Duration::from_secs(60);
+/// The same for any other node.
+const CACHE_LIFETIME: Duration = Duration::from_secs(2);
+/// A commit is durable without its copy, so it is acknowledged after this time while the attempts continue.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// A node's view of the copy of one head.
+#[derive(Default)]
+pub struct HeadCopyState {
+    newest: Mutex<HeadCopy>,
+    /// When `newest` is read again in the background, and when it is no longer relied on.
+    refresh_and_expiry_times: Mutex<Option<(Instant, Instant)>>,
+    read_lock: tokio::sync::Mutex<()>,
+    /// The commits that wait for the copy, by version. `None` while no task writes it.
+    waiters: Mutex<Option<Vec<Waiter>>>,
+}
+
+type Waiter = (u64, oneshot::Sender<()>);
+
+impl HeadCopyState {
+    pub fn has_expired(&self) -> bool {
+        self.refresh_and_expiry_times.lock().is_none_or(|(_, expiry_time)| Instant::now() >= expiry_time)
+    }
+
+    /// Returns the newest version that the copy is known to have had.
+    pub fn get_version(&self) -> u64 {
+        self.newest.lock().version
+    }
+}
+
+impl Node {
+    /// Gives the head guard a recent version of the copy. Under steady queries, no caller waits for a read.
+    pub(super) async fn refresh_head_copy(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<()> {
+        let (state, now) = (&namespace.head_copy, Instant::now());
+        if let Some((refresh_time, expiry_time)) = &mut *state.refresh_and_expiry_times.lock()
+            && now < *expiry_time
+        {
+            if now >= *refresh_time {
+                *refresh_time = *expiry_time;
+                let (node, namespace) = (self.clone(), namespace.clone());
+                self.cluster.spawn(async move { drop(node.read_head_copy(&namespace).await) });
+            }
+            return Ok(());
+        }
+        let _lock = state.read_lock.lock().await;
+        if !state.has_expired() {
+            return Ok(());
+        }
+        self.read_head_copy(namespace).await
+    }
+
+    async fn read_head_copy(&self, namespace: &Namespace) -> Result<()> {
+        let copy = HeadCopy::read::<Schema, ImportState>(&self.store, &namespace.name).await?;
+        namespace.head_guard.observe_proven_version(copy.version);
+        self.observe_head_copy(namespace, copy);
+        Ok(())
+    }
+
+    fn observe_head_copy(&self, namespace: &Namespace, copy: HeadCopy) {
+        namespace.head_guard.observe_published_version(copy.version);
+        let is_committer = self.cluster.is_local(&self.elect_committer(namespace));
+        let (now, lifetime) =
+            (Instant::now(), if is_committer { COMMITTER_CACHE_LIFETIME } else { CACHE_LIFETIME });
+        let mut newest = namespace.head_copy.newest.lock();
+        if copy.version >= newest.version {
+            *newest = copy;
+        }
+        *namespace.head_copy.refresh_and_expiry_times.lock() = Some((now + lifetime / 2, now + lifetime));
+    }
+
+    /// Waits until the copy includes `version`, which this node has swapped in or read. Later swaps do not wait.
+    pub(crate) async fn wait_for_head_copy(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        version: u64,
+    ) -> Result<()> {
+        if namespace.head_copy.get_version() < version
+            && timeout(WRITE_TIMEOUT, self.request_head_copy(namespace, version)).await.is_err()
+        {
+            metrics::counter!("pagevec_head_copy_timeouts_total").increment(1);
+        }
+        // A swap from a cached head also succeeds if the head object has been rolled back to that very version.
+        if namespace.head_copy.get_version() > namespace.get_newest_head().version
+            && let Err(error) = self.read_stored_head(namespace).await
+            && error.code == ErrorCode::HeadLost
+        {
+            return Err(Error::new(ErrorCode::OutcomeUnknown, error.message));
+        }
+        Ok(())
+    }
+
+    /// Copies the node's newest head object in the background, unless a task is already doing so.
+    pub(super) fn start_head_copy(self: &Arc<Self>, namespace: &Arc<Namespace>) {
+        if namespace.head_copy.waiters.lock().is_none() {
+            drop(self.request_head_copy(namespace, 1));
+        }
+    }
+
+    /// Starts to copy the node's newest head object. The receiver completes when the copy includes `version`.
+    fn request_head_copy(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        version: u64,
+    ) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        let start_task = || {
+            self.cluster.spawn(self.clone().write_head_copies(namespace.clone()));
+            Vec::new()
+        };
+        namespace.head_copy.waiters.lock().get_or_insert_with(start_task).push((version, sender));
+        receiver
+    }
+
+    async fn write_head_copies(self: Arc<Self>, namespace: Arc<Namespace>) {
+        let (state, mut retry_delay) = (&namespace.head_copy, MIN_RETRY_DELAY);
+        loop {
+            let stored =
+                namespace.stored_head.lock().clone().expect("a copy is requested for an observed head");
+            let update = state.newest.lock().clone().update(&self.store, &namespace.name, &stored);
+            match catch_panic("the head copy writer", update).await.and_then(|result| Ok(result?)) {
+                Ok(copy) => {
+                    self.observe_head_copy(&namespace, copy);
+                    retry_delay = MIN_RETRY_DELAY;
+                }
+                Err(error) => {
+                    if retry_delay == MAX_RETRY_DELAY {
+                        tracing::warn!(%error, namespace = %namespace.name, "cannot update the copy of the head");
+                    }
+                    sleep(self.environment.add_jitter(retry_delay)).await;
+                    retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
+                }
+            }
+            let (copied_version, mut waiters) = (state.get_version(), state.waiters.lock());
+            let mut pending = waiters.take().unwrap_or_default();
+            for (_, sender) in pending.extract_if(.., |(version, _)| *version <= copied_version) {
+                _ = sender.send(());
+            }
+            if pending.is_empty() {
+                return;
+            }
+            *waiters = Some(pending);
+        }
+    }
+}

@@ -1,0 +1,37 @@
+//! `pagevec recover-head`: replaces a lost head directly in the bucket.
+
+use anyhow::Context;
+use pagevec_node::{check_namespace_name, recover_head};
+use pagevec_storage::{Environment, Store};
+
+use super::ConnectionArguments;
+
+#[derive(Debug, clap::Args)]
+pub struct RecoverHeadArguments {
+    /// The namespace whose head is lost
+    #[arg(long, value_name = "NAME")]
+    namespace: String,
+    /// Continue from the newest readable version, or from no rows, even if later writes are thereby discarded
+    #[arg(long)]
+    accept_data_loss: bool,
+    /// Bucket and key prefix, as s3://BUCKET/PREFIX. Keys come from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY
+    #[arg(long, env = "PAGEVEC_STORE", value_name = "URL")]
+    store: String,
+    #[command(flatten)]
+    connection: ConnectionArguments,
+}
+
+pub async fn run_recover_head(arguments: RecoverHeadArguments) -> anyhow::Result<()> {
+    let RecoverHeadArguments { namespace, accept_data_loss, store, connection } = arguments;
+    check_namespace_name(&namespace)?;
+    let store = Store::connect(&connection.create_store_config(&store)?, Environment::system(1)).await?;
+    let recovery = (recover_head(&store, &namespace, accept_data_loss).await)
+        .with_context(|| format!("cannot recover the head of namespace {namespace:?}"))?;
+    match recovery.source_version {
+        0 => println!("{namespace}: deleted at version {}", recovery.version),
+        source_version => {
+            println!("{namespace}: version {} has the rows of version {source_version}", recovery.version)
+        }
+    }
+    Ok(())
+}
