@@ -1,4 +1,4 @@
-# Traffic between nodes is authenticated but not encrypted, so only nodes may reach that port.
+# Only nodes may reach the port for traffic between nodes.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:

@@ -108,3 +108,15 @@ async fn heartbeats_can_gain_fields_and_those_of_format_1_are_ignored() {
         assert_eq!(nodes[0].get_members().len(), expected_member_count);
     }
 }
+
+/// Release 0.1.0 does not start if the secret has another format version than 1.
+#[tokio::test(start_paused = true)]
+async fn a_secret_of_format_1_is_rewritten_in_the_current_format() {
+    let (fixture, key, secret) = (Fixture::new(), credentials::SECRET_KEY, [9_u8; 32]);
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&secret, xxh3_64(key.as_bytes()));
+    let old_bytes = [&b"PVEC\x01\0\0\0"[..], &checksum.to_le_bytes(), &secret].concat();
+    fixture.store.put(key, old_bytes.into(), Priority::Head).await.unwrap();
+    assert_one_cluster(&fixture.start_nodes(3).await).await;
+    let (bytes, _) = fixture.store.get(key, Priority::Head).await.unwrap().unwrap();
+    assert_eq!(bytes, pagevec_storage::seal(key, &secret));
+}
