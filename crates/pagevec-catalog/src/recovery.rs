@@ -13,7 +13,7 @@ use crate::{
     list_artifacts, read_manifest, version_1,
 };
 
-/// The recovered head skips this many versions, because running nodes may know versions that left no object.
+/// The recovered head skips at least this many versions, because running nodes may know versions that left no object.
 const SKIPPED_VERSION_COUNT: u64 = 1_000_000;
 
 /// The result of [`recover_head`].
@@ -78,7 +78,9 @@ where
     if let Some(key) = find_missing_artifact::<S, I, R>(store, namespace, &source).await? {
         return Err(RecoveryError::MissingObject { source_version, key });
     }
-    let version = source_version.max(proven_version) + SKIPPED_VERSION_COUNT;
+    // The clock keeps a second recovery above the first, even if no object proves the version of the first.
+    let time_ms = store.get_environment().get_unix_time_ms();
+    let version = time_ms.max(source_version.max(proven_version) + SKIPPED_VERSION_COUNT);
     let mut head = Head { version, maintenance_due_ms: Some(0), ..Arc::unwrap_or_clone(source) };
     // The leader's plans may derive from a discarded version.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
