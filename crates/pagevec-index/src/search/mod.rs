@@ -13,6 +13,7 @@ mod log_scan;
 mod math;
 mod memory;
 mod model;
+mod packed;
 mod parameters;
 mod protocol;
 mod read_plan;

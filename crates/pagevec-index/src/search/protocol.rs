@@ -59,6 +59,7 @@ pub(super) enum Work {
     /// Walks the segment's blocks.
     Walk {
         /// The votes for them from the segments of earlier stages.
+        #[serde(with = "super::packed")]
         votes: Vec<Vote>,
         /// The share of the nearest rows so far that are in other runs, and so cannot vote for them.
         isolation: f32,
@@ -119,9 +120,11 @@ pub(super) type RowKey = (u32, u32);
 pub(super) struct TaskReply {
     pub run_index: u32,
     pub segment_index: u32,
+    #[serde(with = "super::packed")]
     pub candidates: Vec<Candidate>,
     pub truncations: Truncations,
     /// Votes for blocks of the run's other segments.
+    #[serde(with = "super::packed")]
     pub votes: Vec<Vote>,
     /// The number of deleted rows that were found within the bound.
     pub deleted_count: u32,
