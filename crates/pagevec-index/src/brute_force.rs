@@ -103,7 +103,8 @@ pub fn find_exact_neighbors(metric: Metric, queries: &[ExactQuery], rows: &RowBa
     let scan_chunk = |mut lists: Vec<NeighborList>, (chunk_index, ids): (usize, &[RowId])| {
         let get_vector = |index| rows.get_vector(chunk_index * CHUNK_ROW_COUNT + index);
         let matrix = quantize_rows(metric, ids.len(), rows.dimension, get_vector);
-        let mut limits: Vec<f32> = (0..).zip(&lists).map(|(column, list)| compute_limit(column, list)).collect();
+        let mut limits: Vec<f32> =
+            (0..).zip(&lists).map(|(column, list)| compute_limit(column, list)).collect();
         let (mut squared_limits, mut near_columns) = (vec![0.0; columns.get_lane_count()], Vec::new());
         columns.visit_distances(
             &matrix,
@@ -117,7 +118,8 @@ pub fn find_exact_neighbors(metric: Metric, queries: &[ExactQuery], rows: &RowBa
                 list_indexes_within_limits(squared_distances, &squared_limits, 0.0, &mut near_columns);
                 for &column in &near_columns {
                     if queries[column].excluded_id.as_ref() != Some(&ids[index]) {
-                        let distance = scorers[column].compute_distance(bytemuck::cast_slice(get_vector(index)));
+                        let distance =
+                            scorers[column].compute_distance(bytemuck::cast_slice(get_vector(index)));
                         lists[column].insert_row(&ids[index], distance);
                         limits[column] = compute_limit(column, &lists[column]);
                     }
@@ -193,7 +195,8 @@ mod tests {
             let queries: Vec<_> = (0..18).map(create_query).collect();
             for metric in [Metric::Cosine, Metric::EuclideanSquared] {
                 for (query, list) in queries.iter().zip(find_exact_neighbors(metric, &queries, &rows)) {
-                    let distances = rows.vectors.chunks(DIMENSION).map(|row| metric.compute_distance(&query.vector, row));
+                    let distances =
+                        rows.vectors.chunks(DIMENSION).map(|row| metric.compute_distance(&query.vector, row));
                     let mut expected: Vec<_> = rows.ids.iter().cloned().zip(distances).collect();
                     expected.retain(|(id, _)| Some(id) != query.excluded_id.as_ref());
                     expected.sort_by(|left, right| left.1.total_cmp(&right.1));

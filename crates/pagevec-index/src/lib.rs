@@ -1,11 +1,13 @@
 //! Run format, graph build, layout and search steps, without I/O.
 
+mod brute_force;
 pub mod build;
 pub mod format;
 pub mod rows;
 pub mod search;
 pub mod select;
 
+pub use brute_force::{ExactQuery, NeighborList, find_exact_neighbors};
 pub use format::*;
 pub use rows::*;
 pub use search::*;

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use super::beam::{BEAM_LIST_FACTOR, search_beam};
+use super::boost::{EffortBoost, compute_alignment};
 use super::exhaustive::{get_round_row_count, read_truncated_rows, search_exhaustively};
 use super::finder::{Context, Finder, get_initial_width};
 use super::protocol::Candidate;
 use super::rerank::{RerankCache, Reranker};
 use super::walk::Candidates;
-use super::{IndexView, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
+use super::{IndexView, MAX_EFFORT, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
 use crate::{FormatError, LogView};
 
 /// About what a record holds besides its vector: the frame, the edges and the id.
@@ -30,6 +31,8 @@ pub struct Search {
     index: Arc<IndexView>,
     request: SearchRequest,
     parameters: SearchParameters,
+    /// The effort behind `parameters`, and what a low alignment adds to it.
+    boost: Option<(u8, EffortBoost)>,
     /// Absent if the request's vector does not have the dimension of the index.
     finder: Option<Finder>,
     cache: RerankCache,
@@ -42,6 +45,11 @@ impl Search {
         Self::with_parameters(index, request, parameters)
     }
 
+    /// Like [`Self::new`], with extra effort if the query is out of distribution.
+    pub fn with_boost(index: Arc<IndexView>, request: SearchRequest, effort: u8, boost: EffortBoost) -> Self {
+        Self { boost: Some((effort, boost)), ..Self::new(index, request, effort) }
+    }
+
     /// Prepares `request` with explicit thresholds.
     pub fn with_parameters(
         index: Arc<IndexView>,
@@ -50,7 +58,12 @@ impl Search {
     ) -> Self {
         let has_dimension = request.vector.len() == index.get_dimension() && index.get_dimension() > 0;
         let finder = has_dimension.then(|| Finder::new(&index, &mut request));
-        Self { index, request, parameters, finder, cache: RerankCache::default() }
+        Self { index, request, parameters, boost: None, finder, cache: RerankCache::default() }
+    }
+
+    /// Returns whether the search is exhaustive whatever the size of the namespace.
+    pub(super) fn is_always_exhaustive(&self) -> bool {
+        self.parameters.is_exhaustive
     }
 
     /// Does only the walk over the runs, which [`Self::run`] reuses on any log. Does nothing unless the search
@@ -60,7 +73,42 @@ impl Search {
         log: &LogView,
         backend: &B,
     ) -> Result<Option<&Candidates>, B::Error> {
+        let (parameters, _) = self.choose_parameters(log, backend).await?;
+        self.walk_with_parameters(parameters, backend).await
+    }
+
+    /// Returns the parameters for the query's alignment, and an output with that alignment and the work of a
+    /// walk that they supersede.
+    async fn choose_parameters<B: SearchBackend>(
+        &mut self,
+        log: &LogView,
+        backend: &B,
+    ) -> Result<(SearchParameters, SearchOutput), B::Error> {
         let parameters = self.get_parameters(self.count_rows(log));
+        // A filter moves the nearest rows away from any query, and has its own extra effort.
+        let is_filtered = self.finder.as_ref().is_some_and(Finder::has_filter);
+        let rank = get_initial_width(&self.request, MIN_WALK_ROW_COUNT);
+        let found = if is_filtered { None } else { self.walk_with_parameters(parameters, backend).await? };
+        let Some((Some(alignment), work)) =
+            found.map(|found| (compute_alignment(found, rank), found.work.clone()))
+        else {
+            return Ok((parameters, SearchOutput::default()));
+        };
+        let (effort, boost) = self.boost.unwrap_or_default();
+        let (parameters, work) = match boost.compute_extra_effort(alignment) {
+            0 => (parameters, SearchOutput::default()),
+            extra_effort => {
+                (SearchParameters::new(&self.request, (effort + extra_effort).min(MAX_EFFORT - 1)), work)
+            }
+        };
+        Ok((parameters, SearchOutput { alignment: Some(alignment), ..work }))
+    }
+
+    async fn walk_with_parameters<B: SearchBackend>(
+        &mut self,
+        parameters: SearchParameters,
+        backend: &B,
+    ) -> Result<Option<&Candidates>, B::Error> {
         let is_look_ahead = !parameters.is_beam && !parameters.is_exhaustive && self.request.top_k > 0;
         let Some(finder) = self.finder.as_mut().filter(|_| is_look_ahead) else { return Ok(None) };
         let width = get_initial_width(&self.request, self.request.top_k.max(MIN_WALK_ROW_COUNT));
@@ -89,7 +137,7 @@ impl Search {
         backend: &B,
     ) -> Result<SearchOutput, B::Error> {
         let row_count = self.count_rows(log);
-        let mut parameters = self.get_parameters(row_count);
+        let (mut parameters, initial_output) = self.choose_parameters(log, backend).await?;
         let (index, request) = (&*self.index, &self.request);
         if request.top_k == 0 || row_count == 0 {
             return Ok(SearchOutput::default());
@@ -118,6 +166,7 @@ impl Search {
         }
         let query = finder.create_query(parameters, request.top_k);
         let mut reranker = Reranker::new(Context { index, log, request, backend }, query, &mut self.cache);
+        reranker.output = initial_output;
         if parameters.is_exhaustive {
             search_exhaustively(finder, &mut reranker).await?;
         } else {

@@ -60,6 +60,10 @@ impl Finder {
         }
     }
 
+    pub fn has_filter(&self) -> bool {
+        self.filter.is_some()
+    }
+
     /// Returns the query for the `width` nearest rows, with an empty bound.
     pub fn create_query(&self, parameters: SearchParameters, width: usize) -> ScanQuery {
         let bound = DistanceBound::new(width, self.limit, parameters.get_bound_error_multiple());

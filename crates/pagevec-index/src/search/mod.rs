@@ -5,6 +5,7 @@
 //! uses only correctly rounded operations.
 
 mod beam;
+mod boost;
 mod bound;
 mod driver;
 mod exhaustive;
@@ -14,6 +15,7 @@ mod math;
 mod memory;
 mod model;
 mod packed;
+mod paging;
 mod parameters;
 mod protocol;
 mod read_plan;
@@ -27,8 +29,10 @@ mod truncation;
 mod view;
 mod walk;
 
+pub use boost::EffortBoost;
 pub use driver::Search;
 pub use memory::{MemoryIndex, MemoryTraffic};
+pub use paging::{PagedSearch, list_tier_widths};
 pub use parameters::{DEFAULT_EFFORT, MAX_EFFORT, SearchParameters};
 pub use protocol::{ScanQuery, ScanReply, SegmentTask};
 pub use request::{Hit, SearchBackend, SearchOutput, SearchRequest, Strategy};

@@ -85,7 +85,7 @@ impl CellShape {
     }
 
     #[inline(always)]
-    fn compute_margin(&self, bound: f32) -> f32 {
+    pub fn compute_margin(&self, bound: f32) -> f32 {
         (self.mean_distance - bound) * self.inverse_spread
     }
 }

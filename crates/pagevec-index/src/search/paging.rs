@@ -21,13 +21,18 @@ pub struct PagedSearch {
 /// Returns the widths 10, 30, 100, 300 and so on, up to the first that is at least `end`.
 pub fn list_tier_widths(end: usize) -> impl Iterator<Item = usize> {
     std::iter::successors(Some(10usize), move |&width| {
-        (width < end).then(|| if width % 3 == 0 { (width / 3).saturating_mul(10) } else { width.saturating_mul(3) })
+        (width < end)
+            .then(|| if width % 3 == 0 { (width / 3).saturating_mul(10) } else { width.saturating_mul(3) })
     })
 }
 
 impl PagedSearch {
     /// Prepares the positions from `offset` to `request.top_k`.
-    pub fn new(request: SearchRequest, offset: usize, create_search: impl Fn(SearchRequest) -> Search) -> Self {
+    pub fn new(
+        request: SearchRequest,
+        offset: usize,
+        create_search: impl Fn(SearchRequest) -> Search,
+    ) -> Self {
         let end = request.top_k;
         let create_tier = |top_k| (create_search(SearchRequest { top_k, ..request.clone() }), top_k);
         let mut tiers: Vec<_> = list_tier_widths(end).map(create_tier).collect();
@@ -43,9 +48,14 @@ impl PagedSearch {
     }
 
     /// Returns the rows of the page, nearest first. The tiers run concurrently, so they add no read round.
-    pub async fn run<B: SearchBackend>(&mut self, log: &LogView, backend: &B) -> Result<SearchOutput, B::Error> {
+    pub async fn run<B: SearchBackend>(
+        &mut self,
+        log: &LogView,
+        backend: &B,
+    ) -> Result<SearchOutput, B::Error> {
         let outputs = try_join_all(self.tiers.iter_mut().map(|(search, _)| search.run(log, backend))).await?;
-        let (mut page, mut found_ids, mut assigned_count) = (SearchOutput::default(), FxHashSet::default(), 0);
+        let (mut page, mut found_ids, mut assigned_count) =
+            (SearchOutput::default(), FxHashSet::default(), 0);
         for (output, (_, width)) in outputs.into_iter().zip(&self.tiers) {
             page.read_rounds = page.read_rounds.max(output.read_rounds);
             page.scan_stages = page.scan_stages.max(output.scan_stages);

@@ -30,7 +30,7 @@ pub struct SearchRequest {
     pub strategy: Strategy,
     /// Raises the effort if it is above the recall that the effort is calibrated for. At 1, search is exact.
     pub recall_target: Option<f32>,
-    /// A row to leave out, so that a stored row can serve as a probe query.
+    /// A row to leave out, so that a stored row can serve as a validation query.
     pub excluded_id: Option<RowId>,
     /// Rows farther than this are left out.
     pub distance_limit: Option<f32>,
@@ -77,6 +77,8 @@ pub struct SearchOutput {
     pub scan_stages: u32,
     pub segment_task_count: u32,
     pub scanned_code_count: u64,
+    /// See [`EffortBoost`](super::EffortBoost). Only an unfiltered search with the default strategy has one.
+    pub alignment: Option<f32>,
 }
 
 impl SearchOutput {

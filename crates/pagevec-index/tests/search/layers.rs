@@ -7,7 +7,8 @@ use super::*;
 fn search_page(request: &SearchRequest, effort: u8, offset: usize, page_size: usize) -> SearchOutput {
     let index = &SHARED.index;
     let request = SearchRequest { top_k: offset + page_size, ..request.clone() };
-    let mut search = PagedSearch::new(request, offset, |request| Search::new(index.get_view().clone(), request, effort));
+    let mut search =
+        PagedSearch::new(request, offset, |request| Search::new(index.get_view().clone(), request, effort));
     block_on(search.run(index.get_log(), index)).unwrap()
 }
 
@@ -21,10 +22,13 @@ fn pages_of_any_sizes_are_disjoint_and_add_up_to_the_wider_answer() {
     // At a low effort, searches of different widths disagree often.
     const EFFORT: u8 = 4;
     let (mut disagreement_count, residue_limits) = (0, [None, Some(300), Some(2)]);
-    for (query, limit) in GENERATOR.generate_queries(700..712).chunks(DIMENSION).zip(residue_limits.iter().cycle()) {
+    for (query, limit) in
+        GENERATOR.generate_queries(700..712).chunks(DIMENSION).zip(residue_limits.iter().cycle())
+    {
         let filter = limit.map(|limit| Filter::compare("residue", Operator::Lt, limit));
         let request = SearchRequest { filter, ..create_request(query, 0) };
-        let search_once = |top_k| SHARED.index.search(SearchRequest { top_k, ..request.clone() }, EFFORT).unwrap();
+        let search_once =
+            |top_k| SHARED.index.search(SearchRequest { top_k, ..request.clone() }, EFFORT).unwrap();
         disagreement_count += usize::from(search_once(7).hits != search_once(14).hits[..7]);
         for page_sizes in [&[7; 16][..], &[1, 2, 9, 45, 3, 60], &[50, 50]] {
             let (mut ids, mut offset) = (BTreeSet::new(), 0);
@@ -49,7 +53,10 @@ fn the_first_ten_rows_and_exact_pages_take_one_search() {
             let request = SearchRequest { strategy, ..create_request(query, offset + 10) };
             let mut expected = SHARED.index.search(request.clone(), DEFAULT_EFFORT).unwrap();
             expected.hits.drain(..offset);
-            assert_eq!(search_page(&request, DEFAULT_EFFORT, offset, 10), SearchOutput { alignment: None, ..expected });
+            assert_eq!(
+                search_page(&request, DEFAULT_EFFORT, offset, 10),
+                SearchOutput { alignment: None, ..expected }
+            );
         }
     }
 }
@@ -59,11 +66,13 @@ fn the_boost_raises_the_recall_of_means_and_leaves_most_other_queries_unchanged(
     const EFFORT: u8 = 4;
     let index = &SHARED.index;
     let search = |query: &[f32], boost| {
-        let mut search = Search::with_boost(index.get_view().clone(), create_request(query, 10), EFFORT, boost);
+        let mut search =
+            Search::with_boost(index.get_view().clone(), create_request(query, 10), EFFORT, boost);
         block_on(search.run(index.get_log(), index)).unwrap()
     };
     let queries = GENERATOR.generate_queries(800..900);
-    let outputs: Vec<_> = queries.chunks(DIMENSION).map(|query| search(query, EffortBoost::default())).collect();
+    let outputs: Vec<_> =
+        queries.chunks(DIMENSION).map(|query| search(query, EffortBoost::default())).collect();
     let mut alignments: Vec<f32> = outputs.iter().map(|output| output.alignment.unwrap()).collect();
     alignments.sort_by(f32::total_cmp);
     let boost = EffortBoost { alignment_threshold: alignments[25], max_extra_effort: 12 };
@@ -73,13 +82,21 @@ fn the_boost_raises_the_recall_of_means_and_leaves_most_other_queries_unchanged(
     let compute_mean = |rows: &[f32]| -> Vec<f32> {
         (0..DIMENSION).map(|index| rows[index..].iter().step_by(DIMENSION).sum()).collect()
     };
-    let means: Vec<_> = GENERATOR.generate_queries(1_000..2_200).chunks(12 * DIMENSION).map(compute_mean).collect();
+    let means: Vec<_> =
+        GENERATOR.generate_queries(1_000..2_200).chunks(12 * DIMENSION).map(compute_mean).collect();
     let [plain_count, boosted_count] = [EffortBoost::default(), boost].map(|boost| {
         let count_found = |query: &Vec<f32>| {
             let ids = collect_ids(search(query, boost));
-            SHARED.search_exactly(&create_request(query, 10)).iter().filter(|row| ids.contains(&row.id)).count()
+            SHARED
+                .search_exactly(&create_request(query, 10))
+                .iter()
+                .filter(|row| ids.contains(&row.id))
+                .count()
         };
         means.iter().map(count_found).sum::<usize>()
     });
-    assert!(plain_count < 950 && boosted_count >= 950, "{plain_count} and {boosted_count} of 1,000 neighbors");
+    assert!(
+        plain_count < 950 && boosted_count >= 950,
+        "{plain_count} and {boosted_count} of 1,000 neighbors"
+    );
 }

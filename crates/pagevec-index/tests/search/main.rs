@@ -1,6 +1,7 @@
 //! Search against exact search, on an in-memory namespace.
 
 mod distributions;
+mod layers;
 mod model;
 
 use std::collections::BTreeSet;
