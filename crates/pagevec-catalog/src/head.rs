@@ -29,6 +29,9 @@ pub struct Head<S, I> {
     pub jobs: Vec<Job<I>>,
     /// Job id and publishing version of the most recent imports, oldest first.
     pub finished_imports: VecDeque<(u64, u64)>,
+    /// Job id and number of conflicting rows found, for the most recent imports that were refused, oldest first.
+    #[serde(default)]
+    pub refused_imports: VecDeque<(u64, u64)>,
     /// The most recent index publications, oldest first.
     pub publications: VecDeque<Publication>,
     /// Wall-clock time from which an indexer has work to do, or `None` if the namespace is settled.
@@ -132,6 +135,7 @@ impl<S, I> Default for Head<S, I> {
             log: Vec::new(),
             jobs: Vec::new(),
             finished_imports: VecDeque::new(),
+            refused_imports: VecDeque::new(),
             publications: VecDeque::new(),
             maintenance_due_ms: None,
         }
@@ -168,6 +172,12 @@ impl<S, I> Head<S, I> {
         S: PartialEq,
     {
         self.index == other.index && self.log.last() == other.log.last() && self.schema == other.schema
+    }
+
+    /// Ends the import `job_id`, which would have replaced at least `conflict_count` rows.
+    pub fn record_refused_import(&mut self, job_id: u64, conflict_count: u64) {
+        self.jobs.retain(|job| job.id != job_id);
+        append_to_history(&mut self.refused_imports, (job_id, conflict_count));
     }
 
     /// Records `publication`, which completes the import `import_id` if there is one.

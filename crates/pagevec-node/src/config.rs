@@ -49,8 +49,11 @@ pub struct IndexerConfig {
     /// Deleted positions of a run that stay in the manifest before they move to a bitmap object. They are
     /// also sent with each subquery. `journal/large-manifests.md` has the trade-off against PUTs.
     pub max_pending_delete_count: u64,
-    /// Ids that a publication resolves to positions with one request to the query nodes.
+    /// Ids that a publication resolves to positions with one request to the query nodes. A request has
+    /// fewer than twice as many.
     pub max_select_id_count: usize,
+    /// Delete filters after which the publication of an import sends such a request.
+    pub max_select_filter_count: usize,
     /// Ids of an import that one deduplication pass holds. Indexer memory can lower it.
     pub max_deduplication_id_count: u64,
     /// Bytes of rows that one task partitions among regions. Indexer memory can lower it.
@@ -78,6 +81,7 @@ impl Default for IndexerConfig {
             max_probe_count: 512,
             max_pending_delete_count: 128,
             max_select_id_count: 1_000_000,
+            max_select_filter_count: 64,
             max_deduplication_id_count: u64::MAX,
             max_partition_input_bytes: 512 << 20,
             partition_object_bytes: 32 << 20,

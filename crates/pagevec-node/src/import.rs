@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::artifacts::Artifacts;
 use crate::error::{Error, ErrorCode, Result};
 use crate::indexer::seal_batch;
-use crate::state::find_import;
+use crate::state::{ConflictPolicy, find_import};
 use crate::write::Control;
 use crate::{ImportStatus, Node};
 
@@ -88,11 +88,18 @@ impl Node {
         artifacts.put_sealed(id, SUMMARY_PART, &PartSummary { rows, ids }).await
     }
 
-    /// Returns the progress of an import.
+    /// Returns the progress of an import, or the error that ended it.
     pub async fn get_import(self: &Arc<Self>, name: &str, job_id: u64) -> Result<ImportStatus> {
         let head = self.confirm_head(&self.namespaces.open(name)?).await?;
         if let Some(&(_, version)) = head.finished_imports.iter().find(|(id, _)| *id == job_id) {
             return Ok(ImportStatus::Done { version });
+        }
+        if let Some((_, conflict_count)) = head.refused_imports.iter().find(|(id, _)| *id == job_id) {
+            let message = format!(
+                "import {job_id} was not applied: it would replace at least {conflict_count} existing rows of \
+                 namespace {name:?}; import under unused ids, or allow it to replace rows"
+            );
+            return Err(Error::new(ErrorCode::InvalidInput, message));
         }
         if find_import(&head, job_id)?.commit.is_some() {
             return Ok(ImportStatus::Building);
@@ -103,9 +110,20 @@ impl Node {
         Ok(ImportStatus::Uploading { part_indexes: parts.map(|(id, _)| get_nonce(id) as u32).collect() })
     }
 
+    /// Commits an import with [`ConflictPolicy::Replace`].
+    pub async fn commit_import(self: &Arc<Self>, name: &str, job_id: u64, part_count: u32) -> Result<()> {
+        self.commit_import_with_policy(name, job_id, part_count, ConflictPolicy::Replace).await
+    }
+
     /// Declares that the import consists of the parts `0..part_count`, and hands it to the indexers. Where
     /// parts share an id, the later part wins. Repeating the call has no further effect.
-    pub async fn commit_import(self: &Arc<Self>, name: &str, job_id: u64, part_count: u32) -> Result<()> {
+    pub async fn commit_import_with_policy(
+        self: &Arc<Self>,
+        name: &str,
+        job_id: u64,
+        part_count: u32,
+        conflict_policy: ConflictPolicy,
+    ) -> Result<()> {
         let ImportStatus::Uploading { part_indexes } = self.get_import(name, job_id).await? else {
             return Ok(());
         };
@@ -116,7 +134,7 @@ impl Node {
                 format!("{} parts are stored", part_indexes.len())
             }
             None => {
-                let control = Control::CommitImport { job_id, part_count };
+                let control = Control::CommitImport { job_id, part_count, conflict_policy };
                 return self.commit_control(&self.namespaces.open(name)?, control).await.map(drop);
             }
         };

@@ -1,8 +1,8 @@
 //! The catalog's types, instantiated with the row and run types of the index.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! The names of fields and variants are the stored format: see `docs/format.md`.
 
-use pagevec_catalog::LogEntry;
+use pagevec_catalog::{LogEntry, get_epoch};
 use pagevec_index::{Extent, RunInfo, Schema, SchemaUpdate};
 use serde::{Deserialize, Serialize};
 
@@ -31,8 +31,56 @@ pub struct ImportState {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportCommit {
     pub part_count: u32,
-    /// Log entries before this version are indexed first, so that the import overwrites them.
+    /// The position of the import among the writes: it overwrites earlier ones, and later ones overwrite it.
     pub version: u64,
+    /// Wall-clock time of the commit.
+    #[serde(default)]
+    pub time_ms: u64,
+    #[serde(default)]
+    pub conflict_policy: ConflictPolicy,
+    /// The last flushed version after `version`, which names the newest write set of the import.
+    #[serde(default)]
+    pub write_set_version: Option<u64>,
+}
+
+/// What an import does if the namespace has a row with one of its ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConflictPolicy {
+    /// The imported row replaces it.
+    #[default]
+    Replace,
+    /// The import ends with an error, and none of its rows is published.
+    Fail,
+}
+
+impl ImportCommit {
+    /// Returns whether `entry`, of the log of `head`, wins over the import. An entry that was added by the
+    /// publication of an earlier import deletes rows of that import only, and counts as a part of it.
+    pub fn is_before(&self, entry: &LogEntry, head: &Head) -> bool {
+        let entry_version = get_epoch(entry.id);
+        self.version < entry_version
+            && head.finished_imports.iter().all(|(_, version)| *version != entry_version)
+    }
+
+    /// Returns whether the log of `head` has an entry that the import wins over. The log hides rows of the runs,
+    /// so that entry must be flushed first.
+    pub fn is_blocked_by_log(&self, head: &Head) -> bool {
+        head.log.iter().any(|entry| !self.is_before(entry, head))
+    }
+}
+
+/// Returns the job id and the commit of each import that waits for its publication.
+pub fn list_committed_imports(head: &Head) -> impl Iterator<Item = (u64, ImportCommit)> {
+    head.jobs.iter().filter_map(|job| match &job.kind {
+        JobKind::Import(import) => Some((job.id, import.commit?)),
+        _ => None,
+    })
+}
+
+/// Returns the commit of the live import `job_id`.
+pub fn find_import_commit(head: &Head, job_id: u64) -> Result<ImportCommit, Error> {
+    find_import(head, job_id)?.commit.ok_or_else(|| report_missing_job(job_id))
 }
 
 /// Returns the state of the live import `job_id`.

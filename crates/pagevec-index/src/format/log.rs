@@ -129,6 +129,11 @@ impl LogIndex {
         self.records
     }
 
+    /// Returns the length of the output of [`write_log`]. The object can continue after it.
+    pub fn get_encoded_length(&self) -> u64 {
+        self.segment.large_columns.last().map_or(self.records, |(_, column)| *column).get_end()
+    }
+
     /// Returns the bytes that the decoded index section occupies.
     pub fn get_memory_bytes(&self) -> usize {
         self.segment.get_memory_bytes() + self.deletes.iter().map(RowId::get_memory_bytes).sum::<usize>()

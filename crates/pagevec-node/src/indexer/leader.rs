@@ -14,18 +14,22 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use super::capacity::Size;
+use super::delete_resolver::DeleteResolver;
 use super::garbage_collection::{GcPass, GcSchedule, get_erasure_delay_ms};
+use super::import_conflicts::count_conflicts;
 use super::planner::plan_compactions;
 use super::probes::Probes;
-use super::publish::{Change, Draft};
+use super::publish::{Candidate, CandidateBuilder, Change};
 use super::retry_transient;
 use super::source::Source;
 use super::staged::list_import_sources;
 use super::task::{Task, TaskIds, TaskOutput};
 use crate::Node;
+use crate::artifacts::Artifacts;
 use crate::error::{Error, ErrorCode, Result};
+use crate::later_writes::store_write_sets;
 use crate::namespace::{Namespace, Snapshot};
-use crate::state::{Head, JobKind, Manifest, report_missing_job};
+use crate::state::{ConflictPolicy, Head, Manifest, list_committed_imports, report_missing_job};
 use crate::write::Control;
 
 /// The log is indexed when it reaches this fraction of the size at which writes are refused.
@@ -194,20 +198,24 @@ impl Leader {
             + self.node.indexer.config.flush_interval;
         let is_large = snapshot.head.get_log_index_bytes() * FLUSH_FRACTION >= self.node.get_log_byte_limit()
             || snapshot.head.log.len() * 3 >= self.node.limits.max_log_entry_count;
-        let blocks_import =
-            list_committed_imports(&snapshot.head).any(|(_, commit)| get_epoch(first.id) < commit.version);
+        let blocks_import = list_committed_imports(&snapshot.head)
+            .any(|(_, commit)| commit.is_blocked_by_log(&snapshot.head));
         if !is_large && !blocks_import && Instant::now() < flush_time {
             return Some(flush_time);
         }
         let (flushed_version, oldest_ms) = (get_epoch(last.id), first.time_ms);
         let change = Change::Flush { flushed_version, ids: snapshot.log.list_masked_ids(), oldest_ms };
         let (sources, row_count) = (Source::list_log(snapshot).collect(), snapshot.log.get_live_row_count());
-        self.spawn_task(snapshot, change, |mut task| {
+        let flushed = snapshot.clone();
+        self.spawn_task(snapshot, change, |mut task| async move {
             // Under heavy writes the run is soon merged, and copies would quadruple the upload that writers wait for.
             if is_large {
                 task.max_copy_count = 0;
             }
-            task.run(sources, Vec::new(), false, row_count)
+            let artifacts = Artifacts { priority: Priority::Warming, ..task.artifacts.clone() };
+            store_write_sets(&artifacts, &flushed, flushed_version).await?;
+            drop(flushed);
+            task.run(sources, Vec::new(), false, row_count).await
         });
         None
     }
@@ -219,12 +227,14 @@ impl Leader {
             return;
         };
         let is_running = self.tasks.values().any(|task| matches!(task.change, Change::Import { .. }));
-        // The log masks the runs, so a write that precedes the import must have left the log.
-        if is_running || head.log.first().is_some_and(|entry| get_epoch(entry.id) < commit.version) {
+        if is_running || commit.is_blocked_by_log(head) {
             return;
         }
-        let part_count = commit.part_count;
-        self.spawn_task(snapshot, Change::Import { job_id, part_count }, |task| async move {
+        let (part_count, namespace) = (commit.part_count, self.namespace.clone());
+        self.spawn_task(snapshot, Change::Import { job_id, commit }, |task| async move {
+            if commit.conflict_policy == ConflictPolicy::Fail {
+                refuse_conflicting_import(&task, &namespace, job_id, part_count).await?;
+            }
             let sources =
                 list_import_sources(&task.artifacts, job_id, part_count, &task.node.indexer).await?;
             let row_count = Size::from_sources(&sources).row_count;
@@ -243,10 +253,15 @@ impl Leader {
         for compaction in compactions.into_iter().take(max_task_count.saturating_sub(self.tasks.len())) {
             let input_ids =
                 compaction.run_indexes.iter().map(|&run_index| index.manifest.runs[run_index].id).collect();
-            let sources =
-                compaction.run_indexes.iter().map(|&run_index| Source::from_run(index, run_index)).collect();
+            let sources = compaction
+                .run_indexes
+                .iter()
+                .map(|&run_index| Source::from_compaction_input(index, run_index))
+                .collect();
             let oldest_ms = snapshot.head.log.first().map_or(now_ms, |entry| entry.time_ms);
-            let change = Change::Compaction { input_ids, late_deletes: Vec::new(), oldest_ms };
+            let removed_region = compaction.removes_children.then(|| compaction.region.clone());
+            let change =
+                Change::Compaction { input_ids, late_deletes: Vec::new(), oldest_ms, removed_region };
             self.spawn_task(snapshot, change, |task| {
                 task.run(sources, compaction.region, compaction.is_push_down, 0)
             });
@@ -274,6 +289,10 @@ impl Leader {
             ids: ids.clone(),
             schema: snapshot.get_schema().clone(),
             index: snapshot.index.clone(),
+            removed_region: match &change {
+                Change::Compaction { removed_region, .. } => removed_region.clone(),
+                _ => None,
+            },
             is_urgent: matches!(change, Change::Flush { .. }),
             max_copy_count: self.node.indexer.config.copy_count,
             output: Default::default(),
@@ -281,6 +300,35 @@ impl Leader {
         self.events
             .spawn(self.node.environment.bind_task(async move { Event::TaskEnded(number, running.await) }));
         self.tasks.insert(number, RunningTask { start: Instant::now(), ids, change });
+    }
+
+    /// Applies the `output` of the task `number` to the current index.
+    async fn build_candidate(
+        &self,
+        number: u32,
+        task: &RunningTask,
+        output: &TaskOutput,
+    ) -> Result<Candidate> {
+        retry_transient(&self.node.environment, RETRY_DELAY, || async {
+            let base = self.confirm().await?.1.ok_or_else(|| report_missing_job(self.job_id))?;
+            if let Change::Import { job_id, .. } = task.change {
+                base.head.find_job(job_id).ok_or_else(|| report_missing_job(job_id))?;
+            }
+            let builder = CandidateBuilder {
+                node: &self.node,
+                namespace: &self.namespace,
+                artifacts: &self.node.open_artifacts(&self.namespace, Priority::Warming),
+                ids: &task.ids,
+                job_id: self.job_id,
+                base: &base,
+                busy_ids: self.list_busy_ids(),
+                may_lower_effort: number.is_multiple_of(LOWER_EFFORT_PERIOD),
+                probes: self.probes.clone(),
+                deleted_inputs: Vec::new(),
+            };
+            builder.build_candidate(&task.change, output).await
+        })
+        .await
     }
 
     async fn handle_event(&mut self, event: Event) -> Result<()> {
@@ -293,42 +341,32 @@ impl Leader {
         };
         let task = self.tasks.remove(&number).expect("each task ends once");
         self.gc_schedule.invalidate();
-        let candidate = async {
-            let output = output?;
-            retry_transient(&self.node.environment, RETRY_DELAY, || async {
-                let base = self.confirm().await?.1.ok_or_else(|| report_missing_job(self.job_id))?;
-                if let Change::Import { job_id, .. } = task.change {
-                    base.head.find_job(job_id).ok_or_else(|| report_missing_job(job_id))?;
+        let (candidate, version) = loop {
+            let candidate = match &output {
+                Ok(output) => self.build_candidate(number, &task, output).await,
+                Err(error) => Err(error.clone()),
+            };
+            let candidate = match candidate {
+                Ok(candidate) => candidate,
+                // The import was cancelled or refused, or the term is over.
+                Err(error) if error.code == ErrorCode::JobNotFound => return Ok(()),
+                Err(error) => {
+                    tracing::warn!(%error, namespace = %self.namespace.name, "a maintenance task failed and is planned again");
+                    metrics::counter!("pagevec_maintenance_failures_total").increment(1);
+                    self.backoff_end = Instant::now() + RETRY_DELAY;
+                    return Ok(());
                 }
-                let draft = Draft {
-                    node: &self.node,
-                    namespace: &self.namespace,
-                    artifacts: &self.node.open_artifacts(&self.namespace, Priority::Warming),
-                    ids: &task.ids,
-                    job_id: self.job_id,
-                    base: &base,
-                    busy_ids: self.list_busy_ids(),
-                    may_lower_effort: number.is_multiple_of(LOWER_EFFORT_PERIOD),
-                    manifest: base.index.manifest.clone(),
-                    probes: self.probes.clone(),
-                    deleted_inputs: Vec::new(),
-                };
-                draft.finish(&task.change, &output).await
-            })
-            .await
-        };
-        let candidate = match candidate.await {
-            Ok(candidate) => candidate,
-            Err(error) => {
-                tracing::warn!(%error, namespace = %self.namespace.name, "a maintenance task failed and is planned again");
-                metrics::counter!("pagevec_maintenance_failures_total").increment(1);
-                self.backoff_end = Instant::now() + RETRY_DELAY;
-                return Ok(());
+            };
+            let commit =
+                || self.node.commit_control(&self.namespace, Control::Publish(candidate.change.clone()));
+            match retry_transient(&self.node.environment, RETRY_DELAY, commit).await {
+                // New delete filters match more imported rows than one swap may delete. The next base has them.
+                Err(error)
+                    if error.code == ErrorCode::InvalidInput && candidate.change.import_id.is_some() => {}
+                // An unknown outcome ends the term: only revoking the job keeps the swap from landing later.
+                result => break (candidate, result?.version),
             }
         };
-        // An unknown outcome ends the term: only revoking the job keeps the swap from landing later.
-        let commit = || self.node.commit_control(&self.namespace, Control::Publish(candidate.change.clone()));
-        let version = retry_transient(&self.node.environment, RETRY_DELAY, commit).await?.version;
         let publication = candidate.change.publication;
         let [warm_ms, probes_ms, gate_ms] = candidate.phase_durations.map(|duration| duration.as_millis());
         tracing::info!(
@@ -350,9 +388,23 @@ impl Leader {
     }
 }
 
-fn list_committed_imports(head: &Head) -> impl Iterator<Item = (u64, crate::state::ImportCommit)> {
-    head.jobs.iter().filter_map(|job| match &job.kind {
-        JobKind::Import(import) => Some((job.id, import.commit?)),
-        _ => None,
-    })
+/// Ends the import `job_id` and fails with `JobNotFound` if the import would replace a row.
+async fn refuse_conflicting_import(
+    task: &Task,
+    namespace: &Arc<Namespace>,
+    job_id: u64,
+    part_count: u32,
+) -> Result<()> {
+    let node = &task.node;
+    let resolver =
+        DeleteResolver { segments: &node.segments, artifacts: &task.artifacts, config: &node.indexer.config };
+    let confirm_snapshot = || node.confirm_snapshot(namespace);
+    let conflict_count =
+        count_conflicts(resolver, &node.environment, confirm_snapshot, job_id, part_count).await?;
+    if conflict_count > 0 {
+        node.commit_control(namespace, Control::RefuseImport { job_id, conflict_count }).await?;
+        tracing::info!(namespace = %namespace.name, job_id, conflict_count, "refused an import that replaces rows");
+        return Err(report_missing_job(job_id));
+    }
+    Ok(())
 }

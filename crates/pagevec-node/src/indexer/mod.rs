@@ -4,9 +4,11 @@
 //! `task` on `worker`s, and passes the output through `publish` and its recall `gate`.
 
 mod capacity;
+mod delete_resolver;
 mod election;
 mod garbage_collection;
 mod gate;
+mod import_conflicts;
 mod leader;
 mod planner;
 mod probes;

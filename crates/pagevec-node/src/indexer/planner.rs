@@ -11,6 +11,7 @@ use pagevec_catalog::{ArtifactId, RegionPath};
 use rustc_hash::FxHashSet;
 
 use super::capacity::{Capacity, Size};
+use super::task::CHILD_LOAD;
 use crate::state::{Manifest, Run};
 
 /// The largest run of a leaf is rebuilt when the others hold this share of its rows. A neighbor outside
@@ -22,8 +23,11 @@ const TIER_MERGE_SHARE: f64 = 0.5;
 const PUSH_DOWN_SHARE: f64 = 0.15;
 /// A run with this share of deleted rows is rebuilt.
 const MAX_DELETED_SHARE: f64 = 0.2;
+/// A region that is divided by id hash is rebuilt when it has this many times the children that its rows need.
+/// Every query in such a region searches all children.
+const MAX_HASH_CHILD_RATIO: f64 = 8.0;
 
-/// Runs of one region that are to be rewritten.
+/// Runs that are to be rewritten into one region.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Compaction {
     pub region: RegionPath,
@@ -31,6 +35,8 @@ pub struct Compaction {
     pub run_indexes: Vec<usize>,
     /// Whether the rows move to the region's children even if they fit into one run.
     pub is_push_down: bool,
+    /// Whether the runs are those of the region's descendants, which are removed from the region tree.
+    pub removes_children: bool,
 }
 
 /// Returns the compactions that are due among the runs outside `busy_ids`. Runs with a delete at or before
@@ -58,7 +64,12 @@ pub fn plan_compactions(
         indexes.retain(|&index| !busy_ids.contains(&manifest.runs[index].id));
         let row_count = measure(&indexes).row_count as f64;
         if descendant_row_count.is_some_and(|&count| row_count > count as f64 * PUSH_DOWN_SHARE) {
-            return Some(Compaction { region: region.to_vec(), run_indexes: indexes, is_push_down: true });
+            return Some(Compaction {
+                region: region.to_vec(),
+                run_indexes: indexes,
+                is_push_down: true,
+                removes_children: false,
+            });
         }
         let first = (0..indexes.len()).find(|&rank| {
             let (run, smaller) = (&manifest.runs[indexes[rank]], &indexes[rank + 1..]);
@@ -71,15 +82,49 @@ pub fn plan_compactions(
         })?;
         let is_push_down = !capacity.fits(measure(&indexes[first..]));
         indexes.drain(..if is_push_down { 0 } else { first });
-        Some(Compaction { region: region.to_vec(), run_indexes: indexes, is_push_down })
+        Some(Compaction {
+            region: region.to_vec(),
+            run_indexes: indexes,
+            is_push_down,
+            removes_children: false,
+        })
     };
     let mut compactions: Vec<_> = run_indexes_by_region.into_iter().filter_map(plan_region).collect();
+    if let Some(merge) = plan_hash_region_merge(manifest, capacity) {
+        // No other compaction reads or writes the descendants, so that all of their runs become available.
+        compactions.retain(|other| {
+            !other.region.starts_with(&merge.region) || (other.region == merge.region && !other.is_push_down)
+        });
+        if merge.run_indexes.iter().all(|&index| !busy_ids.contains(&manifest.runs[index].id)) {
+            compactions.push(merge);
+        }
+    }
     // Only the first few may start. Every query searches the root's runs. Among the other regions the oldest run
     // goes first, or else regions that keep falling due would starve the rest past the erasure deadline.
     compactions.sort_by_key(|compaction| {
         (!compaction.region.is_empty(), compaction.run_indexes.iter().min().copied())
     });
     compactions
+}
+
+/// Returns the merge of the first region that is divided by id hash among far too many children.
+fn plan_hash_region_merge(manifest: &Manifest, capacity: &Capacity) -> Option<Compaction> {
+    let mut hash_regions = manifest.regions.iter().filter(|(_, region)| region.splitter_id.is_none());
+    hash_regions.find_map(|(path, region)| {
+        let is_descendant = |run: &Run| run.region.len() > path.len() && run.region.starts_with(path);
+        let run_indexes: Vec<_> =
+            (0..manifest.runs.len()).filter(|&index| is_descendant(&manifest.runs[index])).collect();
+        let size = run_indexes.iter().map(|&index| Size::from_run(&manifest.runs[index])).sum();
+        let needed_child_count = capacity.measure_load(size) / CHILD_LOAD;
+        let is_due =
+            !run_indexes.is_empty() && needed_child_count * MAX_HASH_CHILD_RATIO < region.child_count.into();
+        is_due.then(|| Compaction {
+            region: path.clone(),
+            run_indexes,
+            is_push_down: false,
+            removes_children: true,
+        })
+    })
 }
 
 fn needs_rewrite(run: &Run, erasure_cutoff_ms: u64) -> bool {
@@ -89,7 +134,7 @@ fn needs_rewrite(run: &Run, erasure_cutoff_ms: u64) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use pagevec_catalog::DeleteSet;
+    use pagevec_catalog::{DeleteSet, Region};
     use pagevec_index::{Extent, RunInfo};
 
     use super::*;
@@ -145,6 +190,17 @@ mod tests {
         let mut manifest = create_manifest(&[(&[1], 500), (&[0], 500), (&[], 10)]);
         manifest.runs.iter_mut().for_each(|run| run.deletes.insert_positions(&[0].into(), 0));
         assert_eq!(plan(&manifest, &[]), [(vec![2], false), (vec![0], false), (vec![1], false)]);
+    }
+
+    #[test]
+    fn merges_the_children_of_a_hash_region_with_few_rows() {
+        let mut manifest = create_manifest(&[(&[0], 500), (&[200], 500), (&[], 10)]);
+        for (splitter_id, child_count, is_due) in [(Some(9), 256, false), (None, 4, false), (None, 256, true)]
+        {
+            manifest.regions.insert(Vec::new(), Region { splitter_id, child_count });
+            assert_eq!(plan(&manifest, &[]), Vec::from_iter(is_due.then(|| (vec![0, 1], false))));
+        }
+        assert_eq!(plan(&manifest, &[1]), []);
     }
 
     #[test]

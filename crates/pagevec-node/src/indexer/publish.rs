@@ -1,27 +1,27 @@
 //! Publishing the output of a task: apply deletes, warm the owners, pass the recall gate, swap the head.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::{TryStreamExt, pin_mut};
-use pagevec_catalog::{ArtifactId, IndexPointer, ManifestDelta, Publication, PublicationKind};
-use pagevec_index::{DEFAULT_EFFORT, Filter, RowId, SelectMatch, SelectMode, SelectQuery};
-use roaring::RoaringBitmap;
+use pagevec_catalog::{
+    ArtifactId, EditInput, IndexPointer, ManifestDelta, ManifestEdit, Publication, PublicationKind,
+    RegionPath, RunPositions, apply_edit, preview_edit,
+};
+use pagevec_index::{DEFAULT_EFFORT, RowId, RunInfo, SelectMatch};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
+use super::delete_resolver::{DeleteResolver, insert_positions};
 use super::gate::Gate;
-use super::probes::{ProbeSampling, Probes};
-use super::staged::read_summaries;
+use super::probes::{Probe, ProbeSampling, Probes};
 use super::task::{TaskIds, TaskOutput};
 use crate::Node;
 use crate::artifacts::Artifacts;
 use crate::cluster::Role;
-use crate::error::{Error, Result};
+use crate::error::{Error, ErrorCode, Result};
 use crate::namespace::{Derivation, LoadedIndex, Namespace, Prepare, Snapshot};
-use crate::state::Manifest;
+use crate::state::{ConflictPolicy, ImportCommit, Manifest};
 use crate::write::IndexChange;
 
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -33,10 +33,15 @@ pub enum Change {
     /// The log up to `flushed_version`, which upserts or deletes `ids`.
     Flush { flushed_version: u64, ids: Vec<RowId>, oldest_ms: u64 },
     /// The runs `input_ids`. Flushes and imports have deleted `late_deletes` from them since the task began,
-    /// and none of those deletes was committed before `oldest_ms`.
-    Compaction { input_ids: Vec<ArtifactId>, late_deletes: Vec<RowId>, oldest_ms: u64 },
-    /// Every row with an id of the import.
-    Import { job_id: u64, part_count: u32 },
+    /// and none of those deletes was committed before `oldest_ms`. The children of `removed_region` are removed.
+    Compaction {
+        input_ids: Vec<ArtifactId>,
+        late_deletes: Vec<RowId>,
+        oldest_ms: u64,
+        removed_region: Option<RegionPath>,
+    },
+    /// Every row with an id of the import that was written before `commit`.
+    Import { job_id: u64, commit: ImportCommit },
 }
 
 /// A change that is ready for the swap.
@@ -49,8 +54,8 @@ pub struct Candidate {
     pub deleted_inputs: Vec<SelectMatch>,
 }
 
-/// The next index, while it is derived from the current one.
-pub struct Draft<'a> {
+/// Derives the next index from `base`.
+pub struct CandidateBuilder<'a> {
     pub node: &'a Arc<Node>,
     pub namespace: &'a Namespace,
     pub artifacts: &'a Artifacts,
@@ -60,40 +65,26 @@ pub struct Draft<'a> {
     pub busy_ids: FxHashSet<ArtifactId>,
     /// Whether to calibrate a raised effort again, so that it falls once compaction has caught up.
     pub may_lower_effort: bool,
-    pub manifest: Manifest,
     pub probes: Probes,
     pub deleted_inputs: Vec<SelectMatch>,
 }
 
-impl Draft<'_> {
-    pub async fn finish(mut self, change: &Change, output: &TaskOutput) -> Result<Candidate> {
+impl<'a> CandidateBuilder<'a> {
+    pub async fn build_candidate(mut self, change: &Change, output: &TaskOutput) -> Result<Candidate> {
         let start = Instant::now();
-        let (kind, flushed_version, import_id) = self.remove_replaced_rows(change).await?;
-        if self.manifest.runs.is_empty() {
-            self.manifest.regions.clear();
-        }
-        let first_added_index = self.manifest.runs.len();
-        self.manifest.runs.extend(output.runs.iter().cloned());
-        for (path, region) in &output.regions {
-            self.manifest.regions.entry(path.clone()).or_insert(*region);
-        }
-        let mut index = self.warm(None).await?;
-        let mut late_ids = FxHashSet::default();
-        if let Change::Compaction { late_deletes, oldest_ms, .. } = change
-            && !late_deletes.is_empty()
-        {
-            // An overwritten id is also live in a newer run, where it must stay.
-            let matches = self.find_rows(&index, first_added_index, late_deletes.clone()).await?;
-            self.delete_positions(&matches, *oldest_ms).await?;
-            index = self.warm(Some(index)).await?;
-            late_ids.extend(late_deletes);
-        }
+        let (kind, flushed_version, import_id) = match *change {
+            Change::Flush { flushed_version, .. } => (PublicationKind::Flush, flushed_version, None),
+            Change::Compaction { .. } => (PublicationKind::Compaction, 0, None),
+            Change::Import { job_id, .. } => (PublicationKind::Import, 0, Some(job_id)),
+        };
+        let mut candidates = output.probe_candidates.clone();
+        let index = self.build_index(change, output, &mut candidates).await?;
+        let first_added_index = index.tops.len() - output.runs.len();
 
         let warm_end = Instant::now();
         let row_count = index.live_row_count;
         let probe_count = ProbeSampling::new(row_count, self.node.indexer.config.max_probe_count).probe_count;
-        let candidates = output.probe_candidates.iter().filter(|probe| !late_ids.contains(&probe.id));
-        self.probes.add_candidates(candidates.cloned(), probe_count);
+        self.probes.add_candidates(candidates, probe_count);
         let gate = Gate { node: self.node, artifacts: self.artifacts, index: &index };
         gate.replenish(&mut self.probes, probe_count, self.base.get_schema().dimension).await?;
         let first_new_index =
@@ -113,6 +104,8 @@ impl Draft<'_> {
         let change = IndexChange {
             job_id: self.job_id,
             base_manifest_id: self.base.index.manifest_id,
+            base_version: self.base.head.version,
+            first_added_run_index: first_added_index,
             index: IndexPointer {
                 manifest_id: index.manifest_id.expect("the draft is stored"),
                 probes_id,
@@ -136,87 +129,108 @@ impl Draft<'_> {
         Ok(Candidate { change, phase_durations, probes: self.probes, deleted_inputs: self.deleted_inputs })
     }
 
-    /// Returns the kind of the publication, the last log version that it includes, and the import that it ends.
-    async fn remove_replaced_rows(&mut self, change: &Change) -> Result<(PublicationKind, u64, Option<u64>)> {
-        match change {
-            Change::Flush { flushed_version, ids, oldest_ms } => {
-                self.delete_ids(ids.clone(), *oldest_ms).await?;
-                Ok((PublicationKind::Flush, *flushed_version, None))
-            }
-            Change::Compaction { input_ids, .. } => {
-                self.manifest.runs.retain(|run| !input_ids.contains(&run.id));
-                Ok((PublicationKind::Compaction, 0, None))
-            }
-            &Change::Import { job_id, part_count } => {
-                if self.base.index.live_row_count > 0 {
-                    let now_ms = self.node.environment.get_unix_time_ms();
-                    let summaries = read_summaries(self.artifacts, job_id, part_count);
-                    pin_mut!(summaries);
-                    let mut ids = Vec::new();
-                    while let Some(summary) = summaries.try_next().await? {
-                        ids.extend(summary.ids);
-                        if ids.len() >= self.node.indexer.config.max_select_id_count {
-                            self.delete_ids(std::mem::take(&mut ids), now_ms).await?;
-                        }
-                    }
-                    self.delete_ids(ids, now_ms).await?;
-                }
-                Ok((PublicationKind::Import, 0, Some(job_id)))
-            }
-        }
+    /// Stores and loads the next manifest. Removes the rows that it deletes from the probes and their `candidates`.
+    async fn build_index(
+        &mut self,
+        change: &Change,
+        output: &TaskOutput,
+        candidates: &mut Vec<Probe>,
+    ) -> Result<Arc<LoadedIndex>> {
+        let mut edit = create_edit(change, output);
+        self.resolve_base_deletes(change, &mut edit.deleted_positions).await?;
+        let preview = self.resolve_output_deletes(change, &mut edit, candidates).await?;
+        let mut manifest = apply_edit(&self.base.index.manifest, edit)
+            .map_err(|error| Error::new(ErrorCode::Internal, format!("invalid manifest edit: {error}")))?;
+        self.store_delete_bitmaps(&mut manifest).await?;
+        self.store_and_prefetch_manifest(&manifest, preview).await
     }
 
-    /// Deletes `ids` from the runs of the base. The owners find them, since they hold the ids in memory.
-    async fn delete_ids(&mut self, ids: Vec<RowId>, time_ms: u64) -> Result<()> {
-        let mut matches = self.find_rows(&self.base.index, 0, ids).await?;
-        self.probes.remove_rows(&matches.iter().map(|found| &found.id).collect());
-        self.delete_positions(&matches, time_ms).await?;
-        matches.retain(|found| self.busy_ids.contains(&found.run_id));
-        self.deleted_inputs.extend(matches);
+    /// Adds the rows of the base that `change` overwrites or deletes to `positions`.
+    async fn resolve_base_deletes(&mut self, change: &Change, positions: &mut RunPositions) -> Result<()> {
+        let (resolver, base) = (self.create_resolver(), self.base);
+        let mut delete_rows = |mut matches: Vec<SelectMatch>| {
+            insert_positions(positions, &matches);
+            self.probes.remove_rows(&matches.iter().map(|found| &found.id).collect());
+            matches.retain(|found| self.busy_ids.contains(&found.run_id));
+            self.deleted_inputs.extend(matches);
+        };
+        match change {
+            Change::Flush { ids, .. } => delete_rows(resolver.find_ids(&base.index.run_set, 0, ids).await?),
+            Change::Import { job_id, commit } if commit.conflict_policy == ConflictPolicy::Replace => {
+                resolver.visit_replaced_rows(base, *job_id, &mut delete_rows).await?;
+            }
+            Change::Import { .. } | Change::Compaction { .. } => {}
+        }
         Ok(())
     }
 
-    async fn find_rows(
+    /// Deletes the rows of the added runs that were overwritten or deleted during the task. Returns the
+    /// unpublished index in which it searched for them, if there can be any.
+    async fn resolve_output_deletes(
         &self,
-        index: &LoadedIndex,
-        first_run_index: usize,
-        ids: Vec<RowId>,
-    ) -> Result<Vec<SelectMatch>> {
-        let query = SelectQuery { filter: Some(Filter::id_in(ids)), mode: SelectMode::Positions };
-        Ok(self.node.segments.select_from_run(&index.run_set, first_run_index, query).await?.matches)
+        change: &Change,
+        edit: &mut ManifestEdit<RunInfo>,
+        candidates: &mut Vec<Probe>,
+    ) -> Result<Option<Arc<LoadedIndex>>> {
+        let (resolver, base) = (self.create_resolver(), self.base);
+        let (late_ids, import_id) = match change {
+            Change::Compaction { late_deletes, .. } if !late_deletes.is_empty() => (&late_deletes[..], None),
+            Change::Import { job_id, .. } => (&[][..], Some(*job_id)),
+            Change::Compaction { .. } | Change::Flush { .. } => return Ok(None),
+        };
+        let preview =
+            self.store_and_prefetch_manifest(&preview_edit(&base.index.manifest, edit), None).await?;
+        // An overwritten id is also live in another run, where it must stay.
+        let (runs, first_run_index) = (&preview.run_set, preview.tops.len() - edit.added_runs.len());
+        let mut delete_rows = |matches: Vec<SelectMatch>| {
+            insert_positions(&mut edit.deleted_positions, &matches);
+            let ids: FxHashSet<_> = matches.iter().map(|found| &found.id).collect();
+            candidates.retain(|probe| !ids.contains(&probe.id));
+        };
+        match import_id {
+            Some(job_id) => {
+                resolver.visit_superseded_rows(base, job_id, runs, first_run_index, &mut delete_rows).await?
+            }
+            None => delete_rows(resolver.find_ids(runs, first_run_index, late_ids).await?),
+        }
+        Ok(Some(preview))
     }
 
-    async fn delete_positions(&mut self, matches: &[SelectMatch], time_ms: u64) -> Result<()> {
-        let mut positions_by_run = BTreeMap::<ArtifactId, RoaringBitmap>::new();
-        for found in matches {
-            positions_by_run.entry(found.run_id).or_default().insert(found.position);
+    fn create_resolver(&self) -> DeleteResolver<'a> {
+        DeleteResolver {
+            segments: &self.node.segments,
+            artifacts: self.artifacts,
+            config: &self.node.indexer.config,
         }
-        let (artifacts, max_pending_count) =
-            (self.artifacts, self.node.indexer.config.max_pending_delete_count);
-        let mut updates = Vec::new();
-        for run in &mut self.manifest.runs {
-            let Some(positions) = positions_by_run.remove(&run.id) else { continue };
-            let deletes = &mut run.deletes;
-            deletes.insert_positions(&positions, time_ms);
-            if deletes.get_pending().len() > max_pending_count {
+    }
+
+    /// Moves the pending deletes of each run with more than `max_pending_delete_count` to a new bitmap object.
+    async fn store_delete_bitmaps(&self, manifest: &mut Manifest) -> Result<()> {
+        let mut uploads = Vec::new();
+        for run in &mut manifest.runs {
+            if run.deletes.get_pending().len() > self.node.indexer.config.max_pending_delete_count {
                 let id = self.ids.allocate();
-                updates.push(async move {
-                    let deleted = artifacts.read_deletes(deletes).await?;
-                    artifacts.put_sealed(id, 0, &deleted).await?;
-                    deletes.set_stored_bitmap(id, &deleted);
+                uploads.push(async move {
+                    let deleted = self.artifacts.read_deletes(&run.deletes).await?;
+                    self.artifacts.put_sealed(id, 0, &deleted).await?;
+                    run.deletes.set_stored_bitmap(id, &deleted);
                     Ok::<_, Error>(())
                 });
             }
         }
-        try_join_all(updates).await.map(drop)
+        try_join_all(uploads).await.map(drop)
     }
 
-    /// Stores the manifest, and has every query node load its share. A node that fails to does so on demand.
-    async fn warm(&self, previous: Option<Arc<LoadedIndex>>) -> Result<Arc<LoadedIndex>> {
+    /// Stores `manifest`, and has every query node load its segments. A node that fails to does so on demand.
+    async fn store_and_prefetch_manifest(
+        &self,
+        manifest: &Manifest,
+        previous: Option<Arc<LoadedIndex>>,
+    ) -> Result<Arc<LoadedIndex>> {
         let (manifest_id, schema) = (self.ids.allocate(), self.base.get_schema());
-        self.artifacts.put_sealed(manifest_id, 0, &self.manifest).await?;
+        self.artifacts.put_sealed(manifest_id, 0, manifest).await?;
         let base = previous.as_ref().unwrap_or(&self.base.index);
-        let delta = Arc::new(ManifestDelta::compute(&base.manifest, &self.manifest));
+        let delta = Arc::new(ManifestDelta::compute(&base.manifest, manifest));
         let derivation = Derivation { base_manifest_id: base.manifest_id, delta };
         let request = Prepare {
             namespace: self.namespace.name.clone(),
@@ -232,5 +246,25 @@ impl Draft<'_> {
             self.node.cluster.broadcast(members, request, PREPARE_TIMEOUT)
         );
         index
+    }
+}
+
+/// Returns the edit that adds `output`, without deletes.
+fn create_edit(change: &Change, output: &TaskOutput) -> ManifestEdit<RunInfo> {
+    let new_rows = EditInput::NewRows(output.added_row_count);
+    let (input, delete_time_ms, removed_region) = match change {
+        Change::Flush { oldest_ms, .. } => (new_rows, *oldest_ms, None),
+        Change::Import { commit, .. } => (new_rows, commit.time_ms, None),
+        Change::Compaction { input_ids, oldest_ms, removed_region, .. } => {
+            (EditInput::Runs(input_ids.iter().copied().collect()), *oldest_ms, removed_region.clone())
+        }
+    };
+    ManifestEdit {
+        input,
+        added_runs: output.runs.clone(),
+        removed_region,
+        added_regions: output.regions.clone(),
+        deleted_positions: RunPositions::new(),
+        delete_time_ms,
     }
 }

@@ -46,10 +46,19 @@ fn format_batch_context(key: &str, offset: u64) -> String {
 }
 
 impl Source {
+    /// Describes a run. It has no extents if all of its rows are deleted.
     pub fn from_run(index: &LoadedIndex, run_index: usize) -> Self {
+        let mut source = Self::from_compaction_input(index, run_index);
+        if source.size.row_count == 0 {
+            source.extents.clear();
+        }
+        source
+    }
+
+    /// Describes a run that will be removed. Only its bitmaps decide which rows are dropped, and never a count.
+    pub fn from_compaction_input(index: &LoadedIndex, run_index: usize) -> Self {
         let run = &index.manifest.runs[run_index];
-        let extents =
-            if run.get_live_count() > 0 { index.tops[run_index].top.list_record_parts() } else { Vec::new() };
+        let extents = index.tops[run_index].top.list_record_parts();
         Self { encoding: Encoding::Records, extents, deletes: run.deletes.clone(), size: Size::from_run(run) }
     }
 

@@ -27,7 +27,7 @@ use crate::state::Run;
 /// Fewer children make the tree deep, and a large fraction of the rows then waits in inner regions.
 const MIN_CHILD_COUNT: u16 = 4;
 /// New children start at this share of the capacity, which leaves room for imbalance and growth.
-const CHILD_LOAD: f64 = 0.6;
+pub const CHILD_LOAD: f64 = 0.6;
 const SAMPLE_ROWS_PER_CHILD: u64 = 512;
 const MIN_SAMPLE_ROW_COUNT: u64 = 32_768;
 /// Share of the leader's memory that a sample may take.
@@ -68,6 +68,8 @@ impl TaskIds {
 #[derive(Default)]
 pub struct TaskOutput {
     pub runs: Vec<Run>,
+    /// Rows of the sources that were not in the index.
+    pub added_row_count: u64,
     pub regions: BTreeMap<RegionPath, Region>,
     pub probe_candidates: Vec<Probe>,
 }
@@ -80,6 +82,8 @@ pub struct Task {
     pub schema: Schema,
     /// The index when the task began.
     pub index: Arc<LoadedIndex>,
+    /// The region of `index` whose children the task replaces.
+    pub removed_region: Option<RegionPath>,
     pub is_urgent: bool,
     pub max_copy_count: usize,
     pub output: Mutex<TaskOutput>,
@@ -111,7 +115,7 @@ impl Task {
             sampling: ProbeSampling::new(row_count, self.node.indexer.config.max_probe_count),
         };
         self.place_rows(&bounds, sources, region, is_push_down).await?;
-        Ok(self.output.into_inner())
+        Ok(TaskOutput { added_row_count, ..self.output.into_inner() })
     }
 
     fn place_rows<'a>(
@@ -123,14 +127,15 @@ impl Task {
     ) -> BoxFuture<'a, Result<()>> {
         async move {
             let size = Size::from_sources(&sources);
-            if size.row_count == 0 {
+            if sources.iter().all(|source| source.extents.is_empty()) {
                 return Ok(());
             }
             if !is_push_down && bounds.capacity.fits(size) {
                 return self.build_run(bounds, sources, region).await;
             }
             let pieces: Vec<_> = sources.iter().flat_map(Source::split).collect();
-            let division = match self.index.manifest.regions.get(&region) {
+            let is_removed = self.removed_region.as_ref().is_some_and(|path| region.starts_with(path));
+            let division = match self.index.manifest.regions.get(&region).filter(|_| !is_removed) {
                 Some(division) => *division,
                 None => {
                     let division = self.divide_region(&pieces, bounds.capacity.measure_load(size)).await?;
@@ -158,7 +163,7 @@ impl Task {
     async fn build_run(&self, bounds: &Bounds, sources: Vec<Source>, region: RegionPath) -> Result<()> {
         let config = &self.node.indexer.config;
         // Copies save reads only where a query finds several of its neighbors in the same run.
-        let row_count = Size::from_sources(&sources).row_count;
+        let row_count = Size::from_sources(&sources).row_count.max(1);
         let copy_count = match self.index.manifest.count_live_rows(&region) / row_count {
             0..4 => self.max_copy_count,
             4..12 => self.max_copy_count.min(1),

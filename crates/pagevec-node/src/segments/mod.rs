@@ -13,6 +13,7 @@ mod subquery;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -171,8 +172,18 @@ impl Segments {
         first_run_index: usize,
         query: SelectQuery,
     ) -> Result<SelectReply> {
+        self.select_in_runs(run_set, first_run_index..run_set.get_runs().len(), query).await
+    }
+
+    /// Executes `query` on the segments of the runs with `run_indexes`.
+    pub async fn select_in_runs(
+        &self,
+        run_set: &RunSet,
+        run_indexes: Range<usize>,
+        query: SelectQuery,
+    ) -> Result<SelectReply> {
         let query = Arc::new(query);
-        let addresses = run_set.list_segments().skip_while(|address| address.run_index < first_run_index);
+        let addresses = run_set.list_segments().filter(|address| run_indexes.contains(&address.run_index));
         let tasks = addresses.map(|address| (address, ())).collect();
         let replies = self.scatter(run_set, query.clone(), tasks).await?;
         Ok(SelectReply::merge(replies, &query.mode))

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::group::{Group, Proposal};
-use super::{Commit, CommitReply, Committed, Operation, report_unknown_outcome};
+use super::{Commit, CommitReply, Committed, Control, Operation, report_unknown_outcome};
 use crate::Node;
 use crate::error::{Error, ErrorCode, Result, catch_panic};
 use crate::namespace::Namespace;
@@ -299,6 +299,9 @@ impl Node {
         operation: &Operation,
     ) -> Result<Vec<RowId>> {
         let filter = match operation {
+            Operation::Control(Control::Publish(change)) => {
+                return self.match_late_delete_filters(namespace, head, change).await;
+            }
             Operation::Write(write) if write.delete_filter.is_some() && head.schema.is_some() => {
                 &write.delete_filter
             }

@@ -7,10 +7,11 @@ use pagevec_catalog::{LogEntry, make_artifact_id};
 use pagevec_index::{RowBatch, RowId, Schema, WriteRequest, write_log};
 use rustc_hash::FxHashSet;
 
-use super::operation::{Operation, adopt_schema};
+use super::operation::{Control, Operation, adopt_schema};
 use crate::config::Limits;
 use crate::error::{Error, ErrorCode, Result};
-use crate::state::Head;
+use crate::later_writes::append_delete_filter;
+use crate::state::{Head, list_committed_imports};
 
 /// The inputs of one swap.
 pub struct Group {
@@ -18,7 +19,8 @@ pub struct Group {
     pub base: Arc<Head>,
     /// One control operation, or any number of writes.
     pub operations: Vec<Arc<Operation>>,
-    /// The ids that the first write's delete filter matches at `base`. No other write has a filter.
+    /// The ids that the first write's delete filter matches at `base`. No other write has a filter. For the
+    /// publication of an import, the ids of its rows that late delete filters match.
     pub matched_ids: Result<Vec<RowId>>,
     pub log_nonce: u64,
     pub log_byte_limit: u64,
@@ -45,7 +47,7 @@ impl Group {
         for (index, operation) in self.operations.iter().enumerate() {
             admissions.push(match &**operation {
                 Operation::Control(control) => {
-                    control.apply(&self.name, &mut head, self.now_ms, &self.limits)
+                    self.admit_control(&mut head, control).map(|write| writes.push(write))
                 }
                 Operation::Write(request) => {
                     self.admit_write(&mut head, request.clone(), index == 0).map(|write| writes.push(write))
@@ -58,6 +60,13 @@ impl Group {
             bytes
         });
         Proposal { head, log_object, admissions }
+    }
+
+    /// Applies `control`, and returns the deletes that the same swap commits.
+    fn admit_control(&self, head: &mut Head, control: &Control) -> Result<WriteRequest> {
+        let deletes = self.matched_ids.clone()?;
+        control.apply(&self.name, head, self.now_ms, &self.limits)?;
+        Ok(WriteRequest { deletes, ..WriteRequest::default() })
     }
 
     fn admit_write(
@@ -84,12 +93,19 @@ impl Group {
     }
 
     fn encode_log(&self, schema: &Schema, writes: Vec<WriteRequest>) -> Option<(LogEntry, Bytes)> {
+        // The filter also applies to the rows of committed imports, which cannot be matched yet.
+        let has_import = list_committed_imports(&self.base).next().is_some();
+        let delete_filter =
+            writes.first().filter(|_| has_import).and_then(|write| write.delete_filter.clone());
         let (rows, deletes) = merge_writes(schema.dimension, writes);
-        if rows.is_empty() && deletes.is_empty() {
+        if rows.is_empty() && deletes.is_empty() && delete_filter.is_none() {
             return None;
         }
         let id = make_artifact_id(self.base.version + 1, self.log_nonce);
-        let (bytes, index_length) = write_log(id, &rows, &deletes, schema.metric);
+        let (mut bytes, index_length) = write_log(id, &rows, &deletes, schema.metric);
+        if let Some(filter) = &delete_filter {
+            append_delete_filter(&self.name, id, filter, &mut bytes);
+        }
         let (length, row_count) = (bytes.len() as u64, rows.len() as u32);
         Some((LogEntry { id, index_length, length, row_count, time_ms: self.now_ms }, bytes.into()))
     }

@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::Limits;
 use crate::error::{Error, ErrorCode, Result};
-use crate::state::{Head, ImportCommit, ImportState, JobKind, report_missing_job, report_missing_namespace};
+use crate::state::{
+    ConflictPolicy, Head, ImportCommit, ImportState, JobKind, find_import, report_missing_job,
+    report_missing_namespace,
+};
 
 /// These bound the size of the head. An import holds two schemas, and one import of the largest schema fits.
 const MAX_JOB_COUNT: usize = 16;
@@ -19,7 +22,7 @@ pub enum Operation {
     Control(Control),
 }
 
-/// A change of the head that adds no log entry.
+/// A change of the head that upserts no rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Control {
     DeleteNamespace,
@@ -34,6 +37,12 @@ pub enum Control {
     CommitImport {
         job_id: u64,
         part_count: u32,
+        conflict_policy: ConflictPolicy,
+    },
+    /// Ends an import with [`ConflictPolicy::Fail`] that would replace at least `conflict_count` rows.
+    RefuseImport {
+        job_id: u64,
+        conflict_count: u64,
     },
     BeginExport,
     /// Revokes an import or an export.
@@ -60,7 +69,11 @@ pub struct IndexChange {
     pub job_id: u64,
     /// The manifest from which the new one was derived.
     pub base_manifest_id: Option<ArtifactId>,
+    /// The version whose log the leader knew when it derived the new manifest.
+    pub base_version: u64,
     pub index: IndexPointer,
+    /// The runs of the new manifest from this index on are new.
+    pub first_added_run_index: usize,
     /// The new index includes the log entries up to this version.
     pub flushed_version: u64,
     /// The import that this change completes.
@@ -102,15 +115,25 @@ impl Control {
                 import.schema = Some(merge_schemas(import.schema.as_ref(), schema)?);
                 check_job_bytes(head)?;
             }
-            Self::CommitImport { job_id, part_count } => {
+            Self::CommitImport { job_id, part_count, conflict_policy } => {
                 let import = find_uploading_import(head, *job_id)?;
-                import.commit = Some(ImportCommit { part_count: *part_count, version });
+                import.commit = Some(ImportCommit {
+                    part_count: *part_count,
+                    version,
+                    time_ms: now_ms,
+                    conflict_policy: *conflict_policy,
+                    write_set_version: None,
+                });
                 // Without parts, nothing has applied the declaration yet.
                 let mut declaration =
                     WriteRequest { schema: import.declaration.clone(), ..Default::default() };
                 let schema = declaration.conform(import.schema.as_ref())?;
                 adopt_schema(head, merge_schemas(head.schema.as_ref(), &schema)?, now_ms);
                 head.jobs.iter_mut().filter(|job| job.id == *job_id).for_each(|job| job.expires_at_ms = None);
+            }
+            Self::RefuseImport { job_id, conflict_count } => {
+                find_import(head, *job_id)?;
+                head.record_refused_import(*job_id, *conflict_count);
             }
             Self::BeginExport => {
                 head.schema.as_ref().ok_or_else(|| report_missing_namespace(name))?;
@@ -153,6 +176,13 @@ impl IndexChange {
         }
         head.index = Some(self.index);
         head.log.retain(|entry| get_epoch(entry.id) > self.flushed_version);
+        for job in &mut head.jobs {
+            if let JobKind::Import(ImportState { commit: Some(commit), .. }) = &mut job.kind
+                && commit.version < self.flushed_version
+            {
+                commit.write_set_version = Some(self.flushed_version);
+            }
+        }
         if self.import_id.is_some() {
             head.updated_at_ms = now_ms;
         }
@@ -243,6 +273,7 @@ mod tests {
                 row_count: 1 << 34,
             };
             head.record_publication(publication, Some(version));
+            head.record_refused_import(version, 1 << 21);
             receipts.record(Receipt { request_id: u64::MAX, version, matched_count: 1 << 19 }, usize::MAX);
         }
 

@@ -7,6 +7,7 @@ mod collection;
 mod commits;
 mod head_loss;
 mod head_reads;
+mod import_order;
 mod panics;
 mod queries;
 mod relays;

@@ -1,0 +1,259 @@
+//! An import takes effect at the position of its commit among the writes, however late it is published.
+//!
+//! These scenarios state the expected rows themselves, independently of the model.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pagevec_catalog::{format_part_key, make_artifact_id};
+use pagevec_index::{RowId, Value};
+use pagevec_node::{ConflictPolicy, ErrorCode, ImportStatus, LookupRequest, PublicationKind, Result};
+use pagevec_simulation::{Access, Interception, Row, Simulation, Topology, Write, run_scenario};
+
+use crate::{INDEXERS, NAME, SHAPE, count_publications, delete_rows};
+
+type Table = BTreeMap<u64, Row>;
+
+const ROWS_PART: u32 = 0;
+const SUMMARY_PART: u32 = 1;
+/// Exceeds the retries and hedged reads of one object during a scenario.
+const MAX_BLOCKED_READ_COUNT: usize = 1000;
+
+fn create_topology() -> Topology {
+    let mut topology = Topology::default();
+    topology.indexer.max_select_id_count = 7;
+    topology.indexer.max_select_filter_count = 1;
+    topology.indexer.max_deduplication_id_count = 16;
+    topology
+}
+
+/// Returns rows whose group is their id modulo `group_count`.
+fn generate_rows(simulation: &Simulation, ids: Range<u64>, group_count: u64) -> Table {
+    let mut rows = simulation.generate_upserts(SHAPE, ids).upserts;
+    rows.iter_mut().for_each(|(id, row)| row.group = id % group_count);
+    rows
+}
+
+async fn write_rows(simulation: &Simulation, ids: Range<u64>, group_count: u64) -> Table {
+    let upserts = generate_rows(simulation, ids, group_count);
+    simulation.write(0, NAME, SHAPE, Write { upserts: upserts.clone(), ..Write::default() }).await.unwrap();
+    upserts
+}
+
+async fn delete_group(simulation: &Simulation, group: u64) {
+    simulation.write(0, NAME, SHAPE, Write { deleted_group: Some(group), ..Write::default() }).await.unwrap();
+}
+
+async fn upload_import(simulation: &Simulation, parts: &[&Table]) -> u64 {
+    let job_id = simulation.begin_import(0, NAME, SHAPE).await.unwrap();
+    for (part_index, rows) in (0..).zip(parts) {
+        simulation.put_import_part(1, NAME, (job_id, part_index), SHAPE, rows).await.unwrap();
+    }
+    job_id
+}
+
+/// Blocks every read of an object of the first part of an import, until the result is dropped.
+fn block_reads(simulation: &Simulation, job_id: u64, part: u32) -> Vec<BoxFuture<'static, Interception>> {
+    let block_read = |_| {
+        let blocked_key = format_part_key(NAME, make_artifact_id(job_id, 0), part);
+        simulation.intercept(move |_, access, key| access == Access::Get && key == blocked_key).boxed()
+    };
+    (0..MAX_BLOCKED_READ_COUNT).map(block_read).collect()
+}
+
+async fn commit_without_replacing(simulation: &Simulation, job_id: u64) {
+    let commit = simulation.call_node(0, async move |node| {
+        node.commit_import_with_policy(NAME, job_id, 1, ConflictPolicy::Fail).await
+    });
+    commit.await.unwrap();
+}
+
+async fn get_status(simulation: &Simulation, job_id: u64) -> Result<ImportStatus> {
+    simulation.call_node(2, async move |node| node.get_import(NAME, job_id).await).await
+}
+
+async fn wait_until_flushed(simulation: &Simulation) {
+    simulation.wait_until("the log is flushed", || simulation.get_head(NAME).log.is_empty()).await;
+}
+
+async fn assert_rows(simulation: &Simulation, expected: &Table) {
+    let request = LookupRequest {
+        filter: None,
+        limit: 1000,
+        descending: false,
+        include_vector: false,
+        include_attributes: true,
+    };
+    let outcome = simulation.call_node(1, async move |node| node.lookup(NAME, request).await).await.unwrap();
+    let actual = outcome.rows.into_iter().map(|row| (row.id, row.attributes.unwrap().get("serial").cloned()));
+    let expected =
+        expected.iter().map(|(id, row)| (RowId::Integer(*id), Some(Value::Int(row.serial as i64))));
+    assert_eq!(Vec::from_iter(actual), Vec::from_iter(expected));
+}
+
+async fn assert_final_rows(simulation: &Arc<Simulation>, expected: &Table) {
+    simulation.wait_until_settled(NAME).await;
+    assert_rows(simulation, expected).await;
+    assert_eq!(simulation.get_head(NAME).publications.back().unwrap().row_count, expected.len() as u64);
+    simulation.assert_no_garbage(NAME);
+}
+
+#[test]
+fn import_with_repeated_ids_keeps_unrelated_rows() {
+    for kept_count in 0..3 {
+        run_scenario(create_topology(), async move |simulation| {
+            let mut expected = write_rows(&simulation, 0..30, 4).await;
+            simulation.wait_until_settled(NAME).await;
+            let (repeated, rows) =
+                (generate_rows(&simulation, 11..13, 4), generate_rows(&simulation, kept_count..45, 4));
+            let job_id = upload_import(&simulation, &[&repeated, &rows]).await;
+            simulation.commit_import(2, NAME, job_id, 2).await.unwrap();
+            expected.extend(rows);
+            assert_final_rows(&simulation, &expected).await;
+        });
+    }
+}
+
+#[test]
+fn later_writes_win_after_flushes_compactions_and_a_leader_change() {
+    run_scenario(create_topology(), async |simulation| {
+        let mut expected = write_rows(&simulation, 0..40, 4).await;
+        wait_until_flushed(&simulation).await;
+        let rows = generate_rows(&simulation, 10..150, 4);
+        let job_id = upload_import(&simulation, &[&rows]).await;
+        let blocked_reads = block_reads(&simulation, job_id, ROWS_PART);
+        simulation.commit_import(2, NAME, job_id, 1).await.unwrap();
+        expected.extend(rows);
+
+        delete_rows(&simulation, 30..50).await;
+        expected.retain(|id, _| !(30..50).contains(id));
+        expected.extend(write_rows(&simulation, 5..20, 4).await);
+        let is_compacted = || count_publications(&simulation, PublicationKind::Compaction) > 0;
+        simulation.wait_until("the writes are compacted", is_compacted).await;
+        INDEXERS.for_each(|index| simulation.restart_node(index));
+        delete_group(&simulation, 3).await;
+        expected.retain(|_, row| row.group != 3);
+        expected.extend(write_rows(&simulation, 60..68, 4).await);
+        wait_until_flushed(&simulation).await;
+        INDEXERS.for_each(|index| simulation.restart_node(index));
+
+        assert_eq!(get_status(&simulation, job_id).await, Ok(ImportStatus::Building));
+        drop(blocked_reads);
+        assert_final_rows(&simulation, &expected).await;
+    });
+}
+
+#[test]
+fn delete_filter_without_visible_matches_applies_to_the_import() {
+    run_scenario(create_topology(), async |simulation| {
+        let mut expected = generate_rows(&simulation, 0..30, 3);
+        let job_id = upload_import(&simulation, &[&expected]).await;
+        let blocked_reads = block_reads(&simulation, job_id, ROWS_PART);
+        simulation.commit_import(2, NAME, job_id, 1).await.unwrap();
+        delete_group(&simulation, 1).await;
+        expected.retain(|_, row| row.group != 1);
+        drop(blocked_reads);
+        assert_final_rows(&simulation, &expected).await;
+    });
+}
+
+#[test]
+fn writes_between_two_commits_win_only_over_the_first_import() {
+    run_scenario(create_topology(), async |simulation| {
+        let (mut expected, second_rows) =
+            (generate_rows(&simulation, 0..40, 4), generate_rows(&simulation, 20..60, 4));
+        let second_id = upload_import(&simulation, &[&second_rows]).await;
+        let first_id = upload_import(&simulation, &[&expected]).await;
+        // Without indexers, one flush covers the writes before and after the second commit.
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        simulation.commit_import(2, NAME, first_id, 1).await.unwrap();
+        delete_rows(&simulation, 15..25).await;
+        delete_group(&simulation, 2).await;
+        expected.retain(|id, row| !(15..25).contains(id) && row.group != 2);
+        simulation.commit_import(2, NAME, second_id, 1).await.unwrap();
+        expected.extend(second_rows);
+        expected.extend(write_rows(&simulation, 35..45, 4).await);
+
+        let blocked_reads = block_reads(&simulation, first_id, ROWS_PART);
+        INDEXERS.for_each(|index| simulation.restart_node(index));
+        wait_until_flushed(&simulation).await;
+        drop(blocked_reads);
+        assert_final_rows(&simulation, &expected).await;
+    });
+}
+
+#[test]
+fn delete_filter_during_the_publication_applies_only_to_earlier_imports() {
+    run_scenario(create_topology(), async |simulation| {
+        let mut expected = write_rows(&simulation, 0..10, 4).await;
+        let (first_rows, second_rows) =
+            (generate_rows(&simulation, 5..40, 4), generate_rows(&simulation, 30..50, 4));
+        let first_id = upload_import(&simulation, &[&first_rows]).await;
+        let second_id = upload_import(&simulation, &[&second_rows]).await;
+        let mut build_reads = block_reads(&simulation, first_id, ROWS_PART);
+        let second_build_reads = block_reads(&simulation, second_id, ROWS_PART);
+        simulation.commit_import(2, NAME, first_id, 1).await.unwrap();
+        let build_read = build_reads.remove(0).await;
+        // After the build has begun, only the publication reads the summary.
+        let mut publication_reads = block_reads(&simulation, first_id, SUMMARY_PART);
+        drop((build_read, build_reads));
+        let publication_read = publication_reads.remove(0).await;
+
+        delete_group(&simulation, 1).await;
+        expected.extend(first_rows);
+        expected.retain(|_, row| row.group != 1);
+        expected.extend(write_rows(&simulation, 20..24, 4).await);
+        simulation.commit_import(2, NAME, second_id, 1).await.unwrap();
+        drop((publication_read, publication_reads));
+        let is_published = || !simulation.get_head(NAME).finished_imports.is_empty();
+        simulation.wait_until("the first import is published", is_published).await;
+        assert_eq!(simulation.get_head(NAME).log.len(), 3, "the publication must have added a log entry");
+        assert_rows(&simulation, &expected).await;
+
+        drop(second_build_reads);
+        expected.extend(second_rows);
+        assert_final_rows(&simulation, &expected).await;
+    });
+}
+
+#[test]
+fn import_that_must_not_replace_rows_fails_for_a_logged_or_imported_id() {
+    run_scenario(create_topology(), async |simulation| {
+        let mut expected = generate_rows(&simulation, 0..30, 4);
+        let mut job_ids = vec![upload_import(&simulation, &[&expected]).await];
+        for ids in [28..50, 50..72] {
+            job_ids.push(upload_import(&simulation, &[&generate_rows(&simulation, ids, 4)]).await);
+        }
+        expected.extend(write_rows(&simulation, 70..80, 4).await);
+        for &job_id in &job_ids {
+            commit_without_replacing(&simulation, job_id).await;
+        }
+        assert_final_rows(&simulation, &expected).await;
+        assert!(matches!(get_status(&simulation, job_ids[0]).await, Ok(ImportStatus::Done { .. })));
+        for &job_id in &job_ids[1..] {
+            let error = get_status(&simulation, job_id).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::InvalidInput);
+            assert!(error.message.contains("would replace at least 2 existing rows"), "{error}");
+        }
+    });
+}
+
+#[test]
+fn later_writes_and_deleted_rows_are_no_conflicts() {
+    run_scenario(create_topology(), async |simulation| {
+        write_rows(&simulation, 0..5, 4).await;
+        wait_until_flushed(&simulation).await;
+        let mut expected = generate_rows(&simulation, 0..30, 4);
+        let job_id = upload_import(&simulation, &[&expected]).await;
+        let blocked_reads = block_reads(&simulation, job_id, SUMMARY_PART);
+        delete_rows(&simulation, 0..5).await;
+        commit_without_replacing(&simulation, job_id).await;
+        expected.extend(write_rows(&simulation, 10..25, 4).await);
+        wait_until_flushed(&simulation).await;
+        drop(blocked_reads);
+        assert_final_rows(&simulation, &expected).await;
+    });
+}
