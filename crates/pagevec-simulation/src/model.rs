@@ -3,6 +3,9 @@
 //! The model observes each head that the bucket accepts. From the stored data it takes only which requests a
 //! version committed, and in which order. It computes the rows from the requests as the clients sent them.
 
+mod import;
+mod stored_index;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -11,9 +14,11 @@ use pagevec_catalog::{
     ArtifactId, LogEntry, Receipts, format_part_key, get_epoch, parse_artifact_id, parse_head_key,
 };
 use pagevec_index::LogIndex;
-use pagevec_node::state::{Head, Manifest, get_log_index_extent};
+use pagevec_node::state::{Head, Manifest, find_import, get_log_index_extent};
 use pagevec_storage::unseal;
 
+use self::import::PendingImport;
+use self::stored_index::check_stored_index;
 use crate::table::{Shape, Table, Write, get_integer_id};
 
 /// Ids from here on are markers of requests, and never ids of rows.
@@ -38,6 +43,7 @@ pub struct Version {
     pub shape: Option<Shape>,
     pub table: Arc<Table>,
     pub log_entry_count: usize,
+    pub log_index_bytes: u64,
 }
 
 #[derive(Default)]
@@ -52,7 +58,7 @@ pub struct NamespaceModel {
     /// The artifacts of which an object was deleted.
     collected_ids: BTreeSet<ArtifactId>,
     /// The rows that clients have sent, by job id.
-    pub imports: BTreeMap<u64, Table>,
+    pub imports: BTreeMap<u64, PendingImport>,
     /// The ids that each log entry upserts or deletes, by version.
     logged_ids: BTreeMap<u64, Vec<u64>>,
     /// Namespace deletions that were requested, and neither refused nor applied.
@@ -67,6 +73,11 @@ impl NamespaceModel {
             self.head.version
         );
         version.checked_sub(1).map_or_else(Version::default, |index| self.versions[index as usize].clone())
+    }
+
+    /// Returns the ids that the log of the head upserts or deletes.
+    fn list_logged_ids(&self) -> BTreeSet<u64> {
+        self.head.log.iter().flat_map(|entry| &self.logged_ids[&get_epoch(entry.id)]).copied().collect()
     }
 
     /// Returns whether some version from `first_version` on satisfies `predicate`.
@@ -95,6 +106,22 @@ fn read_artifact<'a>(objects: &'a Objects, name: &str, id: ArtifactId) -> (Strin
     let key = format_part_key(name, id, 0);
     let bytes = objects.get(&key).unwrap_or_else(|| panic!("a new head references the missing object {key}"));
     (key, bytes)
+}
+
+fn read_manifest(objects: &Objects, name: &str, id: ArtifactId) -> Manifest {
+    let (key, bytes) = read_artifact(objects, name, id);
+    unseal(&key, bytes).expect("a stored manifest is valid")
+}
+
+fn read_deleted_ids(objects: &Objects, name: &str, entry: &LogEntry) -> Vec<u64> {
+    let section = read_artifact(objects, name, entry.id).1.slice(..entry.index_length as usize);
+    let index = LogIndex::decode(&get_log_index_extent(entry), section).expect("a stored log is valid");
+    index.get_deletes().iter().map(get_integer_id).collect()
+}
+
+/// Returns the version that committed `job_id`, if that is a committed and unpublished import.
+fn get_commit_version(head: &Head, job_id: u64) -> Option<u64> {
+    Some(find_import(head, job_id).ok()?.commit.as_ref()?.version)
 }
 
 impl Model {
@@ -164,17 +191,30 @@ impl Model {
             }
             (previous, _) => assert!(previous.is_none() || previous == shape, "the shape of {name} changed"),
         }
+        let finished_import = head.finished_imports.back().filter(|(_, end)| *end == version);
         if let Some(entry) = head.log.last().filter(|entry| get_epoch(entry.id) == version) {
-            let ids = self.apply_log_entry(objects, name, entry, Arc::make_mut(&mut next.table));
+            let deleted_ids = read_deleted_ids(objects, name, entry);
+            // The publication of an import commits no request. Its entry masks superseded imported rows.
+            let ids = match finished_import {
+                Some(_) => deleted_ids,
+                None => self.apply_writes(name, &mut namespace, &deleted_ids, Arc::make_mut(&mut next.table)),
+            };
             namespace.logged_ids.insert(version, ids);
         }
-        if let Some((job_id, _)) = head.finished_imports.back().filter(|(_, end)| *end == version) {
-            // A write that follows the import's commit wins if it is still in the log, and otherwise loses.
-            let mut rows = namespace.imports.remove(job_id).expect("an import is published once");
-            for id in head.log.iter().flat_map(|entry| &namespace.logged_ids[&get_epoch(entry.id)]) {
-                rows.remove(id);
-            }
-            Arc::make_mut(&mut next.table).extend(rows);
+        if let Some((job_id, _)) = finished_import {
+            let commit_version = get_commit_version(&namespace.head, *job_id);
+            let commit_versions =
+                namespace.head.jobs.iter().filter_map(|job| get_commit_version(&namespace.head, job.id));
+            assert_eq!(
+                commit_versions.min(),
+                commit_version,
+                "{name} published import {job_id} out of order"
+            );
+            let import = namespace.imports.remove(job_id).expect("an import is published once");
+            let first_logged_version = head.log.first().map_or(version, |entry| get_epoch(entry.id));
+            import
+                .publish(Arc::make_mut(&mut next.table), first_logged_version)
+                .for_each(|event| self.count_event(event));
         }
         if let Some(publication) =
             head.publications.back().filter(|publication| publication.version == version)
@@ -187,27 +227,35 @@ impl Model {
             panic!("version {version} of {name} references the collected artifact {id:032x}");
         }
         tracing::debug!(name, version, row_count = next.table.len(), log = head.log.len(), jobs = ?head.jobs, "head");
-        namespace.versions.push(Version { log_entry_count: head.log.len(), ..next });
-        namespace.head = head;
+        namespace.versions.push(Version {
+            log_entry_count: head.log.len(),
+            log_index_bytes: head.get_log_index_bytes(),
+            ..next
+        });
+        let previous_head = std::mem::replace(&mut namespace.head, head);
+        if let Some(index) = namespace.head.index.filter(|index| Some(*index) != previous_head.index) {
+            let (manifest, table) =
+                (read_manifest(objects, name, index.manifest_id), namespace.get_version(version).table);
+            for event in check_stored_index(objects, name, &namespace, &manifest, &table) {
+                self.count_event(event);
+            }
+        }
         *self.open_namespace(name) = namespace;
     }
 
-    /// Applies the writes whose markers are in `entry`, and returns the ids that they affect.
-    fn apply_log_entry(
+    /// Applies the writes whose markers are among the `deleted_ids` of the next version's log entry, and returns
+    /// the ids that they affect.
+    fn apply_writes(
         &mut self,
-        objects: &Objects,
         name: &str,
-        entry: &LogEntry,
+        namespace: &mut NamespaceModel,
+        deleted_ids: &[u64],
         table: &mut Table,
     ) -> Vec<u64> {
-        let version = get_epoch(entry.id);
-        let section = read_artifact(objects, name, entry.id).1.slice(..entry.index_length as usize);
-        let index = LogIndex::decode(&get_log_index_extent(entry), section).expect("a stored log is valid");
+        let version = namespace.head.version + 1;
         let mut affected_ids = Vec::new();
         // A log object lists the deletes of its last request first.
-        for marker_id in
-            index.get_deletes().iter().rev().map(get_integer_id).filter(|id| *id >= FIRST_MARKER_ID)
-        {
+        for marker_id in deleted_ids.iter().rev().filter(|id| **id >= FIRST_MARKER_ID) {
             let (write, status) = &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize];
             assert_eq!(
                 *status,
@@ -215,7 +263,14 @@ impl Model {
                 "version {version} of {name} committed a decided write"
             );
             let matched_ids = write.apply(table);
-            affected_ids.extend(write.upserts.keys().chain(&write.deletes).chain(&matched_ids));
+            let ids: Vec<u64> =
+                write.upserts.keys().chain(&write.deletes).chain(&matched_ids).copied().collect();
+            for (job_id, import) in &mut namespace.imports {
+                if get_commit_version(&namespace.head, *job_id).is_some() {
+                    import.apply_later_write(version, write, &ids);
+                }
+            }
+            affected_ids.extend(ids);
             *status = WriteStatus::Committed { version, matched_ids };
         }
         affected_ids
@@ -224,8 +279,7 @@ impl Model {
     fn list_referenced_ids(&mut self, objects: &Objects, name: &str, head: &Head) -> BTreeSet<ArtifactId> {
         let mut ids: BTreeSet<_> = head.log.iter().map(|entry| entry.id).collect();
         if let Some(index) = head.index {
-            let (key, bytes) = read_artifact(objects, name, index.manifest_id);
-            let manifest: Manifest = unseal(&key, bytes).expect("a stored manifest is valid");
+            let manifest = read_manifest(objects, name, index.manifest_id);
             ids.extend([index.manifest_id, index.probes_id]);
             for run in &manifest.runs {
                 ids.extend([run.id].into_iter().chain(run.deletes.get_stored_id()));

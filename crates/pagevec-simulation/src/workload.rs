@@ -1,17 +1,19 @@
 //! The random workload of one seed: clients under faults, then recovery, then idleness.
 
+mod settings;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_index::Strategy;
-use pagevec_node::{ErrorCode, Result, Role};
+use pagevec_node::{ErrorCode, Result};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
-use crate::random::Random;
+use self::settings::draw_topology;
 use crate::runner::run_in_virtual_time;
 use crate::simulation::GROUP_COUNT;
-use crate::{Query, Report, Simulation, StoreFaults, Topology, Write};
+use crate::{Query, Report, Simulation, StoreFaults, Write};
 
 const NAMES: [&str; 2] = ["first", "second"];
 const CLIENT_COUNT: usize = 4;
@@ -42,31 +44,6 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
     })
 }
 
-fn draw_topology(random: &Random) -> Topology {
-    use Role::{All, Indexer, Query};
-    let mut topology = Topology {
-        roles: random
-            .choose::<&[Role]>(&[
-                &[All],
-                &[All, All, All],
-                &[Query, Query, Indexer],
-                &[Query, Query, Query, Indexer, Indexer],
-            ])
-            .to_vec(),
-        page_cache_bytes: random.choose(&[20 << 10, 64 << 20, 64 << 20]),
-        block_cache_bytes: random.choose(&[0, 1 << 20]),
-        replica_count: random.choose(&[1, 2]),
-        ..Topology::default()
-    };
-    topology.indexer.code_bits = random.choose(&[1, 2]);
-    topology.indexer.max_run_row_count = random.choose(&[32, 64, 1000]);
-    topology.indexer.flush_interval = random.draw_duration(200..=4000);
-    topology.indexer.gc_grace = Duration::from_secs(random.choose(&[0, 0, 0, 3]));
-    topology.limits.retained_receipt_count = random.choose(&[1, 3, 1024]);
-    topology.limits.max_log_entry_count = random.choose(&[9, 768]);
-    topology
-}
-
 impl Simulation {
     async fn run_client(self: Arc<Self>, end: Instant, max_id: u64) {
         while Instant::now() < end {
@@ -91,7 +68,7 @@ impl Simulation {
                 write.deleted_group = draw_group(0.05);
                 self.write(index, name, shape, write).await.map(drop)
             }
-            80..=159 => {
+            80..=153 => {
                 let query = Query {
                     vector_index: random.draw_index(2),
                     top_k: random.choose(&[3, 200]),
@@ -103,18 +80,22 @@ impl Simulation {
                 let (result, _) = futures::join!(self.query(index, name, query), other);
                 result.map(drop)
             }
-            160..=174 => self.look_up(index, name, draw_group(0.5), random.choose(&[5, 200])).await.map(drop),
-            175..=186 => self.count_rows(index, name, draw_group(0.5)).await.map(drop),
-            187..=192 => {
+            154..=168 => self.look_up(index, name, draw_group(0.5), random.choose(&[5, 200])).await.map(drop),
+            169..=180 => self.count_rows(index, name, draw_group(0.5)).await.map(drop),
+            181..=192 => {
                 let job_id = self.begin_import(index, name, shape).await?;
-                let part_count = random.draw_integer(1..=3) as u32;
+                let part_count = random.draw_integer(1..=4) as u32;
                 for part_index in 0..part_count {
-                    let rows = self.generate_upserts(shape, draw_ids(30)).upserts;
+                    let rows = self.generate_upserts(shape, draw_ids(random.choose(&[4, 30, 100]))).upserts;
                     let put = |index| self.put_import_part(index, name, (job_id, part_index), shape, &rows);
                     self.retry_on_random_nodes(put).await?;
                 }
                 self.retry_on_random_nodes(|index| self.commit_import(index, name, job_id, part_count))
                     .await?;
+                if random.draw_bool(0.3) {
+                    let write = Write { deleted_group: draw_group(1.0), ..Write::default() };
+                    self.write(index, name, shape, write).await?;
+                }
                 if random.draw_bool(0.2) {
                     sleep(random.draw_duration(10..=2000)).await;
                     self.cancel_job(index, name, job_id).await?;

@@ -4,7 +4,7 @@ use pagevec_index::RowId;
 use pagevec_node::{ErrorCode, Result};
 
 use crate::Simulation;
-use crate::model::WriteStatus;
+use crate::model::{Version, WriteStatus};
 use crate::table::{Shape, Write, get_integer_id};
 
 impl Simulation {
@@ -31,10 +31,25 @@ impl Simulation {
             (Err(error), status) => {
                 assert_eq!(status, WriteStatus::Undecided, "{name} refused a committed write: {error}");
                 self.with_model(|model| *model.get_write_status(marker_id) = WriteStatus::Refused);
-                self.check_refusal(name, first_version, Some(shape), error);
+                if error.code == ErrorCode::InvalidInput
+                    && self.exceeds_filter_limit(name, first_version, &write)
+                {
+                    self.count_event("refused delete filter");
+                } else {
+                    self.check_refusal(name, first_version, Some(shape), error);
+                }
             }
         }
         result.map(|outcome| outcome.version)
+    }
+
+    /// Returns whether the delete filter of `write` matches too many rows at a version from `first_version` on.
+    fn exceeds_filter_limit(&self, name: &str, first_version: u64, write: &Write) -> bool {
+        let has_excess = |version: &Version| {
+            let matches = version.table.values().filter(|row| Some(row.group) == write.deleted_group);
+            matches.count() > self.topology.limits.max_filter_delete_count
+        };
+        self.with_namespace(name, |namespace| namespace.has_version(first_version, has_excess))
     }
 
     /// Deletes the namespace through node `index`, and returns the version that did it.
@@ -72,6 +87,7 @@ impl Simulation {
         shape: Option<Shape>,
         error: &pagevec_node::Error,
     ) {
+        let limits = &self.topology.limits;
         let is_justified = self.with_namespace(name, |namespace| match error.code {
             ErrorCode::NamespaceNotFound => {
                 namespace.has_version(first_version, |version| version.shape.is_none())
@@ -80,7 +96,8 @@ impl Simulation {
                 version.shape.zip(shape).is_some_and(|(current, requested)| current != requested)
             }),
             ErrorCode::WriteBacklog => namespace.has_version(first_version, |version| {
-                version.log_entry_count >= self.topology.limits.max_log_entry_count
+                version.log_entry_count >= limits.max_log_entry_count
+                    || version.log_index_bytes >= limits.max_log_index_bytes
             }),
             _ => true,
         });

@@ -1,0 +1,75 @@
+//! Decodes the runs of a manifest from the bucket, without any node, and checks their invariants.
+
+use std::collections::BTreeMap;
+
+use pagevec_catalog::{ArtifactId, format_part_key};
+use pagevec_index::{Extent, RunTop, decode_primary_rows};
+use pagevec_node::state::{Manifest, Run};
+use pagevec_storage::unseal;
+use roaring::RoaringBitmap;
+
+use super::{NamespaceModel, Objects, read_artifact};
+use crate::reads::check_row;
+use crate::table::{Table, get_integer_id};
+
+/// Panics unless the runs of `manifest` hold exactly the rows of `table`, apart from the ids in the log of
+/// `namespace`. Returns the events that the runs show.
+pub fn check_stored_index(
+    objects: &Objects,
+    name: &str,
+    namespace: &NamespaceModel,
+    manifest: &Manifest,
+    table: &Table,
+) -> Vec<&'static str> {
+    let context = format!("version {} of {name}", namespace.head.version);
+    let dimension = namespace.head.schema.as_ref().expect("a namespace with an index exists").dimension;
+    let logged_ids = namespace.list_logged_ids();
+    let (mut live_runs, mut events) = (BTreeMap::<u64, ArtifactId>::new(), Vec::new());
+    let read_extent = |extent: &Extent| {
+        let key = format_part_key(name, extent.artifact_id, extent.part);
+        let object = objects.get(&key).unwrap_or_else(|| panic!("{context} references the missing {key}"));
+        object.slice(extent.offset as usize..(extent.offset + extent.length) as usize)
+    };
+    for run in &manifest.runs {
+        let deleted = read_deleted_positions(objects, name, run);
+        assert_eq!(run.deletes.get_count(), deleted.len(), "{context} has a wrong delete count in {run:?}");
+        assert!(deleted.max() < Some(run.row_count), "{context} deletes {deleted:?} from {run:?}");
+        let top = RunTop::decode(&run.info.top, read_extent(&run.info.top)).expect("a stored top is valid");
+        let (parts, mut row_count) = (top.list_record_parts(), 0);
+        for part in &parts {
+            let (positions, rows) =
+                decode_primary_rows(part, &read_extent(part), dimension).expect("stored records are valid");
+            row_count += positions.len() as u32;
+            for index in (0..rows.len()).filter(|&index| !deleted.contains(positions[index])) {
+                let id = get_integer_id(&rows.ids[index]);
+                if let Some(other_id) = live_runs.insert(id, run.id) {
+                    panic!("{context} has row {id} live in the runs {other_id:032x} and {:032x}", run.id);
+                }
+                if !logged_ids.contains(&id) {
+                    check_row(
+                        table,
+                        &rows.ids[index],
+                        Some(rows.get_vector(index)),
+                        rows.attributes.get(index),
+                    );
+                }
+            }
+        }
+        assert_eq!(row_count, run.row_count, "{context} has a wrong row count in {run:?}");
+        events.extend((top.get_segments().len() > 1).then_some("run with several segments"));
+        events.extend((parts.len() > 1).then_some("run with several record parts"));
+        events.extend((run.region.len() > 1).then_some("run in a nested region"));
+    }
+    for id in table.keys() {
+        assert!(live_runs.contains_key(id) || logged_ids.contains(id), "{context} has lost row {id}");
+    }
+    events
+}
+
+fn read_deleted_positions(objects: &Objects, name: &str, run: &Run) -> RoaringBitmap {
+    let stored = run.deletes.get_stored_id().map_or_else(RoaringBitmap::new, |id| {
+        let (key, bytes) = read_artifact(objects, name, id);
+        unseal(&key, bytes).expect("a stored bitmap is valid")
+    });
+    stored | &**run.deletes.get_pending()
+}

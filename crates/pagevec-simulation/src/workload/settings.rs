@@ -1,0 +1,59 @@
+//! The roles and settings of one seed.
+
+use std::time::Duration;
+
+use pagevec_node::Role;
+
+use crate::Topology;
+use crate::random::Random;
+
+pub fn draw_topology(random: &Random) -> Topology {
+    use Role::{All, Indexer, Query};
+    let mut topology = Topology {
+        roles: random
+            .choose::<&[Role]>(&[
+                &[All],
+                &[All, All, All],
+                &[Query, Query, Indexer],
+                &[Query, Query, Query, Indexer, Indexer],
+            ])
+            .to_vec(),
+        page_cache_bytes: random.choose(&[20 << 10, 64 << 20, 64 << 20]),
+        block_cache_bytes: random.choose(&[0, 1 << 20]),
+        replica_count: random.choose(&[1, 2]),
+        ..Topology::default()
+    };
+    topology.indexer.code_bits = random.choose(&[1, 2]);
+    topology.indexer.max_run_row_count = random.choose(&[32, 64, 1000]);
+    topology.indexer.max_pending_delete_count = random.choose(&[0, 2, 2, 16]);
+    topology.indexer.flush_interval = random.draw_duration(200..=4000);
+    topology.indexer.gc_grace = Duration::from_secs(random.choose(&[0, 0, 0, 3]));
+    topology.limits.retained_receipt_count = random.choose(&[1, 3, 1024]);
+    topology.limits.max_log_entry_count = random.choose(&[9, 768]);
+    lower_thresholds(random, &mut topology);
+    topology
+}
+
+/// Lowers each size threshold and batch limit independently, to a value that a few rows exceed.
+fn lower_thresholds(random: &Random, topology: &mut Topology) {
+    let Topology { indexer, limits, request_sizes, .. } = topology;
+    lower_setting(random, 0.8, &mut limits.max_exact_bytes, &[0, 0, 4000]);
+    lower_setting(random, 0.3, &mut limits.max_group_bytes, &[1, 30_000]);
+    lower_setting(random, 0.3, &mut limits.max_filter_delete_count, &[2, 10]);
+    lower_setting(random, 0.4, &mut limits.max_direct_node_count, &[1]);
+    lower_setting(random, 0.15, &mut limits.max_log_index_bytes, &[4000]);
+    lower_setting(random, 0.15, &mut limits.commit_queue_bytes, &[64 << 10]);
+    lower_setting(random, 0.7, &mut indexer.max_select_id_count, &[2, 7, 20]);
+    lower_setting(random, 0.7, &mut indexer.max_deduplication_id_count, &[5, 20]);
+    lower_setting(random, 0.6, &mut indexer.max_partition_input_bytes, &[1, 4000]);
+    lower_setting(random, 0.6, &mut indexer.partition_object_bytes, &[1, 500]);
+    lower_setting(random, 0.5, &mut indexer.max_region_child_count, &[4]);
+    lower_setting(random, 0.4, &mut request_sizes.range_chunk_bytes, &[2000, 5000]);
+    lower_setting(random, 0.4, &mut request_sizes.key_count, &[2, 5]);
+}
+
+fn lower_setting<T: Clone>(random: &Random, probability: f64, setting: &mut T, values: &[T]) {
+    if random.draw_bool(probability) {
+        *setting = random.choose(values);
+    }
+}
