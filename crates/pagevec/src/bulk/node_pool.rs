@@ -154,7 +154,11 @@ pub fn is_refusal(error: &anyhow::Error) -> bool {
 }
 
 pub fn is_not_found(error: &anyhow::Error) -> bool {
-    error.downcast_ref().is_some_and(|error: &ResponseError| error.status == 404)
+    has_status(error, 404)
+}
+
+pub fn has_status(error: &anyhow::Error, status: u16) -> bool {
+    error.downcast_ref().is_some_and(|error: &ResponseError| error.status == status)
 }
 
 fn is_loopback(url: &Url) -> bool {

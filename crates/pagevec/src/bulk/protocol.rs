@@ -1,6 +1,7 @@
 //! The JSON bodies of the import and export routes, shared by the server and the commands.
 
 use pagevec_index::{InvalidInput, Schema, SchemaUpdate, format_metric, parse_metric};
+use pagevec_node::ConflictPolicy;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
@@ -64,6 +65,9 @@ pub struct BeginImportResponse {
 #[serde(deny_unknown_fields)]
 pub struct CommitImportRequest {
     pub part_count: u32,
+    /// What happens if the namespace already has a row with an imported id.
+    #[serde(default)]
+    pub on_conflict: ConflictPolicy,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -338,6 +338,31 @@ async fn a_bucket_directory_is_imported_recursively_in_numeric_order() {
 }
 
 #[tokio::test]
+async fn row_numbers_replace_rows_only_with_an_explicit_first_id() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let create_import = |component: f32| {
+        let path = directory.path().join(format!("{component}.npy"));
+        std::fs::write(&path, encode_rows(&[component; 2], 1)).unwrap();
+        create_bulk_command("import", &node.api, "docs", path)
+    };
+    let create_rows = |components: [f32; 4]| -> Json {
+        components
+            .iter()
+            .enumerate()
+            .map(|(id, component)| json!({"id": id, "vector": [component]}))
+            .collect()
+    };
+    expect_success(create_import(1.0).args(["--first-id", "2"])).await;
+    expect_success(&mut create_import(2.0)).await;
+    let message = expect_failure(&mut create_import(3.0)).await;
+    assert!(message.contains("would replace") && message.contains("--first-id 0"), "{message}");
+    assert_eq!(list_rows(&node.api, "docs").await, create_rows([2.0, 2.0, 1.0, 1.0]));
+    expect_success(create_import(3.0).args(["--first-id", "0"])).await;
+    assert_eq!(list_rows(&node.api, "docs").await, create_rows([3.0, 3.0, 1.0, 1.0]));
+}
+
+#[tokio::test]
 async fn a_schema_entry_without_a_type_takes_the_type_of_the_file() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &[]).await;

@@ -18,6 +18,8 @@ pub struct Part {
     pub rows: RowBatch,
     /// The schema that covers this part and all earlier ones.
     pub schema: Schema,
+    /// Whether the ids are row numbers that no flag asked for.
+    pub has_implicit_ids: bool,
     pub input_bytes: u64,
 }
 
@@ -113,7 +115,11 @@ impl PartBuilder {
         }
         let batches = split_rows(request.upserts, MAX_PART_BYTES);
         let input_bytes = input_bytes / batches.len() as u64;
-        Ok(batches.into_iter().map(|rows| Part { rows, schema: schema.clone(), input_bytes }).collect())
+        let has_implicit_ids = self.numbering.has_implicit_ids();
+        Ok(batches
+            .into_iter()
+            .map(|rows| Part { rows, schema: schema.clone(), has_implicit_ids, input_bytes })
+            .collect())
     }
 
     /// Makes the checks that need all rows. Returns what the user should know about the ids.

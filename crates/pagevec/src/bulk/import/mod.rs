@@ -16,10 +16,11 @@ mod types;
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use pagevec_index::RowBatch;
+use pagevec_node::ConflictPolicy;
 use reqwest::Method;
 use sha2::{Digest, Sha256};
 
@@ -29,7 +30,7 @@ use self::parts::{PartStream, read_parts};
 use self::types::TypeOptions;
 use super::formats::{DEFAULT_CHUNK_BYTES, ReadOptions};
 use super::input::InputFile;
-use super::node_pool::{NodePool, TransferArguments, is_not_found, is_refusal};
+use super::node_pool::{NodePool, TransferArguments, has_status, is_not_found, is_refusal};
 use super::progress::{BYTES_TEMPLATE, SPINNER_TEMPLATE, start_progress_bar};
 use super::protocol::{
     BeginImportRequest, BeginImportResponse, CommitImportRequest, ImportState, MAX_PART_BYTES, WireSchema,
@@ -133,8 +134,11 @@ impl ImportJob {
         }
         let start_time = Instant::now();
         let progress = start_progress_bar("uploading", BYTES_TEMPLATE, total_bytes);
-        let (mut part_count, mut row_count) = (0, 0);
-        let uploads = parts.map_ok(|Part { rows, input_bytes, .. }| {
+        let (mut part_count, mut row_count, mut on_conflict) = (0, 0, ConflictPolicy::Replace);
+        let uploads = parts.map_ok(|Part { rows, has_implicit_ids, input_bytes, .. }| {
+            if has_implicit_ids {
+                on_conflict = ConflictPolicy::Fail;
+            }
             let (part_index, is_empty) = (part_count, rows.is_empty());
             part_count += u32::from(!is_empty);
             row_count += rows.len();
@@ -150,7 +154,7 @@ impl ImportJob {
         let mut outcome = uploads.try_buffer_unordered(concurrency).try_collect::<()>().await;
         drop(progress);
         if outcome.is_ok() {
-            let request = CommitImportRequest { part_count };
+            let request = CommitImportRequest { part_count, on_conflict };
             outcome = self
                 .pool
                 .post_json(&format!("{}/commit", self.path), &request)
@@ -182,7 +186,14 @@ impl ImportJob {
     async fn wait_until_published(&self) -> anyhow::Result<u64> {
         let _progress = start_progress_bar("indexing", SPINNER_TEMPLATE, 0);
         loop {
-            let state = self.pool.get_json(&self.path).await.context("cannot follow the committed import")?;
+            let state = match self.pool.get_json(&self.path).await {
+                // Only an import with implicit ids can be refused after its commit.
+                Err(error) if has_status(&error, 400) => bail!(
+                    "{error:#}\nThe files have no id column, so their ids are row numbers from 0. Pass a --first-id \
+                     above the namespace's ids to add the rows, --first-id 0 to replace rows, or --id-column"
+                ),
+                state => state.context("cannot follow the committed import")?,
+            };
             if let ImportState::Done { index_version } = state {
                 return Ok(index_version);
             }

@@ -56,6 +56,11 @@ impl RowNumbering {
         Ok(())
     }
 
+    /// Whether rows were numbered although no flag asked for it.
+    pub fn has_implicit_ids(&self) -> bool {
+        self.first_id.is_none() && self.last_id.is_some()
+    }
+
     pub fn describe_ids(&self) -> Option<String> {
         let (first_id, last_id) = (self.first_id.unwrap_or(0), self.last_id?);
         Some(format!("the ids are the row numbers {first_id} to {last_id} (see --id-column and --first-id)"))
