@@ -152,7 +152,11 @@ impl Node {
             should_relay,
         };
         let reply = self.cluster.call_if_responsive(member, request, CALL_TIMEOUT).await?;
-        Ok(namespace.observe_head(reply.unwrap_or(known)))
+        let head = namespace.observe_head(reply.unwrap_or(known));
+        if !self.cluster.is_local(member) {
+            namespace.head_copy.record_peer_check();
+        }
+        Ok(head)
     }
 
     async fn join_fallback_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
@@ -191,7 +195,7 @@ impl Node {
             self.notify_indexer(namespace);
         }
         let stored = namespace.observe_stored_head(stored);
-        if stored.head.version > 0 && namespace.head_copy.get_version() == 0 {
+        if stored.head.version > 0 && namespace.head_copy.is_missing() {
             self.start_head_copy(namespace);
         }
         Ok(stored)

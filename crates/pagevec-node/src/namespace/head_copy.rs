@@ -29,6 +29,8 @@ pub struct HeadCopyState {
     newest: Mutex<HeadCopy>,
     /// When `newest` is read again in the background, and when it is no longer relied on.
     refresh_and_expiry_times: Mutex<Option<(Instant, Instant)>>,
+    /// When another node last returned a head that it had checked.
+    peer_check_time: Mutex<Option<Instant>>,
     read_lock: tokio::sync::Mutex<()>,
     /// The commits that wait for the copy, by version. `None` while no task writes it.
     waiters: Mutex<Option<Vec<Waiter>>>,
@@ -37,6 +39,18 @@ pub struct HeadCopyState {
 type Waiter = (u64, oneshot::Sender<()>);
 
 impl HeadCopyState {
+    /// Records that another node has returned a checked head.
+    /// It is as new as the copy, so the nodes that replace a failed committer need not all read it.
+    pub fn record_peer_check(&self) {
+        *self.peer_check_time.lock() = Some(Instant::now());
+    }
+
+    /// Returns whether this node has looked for the copy, and has never found a valid one.
+    pub fn is_missing(&self) -> bool {
+        let has_been_read = self.refresh_and_expiry_times.lock().is_some();
+        has_been_read && self.get_version() == 0
+    }
+
     pub fn has_expired(&self) -> bool {
         self.refresh_and_expiry_times.lock().is_none_or(|(_, expiry_time)| Instant::now() >= expiry_time)
     }
@@ -59,6 +73,9 @@ impl Node {
                 let (node, namespace) = (self.clone(), namespace.clone());
                 self.cluster.spawn(async move { drop(node.read_head_copy(&namespace).await) });
             }
+            return Ok(());
+        }
+        if state.peer_check_time.lock().is_some_and(|time| now < time + CACHE_LIFETIME) {
             return Ok(());
         }
         let _lock = state.read_lock.lock().await;

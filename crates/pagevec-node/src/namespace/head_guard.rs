@@ -96,7 +96,7 @@ impl Node {
         let ((mut stored, mut min_version), ()) = futures::try_join!(read_head(), prefetch)?;
         self.refresh_head_copy(namespace).await?;
         // A bucket of format 1 has no copy, and a deletion by prefix may have removed both objects.
-        if namespace.head_copy.get_version() == 0 && (is_for_swap || stored.head.version > 0) {
+        if namespace.head_copy.is_missing() && (is_for_swap || stored.head.version > 0) {
             let list_artifacts = || async {
                 let version = find_proven_version(&self.store, name, stored.head.version).await;
                 version.map(|version| guard.observe_proven_version(version))
