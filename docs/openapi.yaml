@@ -256,7 +256,16 @@ paths:
         required: true
         content:
           application/json:
-            schema: {type: object, required: [part_count], properties: {part_count: {type: integer, minimum: 0}}}
+            schema:
+              type: object
+              required: [part_count]
+              properties:
+                part_count: {type: integer, minimum: 0}
+                on_conflict:
+                  description: With fail, an id that the namespace already has ends the import without any change
+                  type: string
+                  enum: [replace, fail]
+                  default: replace
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
