@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio_rustls::rustls::client::Resumption;
-use tokio_rustls::rustls::crypto::aws_lc_rs;
+use tokio_rustls::rustls::crypto::{CryptoProvider, aws_lc_rs};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::version::TLS13;
 use tokio_rustls::rustls::{self, AlertDescription, ClientConfig, RootCertStore, ServerConfig};
@@ -41,7 +41,12 @@ impl TlsEndpoint {
         Credentials { authority, certificate, private_key }: Credentials,
         protocol_versions: RangeInclusive<u16>,
     ) -> Result<Self, Box<dyn std::error::Error + Send + Sync>> {
-        let provider = Arc::new(aws_lc_rs::default_provider());
+        // Every pair of nodes runs a handshake, so use the cheapest key exchange and cipher suite of TLS 1.3.
+        let provider = Arc::new(CryptoProvider {
+            kx_groups: vec![aws_lc_rs::kx_group::X25519],
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..aws_lc_rs::default_provider()
+        });
         let mut roots = RootCertStore::empty();
         roots.add(authority)?;
         let mut client = ClientConfig::builder_with_provider(provider.clone())
