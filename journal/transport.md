@@ -22,7 +22,7 @@ The seam is a pair of byte streams, so the simulation covers framing, the handsh
 
 ## Measurements
 
-`cargo run --release -p pagevec-node --example rpc_cost`: one caller, six peers, 2 KB requests and 1 KB replies over
+`cargo run --release -p pagevec-cluster --example rpc_cost`: one caller, six peers, 2 KB requests and 1 KB replies over
 loopback, one query every 2 ms, so that every call wakes an idle thread. Shared 32-core virtual machine, load average
 15 to 25. CPU time is the sum of both sides, kernel included.
 
@@ -41,7 +41,5 @@ worker thread allocates and frees the 64 MB buffers.
 
 ## Authentication
 
-The first node creates a random secret in the bucket with a conditional write. Both sides of a connection prove that they
-know it, with a keyed BLAKE3 hash over two nonces, the side and the server's node id. That needs no configuration, and gives
-the cluster the same trust boundary as the data. TLS would also encrypt, but needs certificates for nodes whose addresses
-are not known in advance. It is not built, so the network between nodes has to be private.
+Release 0.1.0 proved knowledge of a secret in the bucket with a keyed BLAKE3 hash over two nonces, and did not encrypt.
+[mutual-tls.md](mutual-tls.md) says why that was replaced.

@@ -10,18 +10,32 @@ use std::io;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::tls::Session;
-use crate::{Cluster, Member, NodeId, Stream};
+use crate::{Cluster, Member, NodeId, Stream, StreamReader};
 
 impl Cluster {
     /// The client side. [`io::ErrorKind::ConnectionRefused`] means that the process of `member` has ended, and
     /// [`io::ErrorKind::PermissionDenied`] that the process at its address is not in this cluster.
     pub(crate) async fn open_session(&self, member: &Member) -> io::Result<Session> {
-        let mut session = self.tls.connect(self.transport.connect(&member.rpc_address).await?).await?;
+        let session = self.tls.connect(self.transport.connect(&member.rpc_address).await?).await?;
         if session.peer_id != member.id {
             let message = format!("expected node {}, but node {} answered", member.id, session.peer_id);
             return Err(io::Error::new(io::ErrorKind::ConnectionRefused, message));
         }
-        let is_authorized = session.stream.reader.read_u8().await? == 1;
+        Ok(session)
+    }
+
+    /// Whether an earlier connection, in either direction, has shown that `member` uses this bucket.
+    pub(crate) fn is_authorized(&self, member: &Member) -> bool {
+        self.authorized_ids.lock().contains(&member.id)
+    }
+
+    /// Reads the byte of [`Self::accept_session`]. A rejection is [`io::ErrorKind::PermissionDenied`].
+    pub(crate) async fn read_authorization(
+        &self,
+        member: &Member,
+        reader: &mut StreamReader,
+    ) -> io::Result<()> {
+        let is_authorized = reader.read_u8().await? == 1;
         if !is_authorized {
             let message = format!(
                 "its bucket has no heartbeat of node {}; one of the two may use a copy of the other's bucket",
@@ -30,7 +44,7 @@ impl Cluster {
             return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
         }
         self.authorized_ids.lock().insert(member.id);
-        Ok(session)
+        Ok(())
     }
 
     /// The server side. After the TLS handshake it sends one byte: 1 if the client is authorized, otherwise 0.

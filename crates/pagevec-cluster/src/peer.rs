@@ -158,12 +158,21 @@ impl Peer {
             let sender = self.state.lock().sender.get_or_insert_default().clone();
             let exchange = async {
                 let connect_timeout = CONNECT_TIMEOUT.max(self.get_suspicion_silence());
-                let stream = timeout(connect_timeout, self.connect(&cluster, &sender)).await??;
+                // A reconnection sends its requests without waiting one round trip for the authorization.
+                let is_authorized = cluster.is_authorized(&self.member);
+                let Stream { mut reader, writer } =
+                    timeout(connect_timeout, self.connect(&cluster, &sender, is_authorized)).await??;
                 reconnect_delay = MIN_RECONNECT_DELAY;
+                let receive = async {
+                    if is_authorized {
+                        cluster.read_authorization(&self.member, &mut reader).await?;
+                    }
+                    self.receive_replies(MessageReceiver::new(reader)).await
+                };
                 tokio::select! {
                     biased;
-                    error = sender.run(stream.writer) => Err(error),
-                    result = self.receive_replies(MessageReceiver::new(stream.reader)) => result,
+                    error = sender.run(writer) => Err(error),
+                    result = receive => result,
                 }
             };
             let result = tokio::select! {
@@ -196,8 +205,16 @@ impl Peer {
     }
 
     /// Opens a session, and queues the waiting requests that its protocol version supports.
-    async fn connect(&self, cluster: &Cluster, sender: &MessageSender) -> io::Result<Stream> {
-        let session = cluster.open_session(&self.member).await?;
+    async fn connect(
+        &self,
+        cluster: &Cluster,
+        sender: &MessageSender,
+        is_authorized: bool,
+    ) -> io::Result<Stream> {
+        let mut session = cluster.open_session(&self.member).await?;
+        if !is_authorized {
+            cluster.read_authorization(&self.member, &mut session.stream.reader).await?;
+        }
         let mut state = self.state.lock();
         self.record_frame(&mut state);
         state.protocol_version = Some(session.protocol_version);
