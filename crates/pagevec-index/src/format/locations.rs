@@ -41,6 +41,11 @@ impl RecordSpace {
         Extent { artifact_id, part: self.get_part(address), offset: self.base_offset + offset, length }
     }
 
+    /// Returns whether the records are those of a log object.
+    pub fn is_log(&self) -> bool {
+        self.base_offset > 0
+    }
+
     pub(super) fn is_valid(&self, artifact_id: u128) -> bool {
         self.artifact_id == artifact_id && self.unit_shift <= 24 && self.offset_bits <= 32
     }

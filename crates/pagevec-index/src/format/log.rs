@@ -10,13 +10,12 @@ use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameKind, decode_page, encode_page, seal_frame};
 use super::locations::RecordLocations;
+use super::log_blocks::cluster_log_rows;
 use super::record::RecordContent;
 use super::segment_writer::{EncodedSegment, SegmentContent};
 use super::{Extent, FormatError, RecordSpace, Segment};
 use crate::{RowBatch, RowId};
 
-/// Log rows are not clustered, so a block only amortizes its centroid.
-const BLOCK_ROW_COUNT: usize = 256;
 /// Each log row that a query cannot rule out costs a read of its own, so its code has both planes.
 const CODE_BITS: u8 = 2;
 const UNIT_SHIFT: u8 = 2;
@@ -35,11 +34,16 @@ struct LogPage {
 pub fn write_log(id: u128, rows: &RowBatch, deletes: &[RowId], metric: Metric) -> (Vec<u8>, u64) {
     let placeholder = RowBatch::new(1);
     let rows = if rows.is_empty() { &placeholder } else { rows };
-    let order: Vec<u32> = (0..rows.len() as u32).collect();
-    let get_content =
-        |position: u32| RecordContent { rows, row_index: position as usize, position, edges: &[] };
+    let blocks = cluster_log_rows(rows, metric);
+    let order = blocks.concat();
+    let get_content = |position: u32| RecordContent {
+        rows,
+        row_index: order[position as usize] as usize,
+        position,
+        edges: &[],
+    };
     let (mut locations, mut addresses) = (RecordLocations::default(), vec![0u32]);
-    for &position in &order {
+    for position in 0..rows.len() as u32 {
         let address = addresses[position as usize];
         let unit_count = get_content(position).measure_bytes().div_ceil(1 << UNIT_SHIFT) as u32;
         locations.push(unit_count, &[address]);
@@ -48,8 +52,10 @@ pub fn write_log(id: u128, rows: &RowBatch, deletes: &[RowId], metric: Metric) -
     let record_bytes = u64::from(addresses[rows.len()]) << UNIT_SHIFT;
 
     let mut space = RecordSpace { artifact_id: id, unit_shift: UNIT_SHIFT, offset_bits: 32, base_offset: 0 };
-    let block_offsets: Vec<u32> =
-        order.iter().copied().step_by(BLOCK_ROW_COUNT).chain([rows.len() as u32]).collect();
+    let mut block_offsets = vec![0];
+    for block in &blocks {
+        block_offsets.push(block_offsets[block_offsets.len() - 1] + block.len() as u32);
+    }
     let mut group_offsets = vec![0, block_offsets.len() as u32 - 1];
     group_offsets.dedup();
     let content = SegmentContent {

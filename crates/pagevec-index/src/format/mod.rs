@@ -3,6 +3,7 @@
 mod frame;
 mod locations;
 mod log;
+mod log_blocks;
 mod log_view;
 mod record;
 mod run_writer;

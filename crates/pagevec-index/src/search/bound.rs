@@ -9,6 +9,9 @@ use super::model::Provenance;
 
 /// The bound remembers this many rows beyond its width, to rank voters and to steady the reference margin.
 const EXTRA_ROW_COUNT: usize = 30;
+/// A row counts with at least this many standard errors. A smaller estimate is mostly noise, and would exclude
+/// nearer rows whose estimates are precise.
+const MIN_DISTANCE_ERROR_MULTIPLE: f32 = 2.0;
 
 /// A near row, as the walk remembers it.
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
@@ -73,7 +76,7 @@ impl DistanceBound {
     /// Returns the distance with which a row counts.
     #[inline]
     pub fn pad_estimate(&self, estimate: f32, error: f32) -> f32 {
-        estimate + self.error_multiple * error
+        (estimate + self.error_multiple * error).max(MIN_DISTANCE_ERROR_MULTIPLE * error)
     }
 
     /// Inserts rows given as their estimate, its standard error and their provenance.

@@ -84,6 +84,11 @@ impl CellShape {
         }
     }
 
+    /// Returns about 1 if the query is as far from the centroid as the cell's rows are, and less if it is farther.
+    pub fn compute_relative_spread(&self) -> f32 {
+        1.0 / (self.mean_distance * self.inverse_spread)
+    }
+
     #[inline(always)]
     pub fn compute_margin(&self, bound: f32) -> f32 {
         (self.mean_distance - bound) * self.inverse_spread

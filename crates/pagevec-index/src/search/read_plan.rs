@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use super::SearchParameters;
-use super::math::{compute_normal_probability, get_sort_key};
+use super::math::{compute_normal_probability, get_sort_key, keep_smallest};
 use super::protocol::Candidate;
 use crate::Extent;
 use crate::format::RecordSpace;
@@ -19,6 +19,11 @@ const MAX_PRIOR_SHIFT: f32 = 0.6;
 const MIN_PROBABILITY: f32 = 0.001;
 /// Reads that are made only to meet `SearchParameters::max_miss_share` stop at `top_k` plus this many.
 const MAX_EXTRA_READ_COUNT: usize = 100;
+/// The recall check calibrates the effort on runs, whose ranges also yield neighbors that were no candidates. Log
+/// rows have neither advantage, so their probabilities are multiplied by this.
+const LOG_PROBABILITY_FACTOR: f32 = 2.5;
+/// A candidate is imprecise if its error exceeds that of each of the `top_k` best candidates by this factor.
+const IMPRECISE_ERROR_RATIO: f32 = 4.0;
 
 /// Returns the probability that `candidate` is within the squared distance `cutoff`.
 #[inline]
@@ -47,15 +52,22 @@ fn compute_probabilities(candidates: &[Candidate], top_k: usize) -> Vec<f32> {
     if candidates.len() <= top_k {
         return probabilities;
     }
-    let mut low = candidates.iter().map(|row| row.estimate - 3.0 * row.error).fold(f32::MAX, f32::min);
-    let mut high = candidates.iter().map(|row| row.estimate + 3.0 * row.error).fold(f32::MIN, f32::max);
+    // The probabilities of imprecise candidates are far too high. They would displace the precise ones, so they do
+    // not count toward the cutoff.
+    let mut best: Vec<&Candidate> = candidates.iter().collect();
+    keep_smallest(&mut best, top_k, |row| (get_sort_key(row.estimate + 3.0 * row.error), row.get_key()));
+    let max_error = IMPRECISE_ERROR_RATIO * best.iter().map(|row| row.error).fold(0.0, f32::max);
+    let precise = candidates.iter().filter(|row| row.error <= max_error);
+    let mut low = precise.clone().map(|row| row.estimate - 3.0 * row.error).fold(f32::MAX, f32::min);
+    let mut high = precise.map(|row| row.estimate + 3.0 * row.error).fold(f32::MIN, f32::max);
     for _ in 0..BISECTION_COUNT {
         let cutoff = 0.5 * low + 0.5 * high;
         probabilities
             .iter_mut()
             .zip(candidates)
             .for_each(|(value, row)| *value = compute_probability(row, cutoff));
-        let excess = probabilities.iter().sum::<f32>() / top_k as f32 - 1.0;
+        let counted = probabilities.iter().zip(candidates).filter(|(_, row)| row.error <= max_error);
+        let excess = counted.map(|(value, _)| value).sum::<f32>() / top_k as f32 - 1.0;
         if excess.abs() < 0.005 {
             break;
         }
@@ -92,7 +104,8 @@ impl<'a> ReadPlanner<'a> {
     ) -> Self {
         let mut keyed = Vec::new();
         for (candidate, row) in candidates.iter().enumerate() {
-            probabilities[candidate] = probabilities[candidate].max(MIN_PROBABILITY);
+            let factor = if get_space(row.source).is_log() { LOG_PROBABILITY_FACTOR } else { 1.0 };
+            probabilities[candidate] = MIN_PROBABILITY.max(factor * probabilities[candidate]).min(1.0);
             keyed.extend(
                 row.addresses.iter().map(|&address| (row.source, address, candidate, row.unit_count)),
             );

@@ -1,7 +1,10 @@
 //! The best-first walk over the blocks of one segment.
 
+mod nearest_centroids;
+
 use pagevec_vector::prefetch;
 
+use self::nearest_centroids::scan_nearest_centroids;
 use super::math::{get_sort_key, keep_smallest};
 use super::model::{CellShape, EXIT_DECAY, Provenance, Scorer, compute_voter_weight};
 use super::protocol::Vote;
@@ -35,6 +38,7 @@ pub(super) struct SegmentWalk<'a, 'b> {
     /// The blocks to measure next.
     requested: Vec<u32>,
     is_requested: Vec<bool>,
+    is_scanned: Vec<bool>,
     incoming_votes: &'a [Vote],
     /// The votes of the current round, per block.
     votes: Vec<f32>,
@@ -55,6 +59,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
             frontier: Vec::with_capacity(FRONTIER_CAPACITY),
             requested: Vec::with_capacity(FRONTIER_CAPACITY),
             is_requested,
+            is_scanned: vec![false; block_count],
             incoming_votes,
             votes,
         }
@@ -77,6 +82,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
             let has_expanded = self.expand_groups(batch_size / BLOCKS_PER_EXPANDED_GROUP, &scorer);
             self.count_votes();
             if !self.scan_best_blocks(batch_size, &scorer) && !has_expanded {
+                scan_nearest_centroids(self.scan, &self.is_scanned);
                 return self.collect_outward_votes();
             }
             batch_size = batch_size.saturating_mul(2);
@@ -189,6 +195,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         {
             self.groups.clear();
         }
+        blocks.iter().for_each(|&block| self.is_scanned[block as usize] = true);
         self.scan.scan_blocks(&blocks, &provenances);
         !blocks.is_empty()
     }

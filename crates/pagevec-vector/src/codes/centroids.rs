@@ -212,6 +212,12 @@ impl CentroidTable {
         convert_to_distance(query, sum, header.scale, header.norm)
     }
 
+    /// Returns the norm of the decoded centroid `index`.
+    #[inline]
+    pub(super) fn get_norm(&self, index: usize) -> f32 {
+        self.headers[index].norm
+    }
+
     /// Subtracts the decoded centroid `index` from `vector`.
     pub(super) fn subtract_centroid(&self, index: usize, vector: &mut [f32]) {
         let scale = self.headers[index].scale;

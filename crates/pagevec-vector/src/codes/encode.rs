@@ -108,9 +108,7 @@ impl BlockCodes {
     fn push_centroid(&mut self, summary: &CellSummary) -> (Vec<Vec<f32>>, Vec<f32>) {
         let mut levels = vec![self.centroids.push(summary)];
         let mut remainder = summary.clone();
-        // A correction makes the estimate for a single row no better, as its code does the same work.
-        while summary.row_count > 1
-            && levels.len() as u32 <= MAX_CORRECTION_COUNT
+        while levels.len() as u32 <= MAX_CORRECTION_COUNT
             && summary.squared_radius
                 < LOCAL_RADIUS_SHARE * compute_dot_product(&remainder.centroid, &remainder.centroid)
         {

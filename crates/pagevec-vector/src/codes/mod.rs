@@ -123,6 +123,11 @@ impl BlockCodes {
         self.blocks.partition_point(|block| block.first_row <= row).saturating_sub(1)
     }
 
+    /// Returns whether `block` is far smaller than its distance from the origin.
+    pub fn is_local_block(&self, block: usize) -> bool {
+        self.blocks[block].correction_count > 0
+    }
+
     /// Returns the centroid of each block.
     pub fn get_centroids(&self) -> &CentroidTable {
         &self.centroids

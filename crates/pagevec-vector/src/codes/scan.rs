@@ -15,6 +15,8 @@ const QUERY_VARIANCES: [f32; 2] = [1.5, 6.0];
 const MAX_CODE_MAGNITUDES: [f32; 2] = [1.0, 3.0];
 /// Standard error of `f32` rounding in the rotation, relative to the norms involved.
 const ROUNDING_ERROR: f32 = 4e-7;
+/// A local block is skipped only if it is at least this many standard errors beyond the limit.
+const BLOCK_ERROR_MULTIPLE: f32 = 6.0;
 /// How many tiles ahead the scan prefetches.
 const PREFETCH_TILE_COUNT: usize = 2;
 
@@ -142,11 +144,15 @@ impl Scanner {
         let mut local: Option<(u32, Scanner)> = None;
         for (index, tile) in tiles.iter().enumerate() {
             let next = tiles.get(index + PREFETCH_TILE_COUNT);
-            if codes.blocks[tile.block as usize].correction_count == 0 {
+            if !codes.is_local_block(tile.block as usize) {
                 self.scan_tile(codes, tile, next, limit, output);
                 continue;
             }
             local.take_if(|(block, _)| *block != tile.block);
+            if local.is_none() && !self.may_admit_local_block(codes, tile.block, limit) {
+                next.into_iter().for_each(|next| next.start_prefetch(codes).finish());
+                continue;
+            }
             let (_, scanner) = local.get_or_insert_with(|| (tile.block, self.localize(codes, tile.block)));
             scanner.scan_tile(codes, tile, next, limit, output);
             scanner.refine_survivors(codes, output);
@@ -155,6 +161,24 @@ impl Scanner {
         let scanned_count = tiles.iter().map(|tile| u64::from(tile.row_count)).sum();
         self.tiles = tiles;
         scanned_count
+    }
+
+    /// Returns whether a row of the local `block` can be within `limit`, by the triangle inequality. That costs
+    /// far less than quantizing the query for the block.
+    fn may_admit_local_block(&self, codes: &BlockCodes, block: u32, limit: ScanLimit) -> bool {
+        let header = &codes.blocks[block as usize];
+        let corrections = header.first_correction..header.first_correction + header.correction_count;
+        let correction_norm: f32 = corrections.map(|index| codes.corrections.get_norm(index as usize)).sum();
+        // In a local block, the offset of a row is its squared distance from the corrected centroid.
+        let radius = header.scales[0].decode(u16::MAX.into()).0.sqrt();
+        let max_gap = limit.squared_distance.max(0.0).sqrt() + radius + correction_norm;
+        let centroid_distance = codes.centroids.compute_decoded_distance(&self.query, block as usize);
+        let (_, error) = self.compute_error_terms(header, 0, centroid_distance);
+        ScanLimit {
+            squared_distance: max_gap * max_gap,
+            error_multiple: BLOCK_ERROR_MULTIPLE.max(limit.error_multiple),
+        }
+        .admits(centroid_distance, error)
     }
 
     /// Returns a scanner whose origin is the corrected centroid of the local `block`.

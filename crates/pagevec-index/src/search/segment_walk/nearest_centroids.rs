@@ -1,0 +1,56 @@
+//! Near a dense cluster, scans the blocks to which the build would have assigned a row equal to the query.
+//!
+//! Scores rank a block by the mean distance of its rows. The blocks of the cluster's core therefore outrank the
+//! wider block that holds a copy of the query, although its centroid is as near. See `journal/unresolved-rows.md`.
+
+use pagevec_vector::{CellDistance, CentroidTable};
+
+use crate::format::get_offset_range;
+use crate::search::bound::NearRow;
+use crate::search::math::{get_sort_key, keep_smallest};
+use crate::search::segment_scan::SegmentScan;
+
+/// The query is outside a block of a smaller relative spread: over 1.5 radii from its centroid.
+const MAX_RELATIVE_SPREAD: f32 = 0.93;
+const MAX_GROUP_COUNT: usize = 16;
+const MAX_BLOCK_COUNT: usize = 32;
+/// The largest squared distance of a centroid, as a multiple of the bound.
+const MAX_DISTANCE_FACTOR: f32 = 2.0;
+
+/// Scans the blocks with the nearest centroids that are not marked in `is_scanned`, if the query is near a dense cluster.
+pub(super) fn scan_nearest_centroids(scan: &mut SegmentScan, is_scanned: &[bool]) {
+    if !is_near_dense_cluster(scan) {
+        return;
+    }
+    let segment = scan.segment;
+    let groups = find_nearest_centroids(scan, &segment.groups, 0..segment.groups.len(), MAX_GROUP_COUNT);
+    let blocks = groups.iter().flat_map(|&group| get_offset_range(&segment.group_offsets, group as usize));
+    let blocks = blocks.filter(|&block| !is_scanned[block]);
+    let blocks = find_nearest_centroids(scan, segment.codes.get_centroids(), blocks, MAX_BLOCK_COUNT);
+    scan.scan_blocks(&blocks, &[]);
+}
+
+/// Returns whether the query is outside the blocks of most of the nearest rows, or one of those blocks is local.
+fn is_near_dense_cluster(scan: &SegmentScan) -> bool {
+    let (nearest, codes) = (scan.bound.get_nearest_rows(), &scan.segment.codes);
+    let is_outside = |row: &&NearRow| row.provenance.block.compute_relative_spread() < MAX_RELATIVE_SPREAD;
+    2 * nearest.iter().filter(is_outside).count() > nearest.len()
+        || (scan.pool.iter()).any(|(row, _)| {
+            row.squared_distance <= scan.bound.get() && codes.is_local_block(codes.find_block(row.row))
+        })
+}
+
+fn find_nearest_centroids(
+    scan: &SegmentScan,
+    table: &CentroidTable,
+    indexes: impl Iterator<Item = usize> + Clone,
+    max_count: usize,
+) -> Vec<u32> {
+    let (max_distance, mut ranks) = (MAX_DISTANCE_FACTOR * scan.bound.get(), Vec::new());
+    let get_distance = |cell: CellDistance| cell.squared_distance - cell.error;
+    table.measure_cells(scan.scanner.query(), indexes, get_distance, |index, distance| {
+        ranks.extend((distance <= max_distance).then_some((get_sort_key(distance), index as u32)));
+    });
+    keep_smallest(&mut ranks, max_count, |&rank| rank);
+    ranks.into_iter().map(|(_, index)| index).collect()
+}
