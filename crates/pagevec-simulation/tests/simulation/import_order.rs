@@ -186,8 +186,36 @@ fn writes_between_two_commits_win_only_over_the_first_import() {
 }
 
 #[test]
-fn delete_filter_during_the_publication_applies_only_to_earlier_imports() {
+fn delete_filter_without_any_match_is_logged_during_an_import() {
     run_scenario(create_topology(), async |simulation| {
+        let expected = generate_rows(&simulation, 0..30, 3);
+        let job_id = upload_import(&simulation, &[&expected]).await;
+        let blocked_reads = block_reads(&simulation, job_id, ROWS_PART);
+        simulation.commit_import(2, NAME, job_id, 1).await.unwrap();
+        // `Simulation::write` would add the delete of a marker id.
+        let request = Write { deleted_group: Some(3), ..Write::default() }.create_request(SHAPE);
+        simulation.call_node(0, async move |node| node.write(NAME, request).await).await.unwrap();
+        assert_eq!(simulation.get_head(NAME).log.len(), 1);
+        drop(blocked_reads);
+        assert_final_rows(&simulation, &expected).await;
+    });
+}
+
+#[test]
+fn delete_filter_during_the_publication_applies_only_to_earlier_imports() {
+    check_delete_filter_during_publication(100, 3);
+}
+
+#[test]
+fn large_delete_filter_during_the_publication_repeats_the_manifest_edit() {
+    check_delete_filter_during_publication(3, 2);
+}
+
+/// The publication adds a third log entry unless its deletes exceed `max_filter_delete_count`.
+fn check_delete_filter_during_publication(max_filter_delete_count: usize, expected_entry_count: usize) {
+    let mut topology = create_topology();
+    topology.limits.max_filter_delete_count = max_filter_delete_count;
+    run_scenario(topology, async move |simulation| {
         let mut expected = write_rows(&simulation, 0..10, 4).await;
         let (first_rows, second_rows) =
             (generate_rows(&simulation, 5..40, 4), generate_rows(&simulation, 30..50, 4));
@@ -210,7 +238,7 @@ fn delete_filter_during_the_publication_applies_only_to_earlier_imports() {
         drop((publication_read, publication_reads));
         let is_published = || !simulation.get_head(NAME).finished_imports.is_empty();
         simulation.wait_until("the first import is published", is_published).await;
-        assert_eq!(simulation.get_head(NAME).log.len(), 3, "the publication must have added a log entry");
+        assert_eq!(simulation.get_head(NAME).log.len(), expected_entry_count);
         assert_rows(&simulation, &expected).await;
 
         drop(second_build_reads);
