@@ -403,6 +403,9 @@ components:
                 ]
 
   schemas:
+    RecallAlarm:
+      description: A finding of the recall check that did not prevent the publication
+      enum: [near_exhaustive_effort, low_out_of_distribution_recall, null]
     Id:
       oneOf: [{type: integer, minimum: 0}, {type: string, maxLength: 64}]
     Ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
@@ -577,6 +580,10 @@ components:
         kind: {enum: [flush, compaction, import]}
         recall: {type: number, description: Recall@10 measured before the publication}
         probe_count: {type: integer, description: Queries behind that measurement}
+        mean_query_recall: {type: [number, "null"], description: "Recall@10 of means of eight rows, if it was measured"}
+        perturbed_query_recall: {type: [number, "null"], description: "Recall@10 of rows with added noise, if it was measured"}
+        max_extra_effort: {type: integer, description: The effort that a query unlike the rows can gain}
+        alarm: {$ref: "#/components/schemas/RecallAlarm"}
         effort: {type: integer, description: Search width level that the measurement selected}
         run_count: {type: integer}
         row_count: {type: integer}
@@ -610,5 +617,6 @@ components:
               run_count: {type: integer}
               is_settled: {type: boolean}
               recall: {type: [number, "null"]}
+              recall_alarm: {$ref: "#/components/schemas/RecallAlarm"}
               committer: {type: string, description: HTTP address of the node that commits writes}
         next_cursor: {type: string}

@@ -38,15 +38,21 @@ pub struct Head<S, I> {
     pub maintenance_due_ms: Option<u64>,
 }
 
-/// Names a manifest and the search effort that the recall gate chose for it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// Names a manifest and the search effort that the recall check chose for it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct IndexPointer {
     /// The manifest artifact.
     pub manifest_id: ArtifactId,
-    /// The probe queries and their exact neighbors among the manifest's rows.
+    /// The validation queries and their exact neighbors among the manifest's rows.
     pub probes_id: ArtifactId,
     /// Search effort level of queries.
     pub effort: u8,
+    /// The effort that an out-of-distribution query can gain.
+    #[serde(default)]
+    pub max_extra_effort: u8,
+    /// The alignment below which a query counts as out of distribution.
+    #[serde(default)]
+    pub alignment_threshold: f32,
     /// Number of live rows when `effort` was last calibrated.
     pub calibrated_row_count: u64,
 }
@@ -100,9 +106,9 @@ pub struct Publication {
     pub time_ms: u64,
     /// What changed.
     pub kind: PublicationKind,
-    /// Measured recall@10.
+    /// Measured recall@10 of stored rows as queries.
     pub recall: f32,
-    /// Number of probe queries behind `recall`.
+    /// Number of validation queries behind `recall`.
     pub probe_count: u32,
     /// Search effort level.
     pub effort: u8,
@@ -110,6 +116,40 @@ pub struct Publication {
     pub run_count: u32,
     /// Number of live indexed rows.
     pub row_count: u64,
+    /// Recall@10 of means of several rows, if this publication measured it.
+    #[serde(default)]
+    pub mean_query_recall: Option<f32>,
+    /// Recall@10 of rows with added noise, if this publication measured it.
+    #[serde(default)]
+    pub perturbed_query_recall: Option<f32>,
+    /// See [`IndexPointer::max_extra_effort`].
+    #[serde(default)]
+    pub max_extra_effort: u8,
+    /// What an operator should look into.
+    #[serde(default)]
+    pub alarm: Option<RecallAlarm>,
+}
+
+/// A finding of the recall check that does not prevent the publication.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecallAlarm {
+    /// The required recall takes an effort at which queries scan much of the index.
+    NearExhaustiveEffort,
+    /// A class of queries unlike the rows is below the required recall with the largest extra effort.
+    LowOutOfDistributionRecall,
+}
+
+impl RecallAlarm {
+    /// Returns an explanation for operators.
+    pub fn get_description(self) -> &'static str {
+        match self {
+            Self::NearExhaustiveEffort => {
+                "the required recall takes a near-exhaustive search effort, so queries are slow"
+            }
+            Self::LowOutOfDistributionRecall => "queries unlike the stored rows have a recall@10 below 0.95",
+        }
+    }
 }
 
 /// The kinds of index changes.

@@ -21,7 +21,7 @@ pub mod version_1;
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use garbage::{GarbageCollector, ListingStatistics, find_proven_version, list_artifacts};
-pub use head::{Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind};
+pub use head::{Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind, RecallAlarm};
 pub use head_copy::HeadCopy;
 pub use head_store::{StoredHead, list_namespace_names, list_recent_namespace_names};
 pub use keys::{

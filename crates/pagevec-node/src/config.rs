@@ -44,8 +44,10 @@ pub struct IndexerConfig {
     pub max_run_row_count: u64,
     /// Lower bound on the rows of one segment.
     pub min_segment_row_count: usize,
-    /// Upper bound on the probe queries of a namespace. Half of them tune, the other half gate.
+    /// Upper bound on the validation queries of a namespace. Half of them are stored rows.
     pub max_probe_count: usize,
+    /// Bytes of older runs that one publication reads for the ground truth of new validation queries.
+    pub ground_truth_scan_bytes: u64,
     /// Deleted positions of a run that stay in the manifest before they move to a bitmap object. They are
     /// also sent with each subquery. `journal/large-manifests.md` has the trade-off against PUTs.
     pub max_pending_delete_count: u64,
@@ -79,6 +81,7 @@ impl Default for IndexerConfig {
             max_run_row_count: 2_000_000,
             min_segment_row_count: 4096,
             max_probe_count: 512,
+            ground_truth_scan_bytes: 128 << 20,
             max_pending_delete_count: 128,
             max_select_id_count: 1_000_000,
             max_select_filter_count: 64,

@@ -21,7 +21,7 @@ pub use config::{IndexerConfig, Limits, NodeConfig};
 pub use error::{Error, ErrorCode, Result};
 pub use namespace::{check_namespace_name, recover_head};
 pub use node::Node;
-pub use pagevec_catalog::{Publication, PublicationKind};
+pub use pagevec_catalog::{Publication, PublicationKind, RecallAlarm};
 pub use pagevec_cluster as cluster;
 pub use pagevec_error as error;
 pub use query::QueryPermit;

@@ -18,12 +18,12 @@ use super::delete_resolver::DeleteResolver;
 use super::garbage_collection::{GcPass, GcSchedule, get_erasure_delay_ms};
 use super::import_conflicts::count_conflicts;
 use super::planner::plan_compactions;
-use super::probes::Probes;
 use super::publish::{Candidate, CandidateBuilder, Change};
 use super::retry_transient;
 use super::source::Source;
 use super::staged::list_import_sources;
 use super::task::{Task, TaskIds, TaskOutput};
+use super::validation::ValidationSet;
 use crate::Node;
 use crate::artifacts::Artifacts;
 use crate::error::{Error, ErrorCode, Result};
@@ -36,7 +36,7 @@ use crate::write::Control;
 const FLUSH_FRACTION: u64 = 6;
 /// Compactions that may be in progress per indexer. Their inputs and outputs exist side by side.
 const COMPACTIONS_PER_INDEXER: usize = 4;
-/// Calibration costs several times as much as the gate, so only one task in this many may start it to save effort.
+/// Calibration costs several times as much as the recall check, so only one task in this many may start it to save effort.
 const LOWER_EFFORT_PERIOD: u32 = 32;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The head is read at least this often during a term, in case a notification was lost.
@@ -57,8 +57,8 @@ pub struct Leader {
     node: Arc<Node>,
     namespace: Arc<Namespace>,
     job_id: u64,
-    /// The probes of the current index.
-    probes: Probes,
+    /// The validation queries of the current index.
+    validation_set: Arc<ValidationSet>,
     tasks: BTreeMap<u32, RunningTask>,
     next_task_number: u32,
     events: JoinSet<Event>,
@@ -82,7 +82,9 @@ impl Leader {
             node: node.clone(),
             namespace: namespace.clone(),
             job_id,
-            probes: Probes::read(&node.open_artifacts(namespace, Priority::Warming), &head).await?,
+            validation_set: ValidationSet::read(&node.open_artifacts(namespace, Priority::Warming), &head)
+                .await?
+                .into(),
             tasks: BTreeMap::new(),
             next_task_number: 0,
             events: JoinSet::new(),
@@ -293,6 +295,7 @@ impl Leader {
                 Change::Compaction { removed_region, .. } => removed_region.clone(),
                 _ => None,
             },
+            validation_set: self.validation_set.clone(),
             is_urgent: matches!(change, Change::Flush { .. }),
             max_copy_count: self.node.indexer.config.copy_count,
             output: Default::default(),
@@ -323,7 +326,7 @@ impl Leader {
                 base: &base,
                 busy_ids: self.list_busy_ids(),
                 may_lower_effort: number.is_multiple_of(LOWER_EFFORT_PERIOD),
-                probes: self.probes.clone(),
+                validation_set: ValidationSet::clone(&self.validation_set),
                 deleted_inputs: Vec::new(),
             };
             builder.build_candidate(&task.change, output).await
@@ -368,15 +371,16 @@ impl Leader {
             }
         };
         let publication = candidate.change.publication;
-        let [warm_ms, probes_ms, gate_ms] = candidate.phase_durations.map(|duration| duration.as_millis());
+        let [warm_ms, ground_truth_ms, recall_check_ms] =
+            candidate.phase_durations.map(|duration| duration.as_millis());
         tracing::info!(
             namespace = %self.namespace.name, version, kind = ?publication.kind, recall = publication.recall,
             effort = publication.effort, run_count = publication.run_count, row_count = publication.row_count,
-            total_ms = task.start.elapsed().as_millis(), warm_ms, probes_ms, gate_ms, "published an index"
+            total_ms = task.start.elapsed().as_millis(), warm_ms, ground_truth_ms, recall_check_ms, "published an index"
         );
         metrics::counter!("pagevec_publications_total").increment(1);
         self.node.spawn_refresh(&self.namespace);
-        self.probes = candidate.probes;
+        self.validation_set = candidate.validation_set.into();
         for task in self.tasks.values_mut() {
             if let Change::Compaction { input_ids, late_deletes, .. } = &mut task.change {
                 let deleted =

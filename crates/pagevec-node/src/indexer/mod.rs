@@ -1,36 +1,40 @@
 //! The indexer role: turns the log and imports into runs, compacts runs and collects garbage.
 //!
 //! `election` finds each namespace a `leader`. The leader asks the `planner` what to rewrite, runs each
-//! `task` on `worker`s, and passes the output through `publish` and its recall `gate`.
+//! `task` on `worker`s, and passes the output through `publish` and the `recall_check`.
 
 mod capacity;
 mod delete_resolver;
 mod election;
 mod garbage_collection;
-mod gate;
 mod import_conflicts;
 mod leader;
 mod planner;
-mod probes;
 mod publish;
+mod recall_check;
 mod source;
 mod staged;
 mod task;
+mod validation;
 mod worker;
 
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pagevec_index::RowId;
 use pagevec_storage::Environment;
 use parking_lot::Mutex;
+use rustc_hash::FxBuildHasher;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::capacity::BUILD_MEMORY_SHARE;
 pub use self::election::MaintenanceSignal;
 use self::election::Wake;
-pub use self::probes::Probes;
 pub use self::source::{Source, seal_batch};
+pub use self::validation::{QueryClass, ValidationSet};
 use crate::cluster::{Health, Member, NodeId, Role};
 use crate::error::Result;
 use crate::{IndexerConfig, Node};
@@ -73,6 +77,10 @@ impl Drop for Assignment<'_> {
     }
 }
 
+fn hash_id(id: &RowId, seed: u64) -> u64 {
+    xxh3_64_with_seed(&FxBuildHasher.hash_one(id).to_le_bytes(), seed)
+}
+
 fn convert_to_kib(byte_count: u64, share: f64) -> u32 {
     (byte_count as f64 * share / 1024.0) as u32
 }
@@ -89,6 +97,10 @@ impl Indexer {
             assignment_queue: tokio::sync::Mutex::default(),
             assignment_ended: Notify::new(),
         }
+    }
+
+    pub fn get_ground_truth_scan_bytes(&self) -> u64 {
+        self.config.ground_truth_scan_bytes
     }
 
     /// Waits until `byte_count` of the task memory is free.
@@ -133,7 +145,7 @@ impl Node {
                 let mut counts = indexer.assignment_counts.lock();
                 let get_count = |worker: &Member| counts.get(&worker.id).copied().unwrap_or(0);
                 workers.retain(|worker| get_count(worker) < TASKS_PER_WORKER);
-                // The local node counts as busier, because it also runs the flushes and the gate.
+                // The local node counts as busier, because it also runs the flushes and the recall check.
                 let get_load =
                     |worker: &Member| 2 * get_count(worker) + 3 * usize::from(self.cluster.is_local(worker));
                 if let Some(worker) = workers.into_iter().min_by_key(get_load) {

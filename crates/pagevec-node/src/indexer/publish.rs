@@ -1,21 +1,20 @@
-//! Publishing the output of a task: apply deletes, warm the owners, pass the recall gate, swap the head.
+//! Publishing the output of a task: apply deletes, warm the owners, pass the recall check, swap the head.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
 use pagevec_catalog::{
-    ArtifactId, EditInput, IndexPointer, ManifestDelta, ManifestEdit, Publication, PublicationKind,
-    RegionPath, RunPositions, apply_edit, preview_edit,
+    ArtifactId, EditInput, ManifestDelta, ManifestEdit, PublicationKind, RegionPath, RunPositions,
+    apply_edit, preview_edit,
 };
-use pagevec_index::{DEFAULT_EFFORT, RowId, RunInfo, SelectMatch};
+use pagevec_index::{RowId, RunInfo, SelectMatch};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
 use super::delete_resolver::{DeleteResolver, insert_positions};
-use super::gate::Gate;
-use super::probes::{Probe, ProbeSampling, Probes};
 use super::task::{TaskIds, TaskOutput};
+use super::validation::{CandidateIndex, ValidationSet};
 use crate::Node;
 use crate::artifacts::Artifacts;
 use crate::cluster::Role;
@@ -25,8 +24,6 @@ use crate::state::{ConflictPolicy, ImportCommit, Manifest};
 use crate::write::IndexChange;
 
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(3600);
-/// The effort is calibrated again when the row count has changed by this factor.
-const CALIBRATION_FACTOR: f64 = 1.25;
 
 /// What a task's runs replace.
 pub enum Change {
@@ -47,9 +44,9 @@ pub enum Change {
 /// A change that is ready for the swap.
 pub struct Candidate {
     pub change: IndexChange,
-    /// Time spent on deletes and warming, on the probes' neighbors, and on the gate.
+    /// Time spent on deletes and warming, on the ground truth, and on the recall check.
     pub phase_durations: [Duration; 3],
-    pub probes: Probes,
+    pub validation_set: ValidationSet,
     /// The rows that the change deletes from runs that are being compacted.
     pub deleted_inputs: Vec<SelectMatch>,
 }
@@ -65,7 +62,7 @@ pub struct CandidateBuilder<'a> {
     pub busy_ids: FxHashSet<ArtifactId>,
     /// Whether to calibrate a raised effort again, so that it falls once compaction has caught up.
     pub may_lower_effort: bool,
-    pub probes: Probes,
+    pub validation_set: ValidationSet,
     pub deleted_inputs: Vec<SelectMatch>,
 }
 
@@ -77,68 +74,43 @@ impl<'a> CandidateBuilder<'a> {
             Change::Compaction { .. } => (PublicationKind::Compaction, 0, None),
             Change::Import { job_id, .. } => (PublicationKind::Import, 0, Some(job_id)),
         };
-        let mut candidates = output.probe_candidates.clone();
-        let index = self.build_index(change, output, &mut candidates).await?;
+        let index = self.build_index(change, output).await?;
         let first_added_index = index.tops.len() - output.runs.len();
 
         let warm_end = Instant::now();
-        let row_count = index.live_row_count;
-        let probe_count = ProbeSampling::new(row_count, self.node.indexer.config.max_probe_count).probe_count;
-        self.probes.add_candidates(candidates, probe_count);
-        let gate = Gate { node: self.node, artifacts: self.artifacts, index: &index };
-        gate.replenish(&mut self.probes, probe_count, self.base.get_schema().dimension).await?;
-        let first_new_index =
-            if kind == PublicationKind::Compaction { index.tops.len() } else { first_added_index };
-        gate.update_neighbors(&mut self.probes, first_new_index).await?;
-        let probes_end = Instant::now();
-        let (effort, calibrated_row_count) =
-            self.base.head.index.map_or((DEFAULT_EFFORT, 0), |base| (base.effort, base.calibrated_row_count));
-        let growth = row_count as f64 / calibrated_row_count as f64;
-        let should_calibrate = (self.may_lower_effort && effort > DEFAULT_EFFORT)
-            || !(1.0 / CALIBRATION_FACTOR..CALIBRATION_FACTOR).contains(&growth);
-        let measurement = gate.choose_effort(&self.probes, effort, should_calibrate).await?;
-
-        let phase_durations = [warm_end - start, probes_end - warm_end, probes_end.elapsed()];
-        let probes_id = self.ids.allocate();
-        self.artifacts.put_sealed(probes_id, 0, &self.probes).await?;
+        let candidate = CandidateIndex::new(self.node, self.artifacts, self.base, &index);
+        candidate
+            .update_ground_truth(&mut self.validation_set, &output.ground_truth, first_added_index)
+            .await?;
+        let ground_truth_end = Instant::now();
+        let (pointer, publication) = candidate
+            .check_recall(&mut self.validation_set, self.ids.allocate(), kind, self.may_lower_effort)
+            .await?;
+        let phase_durations = [warm_end - start, ground_truth_end - warm_end, ground_truth_end.elapsed()];
         let change = IndexChange {
             job_id: self.job_id,
             base_manifest_id: self.base.index.manifest_id,
             base_version: self.base.head.version,
             first_added_run_index: first_added_index,
-            index: IndexPointer {
-                manifest_id: index.manifest_id.expect("the draft is stored"),
-                probes_id,
-                effort: measurement.effort,
-                calibrated_row_count: if should_calibrate { row_count } else { calibrated_row_count },
-            },
+            index: pointer,
             flushed_version,
             import_id,
-            publication: Publication {
-                version: 0,
-                time_ms: 0,
-                kind,
-                recall: measurement.recall as f32,
-                probe_count: measurement.probe_count,
-                effort: measurement.effort,
-                run_count: index.tops.len() as u32,
-                row_count,
-            },
+            publication,
         };
         self.namespace.set_candidate(index);
-        Ok(Candidate { change, phase_durations, probes: self.probes, deleted_inputs: self.deleted_inputs })
+        Ok(Candidate {
+            change,
+            phase_durations,
+            validation_set: self.validation_set,
+            deleted_inputs: self.deleted_inputs,
+        })
     }
 
-    /// Stores and loads the next manifest. Removes the rows that it deletes from the probes and their `candidates`.
-    async fn build_index(
-        &mut self,
-        change: &Change,
-        output: &TaskOutput,
-        candidates: &mut Vec<Probe>,
-    ) -> Result<Arc<LoadedIndex>> {
+    /// Stores and loads the next manifest. Removes the rows that it deletes from the validation set.
+    async fn build_index(&mut self, change: &Change, output: &TaskOutput) -> Result<Arc<LoadedIndex>> {
         let mut edit = create_edit(change, output);
         self.resolve_base_deletes(change, &mut edit.deleted_positions).await?;
-        let preview = self.resolve_output_deletes(change, &mut edit, candidates).await?;
+        let preview = self.resolve_output_deletes(change, &mut edit).await?;
         let mut manifest = apply_edit(&self.base.index.manifest, edit)
             .map_err(|error| Error::new(ErrorCode::Internal, format!("invalid manifest edit: {error}")))?;
         self.store_delete_bitmaps(&mut manifest).await?;
@@ -150,7 +122,7 @@ impl<'a> CandidateBuilder<'a> {
         let (resolver, base) = (self.create_resolver(), self.base);
         let mut delete_rows = |mut matches: Vec<SelectMatch>| {
             insert_positions(positions, &matches);
-            self.probes.remove_rows(&matches.iter().map(|found| &found.id).collect());
+            self.validation_set.remove_rows(&matches.iter().map(|found| &found.id).collect());
             matches.retain(|found| self.busy_ids.contains(&found.run_id));
             self.deleted_inputs.extend(matches);
         };
@@ -170,7 +142,6 @@ impl<'a> CandidateBuilder<'a> {
         &self,
         change: &Change,
         edit: &mut ManifestEdit<RunInfo>,
-        candidates: &mut Vec<Probe>,
     ) -> Result<Option<Arc<LoadedIndex>>> {
         let (resolver, base) = (self.create_resolver(), self.base);
         let (late_ids, import_id) = match change {
@@ -184,8 +155,6 @@ impl<'a> CandidateBuilder<'a> {
         let (runs, first_run_index) = (&preview.run_set, preview.tops.len() - edit.added_runs.len());
         let mut delete_rows = |matches: Vec<SelectMatch>| {
             insert_positions(&mut edit.deleted_positions, &matches);
-            let ids: FxHashSet<_> = matches.iter().map(|found| &found.id).collect();
-            candidates.retain(|probe| !ids.contains(&probe.id));
         };
         match import_id {
             Some(job_id) => {

@@ -7,7 +7,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 
 use super::Indexer;
-use super::probes::hash_id;
+use super::hash_id;
 use super::source::{Encoding, Source};
 use crate::artifacts::Artifacts;
 use crate::error::Result;

@@ -9,13 +9,13 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use pagevec_catalog::{ArtifactId, DeleteSet, Region, RegionPath, get_epoch, get_nonce, make_artifact_id};
 use pagevec_index::build::{LayoutOptions, Splitter};
-use pagevec_index::{RowBatch, RunOptions, Schema};
+use pagevec_index::{ExactQuery, RowBatch, RunOptions, Schema};
 use parking_lot::Mutex;
 
 use super::capacity::{Capacity, Size};
-use super::probes::{Probe, ProbeSampling};
 use super::retry_transient;
 use super::source::Source;
+use super::validation::{TaskGroundTruth, ValidationSet};
 use super::worker::{BuildRun, PartitionRows, TaskInput};
 use crate::Node;
 use crate::artifacts::Artifacts;
@@ -71,7 +71,7 @@ pub struct TaskOutput {
     /// Rows of the sources that were not in the index.
     pub added_row_count: u64,
     pub regions: BTreeMap<RegionPath, Region>,
-    pub probe_candidates: Vec<Probe>,
+    pub ground_truth: TaskGroundTruth,
 }
 
 /// The fixed inputs of a task, and its output so far.
@@ -84,6 +84,7 @@ pub struct Task {
     pub index: Arc<LoadedIndex>,
     /// The region of `index` whose children the task replaces.
     pub removed_region: Option<RegionPath>,
+    pub validation_set: Arc<ValidationSet>,
     pub is_urgent: bool,
     pub max_copy_count: usize,
     pub output: Mutex<TaskOutput>,
@@ -92,7 +93,7 @@ pub struct Task {
 /// The limits that apply to all runs of a task.
 struct Bounds {
     capacity: Capacity,
-    sampling: ProbeSampling,
+    validation_queries: Arc<[ExactQuery]>,
 }
 
 impl Task {
@@ -105,15 +106,25 @@ impl Task {
         is_push_down: bool,
         added_row_count: u64,
     ) -> Result<TaskOutput> {
-        let row_count = self.index.live_row_count + added_row_count;
+        let ground_truth = self
+            .node
+            .prepare_ground_truth(
+                &self.artifacts,
+                &self.index,
+                &self.validation_set,
+                &sources,
+                added_row_count,
+            )
+            .await?;
         let bounds = Bounds {
             capacity: self.node.compute_capacity(
                 self.schema.dimension,
                 &self.index.manifest,
                 added_row_count,
             ),
-            sampling: ProbeSampling::new(row_count, self.node.indexer.config.max_probe_count),
+            validation_queries: ground_truth.list_exact_queries(),
         };
+        self.output.lock().ground_truth = ground_truth;
         self.place_rows(&bounds, sources, region, is_push_down).await?;
         Ok(TaskOutput { added_row_count, ..self.output.into_inner() })
     }
@@ -172,8 +183,12 @@ impl Task {
         let segment_row_count = bounds.capacity.segment_row_count;
         let layout = LayoutOptions { segment_row_count, copy_count, ..LayoutOptions::default() };
         let options = RunOptions { code_bits: config.code_bits, layout, ..RunOptions::default() };
-        let (metric, sampling) = (self.schema.metric, bounds.sampling);
-        let create_request = |input| BuildRun { input, metric, options: options.clone(), sampling };
+        let create_request = |input| BuildRun {
+            input,
+            metric: self.schema.metric,
+            options: options.clone(),
+            validation_queries: bounds.validation_queries.clone(),
+        };
         if let Some(built) = self.call_worker(sources, create_request).await? {
             let (info, logical_bytes) = (built.info, built.logical_bytes);
             let run = Run {
@@ -186,7 +201,7 @@ impl Task {
             };
             let mut output = self.output.lock();
             output.runs.push(run);
-            output.probe_candidates.extend(built.probe_candidates);
+            output.ground_truth.merge_lists(&built.neighbors);
         }
         Ok(())
     }
@@ -290,7 +305,7 @@ impl Task {
 }
 
 /// Packs consecutive sources into groups of at most `max_bytes`, or of one source.
-fn group_sources(sources: Vec<Source>, max_bytes: u64) -> Vec<Vec<Source>> {
+pub(super) fn group_sources(sources: Vec<Source>, max_bytes: u64) -> Vec<Vec<Source>> {
     let mut groups = Vec::<Vec<Source>>::new();
     let mut group_bytes = 0;
     for source in sources {

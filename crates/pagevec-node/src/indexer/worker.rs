@@ -9,13 +9,15 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{ArtifactId, Region};
 use pagevec_index::build::Splitter;
-use pagevec_index::{Extent, Metric, RowBatch, RunInfo, RunOptions, write_run};
+use pagevec_index::{
+    ExactQuery, Extent, Metric, NeighborList, RowBatch, RunInfo, RunOptions, find_exact_neighbors, write_run,
+};
 use pagevec_storage::Priority;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
 use super::capacity::Size;
-use super::probes::{Probe, ProbeSampling, hash_id};
+use super::hash_id;
 use super::source::{Encoding, Source, seal_batch};
 use crate::Node;
 use crate::artifacts::Artifacts;
@@ -38,14 +40,15 @@ pub struct BuildRun {
     pub input: TaskInput,
     pub metric: Metric,
     pub options: RunOptions,
-    pub sampling: ProbeSampling,
+    pub validation_queries: Arc<[ExactQuery]>,
 }
 
 #[derive(Serialize, Deserialize)]
 pub struct BuiltRun {
     pub info: RunInfo,
     pub logical_bytes: u64,
-    pub probe_candidates: Vec<Probe>,
+    /// The nearest rows of the run for each validation query.
+    pub neighbors: Vec<NeighborList>,
 }
 
 impl Rpc for BuildRun {
@@ -68,7 +71,7 @@ impl Rpc for PartitionRows {
 
 impl Node {
     pub(super) async fn build_run(self: Arc<Self>, task: BuildRun) -> Result<Option<BuiltRun>> {
-        let BuildRun { input, metric, mut options, sampling } = task;
+        let BuildRun { input, metric, mut options, validation_queries } = task;
         options.buffer_bytes = self.indexer.get_transfer_bytes() as usize;
         let (size, part_bytes) = (Size::from_sources(&input.sources), options.get_part_bytes() as u64);
         // Reading, building and writing follow each other. Parts are encoded while others are uploaded.
@@ -97,7 +100,7 @@ impl Node {
             BuiltRun {
                 info,
                 logical_bytes: rows.get_memory_bytes() as u64,
-                probe_candidates: sampling.draw(&rows),
+                neighbors: find_exact_neighbors(metric, &validation_queries, &rows),
             }
         };
         let parts = stream::poll_fn(move |context| receiver.poll_recv(context));

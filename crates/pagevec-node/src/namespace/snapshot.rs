@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{ArtifactId, LogEntry, ManifestDelta};
-use pagevec_index::{DEFAULT_EFFORT, IndexView, LogIndex, LogView, Metric, RunInfo, RunTop, Schema};
+use pagevec_index::{
+    DEFAULT_EFFORT, EffortBoost, IndexView, LogIndex, LogView, Metric, RunInfo, RunTop, Schema,
+};
 use pagevec_storage::{Priority, Reservation};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -31,20 +33,6 @@ pub struct LoadedIndex {
     pub run_set: Arc<RunSet>,
     pub view: Arc<IndexView>,
     pub live_row_count: u64,
-}
-
-impl LoadedIndex {
-    /// Returns the view of the runs from `first_run_index` on.
-    pub fn create_partial_view(&self, first_run_index: usize) -> Arc<IndexView> {
-        let (runs, tops) = (&self.manifest.runs[first_run_index..], &self.tops[first_run_index..]);
-        create_view(
-            self.view.get_metric(),
-            self.view.get_dimension(),
-            self.view.get_max_exact_bytes(),
-            runs,
-            tops,
-        )
-    }
 }
 
 fn create_view(
@@ -85,6 +73,13 @@ impl Snapshot {
 
     pub fn get_effort(&self) -> u8 {
         self.head.index.map_or(DEFAULT_EFFORT, |index| index.effort)
+    }
+
+    pub fn get_boost(&self) -> EffortBoost {
+        self.head.index.map_or_else(EffortBoost::default, |index| EffortBoost {
+            alignment_threshold: index.alignment_threshold,
+            max_extra_effort: index.max_extra_effort,
+        })
     }
 
     /// An unindexed overwrite or delete still counts the row that it masks.

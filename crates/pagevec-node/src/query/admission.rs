@@ -47,6 +47,8 @@ const MAX_RATIO: f64 = 1.2;
 pub struct Admission {
     max_limit: usize,
     state: Mutex<State>,
+    /// Held by a recall measurement, which reads whole runs.
+    pub(super) recall_measurement: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
@@ -86,7 +88,11 @@ impl Drop for QueryPermit {
 
 impl Admission {
     pub fn new(max_limit: usize) -> Arc<Self> {
-        Arc::new(Self { max_limit, state: Mutex::new(State { limit: max_limit, ..State::default() }) })
+        Arc::new(Self {
+            max_limit,
+            recall_measurement: Default::default(),
+            state: Mutex::new(State { limit: max_limit, ..State::default() }),
+        })
     }
 
     pub fn admit(self: &Arc<Self>, cluster: &Cluster) -> Result<QueryPermit> {

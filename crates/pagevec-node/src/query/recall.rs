@@ -3,17 +3,19 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_index::{Filter, Hit, RowId, SearchRequest, Strategy};
+use pagevec_index::{ExactQuery, Filter, Hit, NeighborList, RowBatch, SearchRequest, Strategy};
 use pagevec_storage::Priority;
 
 use super::ReadSet;
 use super::search::create_search;
-use crate::error::{Error, Result};
-use crate::indexer::Probes;
+use crate::error::{Error, ErrorCode, Result};
+use crate::indexer::{QueryClass, Source, ValidationSet};
 use crate::namespace::{Namespace, Snapshot};
 use crate::{LookupRequest, Node, RecallSample};
 
 const SAMPLE_CONCURRENCY: usize = 8;
+/// A request reads up to this many times `IndexerConfig::ground_truth_scan_bytes` of indexed rows.
+const SCAN_BUDGET_FACTOR: u64 = 32;
 
 /// Returns the share of the exact neighbors, given by their ascending `exact_distances`, that `hits`
 /// matches. Rows tied with the last distance are interchangeable, but do not replace a closer row.
@@ -26,7 +28,7 @@ pub fn compute_recall(hits: &[Hit], exact_distances: &[f32]) -> f64 {
 }
 
 impl Node {
-    /// Compares the default search with the exhaustive one on one version. The queries are `vector`, or
+    /// Compares the default search with the exact neighbors on one version. The queries are `vector`, or
     /// else up to `sample_count` stored rows.
     pub async fn measure_recall(
         self: &Arc<Self>,
@@ -34,62 +36,133 @@ impl Node {
         vector: Option<Vec<f32>>,
         sample_count: usize,
         top_k: usize,
-        filter: Option<Filter>,
+        mut filter: Option<Filter>,
     ) -> Result<Vec<RecallSample>> {
         let namespace = &self.namespaces.open(name)?;
+        let (lock, timeout) = (self.admission.recall_measurement.lock(), self.limits.query_timeout);
+        let _guard = tokio::time::timeout(timeout, lock).await.map_err(|_| {
+            Error::new(ErrorCode::Overloaded, format!("other recall measurements took more than {timeout:?}"))
+        })?;
         let snapshot = &self.confirm_snapshot(namespace).await?;
-        let queries = match vector {
-            Some(vector) => vec![(None, vector)],
-            None => self.sample_queries(namespace, snapshot, sample_count).await?,
-        };
-        let search = |request: SearchRequest| {
-            self.run_read(move || {
-                let search = create_search(snapshot, request.clone());
-                async {
-                    let reads = ReadSet::new(self.open_artifacts(namespace, Priority::Warming));
-                    Ok(self.run_search(&mut search?, snapshot, &reads).await?.hits)
-                }
-            })
-        };
-        let samples = stream::iter(queries).map(|(excluded_id, vector)| {
-            let request = SearchRequest {
-                excluded_id,
-                filter: filter.clone(),
-                vector: vector.clone(),
-                top_k,
-                ..SearchRequest::default()
-            };
-            async {
-                let exact_request = SearchRequest { strategy: Strategy::Exhaustive, ..request.clone() };
-                let (approximate_hits, exact_hits) =
-                    futures::try_join!(search(request), search(exact_request))?;
-                let exact_distances: Vec<_> = exact_hits.iter().map(|hit| hit.distance).collect();
-                let recall = compute_recall(&approximate_hits, &exact_distances);
-                Ok::<_, Error>(RecallSample { vector, approximate_hits, exact_hits, recall })
+        if let Some(filter) = &mut filter {
+            snapshot.get_schema().conform_filter(filter)?;
+        }
+        let mut queries = match vector {
+            Some(vector) => {
+                vec![ExactQuery { vector, excluded_id: None, neighbors: NeighborList::new(top_k) }]
             }
-        });
-        samples.buffered(SAMPLE_CONCURRENCY).try_collect().await
+            None => self.sample_queries(namespace, snapshot, sample_count, top_k).await?,
+        };
+        let template = SearchRequest { filter, top_k, ..SearchRequest::default() };
+        let answers = self.search_each(namespace, snapshot, &template, queries.iter().collect()).await?;
+        self.find_ground_truth(namespace, snapshot, template, &mut queries).await?;
+        let create_sample = |(query, approximate_hits): (ExactQuery, Vec<Hit>)| {
+            let rows = query.neighbors.get_rows().iter().take(top_k).cloned();
+            let exact_hits: Vec<_> =
+                rows.map(|(id, distance)| Hit { id, distance, vector: None, attributes: None }).collect();
+            let recall =
+                compute_recall(&approximate_hits, &Vec::from_iter(exact_hits.iter().map(|hit| hit.distance)));
+            RecallSample { vector: query.vector, approximate_hits, exact_hits, recall }
+        };
+        Ok(queries.into_iter().zip(answers).map(create_sample).collect())
     }
 
-    /// Takes the index's probes, which are a uniform sample, and then the first rows in id order.
+    /// Sets the neighbors of `queries` to the exact answers to `template`. If the index is too large to read, that
+    /// uses the neighbors that a query has from the validation set, or else exhaustive search.
+    async fn find_ground_truth(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Arc<Snapshot>,
+        template: SearchRequest,
+        queries: &mut [ExactQuery],
+    ) -> Result<()> {
+        let (index, artifacts) = (&snapshot.index, &self.open_artifacts(namespace, Priority::Warming));
+        let create_row_filter = |is_run: bool| {
+            let (snapshot, filter) = (snapshot.clone(), Arc::new(template.filter.clone()));
+            move |rows: &mut RowBatch| {
+                let is_match = |(id, attributes)| {
+                    !(is_run && snapshot.log.masks(id))
+                        && filter.iter().all(|filter| filter.matches(id, attributes))
+                };
+                let matches: Vec<bool> = rows.ids.iter().zip(&rows.attributes).map(is_match).collect();
+                rows.retain_rows(|index| matches[index]);
+            }
+        };
+        let sources: Vec<_> =
+            (0..index.tops.len()).map(|run_index| Source::from_run(index, run_index)).collect();
+        let is_readable =
+            sources.iter().flat_map(|source| &source.extents).map(|extent| extent.length).sum::<u64>()
+                <= SCAN_BUDGET_FACTOR * self.indexer.get_ground_truth_scan_bytes();
+        let mut unanswered: Vec<_> = queries.iter_mut().collect();
+        unanswered.retain(|query| {
+            is_readable || template.filter.is_some() || query.neighbors.get_rows().len() < template.top_k
+        });
+        unanswered.iter_mut().for_each(|query| query.neighbors = NeighborList::new(template.top_k));
+        if is_readable {
+            self.scan_sources(artifacts, &index.view, sources, unanswered, create_row_filter(true)).await?;
+        } else {
+            let exhaustive = SearchRequest { strategy: Strategy::Exhaustive, ..template.clone() };
+            let inputs = unanswered.iter().map(|query| &**query).collect();
+            let answers = self.search_each(namespace, snapshot, &exhaustive, inputs).await?;
+            for (query, hits) in unanswered.into_iter().zip(answers) {
+                hits.iter().for_each(|hit| query.neighbors.insert_row(&hit.id, hit.distance));
+            }
+        }
+        let (log_sources, queries) = (Source::list_log(snapshot).collect(), queries.iter_mut().collect());
+        self.scan_sources(artifacts, &index.view, log_sources, queries, create_row_filter(false)).await
+    }
+
+    /// Returns the answer to `template` for each of `queries`.
+    async fn search_each(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Snapshot,
+        template: &SearchRequest,
+        queries: Vec<&ExactQuery>,
+    ) -> Result<Vec<Vec<Hit>>> {
+        let searches = queries.into_iter().map(|query| {
+            self.run_read(move || async move {
+                let request = SearchRequest {
+                    vector: query.vector.clone(),
+                    excluded_id: query.excluded_id.clone(),
+                    ..template.clone()
+                };
+                let reads = ReadSet::new(self.open_artifacts(namespace, Priority::Warming));
+                Ok(self.run_search(&mut create_search(snapshot, request, 0)?, snapshot, &reads).await?.hits)
+            })
+        });
+        stream::iter(searches.collect::<Vec<_>>()).buffered(SAMPLE_CONCURRENCY).try_collect().await
+    }
+
+    /// Takes the stored rows of the validation set, which are a uniform sample, and then the first rows in id order.
     async fn sample_queries(
         &self,
         namespace: &Namespace,
         snapshot: &Snapshot,
         sample_count: usize,
-    ) -> Result<Vec<(Option<RowId>, Vec<f32>)>> {
-        let probes = Probes::read(&self.open_artifacts(namespace, Priority::Warming), &snapshot.head).await?;
-        let live_probes = probes.0.into_iter().filter(|probe| !snapshot.log.masks(&probe.id));
-        let mut rows: Vec<_> = live_probes.take(sample_count).map(|probe| (probe.id, probe.vector)).collect();
-        if rows.len() < sample_count {
-            let filter = Some(!Filter::id_in(rows.iter().map(|(id, _)| id.clone()).collect()));
-            let limit = sample_count - rows.len();
+        top_k: usize,
+    ) -> Result<Vec<ExactQuery>> {
+        let mut set =
+            ValidationSet::read(&self.open_artifacts(namespace, Priority::Warming), &snapshot.head).await?;
+        set.remove_rows(&snapshot.log.list_masked_ids().iter().collect());
+        let row_queries = set.queries.into_iter().filter(|query| query.class == QueryClass::Row);
+        let mut queries: Vec<_> = row_queries.take(sample_count).map(|query| query.exact).collect();
+        if queries.len() < sample_count {
+            let filter =
+                Some(!Filter::id_in(queries.iter().filter_map(|query| query.excluded_id.clone()).collect()));
+            let limit = sample_count - queries.len();
             let request = LookupRequest { filter, limit, include_vector: true, ..LookupRequest::default() };
             let reads = ReadSet::new(self.open_artifacts(namespace, Priority::Query));
             let found = self.lookup_rows(namespace, snapshot, &request, &reads).await?.rows;
-            rows.extend(found.into_iter().filter_map(|row| Some((row.id, row.vector?))));
+            queries.extend(found.into_iter().filter_map(|row| {
+                Some(ExactQuery {
+                    vector: row.vector?,
+                    excluded_id: Some(row.id),
+                    neighbors: NeighborList::new(top_k),
+                })
+            }));
         }
-        Ok(rows.into_iter().map(|(id, vector)| (Some(id), vector)).collect())
+        Ok(queries)
     }
 }
 
@@ -99,7 +172,7 @@ mod tests {
 
     #[test]
     fn a_tied_row_does_not_replace_a_closer_one() {
-        let create_hit = |distance| Hit { id: RowId::Integer(0), distance, vector: None, attributes: None };
+        let create_hit = |distance| Hit { id: 0.into(), distance, vector: None, attributes: None };
         let exact_distances = [0.1, 0.2, 0.5, 0.5];
         assert_eq!(compute_recall(&[0.1, 0.2, 0.5, 0.5].map(create_hit), &exact_distances), 1.0);
         assert_eq!(compute_recall(&[0.1, 0.5, 0.5, 0.5].map(create_hit), &exact_distances), 0.75);

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::future::{Either, select};
-use pagevec_index::{Search, SearchOutput, SearchRequest};
+use pagevec_index::{PagedSearch, Search, SearchOutput, SearchRequest};
 use pagevec_storage::Priority;
 use tokio::sync::oneshot;
 
@@ -18,13 +18,18 @@ use crate::namespace::{Namespace, Snapshot};
 use crate::{Node, QueryOutcome};
 
 /// Validates `request` against the schema of `snapshot`.
-pub(super) fn create_search(snapshot: &Snapshot, mut request: SearchRequest) -> Result<Search> {
+pub(super) fn create_search(
+    snapshot: &Snapshot,
+    mut request: SearchRequest,
+    offset: usize,
+) -> Result<PagedSearch> {
     let schema = snapshot.get_schema();
     schema.check_query_vector(&request.vector)?;
     if let Some(filter) = &mut request.filter {
         schema.conform_filter(filter)?;
     }
-    Ok(Search::new(snapshot.index.view.clone(), request, snapshot.get_effort()))
+    let (view, effort, boost) = (&snapshot.index.view, snapshot.get_effort(), snapshot.get_boost());
+    Ok(PagedSearch::new(request, offset, |request| Search::with_boost(view.clone(), request, effort, boost)))
 }
 
 fn has_same_index(left: &Snapshot, right: &Snapshot) -> bool {
@@ -34,17 +39,28 @@ fn has_same_index(left: &Snapshot, right: &Snapshot) -> bool {
 impl Node {
     /// Finds the nearest rows in a version that includes every write acknowledged before this call.
     pub async fn query(self: &Arc<Self>, name: &str, request: SearchRequest) -> Result<QueryOutcome> {
+        self.query_page(name, request, 0).await
+    }
+
+    /// Like [`Self::query`], without the first `offset` of the `request.top_k` rows. Pages of one version are disjoint.
+    pub async fn query_page(
+        self: &Arc<Self>,
+        name: &str,
+        request: SearchRequest,
+        offset: usize,
+    ) -> Result<QueryOutcome> {
         let namespace = self.namespaces.open(name)?;
-        self.run_read(|| self.attempt_query(&namespace, &request)).await
+        self.run_read(|| self.attempt_query(&namespace, &request, offset)).await
     }
 
     async fn attempt_query(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         request: &SearchRequest,
+        offset: usize,
     ) -> Result<QueryOutcome> {
         let reads = ReadSet::new(self.open_artifacts(namespace, Priority::Query));
-        let (snapshot, output) = self.search_confirmed_version(namespace, request, &reads).await?;
+        let (snapshot, output) = self.search_confirmed_version(namespace, request, offset, &reads).await?;
         let statistics = collect_statistics(&snapshot, &reads, output.read_rounds, output.scanned_code_count);
         Ok(QueryOutcome { version: snapshot.head.version, hits: output.hits, statistics })
     }
@@ -53,13 +69,14 @@ impl Node {
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         request: &SearchRequest,
+        offset: usize,
         reads: &ReadSet,
     ) -> Result<(Arc<Snapshot>, SearchOutput)> {
         let confirmation = self.confirm_snapshot(namespace);
         // A request that the known schema refuses may still be valid at the confirmed version.
         let mut speculation = namespace
             .get_snapshot()
-            .and_then(|known| Some((create_search(&known, request.clone()).ok()?, known)));
+            .and_then(|known| Some((create_search(&known, request.clone(), offset).ok()?, known)));
         let confirmed = match &mut speculation {
             None => confirmation.await?,
             Some((search, known)) => {
@@ -93,7 +110,7 @@ impl Node {
         metrics::counter!("pagevec_queries_brought_forward_total").increment(1);
         let mut search = match speculation {
             Some((search, known)) if has_same_index(&known, &confirmed) => search,
-            _ => create_search(&confirmed, request.clone())?,
+            _ => create_search(&confirmed, request.clone(), offset)?,
         };
         let output = self.run_search(&mut search, &confirmed, reads).await?;
         Ok((confirmed, output))
@@ -101,7 +118,7 @@ impl Node {
 
     pub(super) async fn run_search(
         &self,
-        search: &mut Search,
+        search: &mut PagedSearch,
         snapshot: &Snapshot,
         reads: &ReadSet,
     ) -> Result<SearchOutput> {

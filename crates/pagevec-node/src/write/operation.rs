@@ -63,7 +63,7 @@ pub enum Control {
     },
 }
 
-/// A new index that has passed the recall gate.
+/// A new index that has passed the recall check.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IndexChange {
     pub job_id: u64,
@@ -268,6 +268,10 @@ mod tests {
                 kind,
                 recall,
                 probe_count: 256,
+                mean_query_recall: Some(0.97),
+                perturbed_query_recall: Some(0.97),
+                max_extra_effort: 2,
+                alarm: None,
                 effort,
                 run_count: 1 << 15,
                 row_count: 1 << 34,

@@ -73,8 +73,7 @@ impl Fleet {
     /// Inserts and overwrites rows of random runs, and waits until they are indexed. Returns the number of
     /// publications so far.
     pub async fn flush_rows(&mut self, insert_count: u64, overwrite_count: u64) -> usize {
-        // The first row of a run may be a probe, whose replacement would need a search of all segments.
-        let draw_old_id = |_| self.run_count + self.random.draw_u64() % (self.run_count * (ROWS_PER_RUN - 1));
+        let draw_old_id = |_| self.random.draw_u64() % (self.run_count * ROWS_PER_RUN);
         let mut ids: Vec<u64> =
             (0..overwrite_count).map(draw_old_id).chain(self.next_id..self.next_id + insert_count).collect();
         self.next_id += insert_count;

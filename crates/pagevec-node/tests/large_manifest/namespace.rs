@@ -26,27 +26,12 @@ const SEGMENT_ROW_COUNT: usize = 16;
 const CHILD_COUNT: u16 = 256;
 const CLUSTER_DISTANCE: f32 = 100.0;
 
-/// The stored form of a probe: its id, its vector, and its neighbors with their distances.
-type Probe = (RowId, Vec<f32>, Vec<(RowId, f32)>);
-
 /// Returns a vector of the cluster of run `run_index`.
 pub fn generate_vector(run_index: u64, random: &Environment) -> Vec<f32> {
     let center = Environment::simulated(run_index);
     (0..DIMENSION)
         .map(|_| CLUSTER_DISTANCE * center.draw_fraction() as f32 + random.draw_fraction() as f32)
         .collect()
-}
-
-fn create_probe(rows: &RowBatch) -> Probe {
-    let vector = rows.get_vector(0);
-    let measure_row = |index: usize| {
-        let differences = vector.iter().zip(rows.get_vector(index)).map(|(left, right)| left - right);
-        (rows.ids[index].clone(), differences.map(|difference| difference * difference).sum::<f32>())
-    };
-    let mut neighbors: Vec<_> = (1..rows.len()).map(measure_row).collect();
-    neighbors.sort_by(|left, right| left.1.total_cmp(&right.1));
-    neighbors.truncate(16);
-    (rows.ids[0].clone(), vector.to_vec(), neighbors)
 }
 
 /// Returns deletes as they are after a long time of uniform overwrites.
@@ -64,7 +49,7 @@ fn draw_deletes(config: &IndexerConfig, random: &Environment) -> DeleteSet {
 /// Stores a settled namespace of `run_count` runs, and returns its head and manifest.
 pub async fn store_namespace(store: &Store, run_count: u64, config: &IndexerConfig) -> (Arc<Head>, Manifest) {
     let random = &Environment::simulated(u64::MAX);
-    let (mut manifest, mut probes, objects) = (Manifest::default(), Vec::new(), Mutex::new(Vec::new()));
+    let (mut manifest, objects) = (Manifest::default(), Mutex::new(Vec::new()));
     let layout = LayoutOptions {
         segment_row_count: SEGMENT_ROW_COUNT,
         group_row_count: SEGMENT_ROW_COUNT,
@@ -92,16 +77,14 @@ pub async fn store_namespace(store: &Store, run_count: u64, config: &IndexerConf
         let logical_bytes = u64::from(CLAIMED_ROWS_PER_RUN) * 4 * DIMENSION as u64;
         let deletes = draw_deletes(config, random);
         manifest.runs.push(Run { id, info, row_count: CLAIMED_ROWS_PER_RUN, logical_bytes, region, deletes });
-        if probes.len() < config.max_probe_count {
-            probes.push(create_probe(&rows));
-        }
     }
 
     let [manifest_id, probes_id] = [0, 1].map(|offset| make_artifact_id(1, run_count + offset));
     let [manifest_key, probes_key] = [manifest_id, probes_id].map(|id| format_part_key(NAME, id, 0));
     let mut objects = objects.into_inner();
     objects.push((manifest_key.clone(), seal(&manifest_key, &manifest)));
-    objects.push((probes_key.clone(), seal(&probes_key, &probes)));
+    // An empty validation set, which the first publication fills.
+    objects.push((probes_key.clone(), seal(&probes_key, &std::collections::BTreeMap::<String, ()>::new())));
     try_join_all(objects.iter().map(|(key, bytes)| store.put(key, bytes.clone(), Priority::Background)))
         .await
         .unwrap();
@@ -115,7 +98,14 @@ pub async fn store_namespace(store: &Store, run_count: u64, config: &IndexerConf
             id_type: IdType::Integer,
             attributes: Default::default(),
         }),
-        index: Some(IndexPointer { manifest_id, probes_id, effort: DEFAULT_EFFORT, calibrated_row_count }),
+        index: Some(IndexPointer {
+            manifest_id,
+            probes_id,
+            effort: DEFAULT_EFFORT,
+            max_extra_effort: 0,
+            alignment_threshold: 0.0,
+            calibrated_row_count,
+        }),
         ..Head::default()
     };
     let absent = StoredHead::read(store, NAME, Priority::Head).await.unwrap();

@@ -59,7 +59,14 @@ fn format_tables(status: &Status) -> String {
         ["NAMESPACE", "VERSION", "ROWS", "DIMENSION", "RUNS", "RECALL@10", "BACKLOG"],
         namespaces,
     );
-    format!("{members}\n\n{namespaces}")
+    let alarms: String = status
+        .namespaces
+        .iter()
+        .filter_map(|namespace| {
+            Some(format!("\nALARM {}: {}", namespace.id, namespace.recall_alarm?.get_description()))
+        })
+        .collect();
+    format!("{members}\n\n{namespaces}{alarms}")
 }
 
 fn format_table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {

@@ -130,10 +130,10 @@ pub enum Operation {
 }
 
 impl Operation {
-    /// Returns the most rows that the operation can produce.
+    /// Returns the most rows that one step of the operation can produce.
     pub fn get_row_limit(&self) -> usize {
         match self {
-            Self::Search(search) => search.top_k,
+            Self::Search(search) => pagevec_index::list_tier_widths(search.top_k).fold(0, usize::max),
             Self::Lookup(lookup) => lookup.limit,
             Self::Count { .. } => 0,
         }

@@ -1,5 +1,6 @@
 //! The body of `GET /v1/status`, which the server writes and `pagevec status` reads.
 
+use pagevec_node::RecallAlarm;
 use pagevec_node::cluster::{Member, MemberState, Role};
 use serde::{Deserialize, Serialize};
 
@@ -55,6 +56,8 @@ pub struct NamespaceStatus {
     pub is_settled: bool,
     /// Recall@10 of the latest index publication.
     pub recall: Option<f64>,
+    /// The alarm of that publication.
+    pub recall_alarm: Option<RecallAlarm>,
     /// The HTTP address of the node that commits the namespace's writes.
     pub committer: String,
 }

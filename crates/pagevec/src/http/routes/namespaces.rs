@@ -124,7 +124,11 @@ pub async fn list_versions(
             "kind": publication.kind,
             "recall": widen_recall(publication.recall),
             "probe_count": publication.probe_count,
+            "mean_query_recall": publication.mean_query_recall.map(widen_recall),
+            "perturbed_query_recall": publication.perturbed_query_recall.map(widen_recall),
             "effort": publication.effort,
+            "max_extra_effort": publication.max_extra_effort,
+            "alarm": publication.alarm,
             "run_count": publication.run_count,
             "row_count": publication.row_count,
         })

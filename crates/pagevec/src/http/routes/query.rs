@@ -54,8 +54,8 @@ pub async fn query_namespace(
     let execution_start_time = Instant::now();
     let (version, result, statistics) = match query.operation {
         Operation::Search(search) => {
-            let outcome = state.node.query(&namespace, search).await?;
-            let rows = project_rows(outcome.hits, query.offset, query.projection);
+            let outcome = state.node.query_page(&namespace, search, query.offset).await?;
+            let rows = project_rows(outcome.hits, 0, query.projection);
             (outcome.version, QueryResult::Rows(rows), outcome.statistics)
         }
         Operation::Lookup(lookup) => {

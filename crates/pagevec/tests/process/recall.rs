@@ -1,0 +1,104 @@
+//! Reported recall, its ground truth, and paging.
+
+use std::collections::BTreeSet;
+
+use pagevec_dataset::{Generator, GeneratorOptions};
+use pagevec_index::Metric;
+use reqwest::Method;
+use serde_json::{Value as Json, json};
+
+use crate::support::{Node, Reply, start_store, wait_until};
+
+const DIMENSION: usize = 48;
+const INDEXED_ROW_COUNT: usize = 6_000;
+
+fn list_ids(rows: &Json) -> Vec<usize> {
+    rows.as_array().unwrap().iter().map(|row| row["id"].as_u64().unwrap() as usize).collect()
+}
+
+async fn index_vectors(node: &Node, vectors: &[f32]) {
+    let rows = vectors.chunks(DIMENSION).enumerate();
+    let rows: Vec<_> =
+        rows.map(|(id, vector)| json!({"id": id, "vector": vector, "parity": id % 2})).collect();
+    // The queries of the second flush need a scan of the first run.
+    for rows in rows.chunks(INDEXED_ROW_COUNT / 2) {
+        let body = json!({"upsert_rows": rows, "distance_metric": "euclidean_squared"});
+        node.api.post_body("docs", body).await.expect_success();
+        wait_until("the rows are indexed", async || {
+            let metadata = node.api.get_path("/v2/namespaces/docs/metadata").await.expect_success();
+            metadata["index"]["status"] == "up-to-date"
+        })
+        .await;
+    }
+}
+
+fn generate_vectors() -> Vec<f32> {
+    let generator = Generator::with_options(GeneratorOptions { dimension: DIMENSION, ..Default::default() });
+    generator.generate_rows(0..INDEXED_ROW_COUNT as u64)
+}
+
+#[tokio::test]
+async fn reported_recall_and_ground_truth_hold_for_rows_with_one_huge_component() {
+    let store = start_store();
+    let node = Node::start(&store, &["--flush-interval", "100ms"]).await;
+    let mut vectors = generate_vectors();
+    vectors.iter_mut().skip(5).step_by(DIMENSION).for_each(|value| *value = 3.1e9);
+    index_vectors(&node, &vectors).await;
+    let rank_rows = |query: &[f32]| {
+        let distances =
+            vectors.chunks(DIMENSION).map(|row| Metric::EuclideanSquared.compute_distance(query, row));
+        let mut rows: Vec<_> = distances.enumerate().collect();
+        rows.sort_by(|left, right| left.1.total_cmp(&right.1));
+        // The query is a stored row, which comes first.
+        rows.into_iter().skip(1).map(|row| row.0)
+    };
+
+    let mut found_count = 0;
+    for query in vectors.chunks(DIMENSION).step_by(60) {
+        let body = json!({"rank_by": ["vector", "ANN", query], "top_k": 11});
+        let ids = list_ids(&node.api.post_body("docs/query", body).await.expect_success()["rows"]);
+        found_count += rank_rows(query).take(10).filter(|id| ids.contains(id)).count();
+    }
+    let versions = node.api.get_path("/v1/namespaces/docs/versions").await.expect_success();
+    assert!(found_count >= 950, "{found_count} of 1,000 neighbors, {versions}");
+    for field in ["recall", "mean_query_recall", "perturbed_query_recall"] {
+        assert!(versions["versions"][1][field].as_f64() >= Some(0.95), "{versions}");
+    }
+
+    node.api.post_body("docs", json!({"deletes": Vec::from_iter(0..900)})).await.expect_success();
+    let body = json!({"num": 30, "top_k": 7, "filters": ["parity", "Eq", 1], "include_ground_truth": true});
+    let result = Reply::receive(
+        node.api.create_request(Method::POST, "/v1/namespaces/docs/_debug/recall").body(body.to_string()),
+    )
+    .await
+    .expect_success();
+    assert_eq!(result["ground_truth"].as_array().unwrap().len(), 30);
+    for sample in result["ground_truth"].as_array().unwrap() {
+        let query: Vec<f32> = serde_json::from_value(sample["query_vector"].clone()).unwrap();
+        let expected: Vec<_> = rank_rows(&query).filter(|id| id % 2 == 1 && *id >= 900).take(7).collect();
+        assert_eq!(list_ids(&sample["nearest_neighbors"]), expected);
+    }
+}
+
+#[tokio::test]
+async fn pages_add_up_to_the_wider_answer() {
+    let store = start_store();
+    let node = Node::start(&store, &["--flush-interval", "100ms"]).await;
+    let vectors = generate_vectors();
+    index_vectors(&node, &vectors).await;
+    for query in vectors.chunks(DIMENSION).step_by(150) {
+        let fetch_page = async |(offset, top_k): (usize, usize)| {
+            let body = json!({"rank_by": ["vector", "ANN", query], "top_k": top_k, "offset": offset});
+            node.api.post_body("docs/query", body).await.expect_success()
+        };
+        let mut pages = Vec::new();
+        wait_until("all pages have one version", async || {
+            pages =
+                futures::future::join_all([(0, 36), (0, 4), (4, 8), (12, 8), (20, 16)].map(fetch_page)).await;
+            pages.iter().all(|page| page["index_version"] == pages[0]["index_version"])
+        })
+        .await;
+        let ids: BTreeSet<_> = pages[1..].iter().flat_map(|page| list_ids(&page["rows"])).collect();
+        assert_eq!((ids.len(), ids), (36, list_ids(&pages[0]["rows"]).into_iter().collect()));
+    }
+}
