@@ -10,5 +10,6 @@ mod invalid_input;
 mod lifecycle;
 mod limits;
 mod openapi;
+mod recall;
 mod support;
 mod unknown_outcomes;
