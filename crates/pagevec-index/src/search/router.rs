@@ -9,6 +9,7 @@ use rustc_hash::FxHashMap;
 use super::math::{get_sort_key, keep_smallest};
 use super::model::{CellShape, Groups, Scorer};
 use super::protocol::{Vote, Work};
+use super::segment_walk::nearest_centroids::{MAX_DISTANCE_FACTOR, is_near_dense_cluster};
 use super::segment_walk::take_best;
 use super::walk::Candidates;
 use super::{IndexView, SearchParameters, SegmentTask};
@@ -26,6 +27,8 @@ const MAX_SEGMENT_COST_SHARE: f32 = 1.0 / 7.0;
 const ENTERED_REGION_COUNT: usize = 2;
 /// It is in one of this many segments of its run.
 const ENTERED_SEGMENT_COUNT: usize = 2;
+/// Near a dense cluster, the segments with the nearest group centroids are chosen too, up to this number.
+const NEAREST_CENTROID_SEGMENT_COUNT: usize = 8;
 
 /// A number of segments that grows with the number of chosen ones.
 struct Expansion {
@@ -57,6 +60,8 @@ pub(super) struct Router<'a> {
     /// The runs that could hold a row equal to the query and that no task has entered. A run of recent writes is
     /// so sparse that no cell of it looks promising, not even the one with that row.
     unentered_runs: Vec<u32>,
+    /// The squared distance of the nearest group centroid of each expanded segment.
+    centroid_distances: Vec<(f32, SegmentKey)>,
     chosen_count: usize,
 }
 
@@ -93,6 +98,7 @@ impl<'a> Router<'a> {
             group_row_counts: Vec::new(),
             votes: FxHashMap::default(),
             unentered_runs: index.list_covering_runs(&distances, ENTERED_REGION_COUNT),
+            centroid_distances: Vec::new(),
             chosen_count: 0,
         })
     }
@@ -140,6 +146,9 @@ impl<'a> Router<'a> {
                 ranks =
                     self.rank_by_gain(count, &Scorer::new(bound, parameters, 0), parameters, get_isolation);
             }
+            if is_near_dense_cluster(bound, self.rotated) {
+                ranks.extend(self.rank_by_nearest_centroid(MAX_DISTANCE_FACTOR * bound.get()));
+            }
             for run_index in std::mem::take(&mut self.unentered_runs) {
                 entries.extend(
                     self.rank_by_nearest_group(ENTERED_SEGMENT_COUNT, &scorer, |run| run == run_index),
@@ -182,6 +191,16 @@ impl<'a> Router<'a> {
         let mut ranks: Vec<Rank> = segments.map(rank_segment).collect();
         keep_smallest(&mut ranks, count, get_rank_key);
         ranks
+    }
+
+    /// Returns the segments of the frontier that are among those with the nearest group centroids.
+    fn rank_by_nearest_centroid(&mut self, max_distance: f32) -> Vec<Rank> {
+        keep_smallest(&mut self.centroid_distances, NEAREST_CENTROID_SEGMENT_COUNT, |&(distance, key)| {
+            (get_sort_key(distance), key)
+        });
+        let near = self.centroid_distances.iter().filter(|(distance, _)| *distance <= max_distance);
+        let find_index = |key| self.frontier.iter().position(|segment| segment.0 == key);
+        near.filter_map(|&(distance, key)| Some((distance, find_index(key)?))).collect()
     }
 
     /// Returns up to `count` segments of the frontier whose gain exceeds their cost.
@@ -238,9 +257,18 @@ impl<'a> Router<'a> {
             let (run, start) = (&runs[key.0 as usize], self.group_shapes.len());
             let query = center_query(self.rotated, &self.shared_query, run);
             let groups = get_offset_range(&run.segment_offsets, key.1 as usize);
-            run.groups.measure_cells(&query, groups.clone(), CellShape::new, |_, shape| {
-                self.group_shapes.push(shape)
-            });
+            let mut min_distance = f32::INFINITY;
+            run.groups.measure_cells(
+                &query,
+                groups.clone(),
+                #[inline(always)]
+                |cell| (CellShape::new(cell), cell.squared_distance - cell.error),
+                |_, (shape, distance)| {
+                    self.group_shapes.push(shape);
+                    min_distance = min_distance.min(distance);
+                },
+            );
+            self.centroid_distances.push((min_distance, key));
             self.group_row_counts.extend(groups.map(|group| run.groups.get_row_count(group) as f32));
             let end = self.group_shapes.len().next_multiple_of(LANE_COUNT);
             self.group_shapes.resize(end, CellShape::default());

@@ -1,6 +1,6 @@
 //! The best-first walk over the blocks of one segment.
 
-mod nearest_centroids;
+pub(super) mod nearest_centroids;
 
 use pagevec_vector::prefetch;
 

@@ -124,7 +124,7 @@ impl BlockCodes {
     }
 
     /// Returns whether `block` is far smaller than its distance from the origin.
-    pub fn is_local_block(&self, block: usize) -> bool {
+    fn is_local_block(&self, block: usize) -> bool {
         self.blocks[block].correction_count > 0
     }
 

@@ -3,23 +3,25 @@
 //! Scores rank a block by the mean distance of its rows. The blocks of the cluster's core therefore outrank the
 //! wider block that holds a copy of the query, although its centroid is as near. See `journal/unresolved-rows.md`.
 
-use pagevec_vector::{CellDistance, CentroidTable};
+use pagevec_vector::{CellDistance, CentroidTable, compute_dot_product};
 
 use crate::format::get_offset_range;
-use crate::search::bound::NearRow;
+use crate::search::bound::{DistanceBound, NearRow};
 use crate::search::math::{get_sort_key, keep_smallest};
 use crate::search::segment_scan::SegmentScan;
 
 /// The query is outside a block of a smaller relative spread: over 1.5 radii from its centroid.
 const MAX_RELATIVE_SPREAD: f32 = 0.93;
+/// The squared distance of a near-duplicate is below this fraction of the query's squared norm.
+const NEAR_DUPLICATE_FRACTION: f32 = 1.0 / 16.0;
 const MAX_GROUP_COUNT: usize = 16;
 const MAX_BLOCK_COUNT: usize = 32;
 /// The largest squared distance of a centroid, as a multiple of the bound.
-const MAX_DISTANCE_FACTOR: f32 = 2.0;
+pub(crate) const MAX_DISTANCE_FACTOR: f32 = 2.0;
 
 /// Scans the blocks with the nearest centroids that are not marked in `is_scanned`, if the query is near a dense cluster.
 pub(super) fn scan_nearest_centroids(scan: &mut SegmentScan, is_scanned: &[bool]) {
-    if !is_near_dense_cluster(scan) {
+    if !is_near_dense_cluster(&scan.bound, &scan.query.rotated) {
         return;
     }
     let segment = scan.segment;
@@ -30,14 +32,12 @@ pub(super) fn scan_nearest_centroids(scan: &mut SegmentScan, is_scanned: &[bool]
     scan.scan_blocks(&blocks, &[]);
 }
 
-/// Returns whether the query is outside the blocks of most of the nearest rows, or one of those blocks is local.
-fn is_near_dense_cluster(scan: &SegmentScan) -> bool {
-    let (nearest, codes) = (scan.bound.get_nearest_rows(), &scan.segment.codes);
+/// Returns whether the rows of `bound` are near-duplicates of the `rotated` query, or the query is outside the
+/// blocks of most of them.
+pub(in crate::search) fn is_near_dense_cluster(bound: &DistanceBound, rotated: &[f32]) -> bool {
     let is_outside = |row: &&NearRow| row.provenance.block.compute_relative_spread() < MAX_RELATIVE_SPREAD;
-    2 * nearest.iter().filter(is_outside).count() > nearest.len()
-        || (scan.pool.iter()).any(|(row, _)| {
-            row.squared_distance <= scan.bound.get() && codes.is_local_block(codes.find_block(row.row))
-        })
+    2 * bound.get_nearest_rows().iter().filter(is_outside).count() > bound.get_nearest_rows().len()
+        || bound.get() < NEAR_DUPLICATE_FRACTION * compute_dot_product(rotated, rotated)
 }
 
 fn find_nearest_centroids(
