@@ -7,6 +7,7 @@ mod frames;
 mod handshake;
 mod member;
 mod membership;
+#[cfg(feature = "test-support")]
 mod memory_network;
 mod peer;
 mod rpc;
@@ -34,6 +35,7 @@ use self::directory::Directory;
 use self::false_suspicions::FalseSuspicions;
 pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_score};
 use self::membership::HeartbeatWriter;
+#[cfg(feature = "test-support")]
 pub use self::memory_network::MemoryNetwork;
 pub use self::peer::Health;
 use self::peer::Peer;

@@ -3,10 +3,10 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use pagevec_allocator::CachingAllocator;
+use mimalloc::MiMalloc;
 
 #[global_allocator]
-static ALLOCATOR: CachingAllocator = CachingAllocator;
+static ALLOCATOR: MiMalloc = MiMalloc;
 
 fn main() -> ExitCode {
     match pagevec::cli::run_command(pagevec::cli::Command::parse()) {

@@ -12,6 +12,7 @@ mod exhaustive;
 mod finder;
 mod log_scan;
 mod math;
+#[cfg(feature = "test-support")]
 mod memory;
 mod model;
 mod packed;
@@ -31,6 +32,7 @@ mod walk;
 
 pub use boost::EffortBoost;
 pub use driver::Search;
+#[cfg(feature = "test-support")]
 pub use memory::{MemoryIndex, MemoryTraffic};
 pub use paging::{PagedSearch, list_tier_widths};
 pub use parameters::{DEFAULT_EFFORT, MAX_EFFORT, SearchParameters};

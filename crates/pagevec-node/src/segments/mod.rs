@@ -58,14 +58,6 @@ pub struct SegmentsConfig {
     pub max_inline_bytes: u64,
     /// Segment bytes in one batch of a long operation, which bound how long it occupies a compute thread.
     pub max_batch_bytes: u64,
-    /// Loads segments only when a query needs them, and at a publication evicts those that the recall
-    /// probes have loaded. It saves the reads of segments that no query touches, but every publication
-    /// then starts cold, so it is off. Enable it only to reproduce that failure. See `journal/faults.md`.
-    pub is_warming_disabled: bool,
-    /// Never repeats a slow subquery. It saves at most 5% of the subqueries, but a paused node then
-    /// stalls queries until it is suspected, so it is off. Enable it only to measure that. See
-    /// `journal/hedging.md`.
-    pub is_hedging_disabled: bool,
 }
 
 impl SegmentsConfig {
@@ -79,8 +71,6 @@ impl SegmentsConfig {
             max_inline_task_count: 32,
             max_inline_bytes: 1 << 20,
             max_batch_bytes: 16 << 20,
-            is_warming_disabled: false,
-            is_hedging_disabled: false,
         }
     }
 }

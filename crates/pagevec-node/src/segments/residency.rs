@@ -68,9 +68,6 @@ impl Segments {
     /// Loads the local share of a manifest at a paced rate, usually before it is published. Its first
     /// replicas may displace second replicas of the current manifest, but no first replica.
     pub async fn prepare(self: &Arc<Self>, run_set: &RunSet) -> Result<()> {
-        if self.config.is_warming_disabled {
-            return Ok(());
-        }
         let (name, cache) = (&run_set.namespace.name, &self.loader.cache);
         loop {
             let members = self.cluster.get_members();
@@ -137,9 +134,7 @@ impl Segments {
                     sleep(SWAP_SETTLING_DELAY).await;
                 }
                 loop {
-                    if !self.config.is_warming_disabled
-                        && let Err(error) = self.load_share(&run_set.namespace, &share).await
-                    {
+                    if let Err(error) = self.load_share(&run_set.namespace, &share).await {
                         tracing::debug!(%error, namespace = %run_set.namespace.name, "warming failed");
                     }
                     sleep(SHARE_CHECK_INTERVAL).await;
@@ -186,10 +181,6 @@ impl Segments {
         };
         for (key, (_, retention)) in share.iter() {
             self.loader.cache.set_retention(key, *retention);
-            // The recall probes have loaded most of a new run, which is warming too.
-            if self.config.is_warming_disabled && !old_share.contains_key(key) {
-                self.loader.cache.remove(key);
-            }
         }
         let released_keys: Vec<_> =
             old_share.keys().filter(|key| !share.contains_key(key)).copied().collect();

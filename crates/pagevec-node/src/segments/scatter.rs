@@ -148,9 +148,6 @@ impl<O: Operation> Scatter<'_, O> {
         exclude_owner: impl Fn() -> Exclusions,
     ) {
         let hedging = &self.segments.hedging;
-        if self.segments.config.is_hedging_disabled {
-            return std::future::pending().await;
-        }
         let delay = hedging.lock().latency.get_stall_latency(Instant::now());
         sleep(delay).await;
         let has_replicas = || {

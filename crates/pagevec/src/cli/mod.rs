@@ -11,7 +11,6 @@ mod status;
 
 use std::num::NonZeroUsize;
 
-use pagevec_allocator::{disable_thread_cache, enable_thread_cache};
 use pagevec_store::{StoreOptions, TestStore};
 
 pub use serve_arguments::ConnectionArguments;
@@ -83,7 +82,6 @@ fn run_future(
     if let Some(thread_count) = thread_count {
         builder.worker_threads(thread_count.get());
     }
-    builder.on_thread_start(enable_thread_cache).on_thread_stop(disable_thread_cache);
     let runtime = builder.enable_all().thread_name("pagevec-io").build()?;
     let result = runtime.block_on(future);
     runtime.shutdown_background();

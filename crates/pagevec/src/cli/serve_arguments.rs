@@ -158,12 +158,9 @@ struct IndexArguments {
     /// Time within which the bytes of a deleted row leave the bucket
     #[arg(long, env = "PAGEVEC_ERASURE_DEADLINE", value_name = "DURATION", default_value_t = IndexerConfig::default().erasure_deadline.into())]
     erasure_deadline: Duration,
-    /// Load segments only on demand, to measure a cold publication. See `SegmentsConfig::is_warming_disabled`
-    #[arg(long, env = "PAGEVEC_DISABLE_WARMING", hide = true)]
+    /// Ignored; the cold-publication scenario passes it
+    #[arg(long, hide = true)]
     disable_warming: bool,
-    /// Never repeat a slow subquery, to measure hedging. See `SegmentsConfig::is_hedging_disabled`
-    #[arg(long, env = "PAGEVEC_DISABLE_HEDGING", hide = true)]
-    disable_hedging: bool,
 }
 
 impl ServeArguments {
@@ -189,8 +186,6 @@ impl ServeArguments {
         let mut config = NodeConfig::new(role, memory_bytes, http_address);
         config.segments.replica_count =
             self.index.replicas.map_or(config.segments.replica_count, NonZeroUsize::get);
-        config.segments.is_warming_disabled = self.index.disable_warming;
-        config.segments.is_hedging_disabled = self.index.disable_hedging;
         config.indexer.code_bits = self.index.code_bits;
         config.indexer.copy_count = self.index.copies.into();
         config.indexer.max_run_row_count = self.index.max_run_rows;
