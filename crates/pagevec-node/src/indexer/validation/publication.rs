@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::try_join_all;
@@ -18,7 +19,7 @@ use super::sampling::derive_queries;
 use super::{NEIGHBOR_COUNT, QueryClass, RECALL_DEPTH, TaskGroundTruth, ValidationQuery, ValidationSet};
 use crate::Node;
 use crate::artifacts::Artifacts;
-use crate::error::Result;
+use crate::error::{ErrorCode, Result};
 use crate::indexer::recall_check::{CheckScope, RecallCheck, SearchSettings, Searcher};
 use crate::indexer::{Source, retry_transient};
 use crate::namespace::{LoadedIndex, Snapshot};
@@ -92,12 +93,23 @@ pub struct CandidateIndex<'a> {
     base: &'a Snapshot,
     index: &'a LoadedIndex,
     search_permits: Semaphore,
+    concurrency: u32,
+    /// Once a query node has refused a search, as one with too little memory does, searches run one at a time.
+    is_overloaded: AtomicBool,
 }
 
 impl<'a> CandidateIndex<'a> {
     pub fn new(node: &'a Node, artifacts: &'a Artifacts, base: &'a Snapshot, index: &'a LoadedIndex) -> Self {
         let concurrency = (node.indexer.memory_bytes / MEMORY_PER_SEARCH).clamp(4, 64);
-        Self { node, artifacts, base, index, search_permits: Semaphore::new(concurrency as usize) }
+        Self {
+            node,
+            artifacts,
+            base,
+            index,
+            search_permits: Semaphore::new(concurrency as usize),
+            concurrency: concurrency as u32,
+            is_overloaded: AtomicBool::new(false),
+        }
     }
 
     /// Brings `set`, from which the deleted rows have been removed, up to date. `task` belongs to the runs from
@@ -233,8 +245,10 @@ impl<'a> CandidateIndex<'a> {
         &self,
         create_search: impl Fn(Arc<pagevec_index::IndexView>) -> Search,
     ) -> Result<SearchOutput> {
-        let _permit = self.search_permits.acquire().await.expect("the semaphore is never closed");
         retry_transient(&self.node.environment, RETRY_DELAY, || async {
+            let permit_count = if self.is_overloaded.load(Ordering::Relaxed) { self.concurrency } else { 1 };
+            let _permit =
+                self.search_permits.acquire_many(permit_count).await.expect("the semaphore is never closed");
             let reads = &ReadSet::new(self.artifacts.clone());
             let backend = Backend {
                 segments: &self.node.segments,
@@ -242,7 +256,10 @@ impl<'a> CandidateIndex<'a> {
                 first_run_index: 0,
                 reads,
             };
-            create_search(self.index.view.clone()).run(&LogView::default(), &backend).await
+            let result = create_search(self.index.view.clone()).run(&LogView::default(), &backend).await;
+            result.inspect_err(|error| {
+                _ = self.is_overloaded.fetch_or(error.code == ErrorCode::Overloaded, Ordering::Relaxed)
+            })
         })
         .await
     }
