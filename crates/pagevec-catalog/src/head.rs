@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::ArtifactId;
 
 const HISTORY_LENGTH: usize = 64;
+/// As many as a namespace can have open imports.
+const REFUSAL_HISTORY_LENGTH: usize = 16;
 
 /// One version of a namespace, with schema type `S` and import state type `I`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -217,21 +219,21 @@ impl<S, I> Head<S, I> {
     /// Ends the import `job_id`, which would have replaced at least `conflict_count` rows.
     pub fn record_refused_import(&mut self, job_id: u64, conflict_count: u64) {
         self.jobs.retain(|job| job.id != job_id);
-        append_to_history(&mut self.refused_imports, (job_id, conflict_count));
+        append_to_history(&mut self.refused_imports, (job_id, conflict_count), REFUSAL_HISTORY_LENGTH);
     }
 
     /// Records `publication`, which completes the import `import_id` if there is one.
     pub fn record_publication(&mut self, publication: Publication, import_id: Option<u64>) {
-        append_to_history(&mut self.publications, publication);
+        append_to_history(&mut self.publications, publication, HISTORY_LENGTH);
         if let Some(import_id) = import_id {
             self.jobs.retain(|job| job.id != import_id);
-            append_to_history(&mut self.finished_imports, (import_id, publication.version));
+            append_to_history(&mut self.finished_imports, (import_id, publication.version), HISTORY_LENGTH);
         }
     }
 }
 
-fn append_to_history<T>(history: &mut VecDeque<T>, entry: T) {
-    if history.len() == HISTORY_LENGTH {
+fn append_to_history<T>(history: &mut VecDeque<T>, entry: T, max_length: usize) {
+    if history.len() == max_length {
         history.pop_front();
     }
     history.push_back(entry);
