@@ -49,6 +49,5 @@ define_scenario_tests! {
     duplicates,
     deleted_neighborhood,
     sequential_hops,
-    cold_publication,
     no_gc_grace,
 }

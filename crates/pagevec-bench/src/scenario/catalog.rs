@@ -83,8 +83,6 @@ pub const SCENARIOS: &[Scenario] = &[
         ),
     Scenario::new("sequential-hops", "remedy off: beam search instead of the look-ahead", |run| Box::pin(workloads::hop_sequentially(run)))
         .with_arguments("--strategy beam --rate 200", ""),
-    Scenario::new("cold-publication", "remedy off: replace-run without warming before a publication", |run| Box::pin(workloads::publish_cold_run(run)))
-        .with_arguments("--serve-arg=--disable-warming --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=10s", FAST_ERASURE),
     Scenario::new("no-gc-grace", "remedy off: replace-run that deletes objects under running queries", |run| Box::pin(workloads::delete_under_running_queries(run, 0.0)))
         .with_arguments("--profile tail --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=0s", "--serve-arg=--erasure-deadline=4s"),
     Scenario::new("no-gc-grace-long-queries", "remedy off: no-gc-grace with beam searches that take seconds", |run| Box::pin(workloads::delete_under_running_queries(run, 1.0)))

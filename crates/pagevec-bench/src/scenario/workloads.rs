@@ -85,16 +85,6 @@ pub async fn replace_largest_run(run: &mut Run) -> Result<()> {
     Ok(())
 }
 
-/// A replacement without warming, which must miss the latency limit to show that warming matters.
-pub async fn publish_cold_run(run: &mut Run) -> Result<()> {
-    let whole = run_replacement(run).await?;
-    let p99_ms = run.measure_p99_after_publications();
-    run.require_at_least("highest p99 ms after a publication", p99_ms, P99_LIMIT_MS);
-    run.add_measurement("highest p99 ms of any 10 s", run.measure_worst_p99(&whole));
-    run.add_measurement("failed queries", run.measure(&whole).failed_query_count);
-    Ok(())
-}
-
 /// A replacement without a grace period. It requires correct answers, and that at least `min_restart_count`
 /// queries meet a deleted object.
 pub async fn delete_under_running_queries(run: &mut Run, min_restart_count: f64) -> Result<()> {

@@ -158,9 +158,6 @@ struct IndexArguments {
     /// Time within which the bytes of a deleted row leave the bucket
     #[arg(long, env = "PAGEVEC_ERASURE_DEADLINE", value_name = "DURATION", default_value_t = IndexerConfig::default().erasure_deadline.into())]
     erasure_deadline: Duration,
-    /// Ignored; the cold-publication scenario passes it
-    #[arg(long, hide = true)]
-    disable_warming: bool,
 }
 
 impl ServeArguments {
