@@ -47,6 +47,16 @@ impl Failure {
         Self { status: None, code: code.into(), message: message.to_string(), has_retry_after: false }
     }
 
+    /// Returns whether the status invites a retry, so that the response must have `Retry-After`.
+    pub fn is_retryable(&self) -> bool {
+        matches!(self.status, Some(429 | 503))
+    }
+
+    /// Returns whether a lack of CPU time alone can cause this failure.
+    pub fn is_overload_or_timeout(&self) -> bool {
+        ["overloaded", "deadline_exceeded", "timeout"].contains(&self.code.as_str())
+    }
+
     /// Returns whether a write that failed this way must have had no effect.
     pub fn is_definite(&self) -> bool {
         self.code == Self::NOT_SENT || self.status.is_some() && self.code != "outcome_unknown"
@@ -241,6 +251,17 @@ impl History {
             events: Vec::new(),
             outages: Vec::new(),
         }
+    }
+
+    /// Counts the failures that `predicate` accepts among the measured `operations` of the whole run.
+    pub fn count_failures<Request, Response>(
+        &self,
+        operations: &[Operation<Request, Response>],
+        predicate: impl Fn(&Failure) -> bool,
+    ) -> usize {
+        let measured =
+            operations.iter().filter(|operation| self.is_measured(operation, &(0.0..f64::INFINITY)));
+        measured.filter(|operation| operation.result.as_ref().is_err_and(&predicate)).count()
     }
 
     /// Returns whether `operation` was scheduled in `window` and did not go to a node that was out.

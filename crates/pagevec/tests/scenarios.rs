@@ -1,4 +1,6 @@
-//! The small version of each `pagevec-bench` scenario, on real processes. They assert correctness only.
+//! The small version of each `pagevec-bench` scenario, on real processes.
+//!
+//! They assert histories, recall and the counts of refusals, but no timing.
 #![cfg(target_os = "linux")]
 
 use std::path::Path;
@@ -39,6 +41,7 @@ define_scenario_tests! {
     rolling_restart,
     cold_restart,
     lose_indexers,
+    write_backlog,
     tail_latency,
     throttle,
     new_bucket,

@@ -60,6 +60,8 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("cold-restart", "all nodes restart empty under load", |run| Box::pin(node_faults::restart_all_nodes(run))),
     Scenario::new("lose-indexers", "indexers are killed and paused", |run| Box::pin(node_faults::lose_indexers(run)))
         .with_arguments("--indexers 2", ""),
+    Scenario::new("write-backlog", "the indexers are down until writes are refused", |run| Box::pin(node_faults::fill_log(run)))
+        .with_arguments("--rate 200 --write-rate 7000", "--budget-rows 60000 --rate 20 --write-rate 4000"),
     Scenario::new("tail-latency", "the store has the tail profile", |run| Box::pin(store_faults::add_tail_latency(run))),
     Scenario::new("throttle", "prefix limits fall to half of the demand", |run| Box::pin(store_faults::halve_prefix_limits(run))),
     Scenario::new("new-bucket", "the bucket is one partition that splits slowly", |run| Box::pin(store_faults::split_bucket_slowly(run))),

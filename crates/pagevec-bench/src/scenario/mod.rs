@@ -2,6 +2,7 @@
 
 mod catalog;
 mod node_faults;
+mod recall_sample;
 mod run;
 mod store_faults;
 mod workloads;
@@ -21,7 +22,7 @@ use run::Run;
 pub struct ScenarioOptions {
     /// The scenarios to run, or `all` [default: list them]
     pub names: Vec<String>,
-    /// Runs a small version that enforces correctness only
+    /// Runs a small version that enforces answers and counts, but no timing
     #[arg(long)]
     pub small: bool,
     /// Directory that gets a subdirectory of results per scenario

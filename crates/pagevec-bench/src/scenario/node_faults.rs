@@ -8,11 +8,12 @@ use rand::prelude::*;
 
 use super::run::{P99_LIMIT_MS, Run};
 use crate::cluster::Role;
-use crate::history::get_time;
+use crate::history::{History, get_time};
 use crate::load::sleep_window;
 
 /// The time that a load balancer takes to notice that a node is gone.
 const HEALTH_CHECK_SECONDS: f64 = 1.0;
+const MIN_REFUSED_WRITE_COUNT: usize = 5;
 const STALL_SECONDS: Range<f64> = 0.05..0.3;
 /// The time between two stalls of one node, which is then stalled 4% of the time.
 const STALL_GAP_SECONDS: Range<f64> = 0.4..8.0;
@@ -178,6 +179,7 @@ pub async fn restart_nodes_in_turn(run: &mut Run) -> Result<()> {
     run.add_event("done");
     run.run_phases(0.25).await;
     let whole = run.stop_load().await?;
+    run.require_availability();
     run.require_at_most("failed queries", run.measure(&whole).failed_query_count, 0.0);
     run.add_measurement("highest p99 ms of any 10 s", run.measure_worst_p99(&whole));
     Ok(())
@@ -232,6 +234,30 @@ pub async fn lose_indexers(run: &mut Run) -> Result<()> {
     let whole = run.stop_load().await?;
     run.target.wait_until_indexed().await?;
     run.require_at_most("highest p99 ms of any 10 s", run.measure_worst_p99(&whole), P99_LIMIT_MS);
+    run.require_availability();
     run.require_at_most("failed queries", run.measure(&whole).failed_query_count, 0.0);
     Ok(())
+}
+
+/// The indexers are killed until the log is full and writes are refused. Writes resume after their restart.
+pub async fn fill_log(run: &mut Run) -> Result<()> {
+    run.add_event("kill the indexers");
+    let cluster = run.get_cluster()?;
+    let indexers = cluster.list_nodes(Role::Indexer);
+    indexers.iter().for_each(|&node| cluster.kill_node(node));
+    let has_refusals = |history: &History| {
+        history.count_failures(&history.writes, |failure| {
+            failure.status == Some(429) && failure.code == "write_backlog"
+        }) >= MIN_REFUSED_WRITE_COUNT
+    };
+    run.wait_for_history("writes are refused with 429 write_backlog", has_refusals).await?;
+    let restart_time = run.add_event("restart the indexers");
+    let cluster = run.get_cluster()?;
+    indexers.iter().try_for_each(|&node| cluster.start_node(node))?;
+    let has_resumed = |history: &History| {
+        history.writes.iter().any(|write| write.send_time > restart_time && write.result.is_ok())
+    };
+    run.wait_for_history("a new write is acknowledged", has_resumed).await?;
+    run.add_measurement("seconds until writes resume", get_time() - restart_time);
+    run.stop_load().await.map(drop)
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use serde_json::json;
 
 use super::run::{P99_LIMIT_MS, Run};
-use crate::history::Window;
+use crate::history::{Failure, Query, Window};
 
 const MIN_THROUGHPUT_FRACTION: f64 = 0.8;
 
@@ -98,8 +98,16 @@ pub async fn inject_store_errors(run: &mut Run) -> Result<()> {
     ];
     let mut windows = Vec::new();
     for (description, fault, repair) in faults {
-        run.configure_store(description, fault).await?;
+        let is_refusing = fault["outage"] == "error";
+        let start = run.configure_store(description, fault).await?;
         let during = run.run_phases(0.5).await;
+        if is_refusing {
+            let is_refused = |query: &Query| {
+                query.send_time > start && query.result.as_ref().is_err_and(Failure::is_retryable)
+            };
+            run.wait_for_history("a query is refused", |history| history.queries.iter().any(is_refused))
+                .await?;
+        }
         run.configure_store("repair", repair).await?;
         windows.push((description, during, run.run_phases(0.8).await));
     }

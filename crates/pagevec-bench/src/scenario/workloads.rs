@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
+use futures::future::join_all;
 
 use super::run::{P99_LIMIT_MS, Run};
 use crate::check::{check_histories, compute_ground_truth};
@@ -12,7 +13,7 @@ use crate::cluster::Role;
 use crate::dataset::QueryVector;
 use crate::history::{QueryClass, QueryRequest, Window, get_time};
 use crate::load::{Load, LoadOptions, sleep_window};
-use crate::report::compute_figures;
+use crate::report::{MIN_SCORED_ANSWER_COUNT, compute_figures};
 use crate::retry::{retry_request, wait_until};
 use crate::target::Target;
 use crate::testbed::Testbed;
@@ -34,6 +35,7 @@ fn list_files(directory: &Path) -> Vec<(PathBuf, u64)> {
 }
 
 fn require_normal_service(run: &mut Run, window: &Window) {
+    run.require_availability();
     run.require_at_most("highest p99 ms of any 10 s", run.measure_worst_p99(window), P99_LIMIT_MS);
     run.require_at_most("failed queries", run.measure(window).failed_query_count, 0.0);
 }
@@ -174,6 +176,7 @@ pub async fn grow_namespace(run: &mut Run) -> Result<()> {
         run.measure(&(window.end - 0.05 * run.options.load.seconds..window.end)).reported_reads_per_query;
     run.require_at_most("p99 ms", figures.p99_ms, P99_LIMIT_MS);
     run.add_measurement("highest p99 ms of any 10 s", run.measure_worst_p99(&whole));
+    run.require_availability();
     run.require_at_most("refused or failed writes", figures.failed_write_count, 0.0);
     run.target.wait_until_settled().await?;
     let settled_reads = measure_reads(run, &run.target).await?;
@@ -210,18 +213,21 @@ pub async fn delete_neighborhoods(run: &mut Run) -> Result<()> {
     let ground_truth = compute_ground_truth(&dataset, rows, query_count, DELETED_NEIGHBOR_COUNT)?;
     run.add_event(format!("delete {query_count} neighborhoods"));
     let recorder = &run.recorder;
-    let send_query = |index| {
-        let vector = QueryVector::HeldOut { index, row_index: 0 };
+    let send_vector = |vector| {
         recorder.record_query(QueryRequest { vector, class: QueryClass::DeletedNeighborhood }, get_time())
     };
+    let send_query = |index| send_vector(QueryVector::HeldOut { index, row_index: 0 });
     for (index, neighbors) in (0..).zip(&ground_truth.neighbors) {
         retry_request(|| recorder.record_deletes(neighbors.iter().map(|neighbor| neighbor.id))).await?;
         send_query(index).await;
     }
-    for _ in 0..10 {
-        tokio::join!(futures::future::join_all((0..query_count).map(send_query)), run.run_phases(0.2));
+    // The deleted rows nearest to the first query are further queries inside its neighborhood.
+    for rows in ground_truth.neighbors[0][..MIN_SCORED_ANSWER_COUNT].chunks(MIN_SCORED_ANSWER_COUNT / 10) {
+        let row_queries = rows.iter().map(|row| send_vector(QueryVector::SourceRow(row.id)));
+        tokio::join!(join_all((0..query_count).map(send_query)), join_all(row_queries), run.run_phases(0.2));
     }
     let whole = run.stop_load().await?;
+    run.require_availability();
     run.require_at_most("p99 ms", run.measure(&whole).p99_ms, P99_LIMIT_MS);
     Ok(())
 }
