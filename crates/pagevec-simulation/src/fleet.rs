@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pagevec_node::segments::SegmentsConfig;
 use pagevec_node::{Error, ErrorCode, IndexerConfig, Limits, Node, NodeConfig, Result, Role};
 use pagevec_storage::{Environment, ProcessState, RequestSizes, Store};
 use tokio::sync::oneshot;
@@ -31,6 +32,8 @@ pub struct Topology {
     pub block_cache_bytes: u64,
     /// Replicas per segment.
     pub replica_count: usize,
+    /// The other settings of segment owners.
+    pub segments: SegmentsConfig,
     /// Sizes of store requests.
     pub request_sizes: RequestSizes,
 }
@@ -53,6 +56,7 @@ impl Default for Topology {
             page_cache_bytes: MEMORY_BYTES,
             block_cache_bytes: 0,
             replica_count: 2,
+            segments: SegmentsConfig::new(MEMORY_BYTES),
             request_sizes: RequestSizes::default(),
         }
     }
@@ -88,6 +92,7 @@ impl Simulation {
         let (topology, address) = (&self.topology, format_address(index));
         let mut config = NodeConfig::new(topology.roles[index], MEMORY_BYTES, address.clone());
         (config.indexer, config.limits) = (topology.indexer.clone(), topology.limits.clone());
+        config.segments = topology.segments.clone();
         config.segments.memory_bytes = topology.page_cache_bytes;
         config.segments.replica_count = topology.replica_count;
         let node = loop {
@@ -112,6 +117,7 @@ impl Simulation {
         let Some(process) = self.processes.lock().remove(&index) else { return };
         tracing::debug!(index, "killing the node");
         process.environment.set_process_state(ProcessState::Killed);
+        self.collect_events(&process.environment);
         self.network.unbind(&format_address(index));
         // The handlers refer to the node, so its memory is freed only after they are dropped.
         process.node.inspect(|node| node.stop());
@@ -121,7 +127,22 @@ impl Simulation {
     pub fn lose_node(&self, index: usize) {
         self.pause_node(index);
         let process = self.processes.lock().remove(&index);
-        process.and_then(|process| process.node).inspect(|node| node.stop());
+        process
+            .inspect(|process| self.collect_events(&process.environment))
+            .and_then(|process| process.node)
+            .inspect(|node| node.stop());
+    }
+
+    fn collect_events(&self, environment: &Environment) {
+        for (event, count) in environment.take_event_counts() {
+            self.with_model(|model| *model.event_counts.entry(event.to_owned()).or_default() += count);
+        }
+    }
+
+    /// Returns how often `event` has occurred so far, in the model or in any node.
+    pub fn get_event_count(&self, event: &str) -> u64 {
+        self.processes.lock().values().for_each(|process| self.collect_events(&process.environment));
+        self.with_model(|model| model.event_counts.get(event).copied().unwrap_or(0))
     }
 
     /// Stops the tasks of node `index` while time passes, as SIGSTOP does.

@@ -1,5 +1,6 @@
 //! The wall clock, randomness and compute threads of one node.
 
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -48,6 +49,7 @@ pub enum ProcessState {
 struct Process {
     state: ProcessState,
     tasks: Vec<Waker>,
+    event_counts: BTreeMap<&'static str, u64>,
 }
 
 impl Environment {
@@ -80,6 +82,22 @@ impl Environment {
     /// Returns true if computations run inline, where they must not block on another task.
     pub fn is_simulated(&self) -> bool {
         matches!(*self.0, Kind::Simulated { .. })
+    }
+
+    /// Counts `event` if `has_occurred`, so that a simulation can require that it reaches a branch. Does nothing
+    /// in a system environment.
+    pub fn count_event_if(&self, has_occurred: bool, event: &'static str) {
+        if let (true, Kind::Simulated { process, .. }) = (has_occurred, &*self.0) {
+            *process.lock().event_counts.entry(event).or_default() += 1;
+        }
+    }
+
+    /// Returns and resets the counts of [`Self::count_event_if`].
+    pub fn take_event_counts(&self) -> BTreeMap<&'static str, u64> {
+        match &*self.0 {
+            Kind::System { .. } => BTreeMap::new(),
+            Kind::Simulated { process, .. } => std::mem::take(&mut process.lock().event_counts),
+        }
     }
 
     /// Returns 64 random bits, from a cryptographic generator unless simulated.

@@ -138,6 +138,7 @@ impl Store {
             scheduler.execute(request, move || backend.get_range(key, chunk.clone()))
         };
         let length = range.end - range.start;
+        self.0.environment.count_event_if(length > sizes.range_chunk_bytes, "several range chunks");
         if length <= sizes.range_chunk_bytes {
             return read_chunk(range.start).await;
         }
@@ -210,6 +211,7 @@ impl Store {
                 let list_page = || backend.list(&directory, cursor.as_deref(), page_size);
                 let page = scheduler.execute(request, list_page).await?;
                 let remaining_count = if page.len() < page_size { 0 } else { remaining_count - page_size };
+                self.0.environment.count_event_if(remaining_count > 0, "several listing pages");
                 let cursor = page.last().map(|entry| entry.key.clone());
                 Ok(Some((page, (cursor, remaining_count))))
             }
@@ -218,6 +220,7 @@ impl Store {
 
     /// Deletes `keys` in bulk requests. A missing object is not an error.
     pub async fn delete(&self, keys: Vec<String>) -> Result<(), StoreError> {
+        self.0.environment.count_event_if(keys.len() > self.0.sizes.key_count, "several bulk deletes");
         for batch in keys.chunks(self.0.sizes.key_count) {
             let priority = Priority::Background;
             let request = Request { operation: Operation::Delete, key: &batch[0], byte_count: 0, priority };

@@ -13,12 +13,11 @@ use super::record::RecordContent;
 use super::segment::ExitBlocks;
 use super::segment_writer::{EncodedSegment, SegmentContent, choose_origin};
 use super::{Addresses, Extent, RecordSpace, RunTop, SegmentInfo, get_offset_range};
-use crate::RowBatch;
 use crate::build::{Layout, LayoutOptions, build_layout};
+use crate::{AttributeColumn, RowBatch};
 
-/// Bounds on the size of a part, unless a single page or record is larger. Both are powers of two.
+/// A small `buffer_bytes` lowers the size of a part to no less than this.
 const MIN_PART_BYTES: usize = 1 << 20;
-const MAX_PART_BYTES: usize = 32 << 20;
 /// Exit blocks per row. See `journal/in-memory-walk.md`.
 const EXIT_COUNT: usize = 8;
 /// Beam search reads the storage blocks of the layout in pieces of up to this many records.
@@ -34,18 +33,28 @@ pub struct RunOptions {
     pub layout: LayoutOptions,
     /// Memory for the parts that are being encoded or wait in `emit`. Below 128 MiB, parts are smaller.
     pub buffer_bytes: usize,
+    /// Upper bound on the size of a part, unless a single page or record is larger.
+    pub max_part_bytes: usize,
+    /// A larger attribute column is a page of its own, even if its segment has room for it.
+    pub max_inline_column_bytes: usize,
 }
 
 impl Default for RunOptions {
     fn default() -> Self {
-        Self { code_bits: 2, layout: LayoutOptions::default(), buffer_bytes: 1 << 30 }
+        Self {
+            code_bits: 2,
+            layout: LayoutOptions::default(),
+            buffer_bytes: 1 << 30,
+            max_part_bytes: 32 << 20,
+            max_inline_column_bytes: usize::MAX,
+        }
     }
 }
 
 impl RunOptions {
     /// Returns the size that parts are filled to: a power of two of which four fit into `buffer_bytes`.
     pub fn get_part_bytes(&self) -> usize {
-        1 << (self.buffer_bytes / 4).clamp(MIN_PART_BYTES, MAX_PART_BYTES).ilog2()
+        1 << (self.buffer_bytes / 4).max(MIN_PART_BYTES).min(self.max_part_bytes).ilog2()
     }
 }
 
@@ -100,6 +109,9 @@ pub fn write_run(
         let encode = |&index: &usize| writer.encode_segment(index, metric, options.code_bits);
         for mut encoded in indexes.par_iter().map(encode).collect::<Vec<_>>() {
             groups.append(&mut encoded.groups);
+            let is_large =
+                |column: &mut AttributeColumn| column.get_memory_bytes() > options.max_inline_column_bytes;
+            encoded.large_columns.extend(encoded.segment.columns.extract_if(.., is_large));
             segments.push(pages.append_segment(encoded));
         }
     }

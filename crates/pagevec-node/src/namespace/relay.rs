@@ -22,6 +22,7 @@ impl Node {
         if group_count == 0 || self.cluster.is_local(&self.elect_committer(namespace)) {
             return None;
         }
+        self.environment.count_event_if(true, "relay election");
         let members = self.cluster.get_members();
         let local_index = list_query_nodes(&members).position(|member| self.cluster.is_local(member))?;
         let group = list_query_nodes(&members).skip(local_index % group_count).step_by(group_count);

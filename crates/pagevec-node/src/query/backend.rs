@@ -90,6 +90,11 @@ impl SearchBackend for Backend<'_> {
     type Error = Error;
 
     async fn scan(&self, query: Arc<ScanQuery>, tasks: Vec<SegmentTask>) -> Result<Vec<ScanReply>> {
+        let Artifacts { store, priority, .. } = &self.reads.artifacts;
+        store.get_environment().count_event_if(
+            *priority == Priority::Query && !query.is_exhaustive() && !tasks.is_empty(),
+            "approximate search",
+        );
         self.segments.scan(self.run_set, self.first_run_index, query, tasks).await
     }
 

@@ -57,6 +57,7 @@ impl Segments {
             let inputs = self.load_inputs(&context, accepted, Priority::Query).await?;
             let is_short = inputs.len().saturating_mul(context.operation.estimate_task_cost())
                 <= self.config.max_inline_task_count;
+            self.environment.count_event_if(!is_short, "subquery on a compute thread");
             let execute = move || context.operation.execute(inputs);
             // A short scan takes less time than a handoff to another thread and back.
             reply.outputs.push(if is_short { execute() } else { self.environment.compute(execute).await }?);
@@ -82,6 +83,7 @@ impl Segments {
                 }
             }
         }
+        self.environment.count_event_if(batches.len() > 1, "several subquery batches");
         let execute_batch = |batch: Vec<SubqueryItem<O::Task>>| async move {
             let _permit = self.batch_permits.acquire().await;
             let look_up = |item: SubqueryItem<O::Task>| {
@@ -150,6 +152,7 @@ impl Segments {
                 .loader
                 .load_columns(namespace, list_large_columns(&segment, operation.get_filter()))
                 .await?;
+            self.environment.count_event_if(!columns.is_empty(), "column outside its segment");
             Ok((segment, columns))
         };
         let load_deletes = try_join_all(deletes.stored.map(|artifact_id| {

@@ -36,7 +36,7 @@ pub fn draw_topology(random: &Random) -> Topology {
 
 /// Lowers each size threshold and batch limit independently, to a value that a few rows exceed.
 fn lower_thresholds(random: &Random, topology: &mut Topology) {
-    let Topology { indexer, limits, request_sizes, .. } = topology;
+    let Topology { indexer, limits, segments, request_sizes, .. } = topology;
     lower_setting(random, 0.8, &mut limits.max_exact_bytes, &[0, 0, 4000]);
     lower_setting(random, 0.3, &mut limits.max_group_bytes, &[1, 30_000]);
     lower_setting(random, 0.3, &mut limits.max_filter_delete_count, &[2, 10]);
@@ -48,6 +48,9 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.6, &mut indexer.max_partition_input_bytes, &[1, 4000]);
     lower_setting(random, 0.6, &mut indexer.partition_object_bytes, &[1, 500]);
     lower_setting(random, 0.5, &mut indexer.max_region_child_count, &[4]);
+    lower_setting(random, 0.4, &mut segments.max_inline_task_count, &[0, 2]);
+    lower_setting(random, 0.4, &mut segments.max_inline_bytes, &[0]);
+    lower_setting(random, 0.4, &mut segments.max_batch_bytes, &[1, 8000]);
     lower_setting(random, 0.4, &mut request_sizes.range_chunk_bytes, &[2000, 5000]);
     lower_setting(random, 0.4, &mut request_sizes.key_count, &[2, 5]);
 }

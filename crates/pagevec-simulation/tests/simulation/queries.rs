@@ -3,17 +3,28 @@
 use std::time::Duration;
 
 use pagevec_index::{RowId, Strategy};
+use pagevec_node::QueryOutcome;
 use pagevec_simulation::{Query, StoreFaults, Topology, run_scenario};
 use tokio::time::{Instant, sleep};
 
 use super::*;
 
-/// Runs of up to 5,000 rows, so that the default search is approximate.
+/// Runs of up to 5,000 rows, and a default search that is approximate at any size.
 fn create_large_topology() -> Topology {
     let mut topology = Topology::default();
     (topology.indexer.max_run_row_count, topology.indexer.min_segment_row_count) = (5000, 500);
+    topology.limits.max_exact_bytes = 0;
     topology.indexer.max_probe_count = 64;
     topology
+}
+
+/// Sends `query` with the default strategy, and panics unless its search is approximate.
+async fn query_approximately(simulation: &Simulation, index: usize, query: Query) -> QueryOutcome {
+    let initial_count = simulation.get_event_count("approximate search");
+    let outcome =
+        simulation.query(index, NAME, Query { strategy: Strategy::LookAhead, ..query }).await.unwrap();
+    assert!(simulation.get_event_count("approximate search") > initial_count, "{query:?} was exhaustive");
+    outcome
 }
 
 /// Returns the recall@10 of the default search over the five query vectors.
@@ -22,8 +33,7 @@ async fn measure_recall(simulation: &Simulation, group: Option<u64>) -> f64 {
     for vector_index in 0..5 {
         let exact = Query { vector_index, group, ..Query::exact(10) };
         let expected = simulation.query(0, NAME, exact.clone()).await.unwrap().hits;
-        let hits =
-            simulation.query(1, NAME, Query { strategy: Strategy::LookAhead, ..exact }).await.unwrap().hits;
+        let hits = query_approximately(simulation, 1, exact).await.hits;
         found_count += hits.iter().filter(|hit| hit.distance <= expected.last().unwrap().distance).count();
         expected_count += expected.len();
     }
@@ -98,8 +108,7 @@ fn ties_have_one_order_on_every_node_warm_or_cold() {
         let version = simulation.get_head(NAME).version;
         for _ in 0..2 {
             for index in simulation.list_nodes() {
-                let query = Query { strategy: Strategy::LookAhead, ..Query::exact(50) };
-                assert_eq!(simulation.query(index, NAME, query).await.unwrap().version, version);
+                assert_eq!(query_approximately(&simulation, index, Query::exact(50)).await.version, version);
             }
             restart_all_nodes(&simulation).await;
         }
@@ -129,10 +138,7 @@ fn duplicates_hide_no_other_row() {
         simulation.write(0, NAME, SHAPE, write).await.unwrap();
         simulation.wait_until_settled(NAME).await;
         assert!(measure_recall(&simulation, None).await >= 0.95);
-        simulation
-            .query(0, NAME, Query { strategy: Strategy::LookAhead, ..Query::exact(4000) })
-            .await
-            .unwrap();
+        query_approximately(&simulation, 0, Query::exact(4000)).await;
     });
 }
 

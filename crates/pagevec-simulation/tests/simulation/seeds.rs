@@ -23,6 +23,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         run_seed(seed).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"))
     });
     for event in [
+        "approximate search",
         "compaction publication",
         "complete export",
         "error OutcomeUnknown",
@@ -30,8 +31,18 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "fault: crash",
         "fault: pause",
         "import publication",
+        "import superseded by a delete filter",
+        "import superseded by a logged write",
+        "import superseded by an indexed write",
+        "import with repeated ids",
         "namespace deletion",
+        "relay election",
         "repeated answer",
+        "several bulk deletes",
+        "several listing pages",
+        "several range chunks",
+        "several subquery batches",
+        "subquery on a compute thread",
         "version with a delete bitmap",
         "version with regions",
     ] {
