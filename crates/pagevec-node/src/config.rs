@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagevec_index::IndexView;
+use pagevec_index::{IndexView, RunOptions};
 
 use crate::cluster::{ClusterConfig, Role};
 use crate::segments::SegmentsConfig;
@@ -44,6 +44,14 @@ pub struct IndexerConfig {
     pub max_run_row_count: u64,
     /// Lower bound on the rows of one segment.
     pub min_segment_row_count: usize,
+    /// Target number of rows in a group of scan blocks.
+    pub group_row_count: usize,
+    /// Target number of rows in a scan block.
+    pub block_row_count: usize,
+    /// Upper bound on the size of one object of a run. Indexer memory can lower it.
+    pub max_run_part_bytes: usize,
+    /// Size above which an attribute column of a run is never stored inside its segment.
+    pub max_inline_column_bytes: usize,
     /// Upper bound on the validation queries of a namespace. Half of them are stored rows.
     pub max_probe_count: usize,
     /// Bytes of older runs that one publication reads for the ground truth of new validation queries.
@@ -75,11 +83,16 @@ pub struct IndexerConfig {
 
 impl Default for IndexerConfig {
     fn default() -> Self {
+        let run = RunOptions::default();
         Self {
             code_bits: 2,
             copy_count: 3,
             max_run_row_count: 2_000_000,
             min_segment_row_count: 4096,
+            group_row_count: run.layout.group_row_count,
+            block_row_count: run.layout.block_row_count,
+            max_run_part_bytes: run.max_part_bytes,
+            max_inline_column_bytes: run.max_inline_column_bytes,
             max_probe_count: 512,
             ground_truth_scan_bytes: 128 << 20,
             max_pending_delete_count: 128,

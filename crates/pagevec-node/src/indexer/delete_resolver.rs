@@ -68,7 +68,10 @@ impl<'a> DeleteResolver<'a> {
             insert_positions(&mut later_positions, &self.find_ids(runs, 0, &batch.ids).await?);
         }
         let mut imported_ids = self.read_imported_ids(job_id, commit.part_count);
+        let mut batch_count = 0;
         while let Some(batch) = self.read_batch(&mut imported_ids).await? {
+            batch_count += 1;
+            self.artifacts.store.get_environment().count_event_if(batch_count == 2, "several select batches");
             let mut matches = self.find_ids(runs, 0, &batch.ids).await?;
             matches.retain(|found| {
                 later_positions.get(&found.run_id).is_none_or(|positions| !positions.contains(found.position))

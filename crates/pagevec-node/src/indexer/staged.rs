@@ -47,6 +47,7 @@ pub async fn list_import_sources(
     let are_disjoint = id_ranges.windows(2).all(|pair| pair[0].1 < pair[1].0);
     let max_id_count = indexer.config.max_deduplication_id_count.min(indexer.memory_bytes / 8 / ID_BYTES);
     let pass_count = if are_disjoint { 0 } else { row_count.div_ceil(max_id_count) };
+    artifacts.store.get_environment().count_event_if(pass_count > 1, "several deduplication passes");
     for pass in 0..pass_count {
         let mut later_ids = FxHashSet::default();
         let mut summaries = read_summaries(artifacts, job_id, part_count);

@@ -156,7 +156,9 @@ impl Task {
             };
             let chunk_bytes =
                 self.node.indexer.config.max_partition_input_bytes.min(bounds.capacity.build_bytes / 3);
-            let partitions = group_sources(pieces, chunk_bytes)
+            let chunks = group_sources(pieces, chunk_bytes);
+            self.node.environment.count_event_if(chunks.len() > 1, "several partitioning tasks");
+            let partitions = chunks
                 .into_iter()
                 .map(|chunk| self.call_worker(chunk, move |input| PartitionRows { input, region: division }));
             let mut children = BTreeMap::<u16, Vec<Source>>::new();
@@ -181,8 +183,20 @@ impl Task {
             _ => 0,
         };
         let segment_row_count = bounds.capacity.segment_row_count;
-        let layout = LayoutOptions { segment_row_count, copy_count, ..LayoutOptions::default() };
-        let options = RunOptions { code_bits: config.code_bits, layout, ..RunOptions::default() };
+        let layout = LayoutOptions {
+            segment_row_count,
+            group_row_count: config.group_row_count,
+            block_row_count: config.block_row_count,
+            copy_count,
+            ..LayoutOptions::default()
+        };
+        let options = RunOptions {
+            code_bits: config.code_bits,
+            layout,
+            max_part_bytes: config.max_run_part_bytes,
+            max_inline_column_bytes: config.max_inline_column_bytes,
+            ..RunOptions::default()
+        };
         let create_request = |input| BuildRun {
             input,
             metric: self.schema.metric,

@@ -43,6 +43,11 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.4, &mut limits.max_direct_node_count, &[1]);
     lower_setting(random, 0.15, &mut limits.max_log_index_bytes, &[4000]);
     lower_setting(random, 0.15, &mut limits.commit_queue_bytes, &[64 << 10]);
+    lower_setting(random, 0.8, &mut indexer.block_row_count, &[2, 4, 8]);
+    lower_setting(random, 0.6, &mut indexer.group_row_count, &[8]);
+    lower_setting(random, 0.5, &mut indexer.max_run_part_bytes, &[1024, 4096]);
+    lower_setting(random, 0.4, &mut indexer.max_inline_column_bytes, &[0]);
+    lower_setting(random, 0.5, &mut indexer.max_select_filter_count, &[1]);
     lower_setting(random, 0.7, &mut indexer.max_select_id_count, &[2, 7, 20]);
     lower_setting(random, 0.7, &mut indexer.max_deduplication_id_count, &[5, 20]);
     lower_setting(random, 0.6, &mut indexer.max_partition_input_bytes, &[1, 4000]);

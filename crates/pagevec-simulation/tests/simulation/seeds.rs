@@ -24,6 +24,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
     });
     for event in [
         "approximate search",
+        "column outside its segment",
         "compaction publication",
         "complete export",
         "error OutcomeUnknown",
@@ -38,9 +39,14 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "namespace deletion",
         "relay election",
         "repeated answer",
+        "run with several record parts",
+        "run with several segments",
         "several bulk deletes",
+        "several deduplication passes",
         "several listing pages",
+        "several partitioning tasks",
         "several range chunks",
+        "several select batches",
         "several subquery batches",
         "subquery on a compute thread",
         "version with a delete bitmap",
