@@ -26,3 +26,7 @@ ids, and 419 imports that an indexed write superseded.
 
 The first enforced recall check of `sequential-hops` failed: beam search found 0.9425 of the neighbors of recently written rows,
 in 106 answers. Beam search has no recall guarantee, so that class requires 0.9 there. The lowest other figure was 0.966.
+
+Approximate search exposed one fault. With a page cache smaller than the index, owners refused the segment loads of the recall
+check as they do for a cold client query, so the namespace never settled (`page_cache_stays_within_its_budget`). Exhaustive scans
+had hidden it, because they wait for their segments in batches. Background searches now do the same.

@@ -32,6 +32,8 @@ const EXHAUSTIVE_ERROR_MULTIPLE: f32 = 5.0;
 pub struct SearchParameters {
     /// Scans every code and reads every row that the error bounds do not rule out.
     pub is_exhaustive: bool,
+    /// No client waits for the search. This affects only how owners schedule it.
+    pub is_background: bool,
     /// A search fails if the records that it reads beyond its truncated candidate list occupy more memory.
     pub max_rescan_bytes: u64,
     /// A candidate list holds this many rows plus 4 per neighbor. An exhaustive search has a longer one.
@@ -83,6 +85,7 @@ impl SearchParameters {
         let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
         let parameters = Self {
             is_exhaustive: false,
+            is_background: false,
             max_rescan_bytes: 128 << 20,
             base_candidate_count: 1_024,
             is_beam: request.strategy == Strategy::Beam,

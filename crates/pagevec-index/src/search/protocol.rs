@@ -28,6 +28,16 @@ impl ScanQuery {
         self.filter.as_deref()
     }
 
+    /// Returns this query with [`SearchParameters::is_background`] set.
+    pub fn to_background(&self) -> Self {
+        Self { parameters: SearchParameters { is_background: true, ..self.parameters }, ..self.clone() }
+    }
+
+    /// Returns [`SearchParameters::is_background`].
+    pub fn is_background(&self) -> bool {
+        self.parameters.is_background
+    }
+
     /// Returns whether tasks scan whole segments, which takes far longer than a walk.
     pub fn is_exhaustive(&self) -> bool {
         self.parameters.is_exhaustive

@@ -95,6 +95,7 @@ impl SearchBackend for Backend<'_> {
             *priority == Priority::Query && !query.is_exhaustive() && !tasks.is_empty(),
             "approximate search",
         );
+        let query = if *priority == Priority::Query { query } else { Arc::new(query.to_background()) };
         self.segments.scan(self.run_set, self.first_run_index, query, tasks).await
     }
 

@@ -51,7 +51,9 @@ impl Segments {
         }
         let context = Context { namespace, operation, runs };
         let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();
-        if context.operation.is_long() && (segment_bytes > self.config.max_inline_bytes || reply.has_loaded) {
+        let is_long =
+            context.operation.is_long() && (segment_bytes > self.config.max_inline_bytes || reply.has_loaded);
+        if is_long || (context.operation.is_background() && reply.has_loaded) {
             reply.outputs = self.execute_in_batches(&context, accepted).await?;
         } else if !accepted.is_empty() {
             let inputs = self.load_inputs(&context, accepted, Priority::Query).await?;

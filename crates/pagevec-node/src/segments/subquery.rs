@@ -31,6 +31,11 @@ pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Whether it reads whole segments. Such work runs in batches on the compute pool.
     fn is_long(&self) -> bool;
 
+    /// Whether it waits for its segments in batches, instead of being refused while many are loading.
+    fn is_background(&self) -> bool {
+        false
+    }
+
     /// The cost of one task, in tasks of a default query.
     fn estimate_task_cost(&self) -> usize {
         1
@@ -50,6 +55,10 @@ impl Operation for ScanQuery {
 
     fn is_long(&self) -> bool {
         self.is_exhaustive()
+    }
+
+    fn is_background(&self) -> bool {
+        self.is_background()
     }
 
     fn estimate_task_cost(&self) -> usize {
