@@ -19,7 +19,7 @@ use crate::namespace::{
 };
 use crate::query::Admission;
 use crate::segments::Segments;
-use crate::state::{JobKind, StoredHead, report_missing_namespace};
+use crate::state::{Head, JobKind, StoredHead, report_missing_namespace};
 use crate::write::register_commit_handler;
 use crate::{NamespaceDescription, NamespacePage};
 
@@ -139,6 +139,11 @@ impl Node {
             open_export_ids: list_job_ids(|kind| matches!(kind, JobKind::Export)),
             publications: head.publications.iter().copied().collect(),
         })
+    }
+
+    /// Returns the newest version of a namespace that this node has seen, without a store request.
+    pub fn get_cached_head(&self, name: &str) -> Result<Arc<Head>> {
+        Ok(self.namespaces.open(name)?.get_newest_head())
     }
 
     /// Returns the dimension of a namespace, for estimates. It is stale if the namespace has been deleted or

@@ -106,6 +106,7 @@ impl Write {
             deletes: self.deletes.iter().copied().map(RowId::Integer).collect(),
             delete_filter: create_group_filter(self.deleted_group),
             schema: shape.declare_schema(),
+            ..WriteRequest::default()
         }
     }
 

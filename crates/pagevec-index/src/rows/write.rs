@@ -19,6 +19,9 @@ pub struct WriteRequest {
     pub deletes: Vec<RowId>,
     pub delete_filter: Option<Filter>,
     pub schema: SchemaUpdate,
+    /// The attributes that the client declares with an explicit `filterable: true`. A declaration without that
+    /// option keeps an existing attribute unfilterable.
+    pub filterable_names: Vec<String>,
 }
 
 impl WriteRequest {
@@ -33,6 +36,13 @@ impl WriteRequest {
             None => self.infer_initial_schema()?,
         };
         schema.apply_update(&self.schema)?;
+        for name in &self.filterable_names {
+            ensure_input!(
+                schema.attributes.get(name).is_none_or(|attribute| attribute.filterable),
+                "attribute {name:?} has filterable: false and cannot change to filterable: true; write its values \
+                 to a new attribute"
+            );
+        }
         infer_attributes(&mut schema, &self.upserts.attributes)?;
         if self.upserts.is_empty() {
             self.upserts.dimension = schema.dimension;

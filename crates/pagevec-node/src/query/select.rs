@@ -98,6 +98,17 @@ impl Node {
         if let Some(filter) = &mut filter {
             snapshot.get_schema().conform_filter(filter)?;
         }
+        self.select_conformed_rows(namespace, snapshot, filter, mode).await
+    }
+
+    /// Like [`Self::select_rows`], for a `filter` that is derived from a conformed one and may exceed the size limits.
+    pub(crate) async fn select_conformed_rows(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Snapshot,
+        filter: Option<Filter>,
+        mode: SelectMode,
+    ) -> Result<SelectReply> {
         let log_query = SelectQuery { filter, mode };
         let log_segments = try_join_all(snapshot.log.get_entries().iter().map(|entry| async {
             let segment = entry.index.get_segment().clone();

@@ -1,6 +1,7 @@
 //! The write path: forwarding an operation to the committer until its outcome is known.
 
 mod committer;
+mod delete_guard;
 mod group;
 mod operation;
 
@@ -132,6 +133,11 @@ impl Node {
 fn report_unknown_outcome(cause: &Error) -> Error {
     match cause.code {
         ErrorCode::OutcomeUnknown => cause.clone(),
+        // The message of `cause` can quote row values, and an unknown outcome is logged.
+        ErrorCode::InvalidInput => Error::new(
+            ErrorCode::OutcomeUnknown,
+            "the write may or may not take effect: one attempt got no reply, and a later one was invalid_input",
+        ),
         _ => Error::new(ErrorCode::OutcomeUnknown, format!("the write may or may not take effect: {cause}")),
     }
 }

@@ -179,8 +179,8 @@ impl Fixture {
         WriteRequest {
             upserts: self.create_rows(write),
             deletes: write.deletes.clone().map(|number| self.create_id(number)).collect(),
-            delete_filter: None,
             schema: self.create_schema().into(),
+            ..WriteRequest::default()
         }
     }
 }

@@ -6,6 +6,7 @@ mod budget;
 mod codec_pool;
 mod error;
 mod event_counters;
+mod guards;
 mod response;
 mod routes;
 mod server;

@@ -54,14 +54,11 @@ pub async fn observe_request(request: Request, next: Next) -> Response {
     };
     // Labels come from fixed sets, never from the client's text.
     let method = get_method_label(request.method());
-    let route = request.extensions().get::<MatchedPath>().map_or("unknown", MatchedPath::as_str).to_owned();
-    let span = tracing::info_span!(
-        "request",
-        request_id,
-        method,
-        path = request.uri().path(),
-        key = tracing::field::Empty
-    );
+    let matched_path = request.extensions().get::<MatchedPath>();
+    let route = matched_path.map_or("unknown", MatchedPath::as_str).to_owned();
+    // A path without a route is arbitrary client input, such as a row id.
+    let path = matched_path.map_or("unknown", |_| request.uri().path());
+    let span = tracing::info_span!("request", request_id, method, path, key = tracing::field::Empty);
     let mut response = next.run(request).instrument(span.clone()).await;
 
     let duration = start_time.elapsed();
@@ -71,7 +68,9 @@ pub async fn observe_request(request: Request, next: Next) -> Response {
     let code = error.as_ref().map_or("ok", |error| error.code.get_name());
     // A failing readiness probe is part of every start and stop.
     match error.filter(|error| error.code != Code::NotReady) {
-        Some(ApiError { message: error, .. }) if status == 500 || acquire_failure_log_slot() => {
+        Some(ApiError { message, .. }) if status == 500 || acquire_failure_log_slot() => {
+            // Any other status reports an invalid request, whose message can quote ids, values and filter operands.
+            let error = matches!(status, 401 | 403 | 408 | 413 | 429 | 500..).then_some(message);
             if status >= 500 {
                 tracing::warn!(parent: &span, status, code, error, duration_ms, "request failed");
             } else {

@@ -18,4 +18,4 @@ pub use response::{JsonPiece, QueryResponse, QueryResult, ResultRow, WireRows};
 pub use status::{MemberStatus, NamespaceStatus, Status};
 pub use upserts::UpsertRows;
 pub use vector::WireVector;
-pub use write::{ParsedWrite, parse_write};
+pub use write::{ParsedWrite, parse_schema_update, parse_write};

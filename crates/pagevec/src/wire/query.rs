@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use pagevec_index::{Filter, ID_FIELD, Metric, SearchRequest, Strategy, VECTOR_FIELD, parse_metric};
+use pagevec_index::{Filter, ID_FIELD, Metric, Schema, SearchRequest, Strategy, VECTOR_FIELD, parse_metric};
 use pagevec_node::LookupRequest;
 use serde::de::{self, IgnoredAny, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
@@ -114,6 +114,15 @@ impl Projection {
     /// Whether the response includes the attribute or vector called `name`.
     pub fn includes_field(&self, name: &str) -> bool {
         self.names.contains(name) != self.is_inverted
+    }
+
+    /// Fails if a name is not in `schema`. A misspelled exclusion would return the attribute.
+    pub fn check_names(&self, schema: &Schema) -> Result<(), ApiError> {
+        let is_known =
+            |name: &str| [ID_FIELD, VECTOR_FIELD].contains(&name) || schema.attributes.contains_key(name);
+        let Some(name) = self.names.iter().find(|name| !is_known(name)) else { return Ok(()) };
+        let field = if self.is_inverted { "exclude_attributes" } else { "include_attributes" };
+        Err(ApiError::invalid(format!("{field}: attribute {name:?} not found in the schema")))
     }
 
     fn includes_any_attribute(&self) -> bool {

@@ -50,18 +50,33 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
             "a write needs upsert_rows, upsert_columns, deletes, delete_by_filter or schema",
         ));
     }
-    let mut schema =
-        body.schema.map(|json| SchemaUpdate::from_json(&json.0)).transpose()?.unwrap_or_default();
-    schema.metric = body.distance_metric.as_deref().map(parse_metric).transpose()?;
+    let mut declaration = body.schema.map(parse_declaration).transpose()?.unwrap_or_default();
+    declaration.schema.metric = body.distance_metric.as_deref().map(parse_metric).transpose()?;
+    let delete_filter = parse_filter(body.delete_by_filter)?;
+    if let Some(filter) = &delete_filter {
+        filter.check_has_condition().map_err(|error| error.with_context("delete_by_filter"))?;
+    }
     Ok(ParsedWrite {
         request: WriteRequest {
             upserts: upserts.unwrap_or_default(),
             deletes: body.deletes.into_iter().flatten().map(|id| id.0).collect(),
-            delete_filter: parse_filter(body.delete_by_filter)?,
-            schema,
+            delete_filter,
+            ..declaration
         },
         returns_affected_ids: body.return_affected_ids == Some(true),
         requires_existing_namespace: body.create_namespace == Some(false),
         waits_for_backlog: body.disable_backpressure == Some(true),
     })
+}
+
+/// Parses the body of a schema update, which is a write without rows.
+pub fn parse_schema_update(bytes: &[u8]) -> Result<WriteRequest, ApiError> {
+    parse_declaration(parse_json(bytes)?)
+}
+
+fn parse_declaration(ExactJson(json): ExactJson) -> Result<WriteRequest, ApiError> {
+    let entries = json.as_object().into_iter().flatten();
+    let filterable_names =
+        entries.filter(|(_, entry)| entry["filterable"] == true).map(|(name, _)| name.clone()).collect();
+    Ok(WriteRequest { schema: SchemaUpdate::from_json(&json)?, filterable_names, ..WriteRequest::default() })
 }

@@ -4,6 +4,7 @@
 //! segment's columns, then evaluated 64 rows at a time. [`Filter::matches`] defines the semantics.
 
 mod conform;
+mod delete_guard;
 mod id_set;
 mod resolve;
 

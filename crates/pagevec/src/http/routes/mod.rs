@@ -9,12 +9,13 @@ use axum::http::{Method, Uri};
 use axum::routing::{get, post};
 use axum::{Router, middleware};
 
+use super::guards::{refuse_foreign_host, refuse_ignored_input};
 use super::telemetry::observe_request;
 use super::{ApiError, ApiState, Code, WriteAccess};
 
 /// Returns the router of a node.
 pub fn create_router(state: ApiState) -> Router {
-    Router::new()
+    let mut router = Router::new()
         .route("/v2/namespaces/{namespace}", post(write::write_rows).delete(namespaces::delete_namespace))
         .route("/v2/namespaces/{namespace}/query", post(query::query_namespace))
         .route("/v2/namespaces/{namespace}/metadata", get(namespaces::get_metadata))
@@ -32,10 +33,13 @@ pub fn create_router(state: ApiState) -> Router {
         .route("/readyz", get(operations::check_readiness))
         .route("/metrics", get(operations::render_metrics))
         .merge(crate::bulk::create_routes())
+        .route_layer(middleware::map_request(refuse_ignored_input))
         .fallback(refuse_route)
-        .method_not_allowed_fallback(refuse_method)
-        .layer(middleware::from_fn(observe_request))
-        .with_state(state)
+        .method_not_allowed_fallback(refuse_method);
+    if state.keys.is_empty() {
+        router = router.layer(middleware::map_request(refuse_foreign_host));
+    }
+    router.layer(middleware::from_fn(observe_request)).with_state(state)
 }
 
 async fn refuse_metadata_update(_: WriteAccess) -> ApiError {

@@ -51,15 +51,22 @@ pub async fn query_namespace(
         }
     }
 
+    // Called after the query, when the node holds the schema of the version that was read, or of a later one.
+    let check_projection = |projection: &Projection| {
+        let head = state.node.get_cached_head(&namespace)?;
+        head.schema.as_ref().map_or(Ok(()), |schema| projection.check_names(schema))
+    };
     let execution_start_time = Instant::now();
     let (version, result, statistics) = match query.operation {
         Operation::Search(search) => {
             let outcome = state.node.query_page(&namespace, search, query.offset).await?;
+            check_projection(&query.projection)?;
             let rows = project_rows(outcome.hits, 0, query.projection);
             (outcome.version, QueryResult::Rows(rows), outcome.statistics)
         }
         Operation::Lookup(lookup) => {
             let outcome = state.node.lookup(&namespace, lookup).await?;
+            check_projection(&query.projection)?;
             let rows = project_rows(outcome.rows, query.offset, query.projection);
             (outcome.version, QueryResult::Rows(rows), outcome.statistics)
         }

@@ -6,13 +6,13 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::Response;
-use pagevec_index::{RowId, SchemaUpdate, WriteRequest};
+use pagevec_index::{RowId, WriteRequest};
 use pagevec_node::{ErrorCode, Node, WriteOutcome};
 use serde_json::{Value as JsonValue, json};
 
 use crate::http::response::ResponseEncoder;
 use crate::http::{ApiError, ApiState, WriteAccess};
-use crate::wire::{ExactJson, parse_json, parse_write};
+use crate::wire::{parse_schema_update, parse_write};
 
 /// With the write timeout, this stays below the 60 s after which the SDKs repeat a request.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(25);
@@ -29,7 +29,8 @@ pub async fn write_rows(
     if write.requires_existing_namespace {
         state.node.describe_namespace(&namespace).await?;
     }
-    let WriteRequest { upserts, deletes, schema, .. } = &write.request;
+    let WriteRequest { upserts, deletes, delete_filter, schema, .. } = &write.request;
+    let has_delete_filter = delete_filter.is_some();
     let has_only_deletes = upserts.is_empty() && schema.dimension.is_none() && schema.id_type.is_none();
     let written_bytes = size_of_val(upserts.vectors.as_slice())
         + (upserts.len() + deletes.len()) * size_of::<u64>()
@@ -55,11 +56,11 @@ pub async fn write_rows(
         "billing": {"billable_logical_bytes_written": written_bytes},
         "performance": {"server_total_ms": start_time.elapsed().as_millis() as u64 + 1},
     });
-    for (name, count) in [("rows_upserted", outcome.upserted_count), ("rows_deleted", outcome.deleted_count)]
-    {
-        if count > 0 {
-            body[name] = count.into();
-        }
+    if outcome.upserted_count > 0 {
+        body["rows_upserted"] = outcome.upserted_count.into();
+    }
+    if outcome.deleted_count > 0 || has_delete_filter {
+        body["rows_deleted"] = outcome.deleted_count.into();
     }
     let id_count = listed_ids.map_or(0, |(upserted_ids, deleted_ids)| {
         add_affected_ids(&mut body, upserted_ids, deleted_ids, outcome.matched_ids)
@@ -118,10 +119,9 @@ pub async fn update_schema(
     WriteAccess(namespace): WriteAccess,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let parse_schema = |bytes: &[u8]| Ok(SchemaUpdate::from_json(&parse_json::<ExactJson>(bytes)?.0)?);
-    let (schema, _reservation) = state.read_body(request).await?.parse(parse_schema).await?;
+    let (write, _reservation) = state.read_body(request).await?.parse(parse_schema_update).await?;
     state.node.describe_namespace(&namespace).await?;
-    state.node.write(&namespace, WriteRequest { schema, ..WriteRequest::default() }).await?;
+    state.node.write(&namespace, write).await?;
     Ok(Json(state.node.describe_namespace(&namespace).await?.schema.to_json()))
 }
 
