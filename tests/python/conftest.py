@@ -64,14 +64,14 @@ async def collect_items(iterable):
 
 @pytest.fixture(params=["sync", "async"])
 def create_client(request, base_urls, monkeypatch):
-    """A function that returns a client of one query node. It never retries, so no error is hidden."""
+    """A function that returns a client of one query node. By default it never retries, which hides no error."""
     monkeypatch.delenv("TURBOPUFFER_REGION", raising=False)
     monkeypatch.setenv("no_proxy", "127.0.0.1")
     loop = asyncio.new_event_loop()
     clients = []
 
     def create(node_index=0, **options):
-        options.update(base_url=base_urls[node_index], api_key="dummy", max_retries=0)
+        options = {"base_url": base_urls[node_index], "api_key": "dummy", "max_retries": 0, **options}
         if request.param == "sync":
             clients.append(turbopuffer.Turbopuffer(**options))
         else:

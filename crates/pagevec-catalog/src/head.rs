@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::ArtifactId;
+use crate::{ArtifactId, IdempotencyArchive};
 
 const HISTORY_LENGTH: usize = 64;
 /// As many as a namespace can have open imports.
@@ -38,6 +38,9 @@ pub struct Head<S, I> {
     pub publications: VecDeque<Publication>,
     /// Wall-clock time from which an indexer has work to do, or `None` if the namespace is settled.
     pub maintenance_due_ms: Option<u64>,
+    /// The idempotency records that have left the head object, oldest first.
+    #[serde(default)]
+    pub idempotency_archives: Vec<IdempotencyArchive>,
 }
 
 /// Names a manifest and the search effort that the recall check chose for it.
@@ -180,6 +183,7 @@ impl<S, I> Default for Head<S, I> {
             refused_imports: VecDeque::new(),
             publications: VecDeque::new(),
             maintenance_due_ms: None,
+            idempotency_archives: Vec::new(),
         }
     }
 }

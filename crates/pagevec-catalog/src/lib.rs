@@ -10,6 +10,7 @@ mod garbage;
 mod head;
 mod head_copy;
 mod head_store;
+mod idempotency;
 mod keys;
 mod manifest;
 mod manifest_edit;
@@ -24,6 +25,7 @@ pub use garbage::{GarbageCollector, ListingStatistics, find_proven_version, list
 pub use head::{Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind, RecallAlarm};
 pub use head_copy::HeadCopy;
 pub use head_store::{StoredHead, list_namespace_names, list_recent_namespace_names};
+pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity};
 pub use keys::{
     ArtifactId, format_head_copy_key, format_head_key, format_part_key, get_epoch, get_nonce,
     make_artifact_id, parse_artifact_id, parse_head_key,

@@ -1,13 +1,16 @@
 //! The record of recently committed requests, which makes a retried request take effect once.
 //!
-//! The order of fields and variants is the stored format: see `docs/format.md`.
+//! These types are stored: see `docs/format.md`.
 
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-/// Proof that a request was committed.
+use crate::InlineRecords;
+
+/// Proof that a request was committed. It is stored as a tuple, so the order of the fields is the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "(u64, u64, u32)")]
 pub struct Receipt {
     /// The id that the requester chose at random.
     pub request_id: u64,
@@ -15,6 +18,12 @@ pub struct Receipt {
     pub version: u64,
     /// Number of rows that the request's delete filter matched.
     pub matched_count: u32,
+}
+
+impl From<Receipt> for (u64, u64, u32) {
+    fn from(receipt: Receipt) -> Self {
+        (receipt.request_id, receipt.version, receipt.matched_count)
+    }
 }
 
 /// What a head proves about a request.
@@ -33,6 +42,9 @@ pub enum RequestStatus {
 pub struct Receipts {
     floor: u64,
     entries: VecDeque<Receipt>,
+    /// The newest records of clients' writes.
+    #[serde(default)]
+    pub idempotency: InlineRecords,
 }
 
 impl Receipts {

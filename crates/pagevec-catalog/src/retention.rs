@@ -17,7 +17,8 @@ impl<S, I> Head<S, I> {
     /// Returns the artifacts that the head references directly. [`Manifest::list_artifact_ids`] has the others.
     pub fn list_artifact_ids(&self) -> impl Iterator<Item = ArtifactId> {
         let index_ids = self.index.iter().flat_map(|index| [index.manifest_id, index.probes_id]);
-        index_ids.chain(self.log.iter().map(|entry| entry.id))
+        let archive_ids = self.idempotency_archives.iter().map(|archive| archive.id);
+        index_ids.chain(archive_ids).chain(self.log.iter().map(|entry| entry.id))
     }
 
     /// Returns the versions that must stay readable. Each is the version whose swap registered the pin.

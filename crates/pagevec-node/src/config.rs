@@ -6,6 +6,7 @@ use pagevec_index::{IndexView, RunOptions};
 
 use crate::cluster::{ClusterConfig, Role};
 use crate::segments::SegmentsConfig;
+use crate::write::IdempotencyLimits;
 
 /// All settings of a node.
 #[derive(Clone, Debug)]
@@ -122,6 +123,8 @@ pub struct Limits {
     pub max_log_entry_count: usize,
     /// Receipts that a head retains for recognizing retried requests.
     pub retained_receipt_count: usize,
+    /// Bounds on the records that recognize a write which a client repeats.
+    pub idempotency: IdempotencyLimits,
     /// Lifetime of an export, and of an import that has not been committed.
     pub job_lifetime: Duration,
     /// Bytes of row records up to which a namespace is always searched exhaustively. Answers depend on it, so
@@ -148,6 +151,7 @@ impl Default for Limits {
             write_timeout: Duration::from_secs(30),
             max_log_entry_count: 768,
             retained_receipt_count: 1024,
+            idempotency: IdempotencyLimits::default(),
             job_lifetime: Duration::from_secs(3 * 24 * 3600),
             max_exact_bytes: IndexView::DEFAULT_MAX_EXACT_BYTES,
             commit_queue_bytes: 768 << 20,

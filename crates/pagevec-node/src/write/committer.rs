@@ -8,13 +8,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagevec_catalog::{Receipt, RequestStatus};
-use pagevec_index::{RowId, SelectMode};
+use futures::future::join;
+use pagevec_catalog::{IdempotencyRecord, Receipt, RequestStatus};
+use pagevec_index::{RowId, SelectMode, WriteRequest};
 use pagevec_storage::Priority;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
 
 use super::group::{Group, Proposal};
+use super::idempotency::{ArchiveCache, Repetition};
 use super::{Commit, CommitReply, Committed, Control, Operation, report_unknown_outcome};
 use crate::Node;
 use crate::error::{Error, ErrorCode, Result, catch_panic};
@@ -27,9 +29,13 @@ const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const MAX_ATTEMPT_COUNT: u32 = 8;
 const CONFLICT_DELAY: Duration = Duration::from_millis(25);
 
-/// The requests that wait for a swap of one namespace. `None` while no committer task runs.
+/// The committer's state for one namespace.
 #[derive(Default)]
-pub struct CommitQueue(Mutex<Option<VecDeque<Pending>>>);
+pub struct CommitQueue {
+    /// The requests that wait for a swap. `None` while no committer task runs.
+    arrivals: Mutex<Option<VecDeque<Pending>>>,
+    pub(super) archives: ArchiveCache,
+}
 
 struct Pending {
     request: Commit,
@@ -57,16 +63,13 @@ impl Pending {
         let version = stored.head.version;
         match stored.receipts.get_status(self.request.request_id, self.request.base_version) {
             RequestStatus::Committed(Receipt { version, matched_count, .. }) => {
-                let matched_ids = match self.undecided_matches.take() {
-                    Some((matched_version, ids)) if matched_version == version => Some(ids),
-                    _ => (matched_count == 0).then(Vec::new),
-                };
-                self.send_reply(CommitReply::Committed(Committed {
-                    version,
-                    matched_count,
-                    matched_ids,
-                    head: None,
-                }));
+                let mut committed = Committed::from_record(version, matched_count);
+                if let Some((_, ids)) =
+                    self.undecided_matches.take_if(|(matched_version, _)| *matched_version == version)
+                {
+                    committed.matched_ids = Some(ids);
+                }
+                self.send_reply(CommitReply::Committed(committed));
             }
             RequestStatus::Unknown if self.undecided_version.is_some() => {
                 self.fail(Error::new(ErrorCode::StoreUnavailable, "its receipt is no longer retained"));
@@ -79,6 +82,15 @@ impl Pending {
             }
         }
         None
+    }
+
+    /// Whether both can be attempts of one write. They must not share a swap, which looks up neither's record.
+    fn may_repeat_request(&self, other: &Self) -> bool {
+        self.request.request_id == other.request.request_id
+            || self.request.identity.zip(other.request.identity).is_some_and(|(first, second)| {
+                first.get_lookup_hash() == second.get_lookup_hash()
+                    && (first.may_be_repetition() || second.may_be_repetition())
+            })
     }
 
     /// Whether the request can follow other requests in a swap.
@@ -116,12 +128,14 @@ pub fn register_commit_handler(node: &Arc<Node>) {
             node.cluster.spawn(node.clone().run_committer(namespace.clone()));
             VecDeque::new()
         };
-        namespace.commit_queue.0.lock().get_or_insert_with(start_task).push_back(pending);
+        namespace.commit_queue.arrivals.lock().get_or_insert_with(start_task).push_back(pending);
         let reply = receiver
             .await
             .map_err(|_| Error::new(ErrorCode::NodeUnreachable, "the committer has stopped"))??;
-        if let CommitReply::Committed(committed) = &reply {
-            node.wait_for_head_copy(&namespace, committed.version).await?;
+        if let CommitReply::Committed(Committed { version, .. })
+        | CommitReply::Repeated(Repetition::Recorded(IdempotencyRecord { version, .. })) = reply
+        {
+            node.wait_for_head_copy(&namespace, version).await?;
         }
         Ok(reply)
     });
@@ -133,7 +147,7 @@ fn take_group(waiting: &mut VecDeque<Pending>, max_count: usize, max_bytes: usiz
     let mut group = Vec::<Pending>::new();
     let mut byte_count = 0;
     while let Some(next) = waiting.front() {
-        let is_repeated = group.iter().any(|other| other.request.request_id == next.request.request_id);
+        let is_repeated = group.iter().any(|other| next.may_repeat_request(other));
         let is_full = group.len() >= max_count || byte_count >= max_bytes;
         if group
             .first()
@@ -153,7 +167,7 @@ impl Node {
         let commits = self.commit_until_idle(&namespace, &mut waiting, &mut group);
         if let Err(cause) = catch_panic("the committer", commits).await {
             // The queue is closed before any reply, so that a client's next write starts a new task.
-            let arrivals = namespace.commit_queue.0.lock().take().unwrap_or_default();
+            let arrivals = namespace.commit_queue.arrivals.lock().take().unwrap_or_default();
             for pending in group.into_iter().chain(waiting).chain(arrivals) {
                 pending.send_reply(CommitReply::Aborted(cause.clone()));
             }
@@ -171,13 +185,14 @@ impl Node {
         let mut known = namespace.get_stored_head();
         loop {
             {
-                let mut queue = namespace.commit_queue.0.lock();
+                let mut queue = namespace.commit_queue.arrivals.lock();
                 waiting.extend(queue.iter_mut().flat_map(|arrivals| arrivals.drain(..)));
                 if waiting.is_empty() {
                     *queue = None;
                     return;
                 }
             }
+            let is_cached = known.is_some();
             let stored = match known.take() {
                 Some(stored) => Ok(stored),
                 None => self.read_stored_head(namespace).await,
@@ -190,6 +205,9 @@ impl Node {
                 }
             };
             *waiting = waiting.drain(..).filter_map(|pending| pending.resolve(&stored)).collect();
+            if self.remove_repetitions(namespace, &stored, is_cached, waiting).await.is_err() {
+                continue;
+            }
             // A swap must not drop the receipts that it adds.
             let max_count = MAX_GROUP_REQUEST_COUNT.min(self.limits.retained_receipt_count);
             *group = take_group(waiting, max_count, self.limits.max_group_bytes);
@@ -214,6 +232,33 @@ impl Node {
         }
     }
 
+    /// Answers and removes the requests of `waiting` that `stored` shows to be possible repetitions. If a lookup
+    /// fails and `is_cached` is set, returns the error: a stale head can reference a collected archive.
+    async fn remove_repetitions(
+        &self,
+        namespace: &Namespace,
+        stored: &StoredHead,
+        is_cached: bool,
+        waiting: &mut VecDeque<Pending>,
+    ) -> Result<()> {
+        let (mut index, mut lookup_error) = (0, None::<Error>);
+        while let Some(identity) = waiting.get(index).map(|pending| pending.request.identity) {
+            let lookup = match (identity, &lookup_error) {
+                (None, _) => Ok(None),
+                (Some(identity), Some(error)) if identity.may_be_repetition() => Err(error.clone()),
+                (Some(identity), _) => self.find_repetition(namespace, stored, identity).await,
+            };
+            let mut remove_request = || waiting.remove(index).expect("index is within the queue");
+            match lookup {
+                Ok(None) => index += 1,
+                Ok(Some(repetition)) => remove_request().send_reply(CommitReply::Repeated(repetition)),
+                Err(error) if is_cached => return Err(error),
+                Err(error) => remove_request().fail(lookup_error.insert(error).clone()),
+            }
+        }
+        Ok(())
+    }
+
     /// Makes one attempt. On success, answers and removes every request of `group` and returns the new head.
     async fn commit_group(
         self: &Arc<Self>,
@@ -231,7 +276,7 @@ impl Node {
             now_ms: self.environment.get_unix_time_ms(),
             limits: self.limits.clone(),
         };
-        let (Proposal { head, log_object, admissions }, matched_ids) =
+        let (Proposal { mut head, log_object, admissions }, matched_ids) =
             self.environment.compute(move || (inputs.build_proposal(), inputs.matched_ids)).await;
         let mut matched_ids = matched_ids.unwrap_or_default();
         let version = head.version;
@@ -243,10 +288,23 @@ impl Node {
                 let matched_count = if index == 0 { matched_ids.len() as u32 } else { 0 };
                 let receipt = Receipt { request_id: pending.request.request_id, version, matched_count };
                 receipts.record(receipt, self.limits.retained_receipt_count);
+                if let Some(identity) = pending.request.identity {
+                    let time_ms = self.environment.get_unix_time_ms();
+                    receipts.idempotency.records.push(identity.create_record(
+                        version,
+                        time_ms,
+                        matched_count,
+                    ));
+                }
             }
-            if let Some(bytes) = log_object {
-                self.store_log_object(namespace, &head, bytes).await?;
-            }
+            let store_log = async {
+                let Some(bytes) = log_object else { return Ok(()) };
+                self.store_log_object(namespace, &head, bytes).await
+            };
+            let update_archives =
+                self.update_archives(namespace, &base.head, &head, &mut receipts.idempotency);
+            let (log_result, archives) = join(store_log, update_archives).await;
+            self.set_archives(&mut head, log_result.and(archives)?);
             let outcome = base.swap(&self.store, &namespace.name, head, receipts).await;
             if outcome.is_err() {
                 group.iter_mut().for_each(|pending| pending.undecided_version = Some(version));
@@ -302,15 +360,16 @@ impl Node {
             Operation::Control(Control::Publish(change)) => {
                 return self.match_late_delete_filters(namespace, head, change).await;
             }
-            Operation::Write(write) if write.delete_filter.is_some() && head.schema.is_some() => {
-                &write.delete_filter
+            Operation::Write(WriteRequest { delete_filter: Some(filter), .. }) if head.schema.is_some() => {
+                filter
             }
             _ => return Ok(Vec::new()),
         };
         let snapshot = self.load_snapshot(namespace, head.clone()).await?;
+        self.check_range_delete(namespace, &snapshot, filter.clone()).await?;
         let max_count = self.limits.max_filter_delete_count;
         let mode = SelectMode::FirstById { limit: max_count + 1, descending: false };
-        let matches = self.select_rows(namespace, &snapshot, filter.clone(), mode).await?.matches;
+        let matches = self.select_rows(namespace, &snapshot, Some(filter.clone()), mode).await?.matches;
         if matches.len() > max_count {
             let message = format!("delete_by_filter matches more than {max_count} rows; narrow the filter");
             return Err(Error::new(ErrorCode::InvalidInput, message));

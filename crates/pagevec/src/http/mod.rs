@@ -7,6 +7,7 @@ mod codec_pool;
 mod error;
 mod event_counters;
 mod guards;
+mod idempotency;
 mod response;
 mod routes;
 mod server;

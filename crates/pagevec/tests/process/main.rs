@@ -5,6 +5,7 @@ mod bulk;
 mod commands;
 mod deployment;
 mod erasure;
+mod guards;
 mod head_recovery;
 mod invalid_input;
 mod lifecycle;

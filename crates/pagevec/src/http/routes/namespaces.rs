@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
 use crate::http::auth::Principal;
+use crate::http::idempotency::AttemptHeaders;
 use crate::http::{ApiError, ApiState, Authenticated, ReadAccess, WriteAccess};
 use crate::wire::check_row_count;
 
@@ -150,7 +151,8 @@ pub async fn warm_namespace(
 pub async fn delete_namespace(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
 ) -> Result<Json<JsonValue>, ApiError> {
-    state.node.delete_namespace(&namespace).await?;
+    state.node.delete_namespace_with_identity(&namespace, Some(attempt.identify_write(&[]))).await?;
     Ok(Json(json!({"status": "OK"})))
 }

@@ -7,9 +7,10 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::Response;
 use pagevec_index::{RowId, WriteRequest};
-use pagevec_node::{ErrorCode, Node, WriteOutcome};
+use pagevec_node::{ErrorCode, Node, WriteIdentity, WriteOutcome};
 use serde_json::{Value as JsonValue, json};
 
+use crate::http::idempotency::AttemptHeaders;
 use crate::http::response::ResponseEncoder;
 use crate::http::{ApiError, ApiState, WriteAccess};
 use crate::wire::{parse_schema_update, parse_write};
@@ -21,11 +22,13 @@ const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(500);
 pub async fn write_rows(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
     let encoder = ResponseEncoder::new(request.headers());
-    let (write, _reservation) = state.read_body(request).await?.parse(parse_write).await?;
+    let parse_body = move |bytes: &[u8]| Ok((parse_write(bytes)?, attempt.identify_write(bytes)));
+    let ((write, identity), _reservation) = state.read_body(request).await?.parse(parse_body).await?;
     if write.requires_existing_namespace {
         state.node.describe_namespace(&namespace).await?;
     }
@@ -38,9 +41,9 @@ pub async fn write_rows(
     let listed_ids = write.returns_affected_ids.then(|| (upserts.ids.clone(), deletes.clone()));
 
     let result = if write.waits_for_backlog {
-        write_after_backlog(&state.node, &namespace, write.request).await
+        write_after_backlog(&state.node, &namespace, write.request, identity).await
     } else {
-        state.node.write(&namespace, write.request).await
+        state.node.write_with_identity(&namespace, write.request, Some(identity)).await
     };
     // Deletes alone cannot create a namespace. If it is missing, 404 says so better than a schema error.
     if has_only_deletes && result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidInput) {
@@ -86,7 +89,7 @@ fn add_affected_ids(
         deleted_ids.clear();
         body["message"] =
             "the write is committed, but deleted_ids is omitted: the ids that delete_by_filter \
-            matched were lost with the committer's reply"
+            matched were lost with the reply to an earlier attempt"
                 .into();
     }
     for (name, ids) in [("upserted_ids", &upserted_ids), ("deleted_ids", &deleted_ids)] {
@@ -102,10 +105,11 @@ async fn write_after_backlog(
     node: &Arc<Node>,
     namespace: &str,
     request: WriteRequest,
+    identity: WriteIdentity,
 ) -> pagevec_node::Result<WriteOutcome> {
     let deadline = Instant::now() + BACKLOG_TIMEOUT;
     loop {
-        match node.write(namespace, request.clone()).await {
+        match node.write_with_identity(namespace, request.clone(), Some(identity)).await {
             Err(error) if error.code == ErrorCode::WriteBacklog && Instant::now() < deadline => {
                 tokio::time::sleep(BACKLOG_RETRY_DELAY).await;
             }
@@ -117,11 +121,13 @@ async fn write_after_backlog(
 pub async fn update_schema(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let (write, _reservation) = state.read_body(request).await?.parse(parse_schema_update).await?;
+    let parse_body = move |bytes: &[u8]| Ok((parse_schema_update(bytes)?, attempt.identify_write(bytes)));
+    let ((write, identity), _reservation) = state.read_body(request).await?.parse(parse_body).await?;
     state.node.describe_namespace(&namespace).await?;
-    state.node.write(&namespace, write).await?;
+    state.node.write_with_identity(&namespace, write, Some(identity)).await?;
     Ok(Json(state.node.describe_namespace(&namespace).await?.schema.to_json()))
 }
 

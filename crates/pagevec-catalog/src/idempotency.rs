@@ -1,0 +1,102 @@
+//! Idempotency records, which recognize a write that a client sends again.
+//!
+//! A [`Receipt`](crate::Receipt) covers the attempts of one node, within seconds. A client repeats a request
+//! minutes later, so the head object holds only the newest records, and references archives of the others.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ArtifactId;
+
+/// What identifies a client's write across its attempts.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WriteIdentity {
+    /// Hash of the client's idempotency key.
+    pub key_hash: Option<u64>,
+    /// Hash of the request's operation and body.
+    pub fingerprint: u64,
+    /// Whether the client declares an earlier attempt, which may have been refused or committed.
+    pub is_retry: bool,
+    /// Wall-clock time at which this attempt reached a node.
+    pub arrival_time_ms: u64,
+}
+
+impl WriteIdentity {
+    /// Returns the hash under which the write is recorded.
+    pub fn get_lookup_hash(&self) -> u64 {
+        self.key_hash.unwrap_or(self.fingerprint)
+    }
+
+    /// Whether an attempt that arrived before this one may have been committed.
+    pub fn may_be_repetition(&self) -> bool {
+        self.key_hash.is_some() || self.is_retry
+    }
+
+    /// Returns the earliest `time_ms` of a record that [`Self::matches_record`] accepts.
+    pub fn get_earliest_time_ms(&self, retention_ms: u64) -> u64 {
+        match (self.key_hash, self.is_retry) {
+            (Some(_), _) => 0,
+            (None, true) => self.arrival_time_ms.saturating_sub(retention_ms),
+            (None, false) => self.arrival_time_ms,
+        }
+    }
+
+    /// Whether `record` can be that of another attempt. A delayed first attempt can follow its own retry.
+    pub fn matches_record(&self, record: &IdempotencyRecord, retention_ms: u64) -> bool {
+        record.lookup_hash == self.get_lookup_hash()
+            && record.time_ms >= self.get_earliest_time_ms(retention_ms)
+            && (self.may_be_repetition() || record.is_retry)
+    }
+
+    /// Returns the record of this attempt, committed by `version` at `time_ms`.
+    pub fn create_record(&self, version: u64, time_ms: u64, matched_count: u32) -> IdempotencyRecord {
+        let Self { fingerprint, is_retry, .. } = *self;
+        let lookup_hash = self.get_lookup_hash();
+        IdempotencyRecord { lookup_hash, version, fingerprint, time_ms, matched_count, is_retry }
+    }
+}
+
+/// A committed write of a client. It is stored as a tuple, so the order of the fields is the stored format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(into = "RecordTuple")]
+pub struct IdempotencyRecord {
+    /// See [`WriteIdentity::get_lookup_hash`].
+    pub lookup_hash: u64,
+    /// The version that committed the write.
+    pub version: u64,
+    /// See [`WriteIdentity::fingerprint`].
+    pub fingerprint: u64,
+    /// Wall-clock time of the commit.
+    pub time_ms: u64,
+    /// Number of rows that the write's delete filter matched.
+    pub matched_count: u32,
+    /// Whether the committed attempt was a retry.
+    pub is_retry: bool,
+}
+
+type RecordTuple = (u64, u64, u64, u64, u32, bool);
+
+impl From<IdempotencyRecord> for RecordTuple {
+    fn from(record: IdempotencyRecord) -> Self {
+        let IdempotencyRecord { lookup_hash, version, fingerprint, time_ms, matched_count, is_retry } =
+            record;
+        (lookup_hash, version, fingerprint, time_ms, matched_count, is_retry)
+    }
+}
+
+/// The records that are in no archive yet.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InlineRecords {
+    /// Oldest first.
+    pub records: Vec<IdempotencyRecord>,
+    /// `time_ms` of the newest record that was dropped for lack of space, before its retention ended.
+    pub evicted_through_ms: Option<u64>,
+}
+
+/// An artifact of one part, which holds a sorted list of records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdempotencyArchive {
+    /// Its epoch is the version that added the archive to the head.
+    pub id: ArtifactId,
+    /// The largest `time_ms` of its records.
+    pub time_ms: u64,
+}

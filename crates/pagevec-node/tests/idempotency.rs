@@ -1,0 +1,219 @@
+//! Repeated writes of clients, on real nodes in virtual time, with limits that a few writes exceed.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use object_store::memory::InMemory;
+use pagevec_catalog::format_part_key;
+use pagevec_index::{Attributes, Filter, Operator, RowBatch, RowId, WriteRequest};
+use pagevec_node::cluster::MemoryNetwork;
+use pagevec_node::state::StoredHead;
+use pagevec_node::{ErrorCode, IdempotencyLimits, Node, NodeConfig, Role, WriteIdentity};
+use pagevec_storage::{Environment, Priority, Store};
+use tokio::time::sleep;
+
+const NAME: &str = "documents";
+const LIMITS: IdempotencyLimits = IdempotencyLimits {
+    retention: Duration::from_secs(600),
+    retry_window: Duration::from_secs(100),
+    max_inline_record_count: 4,
+    max_archive_record_count: 8,
+    max_archive_count: 4,
+};
+/// Enough virtual time for indexing and garbage collection.
+const MAINTENANCE_DURATION: Duration = Duration::from_secs(60);
+
+struct Deployment {
+    node: Arc<Node>,
+    store: Store,
+    environment: Environment,
+}
+
+async fn start_node(store: &Store, environment: &Environment) -> Arc<Node> {
+    let address = format!("node-{}:1", environment.draw_u64());
+    let mut config = NodeConfig::new(Role::All, 64 << 20, address.clone());
+    config.limits.idempotency = LIMITS;
+    config.limits.retained_receipt_count = 8;
+    config.indexer.gc_grace = Duration::ZERO;
+    let transport = MemoryNetwork::new(Duration::from_millis(1)).bind(&address);
+    Node::start(config, store.clone(), environment.clone(), transport).await.unwrap()
+}
+
+fn create_upsert(ids: Range<u64>, component: f32) -> WriteRequest {
+    let mut upserts = RowBatch::new(2);
+    for id in ids.rev() {
+        upserts.ids.push(id.into());
+        upserts.vectors.extend([component, id as f32]);
+        upserts.attributes.push(Attributes::default());
+    }
+    WriteRequest { upserts, ..WriteRequest::default() }
+}
+
+fn create_delete(id: u64) -> WriteRequest {
+    WriteRequest { deletes: vec![RowId::Integer(id)], ..WriteRequest::default() }
+}
+
+impl Deployment {
+    async fn start() -> Self {
+        let environment = Environment::simulated(5);
+        let store = Store::new(Arc::new(InMemory::new()), environment.clone());
+        Self { node: start_node(&store, &environment).await, store, environment }
+    }
+
+    fn create_identity(&self, key_hash: Option<u64>, fingerprint: u64, is_retry: bool) -> WriteIdentity {
+        WriteIdentity {
+            key_hash,
+            fingerprint,
+            is_retry,
+            arrival_time_ms: self.environment.get_unix_time_ms(),
+        }
+    }
+
+    async fn send_write(&self, request: WriteRequest, identity: WriteIdentity) -> Result<u64, ErrorCode> {
+        let result = self.node.write_with_identity(NAME, request, Some(identity)).await;
+        sleep(Duration::from_millis(2)).await;
+        result.map(|outcome| outcome.version).map_err(|error| error.code)
+    }
+
+    /// Commits one delete of an absent row for each of `ids`, as a first attempt without a key.
+    async fn send_unrelated_writes(&self, ids: Range<u64>) {
+        for id in ids {
+            self.send_write(create_delete(id), self.create_identity(None, id, false)).await.unwrap();
+        }
+    }
+
+    async fn count_rows(&self) -> u64 {
+        self.node.count(NAME, None).await.unwrap().count
+    }
+
+    async fn list_archive_keys(&self) -> Vec<String> {
+        let stored = StoredHead::read(&self.store, NAME, Priority::Head).await.unwrap();
+        assert!(stored.receipts.idempotency.records.len() < LIMITS.max_inline_record_count);
+        stored.head.idempotency_archives.iter().map(|archive| format_part_key(NAME, archive.id, 0)).collect()
+    }
+
+    async fn replace_node(&mut self) {
+        self.node.drain().await;
+        self.node.stop();
+        self.node = start_node(&self.store, &self.environment).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_outlive_archiving_collection_the_committer_and_the_namespace() {
+    let mut deployment = Deployment::start().await;
+    let send_keyed = async |deployment: &Deployment, id: u64, fingerprint: u64| {
+        let identity = deployment.create_identity(Some(id.reverse_bits()), fingerprint, false);
+        deployment.send_write(create_upsert(id..id + 1, 1.0), identity).await
+    };
+    let mut versions = Vec::new();
+    for id in 0..22 {
+        versions.push(send_keyed(&deployment, id, id).await.unwrap());
+    }
+    deployment.node.delete_namespace(NAME).await.unwrap();
+    sleep(MAINTENANCE_DURATION).await;
+    deployment.replace_node().await;
+    for (id, version) in (0..).zip(versions) {
+        assert_eq!(send_keyed(&deployment, id, id).await, Ok(version));
+        assert_eq!(send_keyed(&deployment, id, id + 1).await, Err(ErrorCode::InvalidInput));
+    }
+    assert_eq!(deployment.node.count(NAME, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
+
+    let keys = deployment.list_archive_keys().await;
+    assert_eq!(keys.len(), 3);
+    sleep(LIMITS.retention + MAINTENANCE_DURATION).await;
+    for key in keys {
+        assert!(deployment.store.get(&key, Priority::Head).await.unwrap().is_none(), "{key} has not expired");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_attempts_commit_once() {
+    let deployment = Deployment::start().await;
+    for key_hash in [Some(3), None] {
+        let attempts = [false, true, true].map(|is_retry| {
+            deployment.send_write(create_upsert(0..1, 1.0), deployment.create_identity(key_hash, 1, is_retry))
+        });
+        assert!(join_all(attempts).await.iter().all(Result::is_ok));
+    }
+    let stored = StoredHead::read(&deployment.store, NAME, Priority::Head).await.unwrap();
+    assert_eq!((stored.receipts.idempotency.records.len(), stored.head.log.len()), (2, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_without_a_key_succeeds_only_while_its_effect_holds() {
+    let request = WriteRequest {
+        deletes: vec![RowId::Integer(9000)],
+        delete_filter: Some(Filter::compare("id", Operator::Lt, RowId::Integer(800))),
+        ..create_upsert(0..700, 1.0)
+    };
+    for later_write in [
+        create_delete(650),
+        create_upsert(650..651, 2.0),
+        create_upsert(750..751, 1.0),
+        create_upsert(9000..9001, 1.0),
+    ] {
+        let deployment = Deployment::start().await;
+        let send_attempt =
+            |is_retry| deployment.send_write(request.clone(), deployment.create_identity(None, 1, is_retry));
+        send_attempt(false).await.unwrap();
+        deployment.send_unrelated_writes(1000..1020).await;
+        send_attempt(true).await.unwrap();
+        sleep(MAINTENANCE_DURATION).await;
+        send_attempt(true).await.unwrap();
+
+        deployment.node.write(NAME, later_write).await.unwrap();
+        let head = deployment.node.get_cached_head(NAME).unwrap();
+        assert_eq!(send_attempt(true).await, Err(ErrorCode::OutcomeUnknown));
+        assert!(deployment.node.get_cached_head(NAME).unwrap().has_same_content(&head));
+        // An equal request that is no retry is a new write.
+        send_attempt(false).await.unwrap();
+        assert_eq!(deployment.count_rows().await, 700);
+        send_attempt(true).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delayed_first_attempt_does_not_follow_its_retry() {
+    let deployment = Deployment::start().await;
+    let delayed_identity = deployment.create_identity(None, 1, false);
+    sleep(Duration::from_secs(1)).await;
+    deployment.send_write(create_upsert(0..2, 1.0), deployment.create_identity(None, 1, true)).await.unwrap();
+    deployment.node.write(NAME, create_delete(1)).await.unwrap();
+    deployment.send_unrelated_writes(1000..1010).await;
+    let result = deployment.send_write(create_upsert(0..2, 1.0), delayed_identity).await;
+    assert_eq!((result, deployment.count_rows().await), (Err(ErrorCode::OutcomeUnknown), 1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_retry_of_a_refused_write_commits_unless_recent_records_were_evicted() {
+    let deployment = Deployment::start().await;
+    let send_retry = |id| {
+        deployment.send_write(create_upsert(id..id + 1, 1.0), deployment.create_identity(None, id, true))
+    };
+    send_retry(1).await.unwrap();
+    deployment.send_unrelated_writes(1000..1025).await;
+    send_retry(2).await.unwrap();
+    deployment.send_unrelated_writes(2000..2025).await;
+    assert_eq!(deployment.list_archive_keys().await.len(), LIMITS.max_archive_count);
+    assert_eq!(send_retry(1).await, Err(ErrorCode::OutcomeUnknown));
+    sleep(LIMITS.retry_window).await;
+    send_retry(3).await.unwrap();
+    assert_eq!(deployment.count_rows().await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_archive_fails_only_the_writes_that_need_it() {
+    let mut deployment = Deployment::start().await;
+    let identity = deployment.create_identity(Some(1), 1, false);
+    deployment.send_write(create_upsert(0..2, 1.0), identity).await.unwrap();
+    deployment.node.write(NAME, create_delete(1)).await.unwrap();
+    deployment.send_unrelated_writes(1000..1003).await;
+    deployment.store.delete(deployment.list_archive_keys().await).await.unwrap();
+    deployment.replace_node().await;
+    deployment.send_unrelated_writes(2000..2010).await;
+    assert!(deployment.send_write(create_upsert(0..2, 1.0), identity).await.is_err());
+    assert_eq!(deployment.count_rows().await, 1);
+}

@@ -1,0 +1,52 @@
+//! The request headers that relate the attempts of one write.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use axum::extract::FromRequestParts;
+use axum::http::HeaderValue;
+use axum::http::request::Parts;
+use pagevec_node::WriteIdentity;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::{ApiError, ApiState};
+
+const MAX_KEY_BYTES: usize = 255;
+/// The SDK generates such an `X-Request-Id` for one call. Any other can be shared by the requests of a trace.
+const SDK_REQUEST_ID_PREFIX: &[u8] = b"tpreq_";
+
+/// Extracts the identity of a write, whose fingerprint covers only the method and the path so far.
+#[derive(Clone, Copy)]
+pub struct AttemptHeaders(WriteIdentity);
+
+impl AttemptHeaders {
+    /// Returns the identity of the request with the inflated `body`.
+    pub fn identify_write(self, body: &[u8]) -> WriteIdentity {
+        WriteIdentity { fingerprint: xxh3_64_with_seed(body, self.0.fingerprint), ..self.0 }
+    }
+}
+
+impl FromRequestParts<ApiState> for AttemptHeaders {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, _: &ApiState) -> Result<Self, ApiError> {
+        let get_header = |name| parts.headers.get(name).map(HeaderValue::as_bytes);
+        let key_count = parts.headers.get_all("idempotency-key").iter().count();
+        if key_count > 1 {
+            return Err(ApiError::invalid(format!("expected one Idempotency-Key header, got {key_count}")));
+        }
+        let key = get_header("idempotency-key");
+        if let Some(length) = key.map(<[u8]>::len).filter(|length| !(1..=MAX_KEY_BYTES).contains(length)) {
+            return Err(ApiError::invalid(format!(
+                "the Idempotency-Key header must have 1 to {MAX_KEY_BYTES} bytes, got {length}"
+            )));
+        }
+        let key = key.or(get_header("x-request-id").filter(|id| id.starts_with(SDK_REQUEST_ID_PREFIX)));
+        Ok(Self(WriteIdentity {
+            key_hash: key.map(xxh3_64),
+            fingerprint: xxh3_64(format!("{} {}", parts.method, parts.uri.path()).as_bytes()),
+            is_retry: get_header("x-stainless-retry-count").is_some_and(|count| count != b"0"),
+            arrival_time_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()
+                as u64,
+        }))
+    }
+}
