@@ -14,6 +14,7 @@ paths:
     parameters: [$ref: "#/components/parameters/Namespace"]
     post:
       operationId: writeRows
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       summary: Upsert and delete rows atomically
       x-access: read-write
       requestBody:
@@ -26,6 +27,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     delete:
       operationId: deleteNamespace
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       summary: Delete the namespace
       x-access: read-write
       responses:
@@ -101,6 +103,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: updateSchema
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       summary: Add attributes or make them unfilterable
       x-access: read-write
       requestBody:
@@ -359,6 +362,11 @@ components:
     Prefix: {name: prefix, in: query, schema: {type: string}}
     Cursor: {name: cursor, in: query, description: The previous page's next_cursor, schema: {type: string}}
     PageSize: {name: page_size, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+    IdempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: For an hour, a repetition returns the first result and has no further effect
+      schema: {type: string, minLength: 1, maxLength: 255}
 
   responses:
     Status:

@@ -22,5 +22,5 @@ dummy key. The vendor's service was never contacted, so equal behavior is inferr
   `true` therefore makes the node wait for indexing, for up to 25 s, instead of refusing at once.
 - VectorDBBench passes a region, which the SDK accepts only if the base URL contains `{region}`.
 
-The SDKs repeat a write after a broken connection and send no idempotency key, so the server cannot recognize the repeat. That
-remains the one way in which a stock client can apply a write twice.
+The SDKs repeat a write after a broken connection and send no idempotency key, and the first conclusion was that the server
+cannot recognize the repeat. That was wrong: they send a retry count, which [idempotency.md](idempotency.md) uses.

@@ -103,8 +103,10 @@ impl Group {
         }
         let id = make_artifact_id(self.base.version + 1, self.log_nonce);
         let (mut bytes, index_length) = write_log(id, &rows, &deletes, schema.metric);
-        if let Some(filter) = &delete_filter {
-            append_delete_filter(&self.name, id, filter, &mut bytes);
+        if let Some(mut filter) = delete_filter {
+            // `check_range_delete` cannot see the imported rows, so those that lack the attribute are kept.
+            filter.exclude_missing_from_ranges();
+            append_delete_filter(&self.name, id, &filter, &mut bytes);
         }
         let (length, row_count) = (bytes.len() as u64, rows.len() as u32);
         Some((LogEntry { id, index_length, length, row_count, time_ms: self.now_ms }, bytes.into()))
