@@ -31,3 +31,6 @@ it would change nothing, success is true in both cases. Otherwise it gets `outco
   429. A window of a few minutes would make that rarer, but would let a suspended client restore rows silently. A key avoids it.
 - A first attempt without a key that follows its own retry is recognized by its arrival time at a node, which compares two nodes'
   clocks. If the network delays it beyond the retry's commit, it cannot be told from a new write. Keys need no such comparison.
+- Below the asynchronous Python SDK, aiohttp repeats a `DELETE` after a broken connection with equal headers, so the retry count
+  stays 0. Without a key, it deletes a namespace that was created in between. Treating every `DELETE` as a retry would refuse the
+  common sequence of delete, create and delete. A test in `tests/python/test_retries.py` is marked as an expected failure for it.

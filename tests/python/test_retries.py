@@ -132,20 +132,29 @@ def test_a_refused_write_is_not_mistaken_for_an_equal_earlier_one(
     assert get_matters(namespace) == {2: "m2", 4: "m1"}
 
 
-def test_a_repeated_namespace_deletion_keeps_a_new_namespace(namespace, proxy, create_retrying_namespace):
+UNMARKED_RETRY = pytest.mark.xfail(strict=True, reason="aiohttp repeats a DELETE with the retry count 0")
+
+
+@pytest.mark.parametrize(
+    "create_client", ["sync", pytest.param("async", marks=UNMARKED_RETRY)], indirect=True
+)
+def test_a_repeated_deletion_without_a_key_keeps_a_new_namespace(namespace, proxy, create_retrying_namespace):
     namespace.write(upsert_rows=ROWS)
     proxy.faults.append(lambda: namespace.write(upsert_rows=ROWS[:1]))
     with pytest.raises(turbopuffer.InternalServerError, match="outcome_unknown"):
         create_retrying_namespace().delete_all()
     assert get_matters(namespace) == {4: "m1"}
 
-    proxy.faults.append(lambda: namespace.write(upsert_rows=ROWS[1:]))
-    create_retrying_namespace().delete_all(extra_headers=KEY_HEADER)
-    assert get_matters(namespace) == {2: "m2"}
-
     proxy.faults.append(lambda: None)
     create_retrying_namespace().delete_all()
     assert not namespace.exists()
+
+
+def test_a_repeated_namespace_deletion_succeeds_once(namespace, proxy, create_retrying_namespace):
+    namespace.write(upsert_rows=ROWS)
+    proxy.faults.append(lambda: namespace.write(upsert_rows=ROWS[1:]))
+    create_retrying_namespace().delete_all(extra_headers=KEY_HEADER)
+    assert get_matters(namespace) == {2: "m2"}
 
 
 def test_a_key_returns_the_first_count_of_a_delete_filter(namespace):

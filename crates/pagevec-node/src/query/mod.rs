@@ -11,6 +11,7 @@ use pagevec_storage::retry_on_corruption;
 pub use self::admission::{Admission, QueryPermit};
 pub use self::backend::{Backend, ReadSet};
 pub use self::recall::compute_recall;
+pub use self::select::read_matches;
 use crate::error::{Error, ErrorCode, Result};
 use crate::namespace::Snapshot;
 use crate::{Node, QueryStatistics};
