@@ -176,6 +176,20 @@ impl Cluster {
             .insert::<R>(Arc::new(move |request| handler(request).boxed()), self.environment.clone());
     }
 
+    /// Like [`Self::register`], for a `handler` that takes `component` as its first argument.
+    pub fn register_method<T, R, F>(
+        &self,
+        component: &Arc<T>,
+        handler: impl Fn(Arc<T>, R) -> F + Send + Sync + 'static,
+    ) where
+        T: Send + Sync + 'static,
+        R: Rpc,
+        F: Future<Output = Result<R::Reply, Error>> + Send + 'static,
+    {
+        let component = component.clone();
+        self.register(move |request| handler(component.clone(), request));
+    }
+
     /// Calls `member`, which may be the local node. The request is sent at most once. Other nodes
     /// accept calls only after the caller's [`Self::join`].
     ///
@@ -239,6 +253,11 @@ impl Cluster {
         self.members.read().clone()
     }
 
+    /// Returns those of [`Self::get_members`] that do the work of `role`.
+    pub fn list_members_with_role(&self, role: Role) -> Vec<Member> {
+        self.get_members().iter().filter(|member| member.role.includes(role)).cloned().collect()
+    }
+
     /// Waits until [`Self::get_members`] has changed since it returned `known`.
     pub async fn wait_for_membership_change(&self, known: &Arc<Vec<Member>>) {
         let change = self.members_changed.notified();
@@ -266,8 +285,7 @@ impl Cluster {
     /// or leaving follow the active ones, and suspected or disconnected members come last.
     pub fn rank(&self, key: &str, role: Role) -> Vec<Member> {
         let key_hash = xxh3_64(key.as_bytes());
-        let mut members: Vec<_> =
-            self.get_members().iter().filter(|member| member.role.includes(role)).cloned().collect();
+        let mut members = self.list_members_with_role(role);
         members.sort_by_cached_key(|member| self.compute_rank_key(member, key_hash));
         members
     }

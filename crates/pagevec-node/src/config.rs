@@ -2,11 +2,9 @@
 
 use std::time::Duration;
 
-use pagevec_index::{IndexView, RunOptions};
-
-use crate::cluster::{ClusterConfig, Role};
-use crate::segments::SegmentsConfig;
-use crate::write::IdempotencyLimits;
+use pagevec_cluster::{ClusterConfig, Role};
+use pagevec_index::RunOptions;
+use pagevec_serving::{Limits, SegmentsConfig};
 
 /// All settings of a node.
 #[derive(Clone, Debug)]
@@ -106,59 +104,6 @@ impl Default for IndexerConfig {
             flush_interval: Duration::from_secs(15),
             gc_grace: Duration::from_secs(30),
             erasure_deadline: Duration::from_secs(30 * 24 * 3600),
-        }
-    }
-}
-
-/// Bounds on requests and on the head.
-#[derive(Clone, Debug)]
-pub struct Limits {
-    /// Queries that a node coordinates at once. The limit falls while its CPUs are overloaded.
-    pub max_query_count: usize,
-    /// Time after which a query fails.
-    pub query_timeout: Duration,
-    /// Time after which a write fails or its outcome is reported as unknown.
-    pub write_timeout: Duration,
-    /// Log entries at which writes are refused.
-    pub max_log_entry_count: usize,
-    /// Receipts that a head retains for recognizing retried requests.
-    pub retained_receipt_count: usize,
-    /// Bounds on the records that recognize a write which a client repeats.
-    pub idempotency: IdempotencyLimits,
-    /// Lifetime of an export, and of an import that has not been committed.
-    pub job_lifetime: Duration,
-    /// Bytes of row records up to which a namespace is always searched exhaustively. Answers depend on it, so
-    /// all nodes must use the same value.
-    pub max_exact_bytes: u64,
-    /// Bytes of writes that may wait for a swap on one node.
-    pub commit_queue_bytes: usize,
-    /// Size of the log's index sections at which writes are refused. Small query nodes lower it.
-    pub max_log_index_bytes: u64,
-    /// Bytes of writes at which a swap takes no further request.
-    pub max_group_bytes: usize,
-    /// Rows that a delete filter may match. Every query node holds their ids until they are indexed.
-    pub max_filter_delete_count: usize,
-    /// Up to this many query nodes call the committer directly, because a relay is one more node that can
-    /// stall a query.
-    pub max_direct_node_count: usize,
-}
-
-impl Default for Limits {
-    fn default() -> Self {
-        Self {
-            max_query_count: 1024,
-            query_timeout: Duration::from_secs(10),
-            write_timeout: Duration::from_secs(30),
-            max_log_entry_count: 768,
-            retained_receipt_count: 1024,
-            idempotency: IdempotencyLimits::default(),
-            job_lifetime: Duration::from_secs(3 * 24 * 3600),
-            max_exact_bytes: IndexView::DEFAULT_MAX_EXACT_BYTES,
-            commit_queue_bytes: 768 << 20,
-            max_log_index_bytes: 128 << 20,
-            max_group_bytes: 32 << 20,
-            max_filter_delete_count: 1_000_000,
-            max_direct_node_count: 48,
         }
     }
 }

@@ -1,16 +1,17 @@
 //! Export: a job pins one version, and any node serves its rows part by part.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use pagevec_catalog::{read_pinned_head, write_pinned_head};
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::RowBatch;
+use pagevec_serving::state::{Head, JobKind, create_missing_job_error};
+use pagevec_serving::{Artifacts, Control, Namespace, Snapshot};
 use pagevec_storage::Priority;
+use parking_lot::Mutex;
 
-use crate::error::{Error, ErrorCode, Result};
 use crate::indexer::Source;
-use crate::namespace::{Namespace, Snapshot};
-use crate::state::{Head, JobKind, report_missing_job};
-use crate::write::Control;
 use crate::{ExportDescription, Node};
 
 /// A pinned version, divided into parts of one read each.
@@ -18,6 +19,21 @@ pub struct Export {
     snapshot: Snapshot,
     /// The runs, and then the log entries.
     sources: Vec<Source>,
+}
+
+/// The export of a namespace that this node served last, while its job is live.
+type CachedExport = Mutex<Option<Arc<Export>>>;
+
+/// Drops `export` from the cache of `namespace` once this node has seen its job end.
+async fn evict_ended_export(namespace: Weak<Namespace>, export: Weak<Export>) {
+    while export.strong_count() > 0 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let Some(namespace) = namespace.upgrade() else { return };
+        namespace
+            .get_state::<CachedExport>()
+            .lock()
+            .take_if(|export| export.has_ended(&namespace.get_newest_head()));
+    }
 }
 
 impl Export {
@@ -30,8 +46,8 @@ impl Export {
 impl Node {
     /// Pins the current version until [`Self::finish_export`], or until the job expires.
     pub async fn begin_export(self: &Arc<Self>, name: &str) -> Result<ExportDescription> {
-        let namespace = self.namespaces.open(name)?;
-        let committed = self.commit_control(&namespace, Control::BeginExport).await?;
+        let namespace = self.serving.namespaces.open(name)?;
+        let committed = self.serving.commit_client.commit_control(&namespace, Control::BeginExport).await?;
         let job_id = committed.version;
         let describe = async {
             let message = "the reply that described the pinned version was lost";
@@ -49,7 +65,7 @@ impl Node {
 
     /// Describes a live export.
     pub async fn get_export(self: &Arc<Self>, name: &str, job_id: u64) -> Result<ExportDescription> {
-        let export = self.load_export(&self.namespaces.open(name)?, job_id).await?;
+        let export = self.load_export(&self.serving.namespaces.open(name)?, job_id).await?;
         let part_count = export.sources.iter().map(|source| source.extents.len() as u32).sum();
         Ok(ExportDescription {
             job_id,
@@ -66,7 +82,7 @@ impl Node {
         job_id: u64,
         part_index: u32,
     ) -> Result<RowBatch> {
-        let namespace = self.namespaces.open(name)?;
+        let namespace = self.serving.namespaces.open(name)?;
         let export = self.load_export(&namespace, job_id).await?;
         let part = (export.sources.iter().enumerate())
             .flat_map(|(source_index, source)| {
@@ -77,7 +93,7 @@ impl Node {
             Error::new(ErrorCode::InvalidInput, format!("export {job_id} has no part {part_index}"))
         })?;
         let source = Source { extents: vec![extent], ..export.sources[source_index].clone() };
-        let artifacts = self.open_artifacts(&namespace, Priority::Background);
+        let artifacts = Artifacts::new(&self.store, &namespace.name, Priority::Background);
         let mut rows = RowBatch::new(export.snapshot.get_schema().dimension);
         self.read_sources(&artifacts, vec![source], &mut rows).await?;
         if source_index < export.snapshot.index.manifest.runs.len() {
@@ -89,30 +105,34 @@ impl Node {
 
     /// Releases an export, also one whose node failed before it stored the pinned head. Fails for any other job.
     pub async fn finish_export(self: &Arc<Self>, name: &str, job_id: u64) -> Result<()> {
-        self.check_export_is_live(&self.namespaces.open(name)?, job_id).await?;
+        self.check_export_is_live(&self.serving.namespaces.open(name)?, job_id).await?;
         self.cancel_job(name, job_id).await
     }
 
     async fn check_export_is_live(self: &Arc<Self>, namespace: &Arc<Namespace>, job_id: u64) -> Result<()> {
-        let head = self.confirm_head(namespace).await?;
+        let head = self.serving.head_reader.confirm_head(namespace).await?;
         let export = head.find_job(job_id).filter(|job| job.kind == JobKind::Export);
-        export.map(drop).ok_or_else(|| report_missing_job(job_id))
+        export.map(drop).ok_or_else(|| create_missing_job_error(job_id))
     }
 
     async fn load_export(self: &Arc<Self>, namespace: &Arc<Namespace>, job_id: u64) -> Result<Arc<Export>> {
         self.check_export_is_live(namespace, job_id).await?;
-        if let Some(export) =
-            namespace.export.lock().clone().filter(|export| export.snapshot.head.version == job_id)
+        if let Some(export) = namespace
+            .get_state::<CachedExport>()
+            .lock()
+            .clone()
+            .filter(|export| export.snapshot.head.version == job_id)
         {
             return Ok(export);
         }
         let head = Arc::new(read_pinned_head(&self.store, &namespace.name, job_id).await?);
-        let snapshot = self.load_snapshot(namespace, head).await?;
+        let snapshot = self.serving.snapshot_cache.load_snapshot(namespace, head).await?;
         let run_sources =
             (0..snapshot.index.tops.len()).map(|run_index| Source::from_run(&snapshot.index, run_index));
         let sources = run_sources.chain(Source::list_log(&snapshot)).collect();
         let export = Arc::new(Export { snapshot, sources });
-        *namespace.export.lock() = Some(export.clone());
+        *namespace.get_state::<CachedExport>().lock() = Some(export.clone());
+        self.cluster.spawn(evict_ended_export(Arc::downgrade(namespace), Arc::downgrade(&export)));
         Ok(export)
     }
 }

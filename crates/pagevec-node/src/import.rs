@@ -7,15 +7,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pagevec_catalog::{get_epoch, get_nonce, list_artifacts, make_artifact_id};
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Extent, RowBatch, RowId, SchemaUpdate, WriteRequest};
+use pagevec_serving::state::{ConflictPolicy, find_import};
+use pagevec_serving::{Artifacts, Control};
 use pagevec_storage::{Priority, SwapOutcome};
 use serde::{Deserialize, Serialize};
 
-use crate::artifacts::Artifacts;
-use crate::error::{Error, ErrorCode, Result};
 use crate::indexer::seal_batch;
-use crate::state::{ConflictPolicy, find_import};
-use crate::write::Control;
 use crate::{ImportStatus, Node};
 
 const ROWS_PART: u32 = 0;
@@ -40,9 +39,9 @@ impl Node {
         declaration: SchemaUpdate,
         resume_key: Option<u128>,
     ) -> Result<u64> {
-        let namespace = self.namespaces.open(name)?;
+        let namespace = self.serving.namespaces.open(name)?;
         if resume_key.is_some() {
-            let head = self.confirm_head(&namespace).await?;
+            let head = self.serving.head_reader.confirm_head(&namespace).await?;
             let has_key = |job_id: &u64| {
                 find_import(&head, *job_id).is_ok_and(|import| import.resume_key == resume_key)
             };
@@ -50,7 +49,12 @@ impl Node {
                 return Ok(job_id);
             }
         }
-        Ok(self.commit_control(&namespace, Control::BeginImport { declaration, resume_key }).await?.version)
+        Ok(self
+            .serving
+            .commit_client
+            .commit_control(&namespace, Control::BeginImport { declaration, resume_key })
+            .await?
+            .version)
     }
 
     /// Validates and stores one part. Repeating the call with the same rows has no further effect.
@@ -61,13 +65,13 @@ impl Node {
         part_index: u32,
         rows: RowBatch,
     ) -> Result<()> {
-        let namespace = self.namespaces.open(name)?;
-        let import = find_import(&*self.confirm_head(&namespace).await?, job_id)?.clone();
+        let namespace = self.serving.namespaces.open(name)?;
+        let import = find_import(&*self.serving.head_reader.confirm_head(&namespace).await?, job_id)?.clone();
         if import.commit.is_some() {
             return Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} is already committed")));
         }
         let id = make_artifact_id(job_id, part_index.into());
-        let artifacts = self.open_artifacts(&namespace, Priority::Background);
+        let artifacts = Artifacts::new(&self.store, &namespace.name, Priority::Background);
         let key = artifacts.format_key(id, ROWS_PART);
         let mut request =
             WriteRequest { upserts: rows, schema: import.declaration, ..WriteRequest::default() };
@@ -78,7 +82,10 @@ impl Node {
         };
         let (schema, bytes, ids) = self.environment.compute(encode).await?;
         if import.schema.as_ref() != Some(&schema) {
-            self.commit_control(&namespace, Control::ExtendImportSchema { job_id, schema }).await?;
+            self.serving
+                .commit_client
+                .commit_control(&namespace, Control::ExtendImportSchema { job_id, schema })
+                .await?;
         }
         let rows = Extent { artifact_id: id, part: ROWS_PART, offset: 0, length: bytes.len() as u64 };
         if !create_object(&artifacts, &key, bytes).await? {
@@ -90,7 +97,7 @@ impl Node {
 
     /// Returns the progress of an import, or the error that ended it.
     pub async fn get_import(self: &Arc<Self>, name: &str, job_id: u64) -> Result<ImportStatus> {
-        let head = self.confirm_head(&self.namespaces.open(name)?).await?;
+        let head = self.serving.head_reader.confirm_head(&self.serving.namespaces.open(name)?).await?;
         if let Some(&(_, version)) = head.finished_imports.iter().find(|(id, _)| *id == job_id) {
             return Ok(ImportStatus::Done { version });
         }
@@ -135,7 +142,12 @@ impl Node {
             }
             None => {
                 let control = Control::CommitImport { job_id, part_count, conflict_policy };
-                return self.commit_control(&self.namespaces.open(name)?, control).await.map(drop);
+                return self
+                    .serving
+                    .commit_client
+                    .commit_control(&self.serving.namespaces.open(name)?, control)
+                    .await
+                    .map(drop);
             }
         };
         let message = format!("cannot commit import {job_id} with part_count {part_count}: {problem}");
@@ -144,7 +156,11 @@ impl Node {
 
     /// Cancels an import that has not been published, or releases an export.
     pub async fn cancel_job(self: &Arc<Self>, name: &str, job_id: u64) -> Result<()> {
-        self.commit_control(&self.namespaces.open(name)?, Control::EndJob { job_id }).await.map(drop)
+        self.serving
+            .commit_client
+            .commit_control(&self.serving.namespaces.open(name)?, Control::EndJob { job_id })
+            .await
+            .map(drop)
     }
 }
 

@@ -1,30 +1,23 @@
-//! Query coordinator, segment owner, committer and indexer.
+//! Configuration, wiring and public API of one pagevec process.
 //!
-//! [`Node`] is the entry point. ARCHITECTURE.md follows one query and one write through the modules.
+//! [`Node`] is the entry point. The types of its parameters and results are exported with it.
 
-mod artifacts;
 mod config;
 mod export;
 mod import;
 mod indexer;
-mod later_writes;
-mod namespace;
 mod node;
-mod query;
 mod request;
-pub mod segments;
-pub mod state;
-mod write;
 
-pub use cluster::{Member, Role};
-pub use config::{IndexerConfig, Limits, NodeConfig};
-pub use error::{Error, ErrorCode, Result};
-pub use namespace::{check_namespace_name, recover_head};
+pub use config::{IndexerConfig, NodeConfig};
 pub use node::Node;
 pub use pagevec_catalog::{Publication, PublicationKind, RecallAlarm, WriteIdentity};
-pub use pagevec_cluster as cluster;
-pub use pagevec_error as error;
-pub use query::QueryPermit;
+pub use pagevec_cluster::{Member, Role};
+pub use pagevec_error::{Error, ErrorCode, Result};
+pub use pagevec_serving::state::ConflictPolicy;
+pub use pagevec_serving::{
+    CountOutcome, FoundRow, IdempotencyLimits, Limits, LookupOutcome, LookupRequest, NamespaceDescription,
+    NamespacePage, QueryOutcome, QueryPermit, QueryStatistics, WriteOutcome, check_namespace_name,
+    recover_head,
+};
 pub use request::*;
-pub use state::ConflictPolicy;
-pub use write::IdempotencyLimits;

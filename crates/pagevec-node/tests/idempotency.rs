@@ -7,10 +7,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use object_store::memory::InMemory;
 use pagevec_catalog::format_part_key;
+use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Attributes, Filter, Operator, RowBatch, RowId, WriteRequest};
-use pagevec_node::cluster::MemoryNetwork;
-use pagevec_node::state::StoredHead;
 use pagevec_node::{ErrorCode, IdempotencyLimits, Node, NodeConfig, Role, WriteIdentity};
+use pagevec_serving::state::StoredHead;
 use pagevec_storage::{Environment, Priority, Store};
 use tokio::time::sleep;
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_node::segments::SegmentsConfig;
 use pagevec_node::{Error, ErrorCode, IndexerConfig, Limits, Node, NodeConfig, Result, Role};
+use pagevec_serving::SegmentsConfig;
 use pagevec_storage::{Environment, ProcessState, RequestSizes, Store};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};

@@ -14,7 +14,7 @@ use pagevec_catalog::{
     ArtifactId, LogEntry, Receipts, format_part_key, get_epoch, parse_artifact_id, parse_head_key,
 };
 use pagevec_index::LogIndex;
-use pagevec_node::state::{Head, Manifest, find_import, get_log_index_extent};
+use pagevec_serving::state::{Head, Manifest, find_import, get_log_index_extent};
 use pagevec_storage::unseal;
 
 use self::import::PendingImport;

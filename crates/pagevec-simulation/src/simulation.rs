@@ -6,9 +6,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Hit, Metric};
-use pagevec_node::cluster::MemoryNetwork;
-use pagevec_node::state::Head;
+use pagevec_serving::state::Head;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 

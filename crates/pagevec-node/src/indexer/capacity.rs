@@ -2,18 +2,17 @@
 
 use std::iter::Sum;
 
+use pagevec_cluster::Role;
 use pagevec_index::build::estimate_build_bytes_per_row;
+use pagevec_serving::MEMORY_FILL_RATIO;
+use pagevec_serving::state::{Manifest, Run};
 use serde::{Deserialize, Serialize};
 
 use super::source::Source;
 use crate::Node;
-use crate::cluster::Role;
-use crate::state::{Manifest, Run};
 
 /// Share of an indexer's memory that one build may take. The rest is for flushes and transfers.
 pub const BUILD_MEMORY_SHARE: f64 = 0.5;
-/// Share of the query nodes' memory that runs may fill.
-const FLEET_MEMORY_SHARE: f64 = 0.85;
 /// However full the query nodes are, a run may take this share of their memory, or this many rows.
 const MIN_FLEET_SHARE: f64 = 1.0 / 16.0;
 const MIN_FLEET_ROW_COUNT: u64 = 16_384;
@@ -93,21 +92,21 @@ impl Node {
         added_row_count: u64,
     ) -> Capacity {
         let config = &self.indexer.config;
-        let query_nodes = self.list_members_with_role(Role::Query);
+        let query_nodes = self.cluster.list_members_with_role(Role::Query);
         let fleet_bytes = query_nodes.iter().map(|member| member.memory_bytes).sum::<u64>() as f64;
         let row_bytes = (dimension * usize::from(config.code_bits) / 8 + ROW_OVERHEAD_BYTES) as f64;
         let run_bytes = manifest.runs.iter().map(|run| run.info.memory_bytes).sum::<u64>() as f64;
-        let spare_bytes = fleet_bytes * FLEET_MEMORY_SHARE - run_bytes - added_row_count as f64 * row_bytes;
+        let spare_bytes = fleet_bytes * MEMORY_FILL_RATIO - run_bytes - added_row_count as f64 * row_bytes;
         let fleet_row_count = match query_nodes.is_empty() {
             true => u64::MAX,
             false => {
                 MIN_FLEET_ROW_COUNT.max((spare_bytes.max(fleet_bytes * MIN_FLEET_SHARE) / row_bytes) as u64)
             }
         };
-        let indexers = self.list_members_with_role(Role::Indexer);
+        let indexers = self.cluster.list_members_with_role(Role::Indexer);
         let indexer_bytes =
             indexers.iter().map(|member| member.memory_bytes).fold(self.indexer.memory_bytes, u64::min);
-        let is_full = spare_bytes < fleet_bytes * FLEET_MEMORY_SHARE / 2.0;
+        let is_full = spare_bytes < fleet_bytes * MEMORY_FILL_RATIO / 2.0;
         let node_row_count =
             (manifest.count_live_rows(&[]) + added_row_count) / query_nodes.len().max(1) as u64;
         Capacity {

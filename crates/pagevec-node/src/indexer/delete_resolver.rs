@@ -3,17 +3,15 @@
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_catalog::RunPositions;
+use pagevec_error::Result;
 use pagevec_index::{Filter, RowId, SelectMatch, SelectMode, SelectQuery};
+use pagevec_serving::later_writes::{WriteSet, read_later_writes};
+use pagevec_serving::state::find_import_commit;
+use pagevec_serving::{Artifacts, RunSet, SegmentClient, Snapshot};
 
 use super::staged::read_summaries;
 use crate::IndexerConfig;
-use crate::artifacts::Artifacts;
-use crate::error::Result;
 use crate::import::PartSummary;
-use crate::later_writes::{WriteSet, read_later_writes};
-use crate::namespace::Snapshot;
-use crate::segments::{RunSet, Segments};
-use crate::state::find_import_commit;
 
 /// Receives matches in batches, so that only their positions have to fit in memory.
 pub type MatchVisitor<'a> = &'a mut (dyn FnMut(Vec<SelectMatch>) + Send);
@@ -26,7 +24,7 @@ pub fn insert_positions(positions: &mut RunPositions, matches: &[SelectMatch]) {
 
 #[derive(Clone, Copy)]
 pub struct DeleteResolver<'a> {
-    pub segments: &'a Segments,
+    pub segments: &'a SegmentClient,
     pub artifacts: &'a Artifacts,
     pub config: &'a IndexerConfig,
 }

@@ -12,22 +12,19 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{ArtifactId, list_namespace_names, read_manifest};
+use pagevec_cluster::{Member, Role};
+use pagevec_error::{Error, ErrorCode, Result, catch_panic};
+use pagevec_serving::state::{Head, Manifest, StoredHead};
+use pagevec_serving::{LATE_SWAP_DELAY, Namespace, WAKE_TIMEOUT, Wake, find_job_holder};
 use pagevec_storage::Priority;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::garbage_collection::get_erasure_delay_ms;
 use super::leader::Leader;
 use crate::Node;
-use crate::cluster::{Health, Member, Role, Rpc};
-use crate::error::{Error, ErrorCode, Result, catch_panic};
-use crate::namespace::Namespace;
-use crate::state::{Head, Manifest, StoredHead};
 
-const NOTIFICATION_INTERVAL: Duration = Duration::from_millis(500);
-const WAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often an indexer checks on another node that leads an unsettled namespace.
 const STANDBY_INTERVAL: Duration = Duration::from_secs(2);
 /// A takeover abandons the builds in progress, so the leader has to fail this many checks in a row.
@@ -37,16 +34,11 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 /// Bounds the error that a jump of the wall clock causes in a sleep.
 const MAX_SLEEP: Duration = Duration::from_secs(600);
-/// A swap with an unknown outcome is looked for once more after this delay. If it is applied later, the next
-/// request to its namespace finds it.
-const LATE_SWAP_DELAY: Duration = Duration::from_secs(30);
 const SCAN_CONCURRENCY: usize = 32;
 
 /// The per-namespace state of notifications, on the sending and on the receiving side.
 #[derive(Default)]
 pub struct MaintenanceSignal {
-    /// `None` while no task sends notifications, and otherwise whether one is pending.
-    is_notification_pending: Mutex<Option<bool>>,
     is_supervised: AtomicBool,
     changed: Notify,
     is_takeover: AtomicBool,
@@ -66,69 +58,11 @@ impl MaintenanceSignal {
     }
 }
 
-/// Tells an indexer that a namespace may have work.
-#[derive(Serialize, Deserialize)]
-pub struct Wake(pub Arc<str>);
-
-impl Rpc for Wake {
-    const METHOD: &'static str = "indexer.wake";
-    type Reply = ();
-}
-
 impl Node {
-    /// Returns the holder of the maintenance job, if it is a member.
-    fn find_job_holder(&self, head: &Head) -> Option<Member> {
-        let (_, leader_id) = head.find_maintenance_job()?;
-        self.cluster.get_members().iter().find(|member| member.id.0 == leader_id).cloned()
-    }
-
-    /// Makes sure that an indexer reads the head after this call.
-    pub(crate) fn notify_indexer(self: &Arc<Self>, namespace: &Arc<Namespace>) {
-        if namespace.maintenance.is_notification_pending.lock().replace(true).is_none() {
-            self.cluster.spawn(self.clone().send_notifications(namespace.clone()));
-        }
-    }
-
-    /// Notifies an indexer once a swap with an unknown outcome has had time to be applied.
-    pub(crate) fn notify_indexer_of_late_swap(self: &Arc<Self>, namespace: &Arc<Namespace>) {
-        let (node, namespace) = (self.clone(), namespace.clone());
-        self.cluster.spawn(async move {
-            sleep(LATE_SWAP_DELAY).await;
-            node.notify_indexer(&namespace);
-        });
-    }
-
-    async fn send_notifications(self: Arc<Self>, namespace: Arc<Namespace>) {
-        let is_pending = &namespace.maintenance.is_notification_pending;
-        loop {
-            {
-                let mut is_pending = is_pending.lock();
-                if is_pending.take() != Some(true) {
-                    return;
-                }
-                *is_pending = Some(false);
-            }
-            if catch_panic("the notification", self.wake_indexer(&namespace)).await != Ok(true) {
-                *is_pending.lock() = Some(true);
-            }
-            sleep(NOTIFICATION_INTERVAL).await;
-        }
-    }
-
-    /// Calls the leader of `namespace`, or else the elected indexer. Returns whether it has answered.
-    async fn wake_indexer(&self, namespace: &Namespace) -> bool {
-        let holder = self.find_job_holder(&namespace.get_newest_head());
-        let holder = holder.filter(|holder| self.cluster.get_health(holder) != Health::Suspected);
-        let Some(indexer) = holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer)) else {
-            return false;
-        };
-        self.cluster.call(&indexer, Wake(namespace.name.clone()), WAKE_TIMEOUT).await.is_ok()
-    }
-
     pub(super) fn wake_supervisor(self: &Arc<Self>, name: &str) -> Result<()> {
-        let namespace = self.namespaces.open(name)?;
-        namespace.maintenance.changed.notify_one();
-        if !namespace.maintenance.is_supervised.swap(true, Ordering::SeqCst) {
+        let namespace = self.serving.namespaces.open(name)?;
+        namespace.get_state::<MaintenanceSignal>().changed.notify_one();
+        if !namespace.get_state::<MaintenanceSignal>().is_supervised.swap(true, Ordering::SeqCst) {
             self.cluster.spawn(self.clone().supervise(namespace));
         }
         Ok(())
@@ -136,7 +70,7 @@ impl Node {
 
     /// Leads the namespace whenever it has work and no other live leader, until no work is scheduled.
     async fn supervise(self: Arc<Self>, namespace: Arc<Namespace>) {
-        let signal = &namespace.maintenance;
+        let signal = &namespace.get_state::<MaintenanceSignal>();
         let (mut failure_count, mut retry_delay) = (0, RETRY_DELAY);
         loop {
             timeout(Duration::ZERO, signal.wait()).await.ok();
@@ -191,12 +125,13 @@ impl Node {
         namespace: &Arc<Namespace>,
         failure_count: &mut u32,
     ) -> Result<Option<u64>> {
-        let head = self.confirm_head(namespace).await?;
+        let head = self.serving.head_reader.confirm_head(namespace).await?;
         let due_ms = self.find_maintenance_time(namespace, &head).await?;
         if due_ms.is_none_or(|due_ms| due_ms > self.environment.get_unix_time_ms()) {
             return Ok(due_ms);
         }
-        let holder = self.find_job_holder(&head).filter(|_| *failure_count < TAKEOVER_FAILURE_COUNT);
+        let holder =
+            find_job_holder(&self.cluster, &head).filter(|_| *failure_count < TAKEOVER_FAILURE_COUNT);
         match holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer)) {
             Some(leader) if !self.cluster.is_local(&leader) => {
                 let result = self.cluster.call(&leader, Wake(namespace.name.clone()), WAKE_TIMEOUT).await;
@@ -206,7 +141,7 @@ impl Node {
             _ => {
                 *failure_count = 0;
                 namespace
-                    .maintenance
+                    .get_state::<MaintenanceSignal>()
                     .is_takeover
                     .store(head.find_maintenance_job().is_some(), Ordering::SeqCst);
                 Leader::run_term(self, namespace).await?;
@@ -223,18 +158,20 @@ impl Node {
         else {
             return Ok(head.maintenance_due_ms);
         };
-        let (manifest_id, mut oldest_delete_ms) = *namespace.maintenance.oldest_delete.lock();
+        let (manifest_id, mut oldest_delete_ms) =
+            *namespace.get_state::<MaintenanceSignal>().oldest_delete.lock();
         if manifest_id != head.get_manifest_id() {
             let find_oldest = |manifest: &Manifest| {
                 manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_ms()).min()
             };
-            oldest_delete_ms = match namespace.get_snapshot() {
+            oldest_delete_ms = match self.serving.snapshot_cache.get_snapshot(namespace) {
                 Some(loaded) if loaded.index.manifest_id == head.get_manifest_id() => {
                     find_oldest(&loaded.index.manifest)
                 }
                 _ => find_oldest(&read_manifest(&self.store, &namespace.name, head).await?),
             };
-            *namespace.maintenance.oldest_delete.lock() = (head.get_manifest_id(), oldest_delete_ms);
+            *namespace.get_state::<MaintenanceSignal>().oldest_delete.lock() =
+                (head.get_manifest_id(), oldest_delete_ms);
         }
         let erasure_delay_ms = get_erasure_delay_ms(&self.indexer.config);
         Ok(Some(oldest_delete_ms.map_or(stored_ms, |time_ms| stored_ms.min(time_ms + erasure_delay_ms))))

@@ -9,15 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_catalog::{ArtifactId, GarbageCollector, ListingStatistics, PinCache, Retained};
+use pagevec_error::Result;
 use pagevec_index::{RunInfo, Schema};
+use pagevec_serving::state::{Head, ImportState, Manifest};
+use pagevec_serving::{Control, Namespace};
 use tokio::time::Instant;
 
 use crate::Node;
 use crate::config::IndexerConfig;
-use crate::error::Result;
-use crate::namespace::Namespace;
-use crate::state::{Head, ImportState, Manifest};
-use crate::write::Control;
+use crate::indexer::election::MaintenanceSignal;
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(500);
 /// During a long term, every object is listed after this many pass intervals: 10 minutes by default.
@@ -94,7 +94,11 @@ impl GcSchedule {
             job_ids: Vec::new(),
             retired: Vec::new(),
             next_pass_time: now + pass_interval,
-            next_listing_time: if namespace.maintenance.is_takeover() { now } else { now + listing_interval },
+            next_listing_time: if namespace.get_state::<MaintenanceSignal>().is_takeover() {
+                now
+            } else {
+                now + listing_interval
+            },
             min_listing_time: now,
             last_listing: None,
         }
@@ -219,17 +223,17 @@ impl PassState {
             && self.unresolved_pin.get_or_insert((job_id, Instant::now())).1.elapsed() >= PINNED_HEAD_TIMEOUT
         {
             tracing::warn!(namespace = %name, job_id, "revoking an export whose pinned head was never stored");
-            node.commit_control(namespace, Control::EndJob { job_id }).await?;
+            node.serving.commit_client.commit_control(namespace, Control::EndJob { job_id }).await?;
         }
         let mut listing = None;
         if should_list && unresolved_version.is_none() {
             let statistics = self.collector.list_garbage(store, name, &retained, is_in_progress).await?;
-            namespace.head_guard.observe_published_version(statistics.proven_version);
+            namespace.observe_published_version(statistics.proven_version);
             listing = Some(statistics);
         }
         if listing.is_some() || self.collector.list_retirement_times().any(|time| time.elapsed() >= grace) {
             // This fails if the head has been lost. The older head that an operator may recover needs the garbage.
-            node.confirm_head(namespace).await?;
+            node.serving.head_reader.confirm_head(namespace).await?;
             let deleted_count = self.collector.delete_expired(store, &retained, grace).await?;
             metrics::counter!("pagevec_collected_objects_total").increment(deleted_count as u64);
         }

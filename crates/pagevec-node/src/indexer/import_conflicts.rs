@@ -7,15 +7,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
+use pagevec_error::Result;
+use pagevec_serving::Snapshot;
+use pagevec_serving::later_writes::read_later_writes;
+use pagevec_serving::state::find_import_commit;
 use pagevec_storage::Environment;
 use rustc_hash::FxHashSet;
 
 use super::delete_resolver::DeleteResolver;
 use super::retry_transient;
-use crate::error::Result;
-use crate::later_writes::read_later_writes;
-use crate::namespace::Snapshot;
-use crate::state::find_import_commit;
 
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 

@@ -8,6 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_catalog::{ArtifactId, get_epoch};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_serving::later_writes::store_write_sets;
+use pagevec_serving::state::{
+    ConflictPolicy, Head, Manifest, create_missing_job_error, list_committed_imports,
+};
+use pagevec_serving::{Artifacts, Control, Namespace, Snapshot};
 use pagevec_storage::Priority;
 use rustc_hash::FxHashSet;
 use tokio::task::JoinSet;
@@ -25,12 +31,7 @@ use super::staged::list_import_sources;
 use super::task::{Task, TaskIds, TaskOutput};
 use super::validation::ValidationSet;
 use crate::Node;
-use crate::artifacts::Artifacts;
-use crate::error::{Error, ErrorCode, Result};
-use crate::later_writes::store_write_sets;
-use crate::namespace::{Namespace, Snapshot};
-use crate::state::{ConflictPolicy, Head, Manifest, list_committed_imports, report_missing_job};
-use crate::write::Control;
+use crate::indexer::election::MaintenanceSignal;
 
 /// The log is indexed when it reaches this fraction of the size at which writes are refused.
 const FLUSH_FRACTION: u64 = 6;
@@ -73,18 +74,21 @@ impl Leader {
     /// Maintains `namespace` until it is settled. An error ends the term and abandons its tasks.
     pub async fn run_term(node: &Arc<Node>, namespace: &Arc<Namespace>) -> Result<()> {
         let control = Control::BeginMaintenance { leader_id: node.cluster.get_local_member().id.0 };
-        let job_id = node.commit_control(namespace, control).await?.version;
-        let head = node.confirm_head(namespace).await?;
+        let job_id = node.serving.commit_client.commit_control(namespace, control).await?.version;
+        let head = node.serving.head_reader.confirm_head(namespace).await?;
         if head.schema.is_none() {
-            node.spawn_refresh(namespace);
+            node.serving.snapshot_cache.spawn_refresh(namespace);
         }
         let mut leader = Self {
             node: node.clone(),
             namespace: namespace.clone(),
             job_id,
-            validation_set: ValidationSet::read(&node.open_artifacts(namespace, Priority::Warming), &head)
-                .await?
-                .into(),
+            validation_set: ValidationSet::read(
+                &Artifacts::new(&node.store, &namespace.name, Priority::Warming),
+                &head,
+            )
+            .await?
+            .into(),
             tasks: BTreeMap::new(),
             next_task_number: 0,
             events: JoinSet::new(),
@@ -109,7 +113,7 @@ impl Leader {
                     let event = event.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))?;
                     leader.handle_event(event).await?;
                 }
-                () = namespace.maintenance.wait() => {}
+                () = namespace.get_state::<MaintenanceSignal>().wait() => {}
                 () = sleep_until(wake_time) => {}
             }
         }
@@ -117,7 +121,8 @@ impl Leader {
 
     /// Returns the current head, and its snapshot if the namespace exists. Fails if the job has been revoked.
     async fn confirm(&self) -> Result<(Arc<Head>, Option<Arc<Snapshot>>)> {
-        let (head, snapshot) = match self.node.confirm_snapshot(&self.namespace).await {
+        let (head, snapshot) = match self.node.serving.snapshot_cache.confirm_snapshot(&self.namespace).await
+        {
             Ok(snapshot) => (snapshot.head.clone(), Some(snapshot)),
             Err(error) if error.code == ErrorCode::NamespaceNotFound => {
                 let head = self.namespace.get_newest_head();
@@ -128,7 +133,7 @@ impl Leader {
             }
             Err(error) => return Err(error),
         };
-        head.find_job(self.job_id).ok_or_else(|| report_missing_job(self.job_id))?;
+        head.find_job(self.job_id).ok_or_else(|| create_missing_job_error(self.job_id))?;
         Ok((head, snapshot))
     }
 
@@ -139,7 +144,11 @@ impl Leader {
         if let Some(job) =
             head.jobs.iter().find(|job| job.expires_at_ms.is_some_and(|time_ms| time_ms <= now_ms))
         {
-            self.node.commit_control(&self.namespace, Control::EndJob { job_id: job.id }).await?;
+            self.node
+                .serving
+                .commit_client
+                .commit_control(&self.namespace, Control::EndJob { job_id: job.id })
+                .await?;
             return Ok(Some(now));
         }
         if now < self.backoff_end {
@@ -163,7 +172,7 @@ impl Leader {
                 },
             };
             let is_settling = matches!(control, Control::Settle { .. });
-            self.node.commit_control(&self.namespace, control).await?;
+            self.node.serving.commit_client.commit_control(&self.namespace, control).await?;
             return Ok((!is_settling).then_some(now));
         }
         // A task's artifacts are protected until it has ended, and by then a published one is in `head`,
@@ -198,7 +207,8 @@ impl Leader {
         self.oldest_log.take_if(|(id, _)| *id != first.id);
         let flush_time = self.oldest_log.get_or_insert((first.id, Instant::now())).1
             + self.node.indexer.config.flush_interval;
-        let is_large = snapshot.head.get_log_index_bytes() * FLUSH_FRACTION >= self.node.get_log_byte_limit()
+        let is_large = snapshot.head.get_log_index_bytes() * FLUSH_FRACTION
+            >= self.node.limits.get_log_byte_limit(&self.node.cluster)
             || snapshot.head.log.len() * 3 >= self.node.limits.max_log_entry_count;
         let blocks_import = list_committed_imports(&snapshot.head)
             .any(|(_, commit)| commit.is_blocked_by_log(&snapshot.head));
@@ -251,7 +261,7 @@ impl Leader {
         let compactions =
             plan_compactions(&index.manifest, &self.list_busy_ids(), &capacity, erasure_cutoff_ms);
         let max_task_count =
-            COMPACTIONS_PER_INDEXER * node.list_members_with_role(crate::Role::Indexer).len().max(1);
+            COMPACTIONS_PER_INDEXER * node.cluster.list_members_with_role(crate::Role::Indexer).len().max(1);
         for compaction in compactions.into_iter().take(max_task_count.saturating_sub(self.tasks.len())) {
             let input_ids =
                 compaction.run_indexes.iter().map(|&run_index| index.manifest.runs[run_index].id).collect();
@@ -287,7 +297,7 @@ impl Leader {
         let ids = Arc::new(TaskIds::new(self.job_id, number, self.node.environment.draw_u64() as u32));
         let running = run(Task {
             node: self.node.clone(),
-            artifacts: self.node.open_artifacts(&self.namespace, Priority::Background),
+            artifacts: Artifacts::new(&self.node.store, &self.namespace.name, Priority::Background),
             ids: ids.clone(),
             schema: snapshot.get_schema().clone(),
             index: snapshot.index.clone(),
@@ -313,14 +323,14 @@ impl Leader {
         output: &TaskOutput,
     ) -> Result<Candidate> {
         retry_transient(&self.node.environment, RETRY_DELAY, || async {
-            let base = self.confirm().await?.1.ok_or_else(|| report_missing_job(self.job_id))?;
+            let base = self.confirm().await?.1.ok_or_else(|| create_missing_job_error(self.job_id))?;
             if let Change::Import { job_id, .. } = task.change {
-                base.head.find_job(job_id).ok_or_else(|| report_missing_job(job_id))?;
+                base.head.find_job(job_id).ok_or_else(|| create_missing_job_error(job_id))?;
             }
             let builder = CandidateBuilder {
                 node: &self.node,
                 namespace: &self.namespace,
-                artifacts: &self.node.open_artifacts(&self.namespace, Priority::Warming),
+                artifacts: &Artifacts::new(&self.node.store, &self.namespace.name, Priority::Warming),
                 ids: &task.ids,
                 job_id: self.job_id,
                 base: &base,
@@ -360,8 +370,12 @@ impl Leader {
                     return Ok(());
                 }
             };
-            let commit =
-                || self.node.commit_control(&self.namespace, Control::Publish(candidate.change.clone()));
+            let commit = || {
+                self.node
+                    .serving
+                    .commit_client
+                    .commit_control(&self.namespace, Control::Publish(candidate.change.clone()))
+            };
             match retry_transient(&self.node.environment, RETRY_DELAY, commit).await {
                 // New delete filters match more imported rows than one swap may delete. The next base has them.
                 Err(error)
@@ -379,7 +393,7 @@ impl Leader {
             total_ms = task.start.elapsed().as_millis(), warm_ms, ground_truth_ms, recall_check_ms, "published an index"
         );
         metrics::counter!("pagevec_publications_total").increment(1);
-        self.node.spawn_refresh(&self.namespace);
+        self.node.serving.snapshot_cache.spawn_refresh(&self.namespace);
         self.validation_set = candidate.validation_set.into();
         for task in self.tasks.values_mut() {
             if let Change::Compaction { input_ids, late_deletes, .. } = &mut task.change {
@@ -400,15 +414,21 @@ async fn refuse_conflicting_import(
     part_count: u32,
 ) -> Result<()> {
     let node = &task.node;
-    let resolver =
-        DeleteResolver { segments: &node.segments, artifacts: &task.artifacts, config: &node.indexer.config };
-    let confirm_snapshot = || node.confirm_snapshot(namespace);
+    let resolver = DeleteResolver {
+        segments: &node.serving.segment_client,
+        artifacts: &task.artifacts,
+        config: &node.indexer.config,
+    };
+    let confirm_snapshot = || node.serving.snapshot_cache.confirm_snapshot(namespace);
     let conflict_count =
         count_conflicts(resolver, &node.environment, confirm_snapshot, job_id, part_count).await?;
     if conflict_count > 0 {
-        node.commit_control(namespace, Control::RefuseImport { job_id, conflict_count }).await?;
+        node.serving
+            .commit_client
+            .commit_control(namespace, Control::RefuseImport { job_id, conflict_count })
+            .await?;
         tracing::info!(namespace = %namespace.name, job_id, conflict_count, "refused an import that replaces rows");
-        return Err(report_missing_job(job_id));
+        return Err(create_missing_job_error(job_id));
     }
     Ok(())
 }

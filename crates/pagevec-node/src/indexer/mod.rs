@@ -11,6 +11,7 @@ mod import_conflicts;
 mod leader;
 mod planner;
 mod publish;
+mod recall;
 mod recall_check;
 mod source;
 mod staged;
@@ -24,6 +25,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_index::RowId;
+use pagevec_serving::Wake;
 use pagevec_storage::Environment;
 use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
@@ -31,13 +33,11 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::capacity::BUILD_MEMORY_SHARE;
-pub use self::election::MaintenanceSignal;
-use self::election::Wake;
 pub use self::source::{Source, seal_batch};
 pub use self::validation::{QueryClass, ValidationSet};
-use crate::cluster::{Health, Member, NodeId, Role};
-use crate::error::Result;
 use crate::{IndexerConfig, Node};
+use pagevec_cluster::{Health, Member, NodeId, Role};
+use pagevec_error::Result;
 
 /// Share of an indexer's memory that all tasks together may reserve. Transfers and leaders use the rest.
 const TASK_MEMORY_SHARE: f64 = 0.7;
@@ -60,6 +60,8 @@ pub struct Indexer {
     assignment_counts: Mutex<BTreeMap<NodeId, usize>>,
     assignment_queue: tokio::sync::Mutex<()>,
     assignment_ended: Notify,
+    /// Held by a recall measurement, which reads whole runs.
+    recall_measurement: tokio::sync::Mutex<()>,
 }
 
 /// A worker's slot for one task.
@@ -96,6 +98,7 @@ impl Indexer {
             assignment_counts: Mutex::default(),
             assignment_queue: tokio::sync::Mutex::default(),
             assignment_ended: Notify::new(),
+            recall_measurement: tokio::sync::Mutex::default(),
         }
     }
 
@@ -129,9 +132,9 @@ impl Indexer {
 
 impl Node {
     pub(crate) fn register_indexer_handlers(self: &Arc<Self>) {
-        self.register(async |node, Wake(name)| node.wake_supervisor(&name));
-        self.register(Self::build_run);
-        self.register(Self::partition_rows);
+        self.cluster.register_method(self, async |node, Wake(name)| node.wake_supervisor(&name));
+        self.cluster.register_method(self, Self::build_run);
+        self.cluster.register_method(self, Self::partition_rows);
     }
 
     /// Waits for a free slot, and takes it on the least busy indexer.
@@ -139,7 +142,7 @@ impl Node {
         let indexer = &self.indexer;
         let _turn = indexer.assignment_queue.lock().await;
         loop {
-            let mut workers = self.list_members_with_role(Role::Indexer);
+            let mut workers = self.cluster.list_members_with_role(Role::Indexer);
             workers.retain(|worker| self.cluster.get_health(worker) != Health::Suspected);
             {
                 let mut counts = indexer.assignment_counts.lock();

@@ -8,11 +8,11 @@
 use std::collections::BTreeMap;
 
 use pagevec_catalog::{ArtifactId, RegionPath};
+use pagevec_serving::state::{Manifest, Run};
 use rustc_hash::FxHashSet;
 
 use super::capacity::{Capacity, Size};
 use super::task::CHILD_LOAD;
-use crate::state::{Manifest, Run};
 
 /// The largest run of a leaf is rebuilt when the others hold this share of its rows. A neighbor outside
 /// that run costs about one read, so the share bounds the extra reads per query.

@@ -8,7 +8,11 @@ use pagevec_catalog::{
     ArtifactId, EditInput, ManifestDelta, ManifestEdit, PublicationKind, RegionPath, RunPositions,
     apply_edit, preview_edit,
 };
+use pagevec_cluster::Role;
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{RowId, RunInfo, SelectMatch};
+use pagevec_serving::state::{ConflictPolicy, ImportCommit, Manifest};
+use pagevec_serving::{Artifacts, Derivation, IndexChange, LoadedIndex, Namespace, Prepare, Snapshot};
 use rustc_hash::FxHashSet;
 use tokio::time::Instant;
 
@@ -16,12 +20,6 @@ use super::delete_resolver::{DeleteResolver, insert_positions};
 use super::task::{TaskIds, TaskOutput};
 use super::validation::{CandidateIndex, ValidationSet};
 use crate::Node;
-use crate::artifacts::Artifacts;
-use crate::cluster::Role;
-use crate::error::{Error, ErrorCode, Result};
-use crate::namespace::{Derivation, LoadedIndex, Namespace, Prepare, Snapshot};
-use crate::state::{ConflictPolicy, ImportCommit, Manifest};
-use crate::write::IndexChange;
 
 const PREPARE_TIMEOUT: Duration = Duration::from_secs(3600);
 
@@ -97,7 +95,7 @@ impl<'a> CandidateBuilder<'a> {
             import_id,
             publication,
         };
-        self.namespace.set_candidate(index);
+        self.node.serving.snapshot_cache.set_candidate(self.namespace, index);
         Ok(Candidate {
             change,
             phase_durations,
@@ -167,7 +165,7 @@ impl<'a> CandidateBuilder<'a> {
 
     fn create_resolver(&self) -> DeleteResolver<'a> {
         DeleteResolver {
-            segments: &self.node.segments,
+            segments: &self.node.serving.segment_client,
             artifacts: self.artifacts,
             config: &self.node.indexer.config,
         }
@@ -207,11 +205,17 @@ impl<'a> CandidateBuilder<'a> {
             manifest_id,
             derivation,
         };
-        let mut members = self.node.list_members_with_role(Role::Query);
+        let mut members = self.node.cluster.list_members_with_role(Role::Query);
         members.retain(|member| !self.node.cluster.is_disconnected(member));
         // This node reads the manifest back, so that a damaged upload is never published.
         let (index, _) = futures::join!(
-            self.node.load_index(self.namespace, schema, Some(manifest_id), previous, None),
+            self.node.serving.snapshot_cache.load_index(
+                self.namespace,
+                schema,
+                Some(manifest_id),
+                previous,
+                None
+            ),
             self.node.cluster.broadcast(members, request, PREPARE_TIMEOUT)
         );
         index

@@ -5,11 +5,11 @@ mod tests;
 
 use futures::future::try_join_all;
 use pagevec_catalog::RecallAlarm;
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{DEFAULT_EFFORT, EffortBoost, ExactQuery, MAX_EFFORT, SearchOutput};
 
 use super::validation::{QueryClass, RECALL_DEPTH, ValidationQuery};
-use crate::error::{Error, ErrorCode, Result};
-use crate::query::compute_recall;
+use crate::indexer::recall::compute_recall;
 
 /// No index is published if stored rows are below this recall. Another class below it raises an alarm.
 const REQUIRED_RECALL: f64 = 0.95;

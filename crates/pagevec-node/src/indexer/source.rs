@@ -5,7 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::DeleteSet;
+use pagevec_error::{Error, Result};
 use pagevec_index::{Extent, RowBatch, decode_primary_rows};
+use pagevec_serving::{Artifacts, LoadedIndex, Snapshot};
 use pagevec_storage::{seal, unseal};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -13,9 +15,6 @@ use serde::{Deserialize, Serialize};
 use super::Indexer;
 use super::capacity::Size;
 use crate::Node;
-use crate::artifacts::Artifacts;
-use crate::error::{Error, Result};
-use crate::namespace::{LoadedIndex, Snapshot};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Encoding {

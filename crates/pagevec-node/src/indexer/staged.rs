@@ -2,15 +2,14 @@
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use pagevec_catalog::make_artifact_id;
+use pagevec_error::Result;
 use pagevec_index::RowId;
+use pagevec_serving::Artifacts;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 
-use super::Indexer;
-use super::hash_id;
 use super::source::{Encoding, Source};
-use crate::artifacts::Artifacts;
-use crate::error::Result;
+use super::{Indexer, hash_id};
 use crate::import::{PartSummary, SUMMARY_PART};
 
 const READ_CONCURRENCY: usize = 32;

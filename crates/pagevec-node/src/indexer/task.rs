@@ -8,8 +8,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join_all};
 use pagevec_catalog::{ArtifactId, DeleteSet, Region, RegionPath, get_epoch, get_nonce, make_artifact_id};
+use pagevec_cluster::Rpc;
+use pagevec_error::Result;
 use pagevec_index::build::{LayoutOptions, Splitter};
 use pagevec_index::{ExactQuery, RowBatch, RunOptions, Schema};
+use pagevec_serving::state::Run;
+use pagevec_serving::{Artifacts, LoadedIndex, pack_by_bytes};
 use parking_lot::Mutex;
 
 use super::capacity::{Capacity, Size};
@@ -18,11 +22,6 @@ use super::source::Source;
 use super::validation::{TaskGroundTruth, ValidationSet};
 use super::worker::{BuildRun, PartitionRows, TaskInput};
 use crate::Node;
-use crate::artifacts::Artifacts;
-use crate::cluster::Rpc;
-use crate::error::Result;
-use crate::namespace::LoadedIndex;
-use crate::state::Run;
 
 /// Fewer children make the tree deep, and a large fraction of the rows then waits in inner regions.
 const MIN_CHILD_COUNT: u16 = 4;
@@ -320,17 +319,5 @@ impl Task {
 
 /// Packs consecutive sources into groups of at most `max_bytes`, or of one source.
 pub(super) fn group_sources(sources: Vec<Source>, max_bytes: u64) -> Vec<Vec<Source>> {
-    let mut groups = Vec::<Vec<Source>>::new();
-    let mut group_bytes = 0;
-    for source in sources {
-        group_bytes += source.size.byte_count;
-        match groups.last_mut() {
-            Some(group) if group_bytes <= max_bytes => group.push(source),
-            _ => {
-                group_bytes = source.size.byte_count;
-                groups.push(vec![source]);
-            }
-        }
-    }
-    groups
+    pack_by_bytes(sources, max_bytes, |source| source.size.byte_count)
 }

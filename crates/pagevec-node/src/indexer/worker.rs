@@ -8,10 +8,13 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{ArtifactId, Region};
+use pagevec_cluster::Rpc;
+use pagevec_error::Result;
 use pagevec_index::build::Splitter;
 use pagevec_index::{
     ExactQuery, Extent, Metric, NeighborList, RowBatch, RunInfo, RunOptions, find_exact_neighbors, write_run,
 };
+use pagevec_serving::Artifacts;
 use pagevec_storage::Priority;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -20,9 +23,6 @@ use super::capacity::Size;
 use super::hash_id;
 use super::source::{Encoding, Source, seal_batch};
 use crate::Node;
-use crate::artifacts::Artifacts;
-use crate::cluster::Rpc;
-use crate::error::Result;
 
 /// What both tasks need.
 #[derive(Clone, Serialize, Deserialize)]

@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Attributes, RowBatch, RowId, WriteRequest};
-use pagevec_node::cluster::MemoryNetwork;
 use pagevec_node::{IndexerConfig, Node, NodeConfig, Role};
 use pagevec_storage::{Environment, Store};
 use tokio::time::{sleep, timeout};

@@ -13,7 +13,7 @@ use pagevec_index::{
     Attributes, DEFAULT_EFFORT, IdType, Metric, RowBatch, RowId, RunOptions, Schema, write_run,
 };
 use pagevec_node::IndexerConfig;
-use pagevec_node::state::{Head, Manifest, Run, StoredHead};
+use pagevec_serving::state::{Head, Manifest, Run, StoredHead};
 use pagevec_storage::{Environment, Priority, Store, seal};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;

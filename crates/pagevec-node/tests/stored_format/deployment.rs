@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
-use pagevec_node::cluster::MemoryNetwork;
+use pagevec_cluster::MemoryNetwork;
 use pagevec_node::{IndexerConfig, Node, NodeConfig, Role};
 use pagevec_storage::{Environment, Priority, Store};
 use tokio::time::{sleep, timeout};

@@ -13,8 +13,8 @@ use std::sync::Arc;
 
 use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_index::{Attributes, Filter, Operator, RowBatch, RowId, SearchRequest, Strategy, Value};
-use pagevec_node::state::{Head, JobKind, Manifest, StoredHead};
 use pagevec_node::{ImportStatus, LookupRequest, Node};
+use pagevec_serving::state::{Head, JobKind, Manifest, StoredHead};
 use pagevec_storage::{Priority, Store, unseal_upgrading};
 
 use crate::deployment::{Deployment, wait_until_settled};

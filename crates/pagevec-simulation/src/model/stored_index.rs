@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_index::{Extent, RunTop, decode_primary_rows};
-use pagevec_node::state::{Manifest, Run};
+use pagevec_serving::state::{Manifest, Run};
 use pagevec_storage::unseal;
 use roaring::RoaringBitmap;
 

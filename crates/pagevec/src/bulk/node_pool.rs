@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagevec_node::cluster::Role;
+use pagevec_cluster::Role;
 use parking_lot::Mutex;
 use reqwest::Url;
 use tokio::time::Instant;

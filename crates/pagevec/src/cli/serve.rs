@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Context;
+use pagevec_cluster::{Role, TcpTransport};
 use pagevec_node::Node;
-use pagevec_node::cluster::{Role, TcpTransport};
 use pagevec_storage::{Environment, Store};
 use tokio_util::sync::CancellationToken;
 

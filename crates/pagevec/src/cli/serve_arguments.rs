@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use bytesize::ByteSize;
 use humantime::Duration;
-use pagevec_node::cluster::Role;
+use pagevec_cluster::Role;
 use pagevec_node::{IndexerConfig, Limits, NodeConfig};
 use pagevec_storage::{Credentials, StoreConfig};
 

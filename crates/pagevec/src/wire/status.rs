@@ -1,7 +1,7 @@
 //! The body of `GET /v1/status`, which the server writes and `pagevec status` reads.
 
+use pagevec_cluster::{Member, MemberState, Role};
 use pagevec_node::RecallAlarm;
-use pagevec_node::cluster::{Member, MemberState, Role};
 use serde::{Deserialize, Serialize};
 
 /// The cluster as one node sees it.

@@ -7,10 +7,13 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use pagevec_catalog::{ArtifactId, IndexPointer, Publication, PublicationKind, RecallAlarm};
+use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{
     DEFAULT_EFFORT, ExactQuery, Filter, LogView, MAX_EFFORT, Search, SearchOutput, SearchParameters,
     SearchRequest, SelectMode, SelectQuery,
 };
+use pagevec_serving::state::Head;
+use pagevec_serving::{Artifacts, Backend, LoadedIndex, ReadSet, Snapshot};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
@@ -18,13 +21,8 @@ use tokio::sync::Semaphore;
 use super::sampling::derive_queries;
 use super::{NEIGHBOR_COUNT, QueryClass, RECALL_DEPTH, TaskGroundTruth, ValidationQuery, ValidationSet};
 use crate::Node;
-use crate::artifacts::Artifacts;
-use crate::error::{ErrorCode, Result};
 use crate::indexer::recall_check::{CheckScope, RecallCheck, SearchSettings, Searcher};
 use crate::indexer::{Source, retry_transient};
-use crate::namespace::{LoadedIndex, Snapshot};
-use crate::query::{Backend, ReadSet};
-use crate::state::Head;
 
 /// The settings are calibrated again when the row count has changed by this factor.
 const CALIBRATION_FACTOR: f64 = 1.25;
@@ -124,8 +122,12 @@ impl<'a> CandidateIndex<'a> {
         let run_ids: Vec<_> = index.manifest.runs.iter().map(|run| run.id).collect();
         let query =
             SelectQuery { filter: Some(Filter::id_in(task.list_row_ids())), mode: SelectMode::Positions };
-        let matches =
-            node.segments.select_from_run(&index.run_set, first_new_run_index, query).await?.matches;
+        let matches = node
+            .serving
+            .segment_client
+            .select_from_run(&index.run_set, first_new_run_index, query)
+            .await?
+            .matches;
         let live_ids = matches.into_iter().map(|found| found.id).collect();
         let mut new_numbers = set.finish_task(task.clone(), run_ids.split_at(first_new_run_index), &live_ids);
 
@@ -251,7 +253,7 @@ impl<'a> CandidateIndex<'a> {
                 self.search_permits.acquire_many(permit_count).await.expect("the semaphore is never closed");
             let reads = &ReadSet::new(self.artifacts.clone());
             let backend = Backend {
-                segments: &self.node.segments,
+                segments: &self.node.serving.segment_client,
                 run_set: &self.index.run_set,
                 first_run_index: 0,
                 reads,

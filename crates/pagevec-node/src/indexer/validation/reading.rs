@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
+use pagevec_error::Result;
 use pagevec_index::{Attributes, ExactQuery, IndexView, RowBatch, find_exact_neighbors};
+use pagevec_serving::Artifacts;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::Node;
-use crate::artifacts::Artifacts;
-use crate::error::Result;
 use crate::indexer::Source;
 use crate::indexer::capacity::Size;
 use crate::indexer::task::group_sources;

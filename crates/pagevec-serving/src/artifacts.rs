@@ -1,0 +1,110 @@
+//! Reads and writes of the immutable objects of one namespace.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagevec_catalog::{ArtifactId, DeleteSet, format_part_key};
+use pagevec_error::{Error, Result};
+use pagevec_index::Extent;
+use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal, unseal_upgrading};
+use roaring::RoaringBitmap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use crate::state::Manifest;
+
+const BITMAP_READ_CONCURRENCY: usize = 64;
+
+/// Access to the artifacts of one namespace at one priority.
+#[derive(Clone)]
+pub struct Artifacts {
+    pub store: Store,
+    pub namespace: Arc<str>,
+    pub priority: Priority,
+}
+
+impl Artifacts {
+    pub fn new(store: &Store, namespace: &Arc<str>, priority: Priority) -> Self {
+        Self { store: store.clone(), namespace: namespace.clone(), priority }
+    }
+
+    pub fn format_key(&self, id: ArtifactId, part: u32) -> String {
+        format_part_key(&self.namespace, id, part)
+    }
+
+    /// Reads `extent` without verifying it.
+    pub async fn read(&self, extent: Extent) -> Result<Bytes> {
+        let key = self.format_key(extent.artifact_id, extent.part);
+        Ok(self.store.get_range(&key, extent.offset..extent.offset + extent.length, self.priority).await?)
+    }
+
+    /// Reads `extent` and decodes it, again if `decode` finds the bytes corrupt.
+    pub async fn read_decoded<T, F>(&self, extent: Extent, decode: impl Fn(Bytes) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        retry_on_corruption(Error::is_corrupt, || async { decode(self.read(extent).await?).await }).await
+    }
+
+    /// Reads a whole object that [`Self::put_sealed`] wrote.
+    pub async fn read_sealed<T: DeserializeOwned>(&self, id: ArtifactId, part: u32) -> Result<T> {
+        self.read_object(id, part, unseal).await
+    }
+
+    /// Like [`Self::read_sealed`], for a `T` that was `Version1` in format 1.
+    pub async fn read_upgrading<Version1: Serialize + DeserializeOwned, T: DeserializeOwned>(
+        &self,
+        id: ArtifactId,
+        part: u32,
+    ) -> Result<T> {
+        self.read_object(id, part, unseal_upgrading::<Version1, T>).await
+    }
+
+    async fn read_object<T>(
+        &self,
+        id: ArtifactId,
+        part: u32,
+        decode: fn(&str, &[u8]) -> Result<T, StoreError>,
+    ) -> Result<T> {
+        let key = self.format_key(id, part);
+        let result = retry_on_corruption(StoreError::is_corrupt, || async {
+            let object = self.store.get(&key, self.priority).await?;
+            decode(&key, &object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?.0)
+        });
+        Ok(result.await?)
+    }
+
+    /// Reads a manifest. The delete counts of format 1 can be too high, so its bitmaps are read and counted.
+    pub async fn read_manifest(&self, id: ArtifactId) -> Result<Manifest> {
+        let mut manifest: Manifest =
+            self.read_upgrading::<pagevec_catalog::version_1::Manifest, _>(id, 0).await?;
+        let mut reads = Vec::new();
+        for run in &mut manifest.runs {
+            if let Some(bitmap_id) = run.deletes.get_uncounted_bitmap_id() {
+                reads.push(async move {
+                    run.deletes.set_stored_bitmap(bitmap_id, &self.read_sealed(bitmap_id, 0).await?);
+                    Ok::<_, Error>(())
+                });
+            }
+        }
+        stream::iter(reads).buffer_unordered(BITMAP_READ_CONCURRENCY).try_collect::<()>().await?;
+        Ok(manifest)
+    }
+
+    /// Returns all deleted positions of `deletes`.
+    pub async fn read_deletes(&self, deletes: &DeleteSet) -> Result<RoaringBitmap> {
+        Ok(match deletes.get_stored_id() {
+            Some(id) => self.read_sealed::<RoaringBitmap>(id, 0).await? | &**deletes.get_pending(),
+            None => RoaringBitmap::clone(deletes.get_pending()),
+        })
+    }
+
+    pub async fn put(&self, id: ArtifactId, part: u32, bytes: Bytes) -> Result<()> {
+        Ok(self.store.put(&self.format_key(id, part), bytes, self.priority).await?)
+    }
+
+    pub async fn put_sealed<T: Serialize + Sync>(&self, id: ArtifactId, part: u32, value: &T) -> Result<()> {
+        self.put(id, part, seal(&self.format_key(id, part), value)).await
+    }
+}

@@ -1,0 +1,11 @@
+//! Reading the head of a namespace, and protecting it against loss.
+
+mod copy;
+mod fresh_read;
+mod guard;
+mod reader;
+mod stored;
+
+pub use self::guard::recover_head;
+pub use self::reader::HeadReader;
+pub use self::stored::observe_stored_head;

@@ -1,0 +1,283 @@
+//! Learning the current version of a namespace.
+//!
+//! A linearizable read needs a store read of the head that began after the request arrived. Queries on
+//! a node share calls to the committer, and the committer shares its store reads among all nodes, so
+//! the rate of head reads depends on neither the load nor the fleet. In a large fleet, relays share calls
+//! in the same way. Each step starts after the request that it serves, and only saves reads:
+//! a read by any node is equally valid. So a slow call is repeated on a *backup*, the next node in the
+//! committer's rendezvous order, and only after that does a node read the head itself.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_cluster::{Cluster, Member, Role, Rpc};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_storage::{Environment, LatencyTracker, Store};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::copy::{HeadCopier, HeadCopyState};
+use super::fresh_read::FreshRead;
+use super::guard::HeadGuard;
+use super::stored::{get_newest_stored_head, observe_stored_head};
+use crate::election::Election;
+use crate::fallback::race_with_fallback;
+use crate::indexer_notifier::IndexerNotifier;
+use crate::namespace::{Namespace, NamespaceRegistry};
+use crate::state::{Head, StoredHead};
+
+/// Minimum time between the starts of two store reads of one head by one node.
+const STORE_READ_INTERVAL: Duration = Duration::from_millis(8);
+/// Minimum time between two calls for one head by one node.
+const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
+/// Spaces the calls of each relay, so that the committer receives at most 1,000 per second from all of them.
+const CALL_INTERVAL_PER_GROUP: Duration = Duration::from_millis(1);
+/// The time after which a call is repeated, until its usual latency is known.
+const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
+/// If both calls are slow because the store is, every node falls back at once. So the time between a node's
+/// own reads grows with the fleet, or they would keep the store slow.
+const FALLBACK_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(2500);
+const MAX_FALLBACK_INTERVAL: Duration = Duration::from_millis(100);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Asks for a fresh store read of a head. The reply is `None` unless it is newer than `known_version`.
+#[derive(Serialize, Deserialize)]
+struct ReadHead {
+    namespace: Arc<str>,
+    known_version: u64,
+    /// The read fails if the head is older than this.
+    min_version: u64,
+    /// Whether the receiver is to ask the committer instead of the store.
+    should_relay: bool,
+}
+
+impl Rpc for ReadHead {
+    const METHOD: &'static str = "namespace.read_head";
+    type Reply = Option<Arc<Head>>;
+}
+
+/// The shared calls of a node to the committer, or to its relay.
+#[derive(Default)]
+struct HeadCalls {
+    calls: Arc<FreshRead<Arc<Head>>>,
+    latency: Mutex<LatencyTracker>,
+}
+
+/// The reads and calls that the requests to one namespace share.
+#[derive(Default)]
+struct ReaderState {
+    store_reads: Arc<FreshRead<Arc<Head>>>,
+    /// Store reads in place of those of a slow committer and a slow backup.
+    fallback_reads: Arc<FreshRead<Arc<Head>, 3>>,
+    committer_calls: HeadCalls,
+    relay_calls: HeadCalls,
+}
+
+/// Provides linearizable reads of heads.
+pub struct HeadReader {
+    cluster: Arc<Cluster>,
+    namespaces: Arc<NamespaceRegistry>,
+    election: Arc<Election>,
+    indexer_notifier: Arc<IndexerNotifier>,
+    copier: Arc<HeadCopier>,
+    guard: HeadGuard,
+}
+
+impl HeadReader {
+    /// Creates the reader, and registers its handler with `cluster`.
+    pub(crate) fn new(
+        cluster: Arc<Cluster>,
+        store: Store,
+        environment: Environment,
+        namespaces: Arc<NamespaceRegistry>,
+        election: Arc<Election>,
+        indexer_notifier: Arc<IndexerNotifier>,
+    ) -> Arc<Self> {
+        let copier = Arc::new(HeadCopier {
+            cluster: cluster.clone(),
+            store: store.clone(),
+            environment,
+            election: election.clone(),
+        });
+        let guard = HeadGuard {
+            cluster: cluster.clone(),
+            store,
+            election: election.clone(),
+            copier: copier.clone(),
+            indexer_notifier: indexer_notifier.clone(),
+        };
+        let reader = Arc::new(Self { cluster, namespaces, election, indexer_notifier, copier, guard });
+        reader.cluster.register_method(&reader, Self::handle_read_head);
+        reader
+    }
+
+    async fn handle_read_head(self: Arc<Self>, request: ReadHead) -> Result<Option<Arc<Head>>> {
+        metrics::counter!("pagevec_head_calls_served_total").increment(1);
+        let namespace = self.namespaces.open(&request.namespace)?;
+        namespace.observe_published_version(request.min_version);
+        let head = match request.should_relay {
+            true => self.join_committer_call(&namespace).await?,
+            false => self.join_head_read(&namespace).await?,
+        };
+        Ok((head.version > request.known_version).then_some(head))
+    }
+
+    /// Returns the cached head object, if a swap may start from it without a checked read.
+    pub(crate) fn get_stored_head(&self, namespace: &Namespace) -> Option<Arc<StoredHead>> {
+        let min_version = namespace.get_min_version().max(1);
+        get_newest_stored_head(namespace)
+            .filter(|stored| stored.head.version >= min_version && !self.guard.has_fault(namespace))
+    }
+
+    /// Returns a version at least as new as every version that was published before this call.
+    pub async fn confirm_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
+        if self.election.count_relay_groups() == 0 {
+            return self.join_committer_call(namespace).await;
+        }
+        let create_read = || self.clone().read_head_through_relay(namespace.clone());
+        namespace
+            .get_state::<ReaderState>()
+            .relay_calls
+            .calls
+            .join(&self.cluster, MIN_CALL_INTERVAL, create_read)
+            .await
+    }
+
+    async fn read_head_through_relay(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
+        let Some(relay) = self.election.elect_relay(&namespace).filter(|relay| !self.cluster.is_local(relay))
+        else {
+            return self.join_committer_call(&namespace).await;
+        };
+        let call = self.request_head(&relay, &namespace, true);
+        self.hedge_head_call(&namespace, &namespace.get_state::<ReaderState>().relay_calls, call).await
+    }
+
+    async fn join_committer_call(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
+        let interval =
+            MIN_CALL_INTERVAL.max(CALL_INTERVAL_PER_GROUP * self.election.count_relay_groups() as u32);
+        let create_read = || self.clone().read_head_through_committer(namespace.clone());
+        namespace
+            .get_state::<ReaderState>()
+            .committer_calls
+            .calls
+            .join(&self.cluster, interval, create_read)
+            .await
+    }
+
+    async fn read_head_through_committer(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
+        let committer = self.election.elect_committer(&namespace);
+        if self.cluster.is_local(&committer) {
+            return self.join_head_read(&namespace).await;
+        }
+        let call = self.request_head(&committer, &namespace, false);
+        self.hedge_head_call(&namespace, &namespace.get_state::<ReaderState>().committer_calls, call).await
+    }
+
+    /// If `call` fails or is slower than the earlier `calls`, also asks the backup, and then the store.
+    async fn hedge_head_call(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        calls: &HeadCalls,
+        call: impl Future<Output = Result<Arc<Head>>> + Send,
+    ) -> Result<Arc<Head>> {
+        let hedge_delay = calls.latency.lock().get_hedge_delay();
+        let hedge_delay = hedge_delay.map_or(INITIAL_HEDGE_DELAY, |delay| delay.max(MIN_HEDGE_DELAY));
+        let timed_call = async {
+            let start = Instant::now();
+            let head = call.await?;
+            calls.latency.lock().record_latency(start.elapsed());
+            Ok(head)
+        };
+        let backup_read = async {
+            let committer = self.election.elect_committer(namespace);
+            let members = self.cluster.rank(&namespace.name, Role::Query);
+            let backup = members.iter().find(|member| member.id != committer.id).unwrap_or(&committer);
+            let own_read = self.join_fallback_read(namespace);
+            race_with_fallback(self.request_head(backup, namespace, false), hedge_delay, own_read).await
+        };
+        race_with_fallback(timed_call, hedge_delay, backup_read).await
+    }
+
+    async fn request_head(
+        &self,
+        member: &Member,
+        namespace: &Namespace,
+        should_relay: bool,
+    ) -> Result<Arc<Head>> {
+        let known = namespace.get_newest_head();
+        let request = ReadHead {
+            namespace: namespace.name.clone(),
+            known_version: known.version,
+            min_version: namespace.get_min_version(),
+            should_relay,
+        };
+        let reply = self.cluster.call_if_responsive(member, request, CALL_TIMEOUT).await?;
+        let head = namespace.observe_head(reply.unwrap_or(known));
+        if !self.cluster.is_local(member) {
+            namespace.get_state::<HeadCopyState>().record_peer_check();
+        }
+        Ok(head)
+    }
+
+    async fn join_fallback_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
+        let interval =
+            MAX_FALLBACK_INTERVAL.min(FALLBACK_INTERVAL_PER_MEMBER * self.cluster.get_members().len() as u32);
+        let create_read = || self.clone().read_head(namespace.clone());
+        namespace.get_state::<ReaderState>().fallback_reads.join(&self.cluster, interval, create_read).await
+    }
+
+    async fn join_head_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
+        let create_read = || self.clone().read_head(namespace.clone());
+        namespace
+            .get_state::<ReaderState>()
+            .store_reads
+            .join(&self.cluster, STORE_READ_INTERVAL, create_read)
+            .await
+    }
+
+    async fn read_head(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
+        Ok(self.read_and_observe_head(&namespace, false).await?.head.clone())
+    }
+
+    /// Reads the head object from the store, as the base of a swap.
+    pub async fn read_stored_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<StoredHead>> {
+        self.read_and_observe_head(namespace, true).await
+    }
+
+    /// Waits until the copy includes `version`, which this node has swapped in or read. Later swaps do not wait.
+    pub async fn wait_for_head_copy(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        version: u64,
+    ) -> Result<()> {
+        self.copier.wait_for_version(namespace, version).await;
+        // A swap from a cached head also succeeds if the head object has been rolled back to that very version.
+        if namespace.get_state::<HeadCopyState>().get_version() > namespace.get_newest_head().version
+            && let Err(error) = self.read_stored_head(namespace).await
+            && error.code == ErrorCode::HeadLost
+        {
+            return Err(Error::new(ErrorCode::OutcomeUnknown, error.message));
+        }
+        Ok(())
+    }
+
+    async fn read_and_observe_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        is_for_swap: bool,
+    ) -> Result<Arc<StoredHead>> {
+        metrics::counter!("pagevec_head_reads_total").increment(1);
+        let stored = self.guard.read_checked_head(namespace, is_for_swap).await?;
+        // A swap with an unknown outcome can be applied after the indexers have looked for work.
+        if stored.head.maintenance_due_ms == Some(0) && stored.head.find_maintenance_job().is_none() {
+            self.indexer_notifier.notify_indexer(namespace);
+        }
+        let stored = observe_stored_head(namespace, stored);
+        if stored.head.version > 0 && namespace.get_state::<HeadCopyState>().is_missing() {
+            self.copier.start_head_copy(namespace);
+        }
+        Ok(stored)
+    }
+}

@@ -1,0 +1,24 @@
+//! The newest head object that this node has read or written itself.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+
+use crate::namespace::Namespace;
+use crate::state::StoredHead;
+
+#[derive(Default)]
+struct NewestStoredHead(Mutex<Option<Arc<StoredHead>>>);
+
+pub fn get_newest_stored_head(namespace: &Namespace) -> Option<Arc<StoredHead>> {
+    namespace.get_state::<NewestStoredHead>().0.lock().clone()
+}
+
+/// Records a head object that this node read or wrote, and returns the newest such object.
+pub fn observe_stored_head(namespace: &Namespace, stored: StoredHead) -> Arc<StoredHead> {
+    namespace.observe_head(stored.head.clone());
+    let mut newest = namespace.get_state::<NewestStoredHead>().0.lock();
+    // A restored object has the same version, but may need another token for its replacement.
+    newest.take_if(|newest| newest.head.version <= stored.head.version);
+    newest.get_or_insert_with(|| Arc::new(stored)).clone()
+}

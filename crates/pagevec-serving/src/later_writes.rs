@@ -1,0 +1,148 @@
+//! The writes that follow the commit of an import, and therefore win over its rows.
+//!
+//! They are in the log until a flush. Each flush stores them again under every committed import, as a
+//! *write set* that is collected with the import's parts.
+//!
+//! The names of fields are the stored format: see `docs/format.md`.
+
+use std::future::ready;
+
+use futures::future::try_join_all;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pagevec_catalog::{ArtifactId, LogEntry, format_part_key, get_nonce, list_artifacts, make_artifact_id};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{Extent, Filter, RowId};
+use pagevec_storage::{seal, unseal};
+use serde::{Deserialize, Serialize};
+
+use crate::artifacts::Artifacts;
+use crate::snapshot::Snapshot;
+use crate::state::{ImportCommit, list_committed_imports};
+
+/// The nonce of a write set is this plus the last version that it covers. Parts have smaller nonces.
+const FIRST_WRITE_SET_NONCE: u64 = 1 << 32;
+/// A write set can hold the ids of a full log.
+const READ_CONCURRENCY: usize = 8;
+
+/// The rows that some writes affect.
+#[derive(Default, Serialize, Deserialize)]
+pub struct WriteSet {
+    /// The upserted and the deleted ids, those that `delete_filters` matched included.
+    pub ids: Vec<RowId>,
+    pub delete_filters: Vec<Filter>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct StoredWriteSet {
+    /// Names the previous write set of the import, so that a reader detects a missing one.
+    previous_version: Option<u64>,
+    writes: WriteSet,
+}
+
+fn format_filter_context(namespace: &str, log_id: ArtifactId) -> String {
+    format!("{}#delete_filter", format_part_key(namespace, log_id, 0))
+}
+
+/// Appends `filter` to `log_object`. Query nodes do not load it.
+pub fn append_delete_filter(namespace: &str, log_id: ArtifactId, filter: &Filter, log_object: &mut Vec<u8>) {
+    log_object.extend_from_slice(&seal(&format_filter_context(namespace, log_id), filter));
+}
+
+/// Reads the delete filters of the log entries that `is_selected` accepts.
+pub(crate) async fn read_delete_filters(
+    artifacts: &Artifacts,
+    snapshot: &Snapshot,
+    is_selected: impl Fn(&LogEntry) -> bool,
+) -> Result<Vec<Filter>> {
+    let mut reads = Vec::new();
+    for (entry, loaded) in snapshot.head.log.iter().zip(snapshot.log.get_entries()) {
+        let offset = loaded.index.get_encoded_length();
+        if offset < entry.length && is_selected(entry) {
+            let extent = Extent { artifact_id: entry.id, part: 0, offset, length: entry.length - offset };
+            let context = format_filter_context(&artifacts.namespace, entry.id);
+            reads.push(
+                artifacts
+                    .read_decoded(extent, move |bytes| ready(unseal(&context, &bytes).map_err(Error::from))),
+            );
+        }
+    }
+    try_join_all(reads).await
+}
+
+/// Returns the writes in the log of `snapshot` that follow `commit`.
+async fn read_logged_writes(
+    artifacts: &Artifacts,
+    snapshot: &Snapshot,
+    commit: ImportCommit,
+) -> Result<WriteSet> {
+    let is_later = |entry: &LogEntry| commit.is_before(entry, &snapshot.head);
+    let mut ids = Vec::new();
+    for (entry, loaded) in snapshot.head.log.iter().zip(snapshot.log.get_entries()) {
+        if is_later(entry) {
+            let upserted_ids = loaded.index.get_segment().get_ids();
+            ids.extend((0..upserted_ids.len()).map(|position| upserted_ids.get(position)));
+            ids.extend_from_slice(loaded.index.get_deletes());
+        }
+    }
+    Ok(WriteSet { ids, delete_filters: read_delete_filters(artifacts, snapshot, is_later).await? })
+}
+
+/// Stores the write sets of the flush of `snapshot`, whose log ends at `flushed_version`. The publication of the
+/// flush records them in the head.
+///
+/// Two leaders can store the same key. Both objects then hold every write since their `previous_version`.
+pub async fn store_write_sets(
+    artifacts: &Artifacts,
+    snapshot: &Snapshot,
+    flushed_version: u64,
+) -> Result<()> {
+    let mut uploads = Vec::new();
+    for (job_id, commit) in list_committed_imports(&snapshot.head) {
+        if commit.version < flushed_version {
+            uploads.push(async move {
+                let writes = read_logged_writes(artifacts, snapshot, commit).await?;
+                let id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + flushed_version);
+                let previous_version = commit.write_set_version;
+                artifacts.put_sealed(id, 0, &StoredWriteSet { previous_version, writes }).await
+            });
+        }
+    }
+    try_join_all(uploads).await.map(drop)
+}
+
+/// Streams every write between `commit` and `snapshot`, which is the head that `commit` was read from.
+pub async fn read_later_writes<'a>(
+    artifacts: &'a Artifacts,
+    snapshot: &Snapshot,
+    job_id: u64,
+    commit: ImportCommit,
+) -> Result<BoxStream<'a, Result<WriteSet>>> {
+    let logged_writes = stream::iter([Ok(read_logged_writes(artifacts, snapshot, commit).await?)]);
+    let Some(last_version) = commit.write_set_version else { return Ok(logged_writes.boxed()) };
+    // The listing lets the reads overlap. It includes the write sets of flushes that were never published.
+    let first_id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE);
+    let last_id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + last_version);
+    let is_write_set = move |id| (first_id..=last_id).contains(&id);
+    let (listed, _) = list_artifacts(&artifacts.store, &artifacts.namespace, first_id, is_write_set).await?;
+    let read_write_set = move |id| async move {
+        Ok((get_nonce(id) - FIRST_WRITE_SET_NONCE, artifacts.read_sealed::<StoredWriteSet>(id, 0).await?))
+    };
+    let reads: BoxStream<Result<_>> = stream::iter(Vec::from_iter(listed.into_keys().rev()))
+        .map(read_write_set)
+        .buffered(READ_CONCURRENCY)
+        .boxed();
+    let stored_writes =
+        stream::try_unfold((reads, Some(last_version)), move |(mut reads, expected)| async move {
+            let Some(expected_version) = expected else { return Ok(None) };
+            while let Some((version, stored)) = reads.try_next().await? {
+                if version == expected_version {
+                    return Ok(Some((stored.writes, (reads, stored.previous_version))));
+                }
+            }
+            let message =
+                format!("the write set of import {job_id} at version {expected_version} is missing");
+            Err(Error::new(ErrorCode::CorruptData, message))
+        });
+    Ok(logged_writes.chain(stored_writes).boxed())
+}

@@ -1,0 +1,35 @@
+//! The read path and the write path: heads, snapshots, segments, queries and commits.
+//!
+//! [`Serving`] constructs the components. ARCHITECTURE.md follows one query and one write through them.
+
+mod artifacts;
+mod election;
+mod fallback;
+mod head;
+mod indexer_notifier;
+pub mod later_writes;
+mod limits;
+mod metadata;
+mod namespace;
+mod packing;
+mod query;
+mod request;
+mod segments;
+mod serving;
+mod snapshot;
+pub mod state;
+mod write;
+
+pub use artifacts::Artifacts;
+pub use head::{HeadReader, recover_head};
+pub use indexer_notifier::{IndexerNotifier, LATE_SWAP_DELAY, WAKE_TIMEOUT, Wake, find_job_holder};
+pub use limits::{IdempotencyLimits, Limits};
+pub use metadata::MetadataService;
+pub use namespace::{Namespace, NamespaceRegistry, check_namespace_name};
+pub use packing::pack_by_bytes;
+pub use query::{Backend, QueryPermit, QueryService, ReadSet};
+pub use request::*;
+pub use segments::{Handover, MEMORY_FILL_RATIO, RunSet, RunState, SegmentClient, SegmentsConfig};
+pub use serving::Serving;
+pub use snapshot::{Derivation, LoadedIndex, Prepare, Refresh, Snapshot, SnapshotCache};
+pub use write::{CommitClient, Committed, Control, IndexChange};

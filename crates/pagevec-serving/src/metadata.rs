@@ -1,0 +1,128 @@
+//! Describes, lists and warms namespaces.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use pagevec_catalog::list_namespace_names;
+use pagevec_error::Result;
+use pagevec_storage::{Priority, Store};
+
+use crate::election::Election;
+use crate::head::HeadReader;
+use crate::namespace::{NamespaceRegistry, check_namespace_name};
+use crate::query::QueryService;
+use crate::request::{NamespaceDescription, NamespacePage};
+use crate::snapshot::SnapshotCache;
+use crate::state::{Head, JobKind, StoredHead, create_missing_namespace_error};
+
+/// Answers the requests about namespaces as a whole.
+pub struct MetadataService {
+    pub(crate) store: Store,
+    pub(crate) namespaces: Arc<NamespaceRegistry>,
+    pub(crate) election: Arc<Election>,
+    pub(crate) head_reader: Arc<HeadReader>,
+    pub(crate) snapshot_cache: Arc<SnapshotCache>,
+    pub(crate) query_service: Arc<QueryService>,
+}
+
+impl MetadataService {
+    /// Describes the current version of a namespace.
+    pub async fn describe_namespace(&self, name: &str) -> Result<NamespaceDescription> {
+        let namespace = self.namespaces.open(name)?;
+        let snapshot =
+            self.query_service.run_read(|| self.snapshot_cache.confirm_snapshot(&namespace)).await?;
+        let (head, runs) = (&snapshot.head, &snapshot.index.manifest.runs);
+        let unindexed_bytes = head.log.iter().map(|entry| entry.length).sum();
+        let list_job_ids = |has_kind: fn(&JobKind) -> bool| {
+            head.jobs.iter().filter(|job| has_kind(&job.kind)).map(|job| job.id).collect()
+        };
+        Ok(NamespaceDescription {
+            version: head.version,
+            schema: snapshot.get_schema().clone(),
+            created_at_ms: head.created_at_ms,
+            updated_at_ms: head.updated_at_ms,
+            approximate_row_count: snapshot.get_approximate_row_count(),
+            approximate_logical_bytes: runs.iter().map(|run| run.get_live_bytes()).sum::<u64>()
+                + unindexed_bytes,
+            unindexed_row_count: snapshot.log.get_live_row_count(),
+            unindexed_bytes,
+            run_count: runs.len(),
+            is_settled: head.maintenance_due_ms != Some(0),
+            committer_address: self.election.elect_committer(&namespace).http_address.to_string(),
+            open_import_ids: list_job_ids(|kind| matches!(kind, JobKind::Import(_))),
+            open_export_ids: list_job_ids(|kind| matches!(kind, JobKind::Export)),
+            publications: head.publications.iter().copied().collect(),
+        })
+    }
+
+    /// Returns the newest version of a namespace that this node has seen, without a store request.
+    pub fn get_cached_head(&self, name: &str) -> Result<Arc<Head>> {
+        Ok(self.namespaces.open(name)?.get_newest_head())
+    }
+
+    /// Returns the dimension of a namespace, for estimates. It is stale if the namespace has been deleted or
+    /// created again since this node last read its head.
+    pub async fn get_dimension(&self, name: &str) -> Result<usize> {
+        let namespace = self.namespaces.open(name)?;
+        let mut head = namespace.get_newest_head();
+        if head.schema.is_none() {
+            head = self.query_service.run_read(|| self.head_reader.confirm_head(&namespace)).await?;
+        }
+        head.schema
+            .as_ref()
+            .map(|schema| schema.dimension)
+            .ok_or_else(|| create_missing_namespace_error(name))
+    }
+
+    /// Lists up to `page_size` existing namespaces that start with `prefix` and follow `cursor`.
+    pub async fn list_namespaces(
+        &self,
+        prefix: &str,
+        cursor: Option<&str>,
+        page_size: usize,
+    ) -> Result<NamespacePage> {
+        [Some(prefix).filter(|prefix| !prefix.is_empty()), cursor]
+            .into_iter()
+            .flatten()
+            .try_for_each(check_namespace_name)?;
+        let mut page = NamespacePage { names: Vec::new(), next_cursor: cursor.map(str::to_owned) };
+        // A deleted namespace keeps its head, so one listing may not fill the page.
+        while page.names.len() < page_size {
+            let (cursor, limit) = (page.next_cursor.take(), page_size - page.names.len());
+            let mut names = list_namespace_names(
+                &self.store,
+                prefix,
+                cursor.as_deref(),
+                Some(limit + 1),
+                Priority::Query,
+            )
+            .await?;
+            if names.len() > limit {
+                names.truncate(limit);
+                page.next_cursor = names.last().cloned();
+            }
+            let heads =
+                try_join_all(names.iter().map(|name| StoredHead::read(&self.store, name, Priority::Query)))
+                    .await?;
+            let existing = names.into_iter().zip(heads).filter(|(_, stored)| stored.head.schema.is_some());
+            page.names.extend(existing.map(|(name, _)| name));
+            if page.next_cursor.is_none() {
+                break;
+            }
+        }
+        Ok(page)
+    }
+
+    /// Has every query node load its share of a namespace in the background.
+    pub async fn warm_namespace(&self, name: &str) -> Result<()> {
+        let namespace = self.namespaces.open(name)?;
+        self.head_reader
+            .confirm_head(&namespace)
+            .await?
+            .schema
+            .as_ref()
+            .ok_or_else(|| create_missing_namespace_error(name))?;
+        self.snapshot_cache.spawn_refresh(&namespace);
+        Ok(())
+    }
+}

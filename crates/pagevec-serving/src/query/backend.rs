@@ -1,0 +1,130 @@
+//! Connects the I/O-free search steps to segment owners and to the store.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::{BoxFuture, Shared, try_join_all};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{
+    AttributeColumn, Extent, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
+};
+use pagevec_storage::Priority;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::artifacts::Artifacts;
+use crate::segments::{RunSet, SegmentClient};
+
+/// A larger round would take all of the store client's in-flight bytes, and other queries would queue behind it.
+const MAX_CONCURRENT_READ_COUNT: usize = 640;
+
+type SharedReads<T> = Mutex<FxHashMap<Extent, Shared<BoxFuture<'static, Result<T>>>>>;
+
+/// The range reads of one request. A search that is repeated on a newer version reuses them, whether or
+/// not they have ended. They include distances, so another request needs another set.
+pub struct ReadSet {
+    artifacts: Artifacts,
+    plain_reads: SharedReads<Bytes>,
+    scored_reads: SharedReads<Arc<ScoredRange>>,
+}
+
+impl ReadSet {
+    pub fn new(artifacts: Artifacts) -> Self {
+        Self { artifacts, plain_reads: Mutex::default(), scored_reads: Mutex::default() }
+    }
+
+    /// Returns the number of reads and their bytes.
+    pub fn count_reads(&self) -> (u64, u64) {
+        let (plain_reads, scored_reads) = (self.plain_reads.lock(), self.scored_reads.lock());
+        let extents = plain_reads.keys().chain(scored_reads.keys());
+        extents.fold((0, 0), |(count, bytes), extent| (count + 1, bytes + extent.length))
+    }
+
+    /// Reads `extents` in parallel.
+    pub async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
+        self.read_round(&self.plain_reads, extents, |_, bytes| Ok(bytes)).await
+    }
+
+    /// Reads `extents` in parallel, and passes each range to `decode` when it arrives.
+    async fn read_round<T: Clone + Send + Sync + 'static>(
+        &self,
+        reads: &SharedReads<T>,
+        extents: Vec<Extent>,
+        decode: impl FnOnce(Extent, Bytes) -> Result<T> + Clone + Send + 'static,
+    ) -> Result<Vec<T>> {
+        if self.artifacts.priority == Priority::Query && self.count_reads().0 == 0 {
+            let keys =
+                extents.iter().map(|extent| self.artifacts.format_key(extent.artifact_id, extent.part));
+            self.artifacts.store.check_read_admission(keys)?;
+        }
+        let round: Vec<_> = {
+            let create_read = |&extent: &Extent| {
+                let (artifacts, decode) = (self.artifacts.clone(), decode.clone());
+                async move { decode(extent, artifacts.read(extent).await?) }.boxed().shared()
+            };
+            let mut reads = reads.lock();
+            extents
+                .into_iter()
+                .map(|extent| reads.entry(extent).or_insert_with_key(create_read).clone())
+                .collect()
+        };
+        if round.len() > MAX_CONCURRENT_READ_COUNT {
+            let reads = stream::iter(round.clone()).buffer_unordered(MAX_CONCURRENT_READ_COUNT);
+            reads.try_for_each(|_| std::future::ready(Ok(()))).await?;
+        }
+        try_join_all(round).await
+    }
+}
+
+/// Runs the scans and reads of a search on one manifest.
+pub struct Backend<'a> {
+    pub segments: &'a SegmentClient,
+    pub run_set: &'a RunSet,
+    /// The index in `run_set` of the first run of the search's view. Probes search only the runs being added.
+    pub first_run_index: usize,
+    pub reads: &'a ReadSet,
+}
+
+impl SearchBackend for Backend<'_> {
+    type Error = Error;
+
+    async fn scan(&self, query: Arc<ScanQuery>, tasks: Vec<SegmentTask>) -> Result<Vec<ScanReply>> {
+        let Artifacts { store, priority, .. } = &self.reads.artifacts;
+        store.get_environment().count_event_if(
+            *priority == Priority::Query && !query.is_exhaustive() && !tasks.is_empty(),
+            "approximate search",
+        );
+        let query = if *priority == Priority::Query { query } else { Arc::new(query.to_background()) };
+        self.segments.scan(self.run_set, self.first_run_index, query, tasks).await
+    }
+
+    async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
+        self.reads.read(extents).await
+    }
+
+    async fn read_scored(
+        &self,
+        extents: Vec<Extent>,
+        scorer: Arc<RangeScorer>,
+    ) -> Result<Vec<Arc<ScoredRange>>> {
+        let score = move |extent, bytes: Bytes| Ok(Arc::new(scorer.score_range(extent, &bytes)?));
+        self.reads.read_round(&self.reads.scored_reads, extents, score).await
+    }
+
+    async fn load_columns(&self, extents: Vec<Extent>) -> Result<Vec<Arc<AttributeColumn>>> {
+        self.segments.load_columns(&self.reads.artifacts.namespace, extents).await
+    }
+
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.reads.artifacts.store.get_environment().compute(work).await
+    }
+
+    fn create_limit_error(&self, message: String) -> Error {
+        Error::new(ErrorCode::InvalidInput, message)
+    }
+
+    fn may_have_deletes(&self, run_index: u32) -> bool {
+        self.run_set.get_runs()[self.first_run_index + run_index as usize].deletes.get_count() > 0
+    }
+}

@@ -1,0 +1,13 @@
+//! The coordinator: answers each read from one confirmed version.
+
+mod admission;
+mod backend;
+mod search;
+mod select;
+mod service;
+mod speculation;
+
+pub use self::admission::{Admission, QueryPermit};
+pub use self::backend::{Backend, ReadSet};
+pub use self::select::read_matches;
+pub use self::service::QueryService;

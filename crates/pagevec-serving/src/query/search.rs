@@ -1,0 +1,127 @@
+//! Nearest-neighbor queries.
+//!
+//! The search starts on the version that the node already holds, while the head is being confirmed. If
+//! the confirmed version has other content, the search is repeated on it once. That repetition reuses the
+//! scans and the reads, so a new log entry costs a further read round only if it changes the read plan.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use pagevec_error::Result;
+use pagevec_index::{PagedSearch, Search, SearchOutput, SearchRequest};
+use pagevec_storage::Priority;
+use tokio::sync::oneshot;
+
+use super::backend::{Backend, ReadSet};
+use super::service::{QueryService, collect_statistics};
+use super::speculation::speculate_read;
+use crate::artifacts::Artifacts;
+use crate::namespace::Namespace;
+use crate::request::QueryOutcome;
+use crate::snapshot::Snapshot;
+
+/// Validates `request` against the schema of `snapshot`.
+fn create_search(snapshot: &Snapshot, mut request: SearchRequest, offset: usize) -> Result<PagedSearch> {
+    let schema = snapshot.get_schema();
+    schema.check_query_vector(&request.vector)?;
+    if let Some(filter) = &mut request.filter {
+        schema.conform_filter(filter)?;
+    }
+    let (view, effort, boost) = (&snapshot.index.view, snapshot.get_effort(), snapshot.get_boost());
+    Ok(PagedSearch::new(request, offset, |request| Search::with_boost(view.clone(), request, effort, boost)))
+}
+
+fn has_same_index(left: &Snapshot, right: &Snapshot) -> bool {
+    left.head.index == right.head.index && left.head.schema == right.head.schema
+}
+
+impl QueryService {
+    /// Finds the nearest rows in a version that includes every write acknowledged before this call, and omits the
+    /// first `offset` of the `request.top_k` rows. Pages of one version are disjoint.
+    pub async fn query_page(
+        &self,
+        name: &str,
+        request: SearchRequest,
+        offset: usize,
+    ) -> Result<QueryOutcome> {
+        let namespace = self.namespaces.open(name)?;
+        self.run_read(|| self.attempt_query(&namespace, &request, offset)).await
+    }
+
+    async fn attempt_query(
+        &self,
+        namespace: &Arc<Namespace>,
+        request: &SearchRequest,
+        offset: usize,
+    ) -> Result<QueryOutcome> {
+        let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query));
+        let (snapshot, output) = self.search_confirmed_version(namespace, request, offset, &reads).await?;
+        let statistics = collect_statistics(&snapshot, &reads, output.read_rounds, output.scanned_code_count);
+        Ok(QueryOutcome { version: snapshot.head.version, hits: output.hits, statistics })
+    }
+
+    async fn search_confirmed_version(
+        &self,
+        namespace: &Arc<Namespace>,
+        request: &SearchRequest,
+        offset: usize,
+        reads: &ReadSet,
+    ) -> Result<(Arc<Snapshot>, SearchOutput)> {
+        let confirmation = self.snapshot_cache.confirm_snapshot(namespace);
+        // A request that the known schema refuses may still be valid at the confirmed version.
+        let mut speculation = self
+            .snapshot_cache
+            .get_snapshot(namespace)
+            .and_then(|known| Some((create_search(&known, request.clone(), offset).ok()?, known)));
+        let confirmed = match &mut speculation {
+            None => confirmation.await?,
+            Some((search, known)) => {
+                let (walk_guard, walk_end) = oneshot::channel::<()>();
+                let backend = self.create_backend(known, reads);
+                let output = pin!(async {
+                    search.walk_runs(&known.log, &backend).await?;
+                    drop(walk_guard);
+                    search.run(&known.log, &backend).await
+                });
+                // A walk holds for any log, but is reused only once it is complete.
+                let confirmation = pin!(async {
+                    let confirmed = confirmation.await?;
+                    if has_same_index(known, &confirmed) {
+                        _ = walk_end.await;
+                    }
+                    Result::<_>::Ok(confirmed)
+                });
+                match speculate_read(confirmation, known, output).await? {
+                    (confirmed, Some(output)) => return Ok((confirmed, output)),
+                    (confirmed, None) => confirmed,
+                }
+            }
+        };
+        metrics::counter!("pagevec_queries_brought_forward_total").increment(1);
+        let mut search = match speculation {
+            Some((search, known)) if has_same_index(&known, &confirmed) => search,
+            _ => create_search(&confirmed, request.clone(), offset)?,
+        };
+        let output = search.run(&confirmed.log, &self.create_backend(&confirmed, reads)).await?;
+        Ok((confirmed, output))
+    }
+
+    /// Finds the nearest rows in exactly the version `snapshot`.
+    pub async fn search_snapshot(
+        &self,
+        snapshot: &Snapshot,
+        request: SearchRequest,
+        reads: &ReadSet,
+    ) -> Result<SearchOutput> {
+        create_search(snapshot, request, 0)?.run(&snapshot.log, &self.create_backend(snapshot, reads)).await
+    }
+
+    fn create_backend<'a>(&'a self, snapshot: &'a Snapshot, reads: &'a ReadSet) -> Backend<'a> {
+        Backend {
+            segments: &self.segment_client,
+            run_set: &snapshot.index.run_set,
+            first_run_index: 0,
+            reads,
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Reads without a query vector: lookup in id order, and count.
+
+use std::pin::pin;
+
+use futures::future::try_join_all;
+use pagevec_error::{Error, Result};
+use pagevec_index::{
+    Extent, Filter, RowBatch, SelectMatch, SelectMode, SelectQuery, SelectReply, decode_rows, execute_select,
+};
+use pagevec_storage::Priority;
+use rustc_hash::FxHashMap;
+
+use super::backend::ReadSet;
+use super::service::{QueryService, collect_statistics};
+use super::speculation::speculate_read;
+use crate::artifacts::Artifacts;
+use crate::namespace::Namespace;
+use crate::request::{CountOutcome, FoundRow, LookupOutcome, LookupRequest};
+use crate::snapshot::Snapshot;
+
+/// Records closer together than this share one read.
+const MAX_GAP_BYTES: u64 = 64 << 10;
+const MAX_MERGED_BYTES: u64 = 2 << 20;
+
+impl QueryService {
+    /// Returns the first matching rows in id order.
+    ///
+    /// Like a search, it starts on the version that the node holds, so that reading the records overlaps
+    /// confirming the head. On a version with other content it is repeated once, and reuses the reads.
+    pub async fn lookup(&self, name: &str, request: LookupRequest) -> Result<LookupOutcome> {
+        let namespace = self.namespaces.open(name)?;
+        self.run_read(|| async {
+            let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query));
+            let confirmation = pin!(self.snapshot_cache.confirm_snapshot(&namespace));
+            let needs_records = request.include_vector || request.include_attributes;
+            let (confirmed, outcome) =
+                match self.snapshot_cache.get_snapshot(&namespace).filter(|_| needs_records) {
+                    Some(known) => {
+                        let lookup = pin!(self.lookup_rows(&namespace, &known, &request, &reads));
+                        speculate_read(confirmation, &known, lookup).await?
+                    }
+                    None => (confirmation.await?, None),
+                };
+            match outcome {
+                Some(outcome) => Ok(LookupOutcome { version: confirmed.head.version, ..outcome }),
+                None => self.lookup_rows(&namespace, &confirmed, &request, &reads).await,
+            }
+        })
+        .await
+    }
+
+    /// Counts the matching rows exactly.
+    pub async fn count(&self, name: &str, filter: Option<Filter>) -> Result<CountOutcome> {
+        let namespace = self.namespaces.open(name)?;
+        self.run_read(|| async {
+            let snapshot = self.snapshot_cache.confirm_snapshot(&namespace).await?;
+            let reply = self.select_rows(&namespace, &snapshot, filter.clone(), SelectMode::Count).await?;
+            Ok(CountOutcome { version: snapshot.head.version, count: reply.count })
+        })
+        .await
+    }
+
+    /// Like [`Self::lookup`], in exactly the version `snapshot`.
+    pub async fn lookup_rows(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Snapshot,
+        request: &LookupRequest,
+        reads: &ReadSet,
+    ) -> Result<LookupOutcome> {
+        let mode = SelectMode::FirstById { limit: request.limit, descending: request.descending };
+        let matches = self.select_rows(namespace, snapshot, request.filter.clone(), mode).await?.matches;
+        let needs_records = (request.include_vector || request.include_attributes) && !matches.is_empty();
+        let rows = if needs_records {
+            let mut batch = read_matches(reads, &matches, snapshot.get_schema().dimension).await?;
+            let attributes = std::mem::take(&mut batch.attributes);
+            let rows = matches.into_iter().zip(attributes).enumerate().map(|(index, (found, attributes))| {
+                FoundRow {
+                    id: found.id,
+                    vector: request.include_vector.then(|| batch.get_vector(index).to_vec()),
+                    attributes: request.include_attributes.then_some(attributes),
+                }
+            });
+            rows.collect()
+        } else {
+            matches
+                .into_iter()
+                .map(|found| FoundRow { id: found.id, vector: None, attributes: None })
+                .collect()
+        };
+        let statistics = collect_statistics(snapshot, reads, needs_records.into(), 0);
+        Ok(LookupOutcome { version: snapshot.head.version, rows, statistics })
+    }
+
+    /// Evaluates `filter` on the live rows of `snapshot`: on the runs' owners, and locally on the log.
+    pub(crate) async fn select_rows(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Snapshot,
+        mut filter: Option<Filter>,
+        mode: SelectMode,
+    ) -> Result<SelectReply> {
+        if let Some(filter) = &mut filter {
+            snapshot.get_schema().conform_filter(filter)?;
+        }
+        self.select_conformed_rows(namespace, snapshot, filter, mode).await
+    }
+
+    /// Like [`Self::select_rows`], for a `filter` that is derived from a conformed one and may exceed the size limits.
+    pub(crate) async fn select_conformed_rows(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Snapshot,
+        filter: Option<Filter>,
+        mode: SelectMode,
+    ) -> Result<SelectReply> {
+        let log_query = SelectQuery { filter, mode };
+        let log_segments = try_join_all(snapshot.log.get_entries().iter().map(|entry| async {
+            let segment = entry.index.get_segment().clone();
+            let mut data = self
+                .segment_client
+                .load_segment_data(&namespace.name, segment, log_query.filter.as_ref())
+                .await?;
+            data.deleted.push(entry.superseded.clone());
+            Ok::<_, Error>(data)
+        }))
+        .await?;
+        let log = snapshot.log.clone();
+        let (log_reply, run_filter) = self
+            .environment
+            .compute(move || {
+                let log_reply = execute_select(&log_query, &log_segments);
+                let run_filter = match log_query.filter {
+                    // A lookup by id then need not send every id of the log to every owner.
+                    Some(Filter::IdIn(set)) => {
+                        Filter::id_in(set.get_ids().iter().filter(|id| !log.masks(id)).cloned().collect())
+                    }
+                    filter => Filter::And(
+                        filter.into_iter().chain([!Filter::id_in(log.list_masked_ids())]).collect(),
+                    ),
+                };
+                (log_reply, run_filter)
+            })
+            .await;
+        let run_query = SelectQuery { filter: Some(run_filter), mode };
+        let run_reply = self.segment_client.select(&snapshot.index.run_set, run_query).await?;
+        Ok(SelectReply::merge(vec![run_reply, log_reply?], &mode))
+    }
+}
+
+/// Reads the rows of `matches`, in the same order, in one round.
+pub async fn read_matches(reads: &ReadSet, matches: &[SelectMatch], dimension: usize) -> Result<RowBatch> {
+    let mut records: Vec<_> = matches.iter().map(|found| found.record).collect();
+    records.sort_unstable();
+    let mut ranges = Vec::<Extent>::new();
+    let mut range_indexes = FxHashMap::default();
+    for record in records {
+        let merged_length = |range: &Extent| record.offset + record.length - range.offset;
+        match ranges.last_mut() {
+            Some(range)
+                if (range.artifact_id, range.part) == (record.artifact_id, record.part)
+                    && record.offset <= range.offset + range.length + MAX_GAP_BYTES
+                    && merged_length(range) <= MAX_MERGED_BYTES =>
+            {
+                range.length = merged_length(range);
+            }
+            _ => ranges.push(record),
+        }
+        range_indexes.insert(record, ranges.len() - 1);
+    }
+    let buffers = reads.read(ranges.clone()).await?;
+    let mut rows = RowBatch::new(dimension);
+    for SelectMatch { record, .. } in matches {
+        let range_index = range_indexes[record];
+        let start = (record.offset - ranges[range_index].offset) as usize;
+        rows.append(
+            decode_rows(record, &buffers[range_index][start..][..record.length as usize], dimension)?.1,
+        );
+    }
+    Ok(rows)
+}

@@ -1,0 +1,89 @@
+//! Admission, the timeout and the restarts that all kinds of reads share.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_cluster::Cluster;
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_storage::{Environment, Store, retry_on_corruption};
+
+use super::admission::{Admission, QueryPermit};
+use super::backend::ReadSet;
+use crate::namespace::NamespaceRegistry;
+use crate::request::QueryStatistics;
+use crate::segments::SegmentClient;
+use crate::snapshot::{Snapshot, SnapshotCache};
+
+/// The times that a query starts again because an object of its version was collected.
+const MAX_RESTART_COUNT: usize = 3;
+
+/// Coordinates searches, lookups and counts.
+pub struct QueryService {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) store: Store,
+    pub(crate) environment: Environment,
+    pub(crate) namespaces: Arc<NamespaceRegistry>,
+    pub(crate) snapshot_cache: Arc<SnapshotCache>,
+    pub(crate) segment_client: Arc<SegmentClient>,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) timeout: Duration,
+}
+
+impl QueryService {
+    /// Returns the time after which a read fails.
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// Admits one query, or refuses it because the node or the store is overloaded.
+    pub fn admit_query(&self) -> Result<QueryPermit> {
+        self.store.check_admission()?;
+        self.admission.admit(&self.cluster)
+    }
+
+    /// Runs a read within the query timeout. It starts again on the current version if it meets corrupt
+    /// bytes or a collected object, so it never combines two versions.
+    pub async fn run_read<T, F>(&self, attempt: impl Fn() -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let read = async {
+            let mut restart_count = 0;
+            loop {
+                match retry_on_corruption(Error::is_corrupt, &attempt).await {
+                    Err(error)
+                        if error.code == ErrorCode::VersionRetired && restart_count < MAX_RESTART_COUNT =>
+                    {
+                        metrics::counter!("pagevec_query_restarts_total").increment(1);
+                        restart_count += 1;
+                    }
+                    result => return result,
+                }
+            }
+        };
+        let timeout = self.timeout;
+        tokio::time::timeout(timeout, read).await.unwrap_or_else(|_| {
+            Err(Error::new(
+                ErrorCode::DeadlineExceeded,
+                format!("the query did not finish within {timeout:?}"),
+            ))
+        })
+    }
+}
+
+pub fn collect_statistics(
+    snapshot: &Snapshot,
+    reads: &ReadSet,
+    read_rounds: u32,
+    scanned_code_count: u64,
+) -> QueryStatistics {
+    let (store_reads, store_read_bytes) = reads.count_reads();
+    QueryStatistics {
+        store_reads,
+        store_read_bytes,
+        read_rounds,
+        scanned_code_count,
+        unindexed_row_count: snapshot.log.get_live_row_count(),
+        approximate_row_count: snapshot.get_approximate_row_count(),
+    }
+}

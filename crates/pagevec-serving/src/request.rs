@@ -1,0 +1,134 @@
+//! Parameters and results of the public `Node` operations.
+
+use pagevec_catalog::Publication;
+use pagevec_index::{Attributes, Filter, Hit, RowId, Schema};
+use serde::{Deserialize, Serialize};
+
+/// The result of a committed write.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WriteOutcome {
+    /// The version that committed the write.
+    pub version: u64,
+    /// Number of upserted rows.
+    pub upserted_count: u64,
+    /// Number of ids in `deletes`, present or not, plus the rows that the delete filter matched.
+    pub deleted_count: u64,
+    /// Ids that the delete filter matched. `None` if there are some, but the committer's reply was lost.
+    pub matched_ids: Option<Vec<RowId>>,
+}
+
+/// Work counts of one query.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct QueryStatistics {
+    /// Range reads of row records that the query issued.
+    pub store_reads: u64,
+    /// Bytes of those reads.
+    pub store_read_bytes: u64,
+    /// Sequential rounds of reads.
+    pub read_rounds: u32,
+    /// Codes scanned in memory.
+    pub scanned_code_count: u64,
+    /// Live rows in the unindexed log.
+    pub unindexed_row_count: u64,
+    /// Rows in the namespace. An unindexed overwrite or delete still counts the old row.
+    pub approximate_row_count: u64,
+}
+
+/// The result of a nearest-neighbor query.
+#[derive(Clone, Debug)]
+pub struct QueryOutcome {
+    /// The version that the query read.
+    pub version: u64,
+    /// Nearest first, ties in id order.
+    pub hits: Vec<Hit>,
+    /// Work counts.
+    pub statistics: QueryStatistics,
+}
+
+/// A query for rows in id order.
+#[derive(Clone, Debug, Default)]
+pub struct LookupRequest {
+    /// Condition on the rows.
+    pub filter: Option<Filter>,
+    /// Maximum number of rows.
+    pub limit: usize,
+    /// Whether the largest ids come first.
+    pub descending: bool,
+    /// Whether to return vectors.
+    pub include_vector: bool,
+    /// Whether to return attributes.
+    pub include_attributes: bool,
+}
+
+/// A row that a lookup found.
+#[derive(Clone, Debug, PartialEq)]
+pub struct FoundRow {
+    /// The id.
+    pub id: RowId,
+    /// The vector, if requested.
+    pub vector: Option<Vec<f32>>,
+    /// The attributes, if requested.
+    pub attributes: Option<Attributes>,
+}
+
+/// The result of a lookup.
+#[derive(Clone, Debug)]
+pub struct LookupOutcome {
+    /// The version that the lookup read.
+    pub version: u64,
+    /// The rows in the requested order.
+    pub rows: Vec<FoundRow>,
+    /// Work counts.
+    pub statistics: QueryStatistics,
+}
+
+/// The result of a count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CountOutcome {
+    /// The version that the count read.
+    pub version: u64,
+    /// Exact number of matching rows.
+    pub count: u64,
+}
+
+/// The state of a namespace at one version.
+#[derive(Clone, Debug)]
+pub struct NamespaceDescription {
+    /// The version described.
+    pub version: u64,
+    /// The schema.
+    pub schema: Schema,
+    /// Wall-clock time of the creation.
+    pub created_at_ms: u64,
+    /// Wall-clock time of the last write or import.
+    pub updated_at_ms: u64,
+    /// Rows in the namespace. An unindexed overwrite or delete still counts the old row.
+    pub approximate_row_count: u64,
+    /// Size of their ids, vectors and attributes.
+    pub approximate_logical_bytes: u64,
+    /// Upserted rows in the unindexed log.
+    pub unindexed_row_count: u64,
+    /// Size of the unindexed log.
+    pub unindexed_bytes: u64,
+    /// Number of runs.
+    pub run_count: usize,
+    /// Whether indexing, compaction and garbage collection have nothing to do now.
+    pub is_settled: bool,
+    /// HTTP address of the node that commits the namespace's writes.
+    pub committer_address: String,
+    /// Job ids of the imports that are neither published nor cancelled.
+    pub open_import_ids: Vec<u64>,
+    /// Job ids of the exports that have not been released.
+    pub open_export_ids: Vec<u64>,
+    /// Recent index publications, oldest first.
+    pub publications: Vec<Publication>,
+}
+
+/// One page of namespace names.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct NamespacePage {
+    /// Names in ascending order.
+    pub names: Vec<String>,
+    /// The cursor of the next page, if more names may follow.
+    pub next_cursor: Option<String>,
+}

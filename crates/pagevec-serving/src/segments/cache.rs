@@ -1,0 +1,432 @@
+//! Keeps the pages resident that placement assigns to the local node.
+//!
+//! Pages outside the page set are evicted first, but not before their memory is needed, so queries on
+//! the previous manifest or membership still find them.
+
+use std::collections::BTreeMap;
+use std::future::poll_fn;
+use std::sync::Arc;
+use std::task::{Poll, ready};
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use pagevec_catalog::ArtifactId;
+use pagevec_cluster::{Cluster, Role};
+use pagevec_error::Result;
+use pagevec_storage::{Priority, Retention};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashSet;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::locator::SegmentLocator;
+use super::pages::{NamespaceKey, PageKey, PageLoader, SegmentLoad, SegmentPage};
+use super::placement::MEMORY_FILL_RATIO;
+use super::run_set::RunSet;
+use super::source::{RunSetChange, RunSetSource};
+
+const WARMING_CONCURRENCY: usize = 8;
+/// How often a page set is checked for pages that were evicted, or that had no room or failed to load.
+const SHARE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// After a swap, loading waits this long so that it evicts nothing that running queries still need.
+const SWAP_SETTLING_DELAY: Duration = Duration::from_millis(500);
+/// How long a page that has left the page set stays cached at most.
+const RELEASE_DELAY: Duration = Duration::from_secs(20);
+/// How long a page outside the page set is protected after a failover replica has loaded it.
+const FAILOVER_LIFETIME: Duration = Duration::from_secs(60);
+/// How long the pages of a candidate manifest are protected if it is never published.
+const CANDIDATE_LIFETIME: Duration = Duration::from_secs(300);
+/// Under a general shortage of CPU, the slowest node keeps changing, and extra replicas would evict each other.
+const EXTRA_REPLICA_INTERVAL: Duration = Duration::from_secs(1);
+/// The least time between two refreshes of a namespace that subqueries trigger.
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+enum Page {
+    Segment(SegmentPage),
+    Deletes { artifact_id: ArtifactId, max_bytes: u64 },
+}
+
+/// The pages of one namespace that are assigned to the local node.
+type PageSet = BTreeMap<PageKey, (Page, Retention)>;
+
+struct ActiveNamespace {
+    /// Dropping it ends the task that maintains the page set.
+    run_set: watch::Sender<Arc<RunSet>>,
+    run_ids: FxHashSet<ArtifactId>,
+    page_set: Arc<PageSet>,
+}
+
+#[derive(Default)]
+struct Residency {
+    namespaces: BTreeMap<Arc<str>, ActiveNamespace>,
+    /// The namespaces that are being refreshed or were refreshed within [`REFRESH_INTERVAL`].
+    refreshing: FxHashSet<Arc<str>>,
+}
+
+impl Residency {
+    fn get_retention(&self, namespace: &str, key: &PageKey) -> Option<Retention> {
+        Some(self.namespaces.get(namespace)?.page_set.get(key)?.1)
+    }
+}
+
+/// Decides which pages are loaded into the page cache, and with which retention.
+pub struct SegmentCache {
+    cluster: Arc<Cluster>,
+    locator: Arc<SegmentLocator>,
+    loader: Arc<PageLoader>,
+    source: Arc<dyn RunSetSource>,
+    changes: Mutex<UnboundedReceiver<RunSetChange>>,
+    residency: RwLock<Residency>,
+    warming_bytes_per_second: u64,
+    next_warming_start: tokio::sync::Mutex<Instant>,
+    next_extra_replica_start: Mutex<Instant>,
+}
+
+impl SegmentCache {
+    /// Starts to apply the `changes` that `source` sends.
+    pub fn start(
+        cluster: Arc<Cluster>,
+        locator: Arc<SegmentLocator>,
+        loader: Arc<PageLoader>,
+        source: Arc<dyn RunSetSource>,
+        changes: UnboundedReceiver<RunSetChange>,
+        warming_bytes_per_second: u64,
+    ) -> Arc<Self> {
+        let cache = Arc::new(Self {
+            cluster,
+            locator,
+            loader,
+            source,
+            changes: Mutex::new(changes),
+            residency: RwLock::default(),
+            warming_bytes_per_second,
+            next_warming_start: tokio::sync::Mutex::new(Instant::now()),
+            next_extra_replica_start: Mutex::new(Instant::now()),
+        });
+        let subscriber = cache.clone();
+        cache.cluster.spawn(poll_fn(move |context| {
+            let mut changes = subscriber.changes.lock();
+            while let Some(change) = ready!(changes.poll_recv(context)) {
+                subscriber.apply_change(change);
+            }
+            Poll::Ready(())
+        }));
+        cache
+    }
+
+    /// Applies every change that was sent before this call. The lock on `changes` keeps them in order.
+    fn apply_pending_changes(self: &Arc<Self>) {
+        let mut changes = self.changes.lock();
+        while let Ok(change) = changes.try_recv() {
+            self.apply_change(change);
+        }
+    }
+
+    fn apply_change(self: &Arc<Self>, change: RunSetChange) {
+        if self.cluster.get_local_member().role.includes(Role::Query) {
+            match change {
+                RunSetChange::Replaced(run_set) => self.activate(run_set),
+                RunSetChange::Removed(name) => self.deactivate(&name),
+            }
+        }
+    }
+
+    /// Loads the local page set of a manifest at a paced rate, usually before it is published. Its first
+    /// replicas may displace second replicas of the current manifest, but no first replica.
+    pub async fn prepare(self: &Arc<Self>, run_set: &RunSet) -> Result<()> {
+        let (name, cache) = (&run_set.namespace.name, &self.loader.cache);
+        loop {
+            let members = self.cluster.get_members();
+            let page_set = self.compute_page_set(run_set);
+            let mut protected_keys =
+                scopeguard::guard(Vec::new(), |keys| self.demote_later(name, keys, CANDIDATE_LIFETIME));
+            for (key, (_, retention)) in &page_set {
+                let is_owned = self.residency.read().get_retention(name, key).is_some();
+                if !is_owned {
+                    cache.set_retention(key, *retention);
+                }
+                // An owned page may leave the current page set before this function loads it.
+                if !is_owned || !cache.contains(key) {
+                    protected_keys.push(*key);
+                }
+            }
+            tokio::select! {
+                biased;
+                result = self.load_page_set(&run_set.namespace, &page_set) => return result,
+                () = self.cluster.wait_for_membership_change(&members) => {
+                    self.visit_unowned(name, &std::mem::take(&mut *protected_keys), Self::demote);
+                }
+            }
+        }
+    }
+
+    /// Makes `run_set` the current manifest of its namespace. The local page set stays resident across
+    /// membership changes, and the pages of retired runs are released.
+    pub(super) fn activate(self: &Arc<Self>, run_set: Arc<RunSet>) {
+        let run_ids = run_set.get_runs().iter().map(|run| run.info.id).collect();
+        let mut residency = self.residency.write();
+        if let Some(active) = residency.namespaces.get_mut(&run_set.namespace.name) {
+            active.run_ids = run_ids;
+            active.run_set.send_replace(run_set);
+            return;
+        }
+        let name = run_set.namespace.name.clone();
+        let (run_set, updates) = watch::channel(run_set);
+        residency.namespaces.insert(name, ActiveNamespace { run_set, run_ids, page_set: Arc::default() });
+        self.cluster.spawn(self.clone().maintain_page_set(updates));
+    }
+
+    /// Releases the local page set of a namespace.
+    fn deactivate(self: &Arc<Self>, namespace: &str) {
+        let removed = self.residency.write().namespaces.remove_entry(namespace);
+        if let Some((name, active)) = removed {
+            self.release_pages(name, active.page_set.keys().copied().collect());
+        }
+    }
+
+    pub(super) fn list_active_run_sets(self: &Arc<Self>) -> Vec<Arc<RunSet>> {
+        self.apply_pending_changes();
+        self.residency.read().namespaces.values().map(|active| active.run_set.borrow().clone()).collect()
+    }
+
+    async fn maintain_page_set(self: Arc<Self>, mut updates: watch::Receiver<Arc<RunSet>>) {
+        let mut is_new_manifest = false;
+        loop {
+            let members = self.cluster.get_members();
+            let run_set = updates.borrow_and_update().clone();
+            let page_set = Arc::new(self.compute_page_set(&run_set));
+            let has_released = self.replace_page_set(&run_set, &page_set);
+            let keep_loaded = async {
+                if is_new_manifest && has_released {
+                    sleep(SWAP_SETTLING_DELAY).await;
+                }
+                loop {
+                    if let Err(error) = self.load_page_set(&run_set.namespace, &page_set).await {
+                        tracing::debug!(%error, namespace = %run_set.namespace.name, "warming failed");
+                    }
+                    sleep(SHARE_CHECK_INTERVAL).await;
+                }
+            };
+            is_new_manifest = tokio::select! {
+                biased;
+                result = updates.changed() => if result.is_ok() { true } else { return },
+                () = self.cluster.wait_for_membership_change(&members) => false,
+                () = keep_loaded => return,
+            };
+        }
+    }
+
+    /// The union of the local page sets in the serving and the target assignment.
+    fn compute_page_set(&self, run_set: &RunSet) -> PageSet {
+        let routes = self.locator.get_routes(run_set);
+        let mut page_set = PageSet::new();
+        for address in run_set.list_segments() {
+            let ranks = [&routes.serving, &routes.target].into_iter().filter_map(|assignment| {
+                assignment.get_owners(address).position(|owner| self.cluster.is_local(&owner.member))
+            });
+            let Some(rank) = ranks.min() else { continue };
+            let retention = if rank == 0 { Retention::Primary } else { Retention::Secondary };
+            let page = Page::Segment(run_set.get_segment(address).into());
+            page_set.insert(run_set.get_page_key(address), (page, retention));
+            let run = &run_set.get_runs()[address.run_index];
+            if let Some(artifact_id) = run.deletes.get_stored_id() {
+                // A bitmap takes at most 2 bytes per position and 8 per container of 65,536 positions.
+                let max_bytes = 2 * run.deletes.get_count() + 8 * u64::from((run.info.row_count >> 16) + 2);
+                let key = run_set.namespace.get_deletes_key(artifact_id);
+                page_set.insert(key, (Page::Deletes { artifact_id, max_bytes }, Retention::Primary));
+            }
+        }
+        page_set
+    }
+
+    /// Returns whether any page has left the page set.
+    fn replace_page_set(self: &Arc<Self>, run_set: &Arc<RunSet>, page_set: &Arc<PageSet>) -> bool {
+        let name = &run_set.namespace.name;
+        let old_page_set = match self.residency.write().namespaces.get_mut(name) {
+            Some(active) => std::mem::replace(&mut active.page_set, page_set.clone()),
+            None => return false,
+        };
+        for (key, (_, retention)) in page_set.iter() {
+            self.loader.cache.set_retention(key, *retention);
+        }
+        let released_keys: Vec<_> =
+            old_page_set.keys().filter(|key| !page_set.contains_key(key)).copied().collect();
+        let has_released = !released_keys.is_empty();
+        self.release_pages(name.clone(), released_keys);
+        has_released
+    }
+
+    fn demote(&self, key: &PageKey) {
+        self.loader.cache.set_retention(key, Retention::Transient);
+    }
+
+    fn release_pages(self: &Arc<Self>, name: Arc<str>, keys: Vec<PageKey>) {
+        keys.iter().for_each(|key| self.demote(key));
+        self.visit_unowned_later(name, keys, RELEASE_DELAY, |segment_cache, key| {
+            segment_cache.loader.cache.remove(key)
+        });
+    }
+
+    fn demote_later(self: &Arc<Self>, name: &Arc<str>, keys: Vec<PageKey>, delay: Duration) {
+        self.visit_unowned_later(name.clone(), keys, delay, Self::demote);
+    }
+
+    fn visit_unowned_later(
+        self: &Arc<Self>,
+        name: Arc<str>,
+        keys: Vec<PageKey>,
+        delay: Duration,
+        visit: fn(&Self, &PageKey),
+    ) {
+        if !keys.is_empty() {
+            let segment_cache = self.clone();
+            self.cluster.spawn(async move {
+                sleep(delay).await;
+                segment_cache.visit_unowned(&name, &keys, visit);
+            });
+        }
+    }
+
+    /// Applies `visit` to those of `keys` that are outside the current page set.
+    fn visit_unowned(&self, name: &str, keys: &[PageKey], visit: fn(&Self, &PageKey)) {
+        let residency = self.residency.read();
+        keys.iter()
+            .filter(|key| residency.get_retention(name, key).is_none())
+            .for_each(|key| visit(self, key));
+    }
+
+    /// Loads the missing pages of `page set` for which there is room, first replicas first.
+    async fn load_page_set(self: &Arc<Self>, namespace: &NamespaceKey, page_set: &PageSet) -> Result<()> {
+        let mut missing_pages: Vec<_> = page_set
+            .iter()
+            .filter(|(key, _)| !self.loader.cache.contains(key))
+            .map(|(_, entry)| *entry)
+            .collect();
+        missing_pages.sort_by_key(|(_, retention)| std::cmp::Reverse(*retention));
+        let loads = futures::stream::iter(missing_pages).map(Ok);
+        loads
+            .try_for_each_concurrent(WARMING_CONCURRENCY, |(page, retention)| {
+                self.load_page(namespace, page, retention)
+            })
+            .await
+    }
+
+    async fn load_page(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        page: Page,
+        retention: Retention,
+    ) -> Result<()> {
+        let page = match page {
+            Page::Segment(page) => page,
+            Page::Deletes { max_bytes, .. } if !self.has_room(max_bytes, retention) => return Ok(()),
+            Page::Deletes { artifact_id, .. } => {
+                return self
+                    .loader
+                    .load_deletes(namespace, artifact_id, retention, Priority::Warming)
+                    .await
+                    .map(drop);
+            }
+        };
+        let key = namespace.get_page_key(page.extent);
+        let is_needed = || {
+            !self.loader.is_loading(&key)
+                && !self.loader.cache.contains(&key)
+                && self.has_room(page.memory_bytes, retention)
+        };
+        let start_load = || self.loader.start_segment_load(namespace, page, retention, Priority::Warming);
+        if is_needed() {
+            // Only a load that starts is charged, so neither a cancelled wait nor a second waiter for the
+            // same page lowers the rate.
+            let mut next_start = self.next_warming_start.lock().await;
+            sleep_until(*next_start).await;
+            if is_needed() {
+                let seconds = page.extent.length as f64 / self.warming_bytes_per_second as f64;
+                *next_start = Instant::now() + Duration::from_secs_f64(seconds);
+                let load = start_load()?;
+                drop(next_start);
+                return load.await.map(drop);
+            }
+        }
+        if self.loader.is_loading(&key) {
+            start_load()?.await?;
+        }
+        Ok(())
+    }
+
+    /// Whether a page fits without evicting one of its own class. Background loads that evicted their
+    /// own class would reload each other forever.
+    fn has_room(&self, memory_bytes: u64, retention: Retention) -> bool {
+        let usage = self.loader.cache.get_usage();
+        let protected_bytes: u64 = usage.bytes_by_retention[retention as usize..].iter().sum();
+        let limit_bytes = match retention {
+            Retention::Secondary => (usage.capacity_bytes as f64 * (1.0 + MEMORY_FILL_RATIO) / 2.0) as u64,
+            Retention::Primary | Retention::Transient => usage.capacity_bytes,
+        };
+        protected_bytes + usage.reserved_bytes + self.loader.get_loading_bytes() + memory_bytes <= limit_bytes
+    }
+
+    /// Loads a segment that a subquery waits for. A failover replica for a query may displace second replicas;
+    /// a long operation displaces nothing that is owned.
+    pub(super) fn load_on_demand(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        page: SegmentPage,
+        priority: Priority,
+    ) -> Result<SegmentLoad> {
+        let key = namespace.get_page_key(page.extent);
+        let owned_retention = self.residency.read().get_retention(&namespace.name, &key);
+        let is_failover = owned_retention.is_none() && priority == Priority::Query;
+        let is_new_failover = is_failover && !self.loader.is_loading(&key);
+        let retention =
+            owned_retention.unwrap_or(if is_failover { Retention::Secondary } else { Retention::Transient });
+        let load = self.loader.start_segment_load(namespace, page, retention, priority)?;
+        if is_new_failover {
+            self.demote_later(&namespace.name, vec![key], FAILOVER_LIFETIME);
+        }
+        Ok(load)
+    }
+
+    /// Loads a hot segment into memory that no owned page needs, one segment at a time.
+    pub(super) fn add_extra_replica(&self, namespace: &NamespaceKey, page: SegmentPage) {
+        let usage = self.loader.cache.get_usage();
+        let owned_bytes = usage.page_bytes - usage.bytes_by_retention[Retention::Transient as usize];
+        let has_room = owned_bytes + usage.reserved_bytes + page.memory_bytes <= usage.capacity_bytes;
+        let (now, mut next_start) = (Instant::now(), self.next_extra_replica_start.lock());
+        if has_room && now >= *next_start && self.loader.get_loading_bytes() == 0 {
+            *next_start = now + EXTRA_REPLICA_INTERVAL;
+            metrics::counter!("pagevec_segment_extra_replicas_total").increment(1);
+            self.loader.start_segment_load(namespace, page, Retention::Transient, Priority::Warming).ok();
+        }
+    }
+
+    /// Refreshes a namespace if a subquery names a run that is not in its current manifest here. This is
+    /// how a node that coordinates no queries of the namespace learns of its page set.
+    pub(super) fn observe_runs(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        run_ids: impl Iterator<Item = ArtifactId> + Clone,
+    ) {
+        let name = &namespace.name;
+        let needs_refresh = || {
+            let residency = self.residency.read();
+            let has_all_runs =
+                |active: &ActiveNamespace| run_ids.clone().all(|id| active.run_ids.contains(&id));
+            !residency.namespaces.get(name).is_some_and(has_all_runs) && !residency.refreshing.contains(name)
+        };
+        if !needs_refresh() {
+            return;
+        }
+        self.apply_pending_changes();
+        if needs_refresh() && self.residency.write().refreshing.insert(name.clone()) {
+            let (segment_cache, name) = (self.clone(), name.clone());
+            self.cluster.spawn(async move {
+                scopeguard::defer! { segment_cache.residency.write().refreshing.remove(&name); }
+                segment_cache.source.refresh_run_set(&name).await;
+                sleep(REFRESH_INTERVAL).await;
+            });
+        }
+    }
+}

@@ -1,0 +1,331 @@
+//! Sends the segments of an operation to their owners, with failover and hedging.
+//!
+//! The outputs cover every segment exactly once, or the operation fails. A hedge repeats all segments
+//! of one call, and only one of the two results is used.
+
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, Either, select, try_join_all};
+use pagevec_cluster::{Cluster, Health};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{
+    AttributeColumn, Extent, Filter, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask, SelectQuery,
+    SelectReply,
+};
+use pagevec_storage::Budget;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+
+use super::fleet::{LatencyAverage, Owner};
+use super::locator::SegmentLocator;
+use super::pages::{NamespaceKey, PageLoader, SegmentPage, list_large_columns};
+use super::routing::{Exclusions, Router};
+use super::run_set::{Routes, RunSet, SegmentAddress};
+use super::subquery::{MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem};
+
+const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(600);
+/// The nodes that may fail for one segment before the operation fails.
+const MAX_FAILED_NODE_COUNT: usize = 6;
+const HEDGES_PER_CALL: f64 = 0.05;
+const HEDGE_BURST_COUNT: f64 = 64.0;
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(15);
+
+/// The state of hedging that all operations of a coordinator share.
+struct HedgeControl {
+    latency: LatencyAverage,
+    budget: Budget,
+}
+
+impl Default for HedgeControl {
+    fn default() -> Self {
+        Self { latency: LatencyAverage::default(), budget: Budget::new(HEDGES_PER_CALL, HEDGE_BURST_COUNT) }
+    }
+}
+
+/// One operation in progress. An *item* is an index into `tasks`.
+struct Scatter<'a, O: Operation> {
+    client: &'a SegmentClient,
+    run_set: &'a RunSet,
+    routes: Arc<Routes>,
+    operation: Arc<O>,
+    tasks: Vec<(SegmentAddress, O::Task)>,
+}
+
+/// Executes scans and selects on the replicas of their segments.
+pub struct SegmentClient {
+    cluster: Arc<Cluster>,
+    locator: Arc<SegmentLocator>,
+    loader: Arc<PageLoader>,
+    hedging: Mutex<HedgeControl>,
+    call_counter: metrics::Counter,
+    task_counter: metrics::Counter,
+}
+
+impl SegmentClient {
+    pub(crate) fn new(cluster: Arc<Cluster>, locator: Arc<SegmentLocator>, loader: Arc<PageLoader>) -> Self {
+        Self {
+            cluster,
+            locator,
+            loader,
+            hedging: Mutex::default(),
+            call_counter: metrics::counter!("pagevec_subqueries_total"),
+            task_counter: metrics::counter!("pagevec_segment_tasks_total"),
+        }
+    }
+
+    /// Executes `tasks` on the owners of their segments. The replies cover each task exactly once.
+    /// The run indexes of both count from `first_run_index`.
+    pub async fn scan(
+        &self,
+        run_set: &RunSet,
+        first_run_index: usize,
+        query: Arc<ScanQuery>,
+        tasks: Vec<SegmentTask>,
+    ) -> Result<Vec<ScanReply>> {
+        let tasks = tasks.into_iter().map(|task| {
+            let run_index = first_run_index + task.run_index as usize;
+            (SegmentAddress { run_index, segment_index: task.segment_index as usize }, task)
+        });
+        self.scatter(run_set, query, tasks.collect()).await
+    }
+
+    /// Executes `query` on every segment of `run_set`.
+    pub async fn select(&self, run_set: &RunSet, query: SelectQuery) -> Result<SelectReply> {
+        self.select_from_run(run_set, 0, query).await
+    }
+
+    /// Executes `query` on the segments of the runs from `first_run_index` on.
+    pub async fn select_from_run(
+        &self,
+        run_set: &RunSet,
+        first_run_index: usize,
+        query: SelectQuery,
+    ) -> Result<SelectReply> {
+        self.select_in_runs(run_set, first_run_index..run_set.get_runs().len(), query).await
+    }
+
+    /// Executes `query` on the segments of the runs with `run_indexes`.
+    pub async fn select_in_runs(
+        &self,
+        run_set: &RunSet,
+        run_indexes: Range<usize>,
+        query: SelectQuery,
+    ) -> Result<SelectReply> {
+        let query = Arc::new(query);
+        let addresses = run_set.list_segments().filter(|address| run_indexes.contains(&address.run_index));
+        let tasks = addresses.map(|address| (address, ())).collect();
+        let replies = self.scatter(run_set, query.clone(), tasks).await?;
+        Ok(SelectReply::merge(replies, &query.mode))
+    }
+
+    /// Adds to the segment of a log object the large columns that `filter` needs.
+    pub async fn load_segment_data(
+        &self,
+        namespace: &str,
+        segment: Arc<Segment>,
+        filter: Option<&Filter>,
+    ) -> Result<SegmentData> {
+        let columns = self.load_columns(namespace, list_large_columns(&segment, filter)).await?;
+        Ok(SegmentData { segment, deleted: Vec::new(), columns })
+    }
+
+    /// Loads large attribute columns through the cache.
+    pub async fn load_columns(
+        &self,
+        namespace: &str,
+        extents: Vec<Extent>,
+    ) -> Result<Vec<Arc<AttributeColumn>>> {
+        self.loader.load_columns(&NamespaceKey::new(namespace), extents).await
+    }
+
+    async fn scatter<O: Operation>(
+        &self,
+        run_set: &RunSet,
+        operation: Arc<O>,
+        tasks: Vec<(SegmentAddress, O::Task)>,
+    ) -> Result<Vec<O::Output>> {
+        let items = (0..tasks.len()).collect();
+        let scatter =
+            Scatter { client: self, run_set, routes: self.locator.get_routes(run_set), operation, tasks };
+        scatter.dispatch(items, Exclusions::default()).await
+    }
+}
+
+impl<O: Operation> Scatter<'_, O> {
+    fn dispatch(&self, items: Vec<usize>, exclusions: Exclusions) -> BoxFuture<'_, Result<Vec<O::Output>>> {
+        async move {
+            let addresses = items.iter().map(|&item| self.tasks[item].0);
+            let groups = (exclusions.failed.len() < MAX_FAILED_NODE_COUNT)
+                .then(|| self.create_router(&exclusions).route(addresses, !self.operation.is_long()))
+                .flatten()
+                .ok_or_else(|| {
+                    let (segment_count, node_count) = (items.len(), exclusions.failed.len());
+                    let message =
+                        format!("no reachable node for {segment_count} segments; {node_count} calls failed");
+                    Error::new(ErrorCode::NodeUnreachable, message)
+                })?;
+            let calls = groups.into_iter().map(|mut group| {
+                group.items.iter_mut().for_each(|(index, _)| *index = items[*index]);
+                self.call_with_hedge(group.owner, group.items, &exclusions)
+            });
+            Ok(try_join_all(calls).await?.into_iter().flatten().collect())
+        }
+        .boxed()
+    }
+
+    fn create_router<'b>(&self, exclusions: &'b Exclusions) -> Router<'_, 'b> {
+        Router::new(&self.client.cluster, self.run_set, &self.routes, exclusions, self.get_avoided_health())
+    }
+
+    /// A short stall is not worth repeating a long operation elsewhere.
+    fn get_avoided_health(&self) -> Health {
+        if self.operation.is_long() { Health::Suspected } else { Health::Unresponsive }
+    }
+
+    async fn call_with_hedge(
+        &self,
+        owner: &Owner,
+        group: Vec<(usize, MissPolicy)>,
+        exclusions: &Exclusions,
+    ) -> Result<Vec<O::Output>> {
+        let exclude_owner = || {
+            let mut exclusions = exclusions.clone();
+            exclusions.failed.push(owner.member.id);
+            exclusions
+        };
+        let repeat_elsewhere =
+            || self.dispatch(group.iter().map(|&(item, _)| item).collect(), exclude_owner());
+        let mut call = pin!(self.call(owner, &group));
+        let first_result = tokio::select! {
+            biased;
+            result = &mut call => result,
+            () = self.wait_until_hedge(owner, &group, exclude_owner) => {
+                metrics::counter!("pagevec_subquery_hedges_total").increment(1);
+                match select(call, repeat_elsewhere()).await {
+                    Either::Left((Ok((outputs, missed)), _)) if missed.is_empty() => return Ok(outputs),
+                    Either::Left((_, hedge)) => return hedge.await,
+                    Either::Right((Ok(outputs), _)) => return Ok(outputs),
+                    Either::Right((Err(_), call)) => call.await,
+                }
+            }
+        };
+        match first_result {
+            Ok((outputs, missed)) if missed.is_empty() => Ok(outputs),
+            Ok((mut outputs, missed)) => {
+                metrics::counter!("pagevec_subquery_misses_total").increment(1);
+                let mut exclusions = exclusions.clone();
+                exclusions.missed.push(owner.member.id);
+                outputs.extend(self.dispatch(missed, exclusions).await?);
+                Ok(outputs)
+            }
+            Err(error) if error.code == ErrorCode::NodeUnreachable => {
+                metrics::counter!("pagevec_subquery_failovers_total").increment(1);
+                repeat_elsewhere().await
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// A slow call is hedged within a budget, and only to nodes that hold its segments. A call to a node
+    /// that has stopped answering pings is hedged even if a stand-in has to load segments, unless
+    /// other nodes have stopped too.
+    async fn wait_until_hedge(
+        &self,
+        owner: &Owner,
+        group: &[(usize, MissPolicy)],
+        exclude_owner: impl Fn() -> Exclusions,
+    ) {
+        let hedging = &self.client.hedging;
+        let delay = hedging.lock().latency.get_stall_latency(Instant::now());
+        sleep(delay).await;
+        let has_replicas = || {
+            let exclusions = exclude_owner();
+            let mut router = self.create_router(&exclusions);
+            group.iter().all(|&(item, _)| router.has_replica(self.tasks[item].0))
+        };
+        if !self.operation.is_long() {
+            owner.observations.lock().stalled_at = Some(Instant::now());
+            if has_replicas() && hedging.lock().budget.try_spend() {
+                return;
+            }
+        }
+        let cluster = &self.client.cluster;
+        // After false suspicions, the suspicion that would move the call to a replica takes seconds.
+        let can_hedge = || {
+            !self.create_router(&Exclusions::default()).is_stall_widespread()
+                || cluster.has_frequent_false_suspicions() && has_replicas()
+        };
+        while cluster.get_health(&owner.member) < self.get_avoided_health() || !can_hedge() {
+            sleep(HEALTH_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns the outputs, and the items whose segments are not resident on `owner`.
+    async fn call(
+        &self,
+        owner: &Owner,
+        group: &[(usize, MissPolicy)],
+    ) -> Result<(Vec<O::Output>, Vec<usize>)> {
+        let is_long = self.operation.is_long();
+        let start = Instant::now();
+        owner.observations.lock().outstanding_call_count += 1;
+        // A call that loses to its hedge is a latency sample too.
+        let mut is_sample = scopeguard::guard(!is_long, |is_sample| {
+            let mut observations = owner.observations.lock();
+            observations.outstanding_call_count -= 1;
+            if is_sample {
+                let now = Instant::now();
+                observations.latency.record(now - start, now);
+            }
+        });
+        let timeout = if is_long { LONG_CALL_TIMEOUT } else { SHORT_CALL_TIMEOUT };
+        self.client.call_counter.increment(1);
+        self.client.task_counter.increment(group.len() as u64);
+        let reply = self.client.cluster.call(&owner.member, self.build_subquery(group), timeout).await?;
+
+        let now = Instant::now();
+        *is_sample &= !reply.has_loaded;
+        if *is_sample {
+            let mut hedging = self.client.hedging.lock();
+            hedging.latency.record(now - start, now);
+            hedging.budget.record_success();
+        }
+        let missed: Vec<usize> = reply.missed_indexes.iter().map(|&index| group[index].0).collect();
+        let get_key = |item: usize| self.run_set.get_page_key(self.tasks[item].0);
+        let mut observations = owner.observations.lock();
+        observations.stalled_at = None;
+        missed.iter().for_each(|&item| observations.record_miss(get_key(item), now));
+        for &(item, _) in group.iter().filter(|(_, policy)| *policy == MissPolicy::Load) {
+            observations.record_hit(&get_key(item));
+        }
+        Ok((reply.outputs, missed))
+    }
+
+    fn build_subquery(&self, group: &[(usize, MissPolicy)]) -> Subquery<O> {
+        let mut run_indexes: Vec<usize> =
+            group.iter().map(|&(item, _)| self.tasks[item].0.run_index).collect();
+        run_indexes.sort_unstable();
+        run_indexes.dedup();
+        let runs = run_indexes.iter().map(|&run_index| RunDeletes {
+            stored: self.run_set.get_runs()[run_index].deletes.get_stored_id(),
+            pending: self.run_set.get_pending_deletes(run_index),
+        });
+        let items = group.iter().map(|&(item, miss_policy)| {
+            let (address, task) = self.tasks[item].clone();
+            let run_index = run_indexes.partition_point(|&run_index| run_index < address.run_index);
+            SubqueryItem {
+                task,
+                page: SegmentPage::from(self.run_set.get_segment(address)),
+                run_index,
+                miss_policy,
+            }
+        });
+        let (namespace, operation) = (self.run_set.namespace.clone(), self.operation.clone());
+        Subquery { namespace, operation, runs: runs.collect(), items: items.collect() }
+    }
+}

@@ -1,0 +1,40 @@
+//! Settings of the segment cache and the segment server.
+
+use std::time::Duration;
+
+/// Settings of segment placement and warming.
+#[derive(Clone, Debug)]
+pub struct SegmentsConfig {
+    /// The capacity of the page cache.
+    pub memory_bytes: u64,
+    /// Replicas per segment, as far as memory allows. All nodes should use the same value.
+    pub replica_count: usize,
+    /// The rate at which a node loads segments that no query waits for.
+    pub warming_bytes_per_second: u64,
+    /// The time after which a joining node takes traffic even though it is not warm.
+    pub join_timeout: Duration,
+    /// The time after which a leaving node stops waiting for the others to load its segments.
+    pub drain_timeout: Duration,
+    /// Tasks that a subquery executes on its I/O thread. A wider stage, as under a selective filter, would keep
+    /// that thread from other queries and pings.
+    pub max_inline_task_count: usize,
+    /// A long operation on resident segments of at most this size in all is as short as a walk.
+    pub max_inline_bytes: u64,
+    /// Segment bytes in one batch of a long operation, which bound how long it occupies a compute thread.
+    pub max_batch_bytes: u64,
+}
+
+impl SegmentsConfig {
+    pub fn new(memory_bytes: u64) -> Self {
+        Self {
+            memory_bytes,
+            replica_count: 2,
+            warming_bytes_per_second: 256 << 20,
+            join_timeout: Duration::from_secs(1800),
+            drain_timeout: Duration::from_secs(60),
+            max_inline_task_count: 32,
+            max_inline_bytes: 1 << 20,
+            max_batch_bytes: 16 << 20,
+        }
+    }
+}

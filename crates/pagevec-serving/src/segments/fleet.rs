@@ -1,0 +1,207 @@
+//! The query nodes of one membership, and the load that this coordinator observes on each.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use pagevec_cluster::{Member, MemberState, Role};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use super::pages::PageKey;
+use super::placement::Placer;
+
+/// The weight of a new sample in a moving average of latency.
+const LATENCY_SAMPLE_WEIGHT: f32 = 0.1;
+/// A latency estimate halves in this time without a sample, so that an avoided node is tried again.
+const LATENCY_HALF_LIFE: Duration = Duration::from_millis(500);
+/// A call is stalled after this multiple of the average latency, but not before the minimum.
+const STALL_LATENCY_RATIO: u32 = 4;
+const MIN_STALL_LATENCY: Duration = Duration::from_millis(15);
+/// How long a node is avoided after a stalled call, unless it replies. By then its pings tell its health.
+const STALL_LIFETIME: Duration = Duration::from_millis(150);
+/// How long a node is assumed to lack a page after it has said so.
+const MISS_LIFETIME: Duration = Duration::from_millis(500);
+/// When a coordinator has counted this many tasks, it halves the count of each node.
+const MAX_RECENT_TASK_COUNT: u32 = 16_384;
+
+/// An exponential moving average of latency that decays while no sample arrives.
+#[derive(Default)]
+pub struct LatencyAverage {
+    seconds: f32,
+    updated_at: Option<Instant>,
+}
+
+impl LatencyAverage {
+    pub fn get(&self, now: Instant) -> Duration {
+        let age = self.updated_at.map_or(Duration::ZERO, |updated_at| now - updated_at);
+        Duration::from_secs_f32(self.seconds * (-age.div_duration_f32(LATENCY_HALF_LIFE)).exp2())
+    }
+
+    /// Returns the latency beyond which a call counts as stalled.
+    pub fn get_stall_latency(&self, now: Instant) -> Duration {
+        MIN_STALL_LATENCY.max(self.get(now) * STALL_LATENCY_RATIO)
+    }
+
+    /// A sample counts as at most the stall latency, so that only sustained slowness raises the average much.
+    pub fn record(&mut self, latency: Duration, now: Instant) {
+        let latency = latency.min(self.get_stall_latency(now));
+        let average = self.get(now).as_secs_f32();
+        self.seconds = average + LATENCY_SAMPLE_WEIGHT * (latency.as_secs_f32() - average);
+        self.updated_at = Some(now);
+    }
+}
+
+/// A node that can serve segments.
+pub struct Owner {
+    pub member: Member,
+    pub observations: Mutex<Observations>,
+    /// The tasks that the local coordinator has sent to it. Older ones count less.
+    recent_task_count: AtomicU32,
+}
+
+/// What the local coordinator has seen of an [`Owner`].
+#[derive(Default)]
+pub struct Observations {
+    pub latency: LatencyAverage,
+    pub outstanding_call_count: u32,
+    /// When a call last stalled, if no reply has arrived since.
+    pub stalled_at: Option<Instant>,
+    /// The pages that the node has reported as not resident, with the time of the report.
+    misses: FxHashMap<PageKey, Instant>,
+}
+
+impl Observations {
+    pub fn is_stalled(&self, now: Instant) -> bool {
+        self.stalled_at.is_some_and(|stalled_at| now - stalled_at < STALL_LIFETIME)
+    }
+
+    pub fn record_miss(&mut self, page: PageKey, now: Instant) {
+        if self.misses.len() == self.misses.capacity() {
+            self.misses.retain(|_, reported_at| now - *reported_at < MISS_LIFETIME);
+        }
+        self.misses.insert(page, now);
+    }
+
+    pub fn record_hit(&mut self, page: &PageKey) {
+        self.misses.remove(page);
+    }
+
+    pub fn is_missing(&self, page: &PageKey, now: Instant) -> bool {
+        self.misses.get(page).is_some_and(|&reported_at| now - reported_at < MISS_LIFETIME)
+    }
+}
+
+/// A non-empty list of nodes over which segments are placed.
+pub struct Fleet {
+    pub owners: Vec<Arc<Owner>>,
+    pub placer: Placer,
+    memory_bytes: u64,
+    /// The sum over `owners`. Concurrent updates make it approximate, until it is next halved.
+    recent_task_count: AtomicU32,
+}
+
+impl Fleet {
+    fn new(owners: Vec<Arc<Owner>>, placer: Placer) -> Self {
+        let memory_bytes = owners.iter().map(|owner| owner.member.memory_bytes.max(1)).sum();
+        let task_count: u32 =
+            owners.iter().map(|owner| owner.recent_task_count.load(Ordering::Relaxed)).sum();
+        Self { owners, placer, memory_bytes, recent_task_count: task_count.into() }
+    }
+
+    pub fn record_tasks(&self, owner: &Owner, task_count: u32) {
+        owner.recent_task_count.fetch_add(task_count, Ordering::Relaxed);
+        if self.recent_task_count.fetch_add(task_count, Ordering::Relaxed) > MAX_RECENT_TASK_COUNT {
+            let halve = |owner: &Arc<Owner>| {
+                let count = owner.recent_task_count.load(Ordering::Relaxed) / 2;
+                owner.recent_task_count.store(count, Ordering::Relaxed);
+                count
+            };
+            self.recent_task_count.store(self.owners.iter().map(halve).sum(), Ordering::Relaxed);
+        }
+    }
+
+    /// Returns the share of the recent tasks that went to `owner`, divided by its share of the memory.
+    pub fn compute_relative_load(&self, owner: &Owner) -> f32 {
+        let memory_share = owner.member.memory_bytes.max(1) as f32 / self.memory_bytes as f32;
+        let expected_count = memory_share * self.recent_task_count.load(Ordering::Relaxed) as f32;
+        owner.recent_task_count.load(Ordering::Relaxed) as f32 / expected_count.max(1.0)
+    }
+}
+
+/// The fleets of one membership. They are the same unless a node is joining or leaving.
+pub struct Fleets {
+    pub members: Arc<Vec<Member>>,
+    /// All nodes but the joining ones. They take the traffic.
+    pub serving: Arc<Fleet>,
+    /// All nodes but the leaving ones. They load their shares before they become `serving`.
+    pub target: Arc<Fleet>,
+}
+
+impl Fleets {
+    /// Reuses what is unchanged from `previous`. Without any query node, `local` serves everything.
+    pub fn new(
+        members: Arc<Vec<Member>>,
+        local: Member,
+        replica_count: usize,
+        previous: Option<&Self>,
+    ) -> Self {
+        let mut known_fleets: Vec<Arc<Fleet>> =
+            previous.into_iter().flat_map(|fleets| [fleets.serving.clone(), fleets.target.clone()]).collect();
+        let mut owners_by_id: FxHashMap<_, _> = known_fleets
+            .iter()
+            .flat_map(|fleet| &fleet.owners)
+            .map(|owner| (owner.member.id, owner.clone()))
+            .collect();
+        let mut create_fleet = |excluded_state: MemberState| {
+            let query_nodes = || members.iter().filter(|member| member.role.includes(Role::Query));
+            let candidate_lists = [
+                query_nodes().filter(|member| member.state != excluded_state).collect(),
+                query_nodes().collect(),
+            ];
+            let nodes: Vec<&Member> = candidate_lists
+                .into_iter()
+                .find(|nodes: &Vec<_>| !nodes.is_empty())
+                .unwrap_or_else(|| vec![&local]);
+            let has_same_nodes = |fleet: &&Arc<Fleet>| {
+                fleet.owners.iter().map(|owner| owner.member.id).eq(nodes.iter().map(|member| member.id))
+            };
+            if let Some(fleet) = known_fleets.iter().find(has_same_nodes) {
+                return fleet.clone();
+            }
+            let owners = nodes.iter().map(|&member| {
+                let create_owner = || {
+                    Arc::new(Owner {
+                        member: member.clone(),
+                        observations: Mutex::default(),
+                        recent_task_count: 0.into(),
+                    })
+                };
+                owners_by_id.entry(member.id).or_insert_with(create_owner).clone()
+            });
+            let fleet = Arc::new(Fleet::new(owners.collect(), Placer::new(&nodes, replica_count)));
+            known_fleets.push(fleet.clone());
+            fleet
+        };
+        let (serving, target) = (create_fleet(MemberState::Joining), create_fleet(MemberState::Leaving));
+        Self { members, serving, target }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_sustained_slowness_raises_the_latency_average() {
+        let (mut average, now) = (LatencyAverage::default(), Instant::now());
+        let mut record = |latency_ms, sample_count| {
+            (0..sample_count).for_each(|_| average.record(Duration::from_millis(latency_ms), now));
+            average.get(now).as_millis()
+        };
+        record(2, 100);
+        assert!(record(300, 2) < 5);
+        assert!(record(300, 50) > 250);
+    }
+}

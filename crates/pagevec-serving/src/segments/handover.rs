@@ -1,0 +1,148 @@
+//! Joining and leaving without a cold query: the new owners load their segments before traffic moves.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::join_all;
+use pagevec_catalog::list_recent_namespace_names;
+use pagevec_cluster::{Cluster, Member, MemberState, NodeId, Role, Rpc};
+use pagevec_error::Result;
+use pagevec_storage::Store;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use super::cache::SegmentCache;
+use super::config::SegmentsConfig;
+use super::locator::SegmentLocator;
+use super::source::RunSetSource;
+
+const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+const RECENT_NAMESPACE_COUNT: usize = 8;
+const NAMESPACE_CONCURRENCY: usize = 32;
+
+/// Asks for the active namespaces in which a node is to own segments.
+#[derive(Clone, Serialize, Deserialize)]
+struct ListNamespaces(NodeId);
+
+impl Rpc for ListNamespaces {
+    const METHOD: &'static str = "segments.list_namespaces";
+    type Reply = Vec<Arc<str>>;
+}
+
+/// Asks a node to open these namespaces, and to reply when all of its segments are loaded.
+#[derive(Clone, Serialize, Deserialize)]
+struct WarmSegments(Vec<Arc<str>>);
+
+impl Rpc for WarmSegments {
+    const METHOD: &'static str = "segments.warm_segments";
+    type Reply = ();
+}
+
+/// Moves segments to and from the local node when it joins and leaves.
+pub struct Handover {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) store: Store,
+    pub(crate) locator: Arc<SegmentLocator>,
+    pub(crate) segment_cache: Arc<SegmentCache>,
+    pub(crate) source: Arc<dyn RunSetSource>,
+    pub(crate) config: SegmentsConfig,
+}
+
+impl Handover {
+    /// Joins the cluster. The node then loads its segments in the background and becomes active.
+    pub async fn join(self: &Arc<Self>) -> Result<()> {
+        self.cluster
+            .register_method(self, async |handover, ListNamespaces(id)| Ok(handover.list_namespaces_of(id)));
+        self.cluster.register_method(self, |handover, WarmSegments(names)| handover.warm_segments(names));
+        self.cluster.join().await?;
+        let handover = self.clone();
+        self.cluster.spawn(async move {
+            timeout(handover.config.join_timeout, handover.take_over_segments()).await.ok();
+            handover.cluster.set_state(MemberState::Active).await;
+        });
+        Ok(())
+    }
+
+    /// Whether the node has loaded its segments and is not leaving.
+    pub fn is_warm(&self) -> bool {
+        self.cluster.get_local_member().state == MemberState::Active
+    }
+
+    /// Has the other nodes load the local segments, and then leaves the cluster.
+    pub async fn drain(self: &Arc<Self>) {
+        self.cluster.set_state(MemberState::Leaving).await;
+        let hand_over = |member: Member| async move {
+            let request = WarmSegments(self.list_namespaces_of(member.id));
+            if let Err(error) = self.cluster.call(&member, request, self.config.drain_timeout).await {
+                tracing::info!(%error, peer = %member.http_address, "leaving before the peer is warm");
+            }
+        };
+        join_all(self.list_affected_peers().into_iter().map(hand_over)).await;
+        self.cluster.leave().await;
+    }
+
+    /// The other query nodes, if the local node affects placement.
+    fn list_affected_peers(&self) -> Vec<Member> {
+        let is_query_node = self.cluster.get_local_member().role.includes(Role::Query);
+        let is_affected = |member: &&Member| {
+            is_query_node
+                && member.role.includes(Role::Query)
+                && member.state != MemberState::Leaving
+                && !self.cluster.is_local(member)
+        };
+        self.cluster.get_members().iter().filter(is_affected).cloned().collect()
+    }
+
+    async fn take_over_segments(self: &Arc<Self>) {
+        let (local, mut peers) = (self.cluster.get_local_member(), self.list_affected_peers());
+        if !local.role.includes(Role::Query) {
+            return;
+        }
+        peers.retain(|member| member.state == MemberState::Active);
+        // Nodes that start together all serve from the start. Otherwise each one that became active would
+        // move segments between the others, which are still loading.
+        if peers.is_empty() {
+            self.cluster.set_state(MemberState::Warming).await;
+        }
+        let replies = self.cluster.broadcast(peers.clone(), ListNamespaces(local.id), LISTING_TIMEOUT).await;
+        let mut names: BTreeSet<_> = replies.into_iter().flatten().collect();
+        if names.is_empty() {
+            // After a restart of the whole cluster, nobody knows which namespaces were in use.
+            let recent_names = list_recent_namespace_names(&self.store, RECENT_NAMESPACE_COUNT).await;
+            names.extend(recent_names.into_iter().flatten().map(Arc::from));
+        }
+        if names.is_empty() {
+            return;
+        }
+        if let Err(error) = self.clone().warm_segments(names.into_iter().collect()).await {
+            tracing::warn!(%error, "warming failed; segments will be loaded on demand");
+        }
+        // The load bound also moves some segments between the other nodes.
+        self.cluster.broadcast(peers, WarmSegments(Vec::new()), self.config.drain_timeout).await;
+    }
+
+    fn list_namespaces_of(&self, id: NodeId) -> Vec<Arc<str>> {
+        let mut run_sets = self.segment_cache.list_active_run_sets();
+        run_sets.retain(|run_set| {
+            let routes = self.locator.get_routes(run_set);
+            let mut owners = run_set.list_segments().flat_map(|address| routes.target.get_owners(address));
+            owners.any(|owner| owner.member.id == id)
+        });
+        run_sets.iter().map(|run_set| run_set.namespace.name.clone()).collect()
+    }
+
+    async fn warm_segments(self: Arc<Self>, names: Vec<Arc<str>>) -> Result<()> {
+        let (source, segment_cache) = (&self.source, &self.segment_cache);
+        futures::stream::iter(names)
+            .for_each_concurrent(
+                NAMESPACE_CONCURRENCY,
+                |name| async move { source.refresh_run_set(&name).await },
+            )
+            .await;
+        let warm = |run_set: Arc<_>| async move { segment_cache.prepare(&run_set).await };
+        let loads = futures::stream::iter(self.segment_cache.list_active_run_sets()).map(warm);
+        loads.buffer_unordered(NAMESPACE_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
+    }
+}

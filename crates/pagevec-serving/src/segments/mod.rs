@@ -1,0 +1,28 @@
+//! Spreads the in-memory part of the index over the query nodes, and runs scans and selects on it.
+
+mod cache;
+mod client;
+mod config;
+mod fleet;
+mod handover;
+mod locator;
+mod pages;
+mod placement;
+mod routing;
+mod run_set;
+mod server;
+mod source;
+mod subquery;
+#[cfg(test)]
+mod tests;
+
+pub use self::cache::SegmentCache;
+pub use self::client::SegmentClient;
+pub use self::config::SegmentsConfig;
+pub use self::handover::Handover;
+pub use self::locator::SegmentLocator;
+pub use self::pages::PageLoader;
+pub use self::placement::MEMORY_FILL_RATIO;
+pub use self::run_set::{RunSet, RunState};
+pub use self::server::SegmentServer;
+pub use self::source::{RunSetChange, RunSetSource};

@@ -1,0 +1,146 @@
+//! The runs of one manifest, and their placement.
+
+use std::sync::Arc;
+
+use pagevec_catalog::DeleteSet;
+use pagevec_index::{RunInfo, RunTop, SegmentInfo};
+use parking_lot::Mutex;
+use roaring::RoaringBitmap;
+
+use super::fleet::{Fleet, Fleets, Owner};
+use super::pages::{NamespaceKey, PageKey};
+use super::placement::{Placement, RunShape};
+
+/// One run of a manifest.
+#[derive(Clone)]
+pub struct RunState {
+    pub top: Arc<RunTop>,
+    pub info: RunInfo,
+    pub deletes: DeleteSet,
+}
+
+/// Identifies a segment within a [`RunSet`].
+#[derive(Clone, Copy, Debug)]
+pub struct SegmentAddress {
+    pub run_index: usize,
+    pub segment_index: usize,
+}
+
+/// The runs of one manifest, oldest first.
+pub struct RunSet {
+    pub(super) namespace: NamespaceKey,
+    runs: Vec<RunState>,
+    shapes: Vec<RunShape>,
+    routes: Mutex<Option<Arc<Routes>>>,
+}
+
+/// A [`Placement`] with the nodes that it refers to.
+pub struct Assignment {
+    pub fleet: Arc<Fleet>,
+    placement: Placement,
+}
+
+impl Assignment {
+    /// Whether memory suffices for the configured number of replicas. If not, what is free is needed for
+    /// stand-ins and publications, and extra replicas of hot segments would only evict each other.
+    pub fn has_spare_memory(&self) -> bool {
+        self.placement.has_all_replicas
+    }
+
+    /// The replicas of a segment, the primary first.
+    pub fn get_owners(&self, address: SegmentAddress) -> impl Iterator<Item = &Owner> {
+        let indexes = self.placement.get_owners(address.run_index, address.segment_index);
+        indexes.map(|index| &*self.fleet.owners[index])
+    }
+}
+
+/// Where the segments of a [`RunSet`] can be found under one membership.
+pub struct Routes {
+    fleets: Arc<Fleets>,
+    /// Takes the traffic.
+    pub serving: Arc<Assignment>,
+    /// Replaces `serving` when the joins and leaves in progress have finished.
+    pub target: Arc<Assignment>,
+    /// The last different `serving`. Its owners may still hold what the new ones are loading.
+    pub previous: Option<Arc<Assignment>>,
+}
+
+impl RunSet {
+    pub fn new(namespace: &str, runs: Vec<RunState>) -> Self {
+        let describe_run = |run: &RunState| RunShape {
+            // An artifact id is unique only within its namespace, and placements are cached by this id.
+            id: run.info.id ^ xxhash_rust::xxh3::xxh3_128(namespace.as_bytes()),
+            top_bytes: run.top.get_memory_bytes() as u64,
+            segment_bytes: run.top.get_segments().iter().map(|segment| segment.memory_bytes).collect(),
+        };
+        Self {
+            namespace: NamespaceKey::new(namespace),
+            shapes: runs.iter().map(describe_run).collect(),
+            runs,
+            routes: Mutex::default(),
+        }
+    }
+
+    pub fn get_runs(&self) -> &[RunState] {
+        &self.runs
+    }
+
+    pub(super) fn list_segments(&self) -> impl Iterator<Item = SegmentAddress> {
+        self.shapes.iter().enumerate().flat_map(|(run_index, shape)| {
+            (0..shape.segment_bytes.len())
+                .map(move |segment_index| SegmentAddress { run_index, segment_index })
+        })
+    }
+
+    pub(super) fn get_segment(&self, address: SegmentAddress) -> &SegmentInfo {
+        &self.runs[address.run_index].top.get_segments()[address.segment_index]
+    }
+
+    pub(super) fn get_page_key(&self, address: SegmentAddress) -> PageKey {
+        self.namespace.get_page_key(self.get_segment(address).page)
+    }
+
+    pub(super) fn get_pending_deletes(&self, run_index: usize) -> Option<Arc<RoaringBitmap>> {
+        let pending = self.runs[run_index].deletes.get_pending();
+        (!pending.is_empty()).then(|| pending.clone())
+    }
+
+    /// Every node of the target fleet, in rendezvous order for one segment.
+    pub(super) fn rank_owners<'a>(
+        &self,
+        routes: &'a Routes,
+        address: SegmentAddress,
+    ) -> impl Iterator<Item = &'a Owner> + use<'a> {
+        let fleet = &routes.target.fleet;
+        let indexes = fleet.placer.rank_nodes(&self.shapes[address.run_index], address.segment_index);
+        indexes.into_iter().map(|index| &*fleet.owners[index])
+    }
+
+    pub(super) fn get_routes(&self, fleets: Arc<Fleets>) -> Arc<Routes> {
+        let mut cached = self.routes.lock();
+        if let Some(routes) = cached.as_ref().filter(|routes| Arc::ptr_eq(&routes.fleets, &fleets)) {
+            return routes.clone();
+        }
+        let mut known: Vec<_> =
+            cached.iter().flat_map(|old| [old.serving.clone(), old.target.clone()]).collect();
+        let mut assign = |fleet: &Arc<Fleet>| {
+            known.iter().find(|assignment| Arc::ptr_eq(&assignment.fleet, fleet)).cloned().unwrap_or_else(
+                || {
+                    let placement = fleet.placer.place(&self.shapes);
+                    known.push(Arc::new(Assignment { fleet: fleet.clone(), placement }));
+                    known[known.len() - 1].clone()
+                },
+            )
+        };
+        let (mut serving, target) = (assign(&fleets.serving), assign(&fleets.target));
+        // After a restart of the whole cluster, the first active nodes cannot hold everything. Waiting
+        // for a joining node to load a segment is then cheaper than loading it for every query.
+        if !serving.placement.is_within_memory && target.fleet.owners.len() > serving.fleet.owners.len() {
+            serving = target.clone();
+        }
+        let previous = cached.as_ref().and_then(|old| {
+            if Arc::ptr_eq(&old.serving, &serving) { old.previous.clone() } else { Some(old.serving.clone()) }
+        });
+        cached.insert(Arc::new(Routes { fleets, serving, target, previous })).clone()
+    }
+}

@@ -1,0 +1,191 @@
+//! Executes subqueries. Any node can do so for any segment: ownership is only a cache policy.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use pagevec_cluster::Cluster;
+use pagevec_error::Result;
+use pagevec_index::{ScanQuery, Segment, SegmentData, SelectQuery};
+use pagevec_storage::{Environment, Priority, Retention};
+use tokio::sync::Semaphore;
+
+use super::cache::SegmentCache;
+use super::config::SegmentsConfig;
+use super::pages::{NamespaceKey, PageLoader, list_large_columns};
+use super::subquery::{MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem, SubqueryReply};
+use crate::packing::pack_by_bytes;
+
+/// The batches of long operations that a node loads or executes at once.
+const CONCURRENT_BATCH_COUNT: usize = 4;
+/// A batch takes at most this fraction of the cache's capacity, unless it is a single segment.
+const BATCH_CAPACITY_DIVISOR: u64 = 8 * CONCURRENT_BATCH_COUNT as u64;
+
+/// What the items of one subquery share.
+struct Context<O> {
+    namespace: NamespaceKey,
+    operation: Arc<O>,
+    runs: Vec<RunDeletes>,
+}
+
+type Input<O> = (<O as Operation>::Task, SegmentData);
+/// An item, with its segment if that is resident.
+type AcceptedItem<O> = (SubqueryItem<<O as Operation>::Task>, Option<Arc<Segment>>);
+
+/// Handles the subqueries of all coordinators, the local one included.
+pub struct SegmentServer {
+    environment: Environment,
+    config: SegmentsConfig,
+    loader: Arc<PageLoader>,
+    segment_cache: Arc<SegmentCache>,
+    batch_permits: Semaphore,
+    served_task_counter: metrics::Counter,
+}
+
+impl SegmentServer {
+    /// Registers a server with `cluster`, which owns it from then on.
+    pub fn register_handlers(
+        cluster: &Cluster,
+        environment: Environment,
+        config: SegmentsConfig,
+        loader: Arc<PageLoader>,
+        segment_cache: Arc<SegmentCache>,
+    ) {
+        let server = Arc::new(Self {
+            environment,
+            config,
+            loader,
+            segment_cache,
+            batch_permits: Semaphore::new(CONCURRENT_BATCH_COUNT),
+            served_task_counter: metrics::counter!("pagevec_segment_tasks_served_total"),
+        });
+        cluster.register_method(&server, Self::handle_subquery::<ScanQuery>);
+        cluster.register_method(&server, Self::handle_subquery::<SelectQuery>);
+    }
+
+    async fn handle_subquery<O: Operation>(
+        self: Arc<Self>,
+        Subquery { namespace, operation, runs, items }: Subquery<O>,
+    ) -> Result<SubqueryReply<O::Output>> {
+        self.segment_cache.observe_runs(&namespace, items.iter().map(|item| item.page.extent.artifact_id));
+        self.served_task_counter.increment(items.len() as u64);
+        let mut reply = SubqueryReply { outputs: Vec::new(), missed_indexes: Vec::new(), has_loaded: false };
+        let mut accepted = Vec::with_capacity(items.len());
+        for (index, item) in items.into_iter().enumerate() {
+            let segment = self.loader.cache.get::<Segment>(&namespace.get_page_key(item.page.extent));
+            if segment.is_some() || item.miss_policy == MissPolicy::Load {
+                reply.has_loaded |= segment.is_none();
+                accepted.push((item, segment));
+                continue;
+            }
+            reply.missed_indexes.push(index);
+            if item.miss_policy == MissPolicy::Replicate {
+                self.segment_cache.add_extra_replica(&namespace, item.page);
+            }
+        }
+        let context = Context { namespace, operation, runs };
+        let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();
+        let is_long =
+            context.operation.is_long() && (segment_bytes > self.config.max_inline_bytes || reply.has_loaded);
+        if is_long || (context.operation.is_background() && reply.has_loaded) {
+            reply.outputs = self.execute_in_batches(&context, accepted).await?;
+        } else if !accepted.is_empty() {
+            let inputs = self.load_inputs(&context, accepted, Priority::Query).await?;
+            let is_short = inputs.len().saturating_mul(context.operation.estimate_task_cost())
+                <= self.config.max_inline_task_count;
+            self.environment.count_event_if(!is_short, "subquery on a compute thread");
+            let execute = move || context.operation.execute(inputs);
+            // A short scan takes less time than a handoff to another thread and back.
+            reply.outputs.push(if is_short { execute() } else { self.environment.compute(execute).await }?);
+        }
+        Ok(reply)
+    }
+
+    async fn execute_in_batches<O: Operation>(
+        self: &Arc<Self>,
+        context: &Context<O>,
+        items: Vec<AcceptedItem<O>>,
+    ) -> Result<Vec<O::Output>> {
+        let max_bytes = self.config.max_batch_bytes.min(self.config.memory_bytes / BATCH_CAPACITY_DIVISOR);
+        // The segments are looked up again per batch, so a waiting batch keeps no evicted page alive.
+        let batches =
+            pack_by_bytes(items.into_iter().map(|(item, _)| item), max_bytes, |item| item.page.memory_bytes);
+        let execute_batch = |batch: Vec<SubqueryItem<O::Task>>| async move {
+            let _permit = self.batch_permits.acquire().await;
+            let look_up = |item: SubqueryItem<O::Task>| {
+                let segment = self.loader.cache.get(&context.namespace.get_page_key(item.page.extent));
+                (item, segment)
+            };
+            let inputs = self
+                .load_inputs(context, batch.into_iter().map(look_up).collect(), Priority::Warming)
+                .await?;
+            let operation = context.operation.clone();
+            self.environment.compute(move || operation.execute(inputs)).await
+        };
+        futures::stream::iter(batches).map(execute_batch).buffered(CONCURRENT_BATCH_COUNT).try_collect().await
+    }
+
+    async fn load_inputs<O: Operation>(
+        self: &Arc<Self>,
+        context: &Context<O>,
+        items: Vec<AcceptedItem<O>>,
+        priority: Priority,
+    ) -> Result<Vec<Input<O>>> {
+        let mut inputs = Vec::with_capacity(items.len());
+        let mut incomplete_items = Vec::new();
+        for (item, segment) in items {
+            match segment.as_ref().and_then(|segment| self.find_resident_data(context, &item, segment)) {
+                Some(data) => inputs.push((item.task, data)),
+                None => incomplete_items.push((item, segment)),
+            }
+        }
+        if !incomplete_items.is_empty() {
+            let loads = incomplete_items.into_iter().map(|item| self.load_input(context, item, priority));
+            inputs.extend(try_join_all(loads).await?);
+        }
+        Ok(inputs)
+    }
+
+    /// The common case, without the cost of one future per segment.
+    fn find_resident_data<O: Operation>(
+        &self,
+        Context { namespace, operation, runs }: &Context<O>,
+        item: &SubqueryItem<O::Task>,
+        segment: &Arc<Segment>,
+    ) -> Option<SegmentData> {
+        let (cache, deletes) = (&self.loader.cache, &runs[item.run_index]);
+        let stored = deletes.stored.map(|artifact_id| cache.get(&namespace.get_deletes_key(artifact_id)));
+        let deleted = stored.into_iter().chain(deletes.pending.clone().map(Some)).collect::<Option<_>>()?;
+        let column_extents = list_large_columns(segment, operation.get_filter()).into_iter();
+        let columns =
+            column_extents.map(|extent| cache.get(&namespace.get_page_key(extent))).collect::<Option<_>>()?;
+        Some(SegmentData { segment: segment.clone(), deleted, columns })
+    }
+
+    async fn load_input<O: Operation>(
+        self: &Arc<Self>,
+        Context { namespace, operation, runs }: &Context<O>,
+        (item, segment): AcceptedItem<O>,
+        priority: Priority,
+    ) -> Result<Input<O>> {
+        let deletes = &runs[item.run_index];
+        let load_segment = async {
+            let segment = match segment {
+                Some(segment) => segment,
+                None => self.segment_cache.load_on_demand(namespace, item.page, priority)?.await?,
+            };
+            let columns = self
+                .loader
+                .load_columns(namespace, list_large_columns(&segment, operation.get_filter()))
+                .await?;
+            self.environment.count_event_if(!columns.is_empty(), "column outside its segment");
+            Ok((segment, columns))
+        };
+        let load_deletes = try_join_all(deletes.stored.map(|artifact_id| {
+            self.loader.load_deletes(namespace, artifact_id, Retention::Transient, Priority::Query)
+        }));
+        let ((segment, columns), mut deleted) = futures::future::try_join(load_segment, load_deletes).await?;
+        deleted.extend(deletes.pending.clone());
+        Ok((item.task, SegmentData { segment, deleted, columns }))
+    }
+}

@@ -1,0 +1,21 @@
+//! How the segment cache learns the current runs of a namespace.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+
+use super::run_set::RunSet;
+
+/// A change of the runs that a node has loaded.
+pub enum RunSetChange {
+    /// These are now the runs of their namespace.
+    Replaced(Arc<RunSet>),
+    /// The namespace with this name was deleted or closed.
+    Removed(Arc<str>),
+}
+
+/// The sender of [`RunSetChange`]s.
+pub trait RunSetSource: Send + Sync {
+    /// Reads the current manifest of the namespace `name`, and sends any change before it returns.
+    fn refresh_run_set<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ()>;
+}

@@ -1,0 +1,142 @@
+//! The requests that a coordinator sends to the owners of segments.
+
+use std::sync::Arc;
+
+use pagevec_catalog::ArtifactId;
+use pagevec_cluster::Rpc;
+use pagevec_error::Result;
+use pagevec_index::{
+    Filter, ScanQuery, ScanReply, SegmentData, SegmentTask, SelectQuery, SelectReply, execute_scan,
+    execute_select,
+};
+use roaring::RoaringBitmap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::pages::{NamespaceKey, SegmentPage};
+
+/// A walk costs about one default task per this many nearest rows that it looks for.
+const ROWS_PER_TASK_COST: usize = 30;
+
+/// Work that is done segment by segment. The merged outputs do not depend on how the segments are
+/// divided among calls of [`Operation::execute`].
+pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: &'static str;
+    /// The parameters for one segment.
+    type Task: Serialize + DeserializeOwned + Clone + Send + Sync + 'static;
+    type Output: Serialize + DeserializeOwned + Send + 'static;
+
+    fn get_filter(&self) -> Option<&Filter>;
+
+    /// Whether it reads whole segments. Such work runs in batches on the compute pool.
+    fn is_long(&self) -> bool;
+
+    /// Whether it waits for its segments in batches, instead of being refused while many are loading.
+    fn is_background(&self) -> bool {
+        false
+    }
+
+    /// The cost of one task, in tasks of a default query.
+    fn estimate_task_cost(&self) -> usize {
+        1
+    }
+
+    fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<Self::Output>;
+}
+
+impl Operation for ScanQuery {
+    const METHOD: &'static str = "segments.scan";
+    type Task = SegmentTask;
+    type Output = ScanReply;
+
+    fn get_filter(&self) -> Option<&Filter> {
+        self.get_filter()
+    }
+
+    fn is_long(&self) -> bool {
+        self.is_exhaustive()
+    }
+
+    fn is_background(&self) -> bool {
+        self.is_background()
+    }
+
+    fn estimate_task_cost(&self) -> usize {
+        (self.get_width() / ROWS_PER_TASK_COST).max(1)
+    }
+
+    fn execute(&self, inputs: Vec<(SegmentTask, SegmentData)>) -> Result<ScanReply> {
+        Ok(execute_scan(self, &inputs)?)
+    }
+}
+
+impl Operation for SelectQuery {
+    const METHOD: &'static str = "segments.select";
+    type Task = ();
+    type Output = SelectReply;
+
+    fn get_filter(&self) -> Option<&Filter> {
+        self.filter.as_ref()
+    }
+
+    fn is_long(&self) -> bool {
+        true
+    }
+
+    fn execute(&self, inputs: Vec<((), SegmentData)>) -> Result<SelectReply> {
+        let segments: Vec<_> = inputs.into_iter().map(|((), data)| data).collect();
+        Ok(execute_select(self, &segments)?)
+    }
+}
+
+/// What an owner does about a segment that is not resident.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MissPolicy {
+    /// Report it, so that the coordinator tries another replica.
+    Report,
+    /// Report it, and load it into free memory as an extra replica of a hot segment.
+    Replicate,
+    /// Load it and then execute.
+    Load,
+}
+
+/// Names immutable pages and the deletes to apply, so an owner needs to know no version.
+#[derive(Serialize, Deserialize)]
+#[serde(bound = "")]
+pub struct Subquery<O: Operation> {
+    pub namespace: NamespaceKey,
+    pub operation: Arc<O>,
+    pub runs: Vec<RunDeletes>,
+    pub items: Vec<SubqueryItem<O::Task>>,
+}
+
+/// The deleted positions of one run.
+#[derive(Serialize, Deserialize)]
+pub struct RunDeletes {
+    pub stored: Option<ArtifactId>,
+    pub pending: Option<Arc<RoaringBitmap>>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SubqueryItem<T> {
+    pub task: T,
+    pub page: SegmentPage,
+    /// An index into [`Subquery::runs`].
+    pub run_index: usize,
+    pub miss_policy: MissPolicy,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct SubqueryReply<T> {
+    /// Covers every item that is not in `missed_indexes`.
+    pub outputs: Vec<T>,
+    /// Indexes into [`Subquery::items`].
+    pub missed_indexes: Vec<usize>,
+    /// Whether the owner waited for a segment, in which case the latency says nothing about its load.
+    pub has_loaded: bool,
+}
+
+impl<O: Operation> Rpc for Subquery<O> {
+    const METHOD: &'static str = O::METHOD;
+    type Reply = SubqueryReply<O::Output>;
+}

@@ -1,0 +1,205 @@
+//! Constructs the components of this crate in the order of their dependencies.
+
+use std::sync::Arc;
+
+use pagevec_cluster::Cluster;
+use pagevec_storage::{Environment, Store};
+use tokio::sync::Semaphore;
+use tokio::sync::mpsc::unbounded_channel;
+
+use crate::election::Election;
+use crate::head::HeadReader;
+use crate::indexer_notifier::IndexerNotifier;
+use crate::limits::Limits;
+use crate::metadata::MetadataService;
+use crate::namespace::NamespaceRegistry;
+use crate::query::{Admission, QueryService};
+use crate::segments::{
+    Handover, PageLoader, SegmentCache, SegmentClient, SegmentLocator, SegmentServer, SegmentsConfig,
+};
+use crate::snapshot::{LogFetcher, Prepare, Refresh, SnapshotCache};
+use crate::write::{CommitClient, Committer, DeleteMatcher, IdempotencyStore, RepetitionResolver};
+
+/// The components that other crates call.
+pub struct Serving {
+    pub namespaces: Arc<NamespaceRegistry>,
+    pub indexer_notifier: Arc<IndexerNotifier>,
+    pub head_reader: Arc<HeadReader>,
+    pub snapshot_cache: Arc<SnapshotCache>,
+    pub segment_client: Arc<SegmentClient>,
+    pub query_service: Arc<QueryService>,
+    pub commit_client: Arc<CommitClient>,
+    pub metadata_service: MetadataService,
+    pub handover: Arc<Handover>,
+    page_loader: Arc<PageLoader>,
+}
+
+impl Serving {
+    /// Creates the components and registers their handlers with `cluster`. [`Handover::join`] must follow.
+    pub fn new(
+        cluster: Arc<Cluster>,
+        store: Store,
+        environment: Environment,
+        limits: Limits,
+        config: SegmentsConfig,
+    ) -> Self {
+        let namespaces = Arc::new(NamespaceRegistry::default());
+        let election = Arc::new(Election {
+            cluster: cluster.clone(),
+            environment: environment.clone(),
+            max_direct_node_count: limits.max_direct_node_count,
+        });
+        let indexer_notifier = Arc::new(IndexerNotifier { cluster: cluster.clone() });
+        let head_reader = HeadReader::new(
+            cluster.clone(),
+            store.clone(),
+            environment.clone(),
+            namespaces.clone(),
+            election.clone(),
+            indexer_notifier.clone(),
+        );
+
+        let page_loader = Arc::new(PageLoader::new(cluster.clone(), store.clone(), config.memory_bytes));
+        let log_fetcher = Arc::new(LogFetcher {
+            cluster: cluster.clone(),
+            namespaces: namespaces.clone(),
+            election: election.clone(),
+        });
+        log_fetcher.register_handler();
+        let (change_sender, change_receiver) = unbounded_channel();
+        let snapshot_cache = Arc::new(SnapshotCache {
+            cluster: cluster.clone(),
+            store: store.clone(),
+            namespaces: namespaces.clone(),
+            head_reader: head_reader.clone(),
+            log_fetcher,
+            page_loader: page_loader.clone(),
+            changes: change_sender,
+            max_exact_bytes: limits.max_exact_bytes,
+        });
+        cluster.spawn(snapshot_cache.clone().close_idle_namespaces());
+
+        let locator = Arc::new(SegmentLocator::new(cluster.clone(), config.replica_count));
+        let segment_cache = SegmentCache::start(
+            cluster.clone(),
+            locator.clone(),
+            page_loader.clone(),
+            snapshot_cache.clone(),
+            change_receiver,
+            config.warming_bytes_per_second,
+        );
+        register_warming_handlers(&cluster, &snapshot_cache, segment_cache.clone());
+        SegmentServer::register_handlers(
+            &cluster,
+            environment.clone(),
+            config.clone(),
+            page_loader.clone(),
+            segment_cache.clone(),
+        );
+        let segment_client =
+            Arc::new(SegmentClient::new(cluster.clone(), locator.clone(), page_loader.clone()));
+        let handover = Arc::new(Handover {
+            cluster: cluster.clone(),
+            store: store.clone(),
+            locator,
+            segment_cache,
+            source: snapshot_cache.clone(),
+            config,
+        });
+
+        let query_service = Arc::new(QueryService {
+            cluster: cluster.clone(),
+            store: store.clone(),
+            environment: environment.clone(),
+            namespaces: namespaces.clone(),
+            snapshot_cache: snapshot_cache.clone(),
+            segment_client: segment_client.clone(),
+            admission: Admission::new(limits.max_query_count),
+            timeout: limits.query_timeout,
+        });
+        let metadata_service = MetadataService {
+            store: store.clone(),
+            namespaces: namespaces.clone(),
+            election: election.clone(),
+            head_reader: head_reader.clone(),
+            snapshot_cache: snapshot_cache.clone(),
+            query_service: query_service.clone(),
+        };
+
+        let repetition_resolver = RepetitionResolver {
+            store: store.clone(),
+            environment: environment.clone(),
+            head_reader: head_reader.clone(),
+            snapshot_cache: snapshot_cache.clone(),
+            query_service: query_service.clone(),
+            retry_window: limits.idempotency.retry_window,
+        };
+        let commit_client = Arc::new(CommitClient {
+            cluster: cluster.clone(),
+            environment: environment.clone(),
+            namespaces: namespaces.clone(),
+            election,
+            repetition_resolver,
+            timeout: limits.write_timeout,
+        });
+        let delete_matcher = DeleteMatcher {
+            store: store.clone(),
+            snapshot_cache: snapshot_cache.clone(),
+            segment_client: segment_client.clone(),
+            query_service: query_service.clone(),
+            max_row_count: limits.max_filter_delete_count,
+        };
+        let idempotency_store = IdempotencyStore {
+            store: store.clone(),
+            environment: environment.clone(),
+            page_loader: page_loader.clone(),
+            limits: limits.idempotency.clone(),
+        };
+        let committer = Arc::new(Committer {
+            cluster,
+            store,
+            environment,
+            namespaces: namespaces.clone(),
+            head_reader: head_reader.clone(),
+            indexer_notifier: indexer_notifier.clone(),
+            delete_matcher,
+            idempotency_store,
+            queue_memory: Arc::new(Semaphore::new(limits.commit_queue_bytes)),
+            limits,
+        });
+        committer.register_handler();
+
+        Self {
+            namespaces,
+            indexer_notifier,
+            head_reader,
+            snapshot_cache,
+            segment_client,
+            query_service,
+            commit_client,
+            metadata_service,
+            handover,
+            page_loader,
+        }
+    }
+
+    /// Returns the bytes of codes, graph layers, ids, columns and log that this node holds.
+    pub fn get_index_memory_bytes(&self) -> u64 {
+        let usage = self.page_loader.cache.get_usage();
+        usage.page_bytes + usage.reserved_bytes
+    }
+}
+
+fn register_warming_handlers(
+    cluster: &Cluster,
+    snapshot_cache: &Arc<SnapshotCache>,
+    segment_cache: Arc<SegmentCache>,
+) {
+    cluster.register_method(snapshot_cache, async |snapshot_cache, request: Refresh| {
+        snapshot_cache.refresh_namespace(&request.namespace).await
+    });
+    cluster.register_method(snapshot_cache, move |snapshot_cache, request: Prepare| {
+        let segment_cache = segment_cache.clone();
+        async move { segment_cache.prepare(&snapshot_cache.load_candidate(request).await?.run_set).await }
+    });
+}

@@ -1,0 +1,310 @@
+//! Loading a version for queries: the manifest, the top layers and the log's index sections.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagevec_catalog::{ArtifactId, LogEntry, ManifestDelta};
+use pagevec_cluster::{Cluster, Role, Rpc};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{IndexView, LogIndex, LogView, Metric, RunInfo, RunTop, Schema};
+use pagevec_storage::{Priority, Store};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::loaded::{LoadedIndex, ReservedLog, ReservedTop, Snapshot};
+use super::recent_logs::LogFetcher;
+use crate::artifacts::Artifacts;
+use crate::fallback::race_with_fallback;
+use crate::head::HeadReader;
+use crate::namespace::{Namespace, NamespaceRegistry};
+use crate::segments::{PageLoader, RunSet, RunSetChange, RunSetSource, RunState};
+use crate::state::{Head, Manifest, Run, create_missing_namespace_error, get_log_index_extent};
+
+const CLOSE_IDLE_INTERVAL: Duration = Duration::from_secs(5);
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
+const LOAD_CONCURRENCY: usize = 256;
+/// Time without the committer's copy of a log index after which a node also reads it from the store.
+const LOG_READ_DELAY: Duration = Duration::from_millis(40);
+
+fn create_view(
+    metric: Metric,
+    dimension: usize,
+    max_exact_bytes: u64,
+    runs: &[Run],
+    tops: &[Arc<ReservedTop>],
+) -> Arc<IndexView> {
+    let runs = tops.iter().zip(runs).map(|(reserved, run)| (reserved.top.clone(), &run.region[..]));
+    Arc::new(IndexView::new(metric, dimension, runs.collect()).with_max_exact_bytes(max_exact_bytes))
+}
+
+/// Makes a query node load its assigned segments of a manifest that is about to be published.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Prepare {
+    pub namespace: Arc<str>,
+    pub schema: Schema,
+    pub manifest_id: ArtifactId,
+    pub derivation: Derivation,
+}
+
+/// How a manifest follows from another one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Derivation {
+    pub base_manifest_id: Option<ArtifactId>,
+    pub delta: Arc<ManifestDelta<RunInfo>>,
+}
+
+impl Rpc for Prepare {
+    const METHOD: &'static str = "namespace.prepare";
+    type Reply = ();
+}
+
+/// Makes a query node load the current version without waiting for a query.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Refresh {
+    pub namespace: Arc<str>,
+}
+
+impl Rpc for Refresh {
+    const METHOD: &'static str = "namespace.refresh";
+    type Reply = ();
+}
+
+#[derive(Default)]
+struct CacheEntry {
+    /// The newest version that is loaded for queries.
+    snapshot: Mutex<Option<Arc<Snapshot>>>,
+    load_lock: tokio::sync::Mutex<()>,
+    /// An index that is about to be published.
+    candidate: Mutex<Option<Arc<LoadedIndex>>>,
+}
+
+/// Holds the newest loaded version of each open namespace, and sends each change of its runs to `changes`.
+pub struct SnapshotCache {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) store: Store,
+    pub(crate) namespaces: Arc<NamespaceRegistry>,
+    pub(crate) head_reader: Arc<HeadReader>,
+    pub(crate) log_fetcher: Arc<LogFetcher>,
+    pub(crate) page_loader: Arc<PageLoader>,
+    pub(crate) changes: UnboundedSender<RunSetChange>,
+    pub(crate) max_exact_bytes: u64,
+}
+
+impl SnapshotCache {
+    /// Returns the newest loaded version, which may be stale.
+    pub fn get_snapshot(&self, namespace: &Namespace) -> Option<Arc<Snapshot>> {
+        namespace.get_state::<CacheEntry>().snapshot.lock().clone()
+    }
+
+    /// Keeps `index` loaded until it is published or replaced.
+    pub fn set_candidate(&self, namespace: &Namespace, index: Arc<LoadedIndex>) {
+        *namespace.get_state::<CacheEntry>().candidate.lock() = Some(index);
+    }
+
+    /// Loads the manifest of `request` as the candidate of its namespace.
+    pub async fn load_candidate(&self, request: Prepare) -> Result<Arc<LoadedIndex>> {
+        let Prepare { namespace, schema, manifest_id, derivation } = request;
+        let namespace = self.namespaces.open(&namespace)?;
+        let index = self.load_index(&namespace, &schema, Some(manifest_id), None, Some(derivation)).await?;
+        self.set_candidate(&namespace, index.clone());
+        Ok(index)
+    }
+
+    /// Keeps top layers and logs, which cannot be evicted page by page, within half of the memory.
+    pub async fn close_idle_namespaces(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(CLOSE_IDLE_INTERVAL).await;
+            let is_over_budget = || {
+                let usage = self.page_loader.cache.get_usage();
+                usage.reserved_bytes > usage.capacity_bytes / 2
+            };
+            self.namespaces
+                .close_idle(is_over_budget, |name| _ = self.changes.send(RunSetChange::Removed(name.into())));
+        }
+    }
+
+    /// Tells every query node to load the current version of `namespace`.
+    pub fn spawn_refresh(&self, namespace: &Namespace) {
+        let (cluster, members) = (self.cluster.clone(), self.cluster.list_members_with_role(Role::Query));
+        let request = Refresh { namespace: namespace.name.clone() };
+        self.cluster.spawn(async move { drop(cluster.broadcast(members, request, REFRESH_TIMEOUT).await) });
+    }
+
+    /// Loads the current version of `name`, or releases the memory of a deleted namespace.
+    pub async fn refresh_namespace(&self, name: &str) -> Result<()> {
+        match self.confirm_snapshot(&self.namespaces.open(name)?).await {
+            Err(error) if error.code != ErrorCode::NamespaceNotFound => Err(error),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns a snapshot at least as new as every version that was published before this call.
+    pub async fn confirm_snapshot(&self, namespace: &Arc<Namespace>) -> Result<Arc<Snapshot>> {
+        let head = self.head_reader.confirm_head(namespace).await?;
+        let find_loaded =
+            || self.get_snapshot(namespace).filter(|snapshot| snapshot.head.version >= head.version);
+        if let Some(snapshot) = find_loaded() {
+            return Ok(snapshot);
+        }
+        let entry = namespace.get_state::<CacheEntry>();
+        let _loading = entry.load_lock.lock().await;
+        if let Some(snapshot) = find_loaded() {
+            return Ok(snapshot);
+        }
+        let head = namespace.get_newest_head();
+        if head.schema.is_none() {
+            *entry.snapshot.lock() = None;
+            *entry.candidate.lock() = None;
+            _ = self.changes.send(RunSetChange::Removed(namespace.name.clone()));
+        }
+        let snapshot = match self.load_snapshot(namespace, head.clone()).await {
+            // Garbage collection never deletes an object that the current version references.
+            Err(error)
+                if error.code == ErrorCode::VersionRetired
+                    && self.head_reader.confirm_head(namespace).await?.has_same_content(&head) =>
+            {
+                let message = format!(
+                    "version {} of namespace {:?} is current, but {error}: restore that object",
+                    head.version, namespace.name
+                );
+                return Err(Error::new(ErrorCode::CorruptData, message));
+            }
+            result => Arc::new(result?),
+        };
+        let previous = entry.snapshot.lock().replace(snapshot.clone());
+        if previous.is_none_or(|previous| !Arc::ptr_eq(&previous.index, &snapshot.index)) {
+            entry.candidate.lock().take_if(|candidate| Arc::ptr_eq(candidate, &snapshot.index));
+            _ = self.changes.send(RunSetChange::Replaced(snapshot.index.run_set.clone()));
+        }
+        Ok(snapshot)
+    }
+
+    /// Loads exactly the version `head`, reusing what the node holds of other versions.
+    pub async fn load_snapshot(&self, namespace: &Namespace, head: Arc<Head>) -> Result<Snapshot> {
+        let schema = head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(&namespace.name))?;
+        let previous = self.get_snapshot(namespace);
+        let (index, log_indexes) = futures::try_join!(
+            self.load_index(namespace, schema, head.get_manifest_id(), None, None),
+            self.load_log_indexes(namespace, &head.log, previous.as_deref())
+        )?;
+        let (mut log, reused_count) =
+            match previous.filter(|previous| head.log.starts_with(&previous.head.log)) {
+                Some(previous) => (previous.log.clone(), previous.head.log.len()),
+                None => (LogView::default(), 0),
+            };
+        log_indexes[reused_count..].iter().for_each(|entry| log.push(entry.index.clone()));
+        Ok(Snapshot { head, index, log, log_indexes })
+    }
+
+    /// Loads a manifest, reusing what the current version, the candidate and `known` hold. If one of
+    /// them is the base of `derivation`, the manifest is not read from the store.
+    pub async fn load_index(
+        &self,
+        namespace: &Namespace,
+        schema: &Schema,
+        manifest_id: Option<ArtifactId>,
+        known: Option<Arc<LoadedIndex>>,
+        derivation: Option<Derivation>,
+    ) -> Result<Arc<LoadedIndex>> {
+        let current = self.get_snapshot(namespace).filter(|snapshot| {
+            // An empty index has no manifest id, so only the schema tells it from that of a deleted predecessor.
+            let other = snapshot.get_schema();
+            (other.metric, other.dimension) == (schema.metric, schema.dimension)
+        });
+        let candidate = namespace.get_state::<CacheEntry>().candidate.lock().clone();
+        let loaded: Vec<_> = [current.map(|snapshot| snapshot.index.clone()), candidate, known]
+            .into_iter()
+            .flatten()
+            .collect();
+        if let Some(index) = loaded.iter().find(|index| index.manifest_id == manifest_id) {
+            return Ok(index.clone());
+        }
+        let artifacts = &Artifacts::new(&self.store, &namespace.name, Priority::Warming);
+        let derived = derivation.and_then(|Derivation { base_manifest_id, delta }| {
+            Some(delta.apply(&loaded.iter().find(|index| index.manifest_id == base_manifest_id)?.manifest))
+        });
+        let manifest = match (derived, manifest_id) {
+            (Some(manifest), _) => manifest,
+            (None, Some(id)) => artifacts.read_manifest(id).await?,
+            (None, None) => Manifest::default(),
+        };
+        let loaded_tops: FxHashMap<_, _> = loaded
+            .iter()
+            .flat_map(|index| index.manifest.runs.iter().map(|run| run.id).zip(&index.tops))
+            .collect();
+        let loads: Vec<_> = manifest
+            .runs
+            .iter()
+            .map(|run| (run.info.top, loaded_tops.get(&run.id).copied().cloned()))
+            .collect();
+        let tops: Vec<_> = stream::iter(loads)
+            .map(|(extent, loaded_top)| async move {
+                if let Some(top) = loaded_top {
+                    return Ok(top);
+                }
+                let decode = |bytes| ready(RunTop::decode(&extent, bytes).map_err(Error::from));
+                let top = Arc::new(artifacts.read_decoded(extent, decode).await?);
+                let _reservation = self.page_loader.cache.reserve(top.get_memory_bytes() as u64);
+                Ok::<_, Error>(Arc::new(ReservedTop { top, _reservation }))
+            })
+            .buffered(LOAD_CONCURRENCY)
+            .try_collect()
+            .await?;
+        let run_states = manifest.runs.iter().zip(&tops).map(|(run, reserved)| RunState {
+            top: reserved.top.clone(),
+            info: run.info.clone(),
+            deletes: run.deletes.clone(),
+        });
+        Ok(Arc::new(LoadedIndex {
+            manifest_id,
+            run_set: Arc::new(RunSet::new(&namespace.name, run_states.collect())),
+            view: create_view(schema.metric, schema.dimension, self.max_exact_bytes, &manifest.runs, &tops),
+            live_row_count: manifest.count_live_rows(&[]),
+            manifest,
+            tops,
+        }))
+    }
+
+    async fn load_log_indexes(
+        &self,
+        namespace: &Namespace,
+        entries: &[LogEntry],
+        previous: Option<&Snapshot>,
+    ) -> Result<Vec<Arc<ReservedLog>>> {
+        let find_loaded = |entry: &LogEntry| {
+            let position = previous?.head.log.binary_search_by_key(&entry.id, |entry| entry.id).ok()?;
+            Some(previous?.log_indexes[position].clone())
+        };
+        let mut indexes: Vec<_> = entries.iter().map_while(find_loaded).collect();
+        let loads = stream::iter(entries[indexes.len()..].to_vec())
+            .map(|entry| self.load_log_index(namespace, entry));
+        indexes.extend(loads.buffered(LOAD_CONCURRENCY).try_collect::<Vec<_>>().await?);
+        Ok(indexes)
+    }
+
+    async fn load_log_index(&self, namespace: &Namespace, entry: LogEntry) -> Result<Arc<ReservedLog>> {
+        let extent = get_log_index_extent(&entry);
+        let decode = |bytes| ready(LogIndex::decode(&extent, bytes).map_err(Error::from));
+        let artifacts = Artifacts::new(&self.store, &namespace.name, Priority::Head);
+        let store_read = artifacts.read_decoded(extent, decode);
+        let fetch = async { decode(self.log_fetcher.fetch_log(namespace, entry.id).await?).await };
+        let index = race_with_fallback(fetch, LOG_READ_DELAY, store_read).await?;
+        let _reservation = self.page_loader.cache.reserve(index.get_memory_bytes() as u64);
+        Ok(Arc::new(ReservedLog { index: Arc::new(index), _reservation }))
+    }
+}
+
+impl RunSetSource for SnapshotCache {
+    fn refresh_run_set<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ()> {
+        Box::pin(async move {
+            if let Err(error) = self.refresh_namespace(name).await {
+                tracing::warn!(%error, namespace = name, "cannot open the namespace");
+            }
+        })
+    }
+}

@@ -1,0 +1,9 @@
+//! The versions of namespaces that are loaded for queries.
+
+mod cache;
+mod loaded;
+mod recent_logs;
+
+pub use self::cache::{Derivation, Prepare, Refresh, SnapshotCache};
+pub use self::loaded::{LoadedIndex, Snapshot};
+pub use self::recent_logs::{LogFetcher, RecentLogs};

@@ -1,0 +1,104 @@
+//! The catalog's types, instantiated with the row and run types of the index.
+//!
+//! The names of fields and variants are the stored format: see `docs/format.md`.
+
+use pagevec_catalog::{LogEntry, get_epoch};
+use pagevec_error::{Error, ErrorCode};
+use pagevec_index::{Extent, RunInfo, Schema, SchemaUpdate};
+use serde::{Deserialize, Serialize};
+
+pub type Head = pagevec_catalog::Head<Schema, ImportState>;
+pub type StoredHead = pagevec_catalog::StoredHead<Schema, ImportState>;
+pub type JobKind = pagevec_catalog::JobKind<ImportState>;
+pub type Manifest = pagevec_catalog::Manifest<RunInfo>;
+pub type Run = pagevec_catalog::Run<RunInfo>;
+
+/// An import job as the head records it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ImportState {
+    /// Lets a restarted client find its import.
+    pub resume_key: Option<u128>,
+    /// What the client declared. It applies to every part.
+    pub declaration: SchemaUpdate,
+    /// The schema that fits every stored part. The namespace adopts it at the commit.
+    pub schema: Option<Schema>,
+    /// `None` while parts are accepted.
+    pub commit: Option<ImportCommit>,
+}
+
+/// The client's statement that an import is complete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportCommit {
+    pub part_count: u32,
+    /// The position of the import among the writes: it overwrites earlier ones, and later ones overwrite it.
+    pub version: u64,
+    /// Wall-clock time of the commit.
+    #[serde(default)]
+    pub time_ms: u64,
+    #[serde(default)]
+    pub conflict_policy: ConflictPolicy,
+    /// The last flushed version after `version`, which names the newest write set of the import.
+    #[serde(default)]
+    pub write_set_version: Option<u64>,
+}
+
+/// What an import does if the namespace has a row with one of its ids.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConflictPolicy {
+    /// The imported row replaces it.
+    #[default]
+    Replace,
+    /// The import ends with an error, and none of its rows is published.
+    Fail,
+}
+
+impl ImportCommit {
+    /// Returns whether `entry`, of the log of `head`, wins over the import. An entry that was added by the
+    /// publication of an earlier import deletes rows of that import only, and counts as a part of it.
+    pub fn is_before(&self, entry: &LogEntry, head: &Head) -> bool {
+        let entry_version = get_epoch(entry.id);
+        self.version < entry_version
+            && head.finished_imports.iter().all(|(_, version)| *version != entry_version)
+    }
+
+    /// Returns whether the log of `head` has an entry that the import wins over. The log hides rows of the runs,
+    /// so that entry must be flushed first.
+    pub fn is_blocked_by_log(&self, head: &Head) -> bool {
+        head.log.iter().any(|entry| !self.is_before(entry, head))
+    }
+}
+
+/// Returns the job id and the commit of each import that waits for its publication.
+pub fn list_committed_imports(head: &Head) -> impl Iterator<Item = (u64, ImportCommit)> {
+    head.jobs.iter().filter_map(|job| match &job.kind {
+        JobKind::Import(import) => Some((job.id, import.commit?)),
+        _ => None,
+    })
+}
+
+/// Returns the commit of the live import `job_id`.
+pub fn find_import_commit(head: &Head, job_id: u64) -> Result<ImportCommit, Error> {
+    find_import(head, job_id)?.commit.ok_or_else(|| create_missing_job_error(job_id))
+}
+
+/// Returns the state of the live import `job_id`.
+pub fn find_import(head: &Head, job_id: u64) -> Result<&ImportState, Error> {
+    match head.find_job(job_id).map(|job| &job.kind) {
+        Some(JobKind::Import(import)) => Ok(import),
+        _ => Err(create_missing_job_error(job_id)),
+    }
+}
+
+pub fn create_missing_job_error(job_id: u64) -> Error {
+    Error::new(ErrorCode::JobNotFound, format!("job {job_id} does not exist, has ended or has expired"))
+}
+
+pub fn create_missing_namespace_error(name: &str) -> Error {
+    Error::new(ErrorCode::NamespaceNotFound, format!("namespace {name:?} does not exist"))
+}
+
+/// Returns the section of a log object that query nodes keep in memory.
+pub fn get_log_index_extent(entry: &LogEntry) -> Extent {
+    Extent { artifact_id: entry.id, part: 0, offset: 0, length: entry.index_length }
+}

@@ -1,0 +1,131 @@
+//! Forwards an operation to the committer until its outcome is known.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_catalog::WriteIdentity;
+use pagevec_cluster::Cluster;
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::WriteRequest;
+use pagevec_storage::Environment;
+use tokio::time::{Instant, sleep};
+
+use super::idempotency::Repetition;
+use super::operation::{Control, Operation};
+use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
+use super::repetition::RepetitionResolver;
+use crate::election::Election;
+use crate::namespace::{Namespace, NamespaceRegistry};
+use crate::request::WriteOutcome;
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// Commits writes and control operations, each at most once.
+pub struct CommitClient {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) environment: Environment,
+    pub(crate) namespaces: Arc<NamespaceRegistry>,
+    pub(crate) election: Arc<Election>,
+    pub(crate) repetition_resolver: RepetitionResolver,
+    pub(crate) timeout: Duration,
+}
+
+impl CommitClient {
+    /// Commits a write atomically. Of the attempts that `identity` relates, at most one takes effect.
+    pub async fn write(
+        &self,
+        name: &str,
+        request: WriteRequest,
+        identity: Option<WriteIdentity>,
+    ) -> Result<WriteOutcome> {
+        let (upserted_count, delete_count) = (request.upserts.len() as u64, request.deletes.len() as u64);
+        let committed = self.commit_client_operation(name, Operation::Write(request), identity).await?;
+        Ok(WriteOutcome {
+            version: committed.version,
+            upserted_count,
+            deleted_count: delete_count + u64::from(committed.matched_count),
+            matched_ids: committed.matched_ids,
+        })
+    }
+
+    /// Returns the version that deleted `name`. Of the attempts that `identity` relates, at most one takes effect.
+    pub async fn delete_namespace(&self, name: &str, identity: Option<WriteIdentity>) -> Result<u64> {
+        let operation = Operation::Control(Control::DeleteNamespace);
+        Ok(self.commit_client_operation(name, operation, identity).await?.version)
+    }
+
+    async fn commit_client_operation(
+        &self,
+        name: &str,
+        operation: Operation,
+        identity: Option<WriteIdentity>,
+    ) -> Result<Committed> {
+        let (namespace, operation) = (self.namespaces.open(name)?, Arc::new(operation));
+        match self.commit(&namespace, operation.clone(), identity).await? {
+            Ok(committed) => Ok(committed),
+            Err(repetition) => {
+                self.repetition_resolver
+                    .resolve_repetition(&namespace, &operation, identity, repetition)
+                    .await
+            }
+        }
+    }
+
+    /// Commits `control` in a swap of its own.
+    pub async fn commit_control(&self, namespace: &Arc<Namespace>, control: Control) -> Result<Committed> {
+        let outcome = self.commit(namespace, Arc::new(Operation::Control(control)), None).await?;
+        Ok(outcome.expect("an operation without an identity is never a repetition"))
+    }
+
+    /// Commits `operation` at most once, through as many committers as it takes.
+    async fn commit(
+        &self,
+        namespace: &Arc<Namespace>,
+        operation: Arc<Operation>,
+        identity: Option<WriteIdentity>,
+    ) -> Result<Result<Committed, Repetition>> {
+        let request_id = self.environment.draw_u64();
+        let deadline = Instant::now() + self.timeout;
+        let mut base_version = namespace.get_newest_head().version;
+        // Once an attempt has ended without an outcome, it can still be committed at any time. From then
+        // on the base must not advance, and a refusal of a later attempt proves nothing.
+        let mut is_undecided = false;
+        loop {
+            let request = Commit {
+                namespace: namespace.name.clone(),
+                request_id,
+                base_version,
+                operation: operation.clone(),
+                identity,
+            };
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            let (error, can_retry) =
+                match self.cluster.call(&self.election.elect_committer(namespace), request, timeout).await {
+                    Ok(CommitReply::Committed(committed)) => return Ok(Ok(committed)),
+                    Ok(CommitReply::Repeated(repetition)) => return Ok(Err(repetition)),
+                    Ok(CommitReply::Aborted(cause)) => return Err(create_unknown_outcome_error(&cause)),
+                    Ok(CommitReply::StaleBase { version }) => {
+                        let message = format!(
+                            "version {version} no longer has all receipts since version {base_version}"
+                        );
+                        base_version = version;
+                        (Error::new(ErrorCode::Overloaded, message), !is_undecided)
+                    }
+                    Err(error)
+                        if matches!(error.code, ErrorCode::NodeUnreachable | ErrorCode::OutcomeUnknown) =>
+                    {
+                        is_undecided = true;
+                        (error, true)
+                    }
+                    Err(error) => {
+                        let can_retry = is_undecided && error.is_transient();
+                        (error, can_retry)
+                    }
+                };
+            if !can_retry || Instant::now() + 2 * RETRY_DELAY >= deadline {
+                return Err(if is_undecided { create_unknown_outcome_error(&error) } else { error });
+            }
+            sleep(self.environment.add_jitter(RETRY_DELAY)).await;
+        }
+    }
+}

@@ -1,0 +1,405 @@
+//! Group commit: one log object and one swap of the head for all waiting writes.
+//!
+//! The committer holds no lease. If another node swaps first, or the outcome of a swap is unknown, it
+//! reads the head, answers the requests whose receipts are there, and proposes the rest again.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join;
+use pagevec_catalog::{IdempotencyRecord, Receipt, RequestStatus};
+use pagevec_cluster::Cluster;
+use pagevec_error::{Error, ErrorCode, Result, catch_panic};
+use pagevec_index::RowId;
+use pagevec_storage::{Environment, Priority, Store};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
+
+use super::delete_matcher::DeleteMatcher;
+use super::group::{Group, Proposal};
+use super::idempotency::{IdempotencyStore, Repetition};
+use super::operation::Operation;
+use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
+use crate::artifacts::Artifacts;
+use crate::head::{HeadReader, observe_stored_head};
+use crate::indexer_notifier::IndexerNotifier;
+use crate::limits::Limits;
+use crate::namespace::{Namespace, NamespaceRegistry};
+use crate::snapshot::RecentLogs;
+use crate::state::{Head, StoredHead};
+
+const MAX_GROUP_REQUEST_COUNT: usize = 256;
+/// What a request counts toward the node's queue limit beside its rows.
+const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
+const MAX_ATTEMPT_COUNT: u32 = 8;
+const CONFLICT_DELAY: Duration = Duration::from_millis(25);
+
+/// The committer's state for one namespace.
+#[derive(Default)]
+struct CommitQueue {
+    /// The requests that wait for a swap. `None` while no committer task runs.
+    arrivals: Mutex<Option<VecDeque<Pending>>>,
+}
+
+struct Pending {
+    request: Commit,
+    reply: oneshot::Sender<Result<CommitReply>>,
+    attempt_count: u32,
+    /// The version that a swap with this request and an unknown outcome would publish.
+    undecided_version: Option<u64>,
+    /// That version again, with the ids that the delete filter matches just before it. A receipt has no ids.
+    undecided_matches: Option<(u64, Vec<RowId>)>,
+    memory: OwnedSemaphorePermit,
+}
+
+impl Pending {
+    fn send_reply(self, reply: CommitReply) {
+        let _ = self.reply.send(Ok(reply));
+    }
+
+    fn fail(self, error: Error) {
+        let error =
+            if self.undecided_version.is_some() { create_unknown_outcome_error(&error) } else { error };
+        let _ = self.reply.send(Err(error));
+    }
+
+    /// Answers the request if `stored` decides it, and otherwise returns it.
+    fn resolve(mut self, stored: &StoredHead) -> Option<Self> {
+        let version = stored.head.version;
+        match stored.receipts.get_status(self.request.request_id, self.request.base_version) {
+            RequestStatus::Committed(Receipt { version, matched_count, .. }) => {
+                let mut committed = Committed::from_record(version, matched_count);
+                if let Some((_, ids)) =
+                    self.undecided_matches.take_if(|(matched_version, _)| *matched_version == version)
+                {
+                    committed.matched_ids = Some(ids);
+                }
+                self.send_reply(CommitReply::Committed(committed));
+            }
+            RequestStatus::Unknown if self.undecided_version.is_some() => {
+                let message = format!(
+                    "version {version} no longer has all receipts since version {}",
+                    self.request.base_version
+                );
+                self.fail(Error::new(ErrorCode::StoreUnavailable, message));
+            }
+            RequestStatus::Unknown => self.send_reply(CommitReply::StaleBase { version }),
+            RequestStatus::Absent => {
+                self.request.base_version = self.request.base_version.max(version);
+                self.undecided_version.take_if(|undecided_version| *undecided_version <= version);
+                return (!self.reply.is_closed()).then_some(self);
+            }
+        }
+        None
+    }
+
+    /// Whether both can be attempts of one write. They must not share a swap, which looks up neither's record.
+    fn may_repeat_request(&self, other: &Self) -> bool {
+        self.request.request_id == other.request.request_id
+            || self.request.identity.zip(other.request.identity).is_some_and(|(first, second)| {
+                first.get_lookup_hash() == second.get_lookup_hash()
+                    && (first.may_be_repetition() || second.may_be_repetition())
+            })
+    }
+
+    /// Whether the request can follow other requests in a swap.
+    fn is_plain_write(&self) -> bool {
+        matches!(&*self.request.operation, Operation::Write(write) if write.delete_filter.is_none())
+    }
+}
+
+/// Removes from `waiting` the requests of the next swap.
+fn take_group(waiting: &mut VecDeque<Pending>, max_count: usize, max_bytes: usize) -> Vec<Pending> {
+    let is_control = |pending: &Pending| matches!(*pending.request.operation, Operation::Control(_));
+    let mut group = Vec::<Pending>::new();
+    let mut byte_count = 0;
+    while let Some(next) = waiting.front() {
+        let is_repeated = group.iter().any(|other| next.may_repeat_request(other));
+        let is_full = group.len() >= max_count || byte_count >= max_bytes;
+        if group
+            .first()
+            .is_some_and(|first| is_control(first) || !next.is_plain_write() || is_repeated || is_full)
+        {
+            break;
+        }
+        byte_count += next.memory.num_permits();
+        group.extend(waiting.pop_front());
+    }
+    group
+}
+
+/// Turns the queued requests of each namespace into swaps. `queue_memory` has one permit per byte of requests.
+pub struct Committer {
+    pub cluster: Arc<Cluster>,
+    pub store: Store,
+    pub environment: Environment,
+    pub namespaces: Arc<NamespaceRegistry>,
+    pub head_reader: Arc<HeadReader>,
+    pub indexer_notifier: Arc<IndexerNotifier>,
+    pub delete_matcher: DeleteMatcher,
+    pub idempotency_store: IdempotencyStore,
+    pub queue_memory: Arc<Semaphore>,
+    pub limits: Limits,
+}
+
+impl Committer {
+    pub fn register_handler(self: &Arc<Self>) {
+        self.cluster.register_method(self, Self::handle_commit);
+    }
+
+    async fn handle_commit(self: Arc<Self>, request: Commit) -> Result<CommitReply> {
+        let namespace = self.namespaces.open(&request.namespace)?;
+        let byte_count = match &*request.operation {
+            Operation::Write(write) => {
+                REQUEST_OVERHEAD_BYTES
+                    + write.upserts.get_memory_bytes()
+                    + size_of_val(write.deletes.as_slice())
+            }
+            // Indexing must be able to publish while writes fill the queue.
+            Operation::Control(_) => 0,
+        };
+        let memory =
+            self.queue_memory.clone().try_acquire_many_owned(byte_count.try_into().unwrap_or(u32::MAX));
+        let memory = memory.map_err(|_| {
+            let message = format!(
+                "the committer's queue is full: the write needs {byte_count} bytes, and {} of {} are free",
+                self.queue_memory.available_permits(),
+                self.limits.commit_queue_bytes
+            );
+            Error::new(ErrorCode::Overloaded, message)
+        })?;
+        let (reply, receiver) = oneshot::channel();
+        let pending = Pending {
+            request,
+            reply,
+            attempt_count: 0,
+            undecided_version: None,
+            undecided_matches: None,
+            memory,
+        };
+        let start_task = || {
+            self.cluster.spawn(self.clone().run_committer(namespace.clone()));
+            VecDeque::new()
+        };
+        namespace
+            .get_state::<CommitQueue>()
+            .arrivals
+            .lock()
+            .get_or_insert_with(start_task)
+            .push_back(pending);
+        let reply = receiver.await.map_err(|_| {
+            Error::new(
+                ErrorCode::NodeUnreachable,
+                format!("the committer of namespace {:?} has stopped", namespace.name),
+            )
+        })??;
+        if let CommitReply::Committed(Committed { version, .. })
+        | CommitReply::Repeated(Repetition::Recorded(IdempotencyRecord { version, .. })) = reply
+        {
+            self.head_reader.wait_for_head_copy(&namespace, version).await?;
+        }
+        Ok(reply)
+    }
+
+    async fn run_committer(self: Arc<Self>, namespace: Arc<Namespace>) {
+        let (mut waiting, mut group) = (VecDeque::new(), Vec::new());
+        let commits = self.commit_until_idle(&namespace, &mut waiting, &mut group);
+        if let Err(cause) = catch_panic("the committer", commits).await {
+            // The queue is closed before any reply, so that a client's next write starts a new task.
+            let arrivals = namespace.get_state::<CommitQueue>().arrivals.lock().take().unwrap_or_default();
+            for pending in group.into_iter().chain(waiting).chain(arrivals) {
+                pending.send_reply(CommitReply::Aborted(cause.clone()));
+            }
+            self.indexer_notifier.notify_indexer_of_late_swap(&namespace);
+        }
+    }
+
+    /// Commits until the queue is empty, and closes it. Unanswered requests are in `waiting` or in `group`.
+    async fn commit_until_idle(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        waiting: &mut VecDeque<Pending>,
+        group: &mut Vec<Pending>,
+    ) {
+        let mut known = self.head_reader.get_stored_head(namespace);
+        loop {
+            {
+                let mut queue = namespace.get_state::<CommitQueue>().arrivals.lock();
+                waiting.extend(queue.iter_mut().flat_map(|arrivals| arrivals.drain(..)));
+                if waiting.is_empty() {
+                    *queue = None;
+                    return;
+                }
+            }
+            let is_cached = known.is_some();
+            let stored = match known.take() {
+                Some(stored) => Ok(stored),
+                None => self.head_reader.read_stored_head(namespace).await,
+            };
+            let stored = match stored {
+                Ok(stored) => stored,
+                Err(error) => {
+                    waiting.drain(..).for_each(|pending| pending.fail(error.clone()));
+                    continue;
+                }
+            };
+            *waiting = waiting.drain(..).filter_map(|pending| pending.resolve(&stored)).collect();
+            if self.remove_repetitions(namespace, &stored, is_cached, waiting).await.is_err() {
+                continue;
+            }
+            // A swap must not drop the receipts that it adds.
+            let max_count = MAX_GROUP_REQUEST_COUNT.min(self.limits.retained_receipt_count);
+            *group = take_group(waiting, max_count, self.limits.max_group_bytes);
+            if group.is_empty() {
+                known = Some(stored);
+                continue;
+            }
+            match self.commit_group(namespace, &stored, group).await {
+                Ok(stored) => known = Some(stored),
+                Err(error) => {
+                    let delay = CONFLICT_DELAY * group[0].attempt_count;
+                    for mut pending in group.drain(..).rev() {
+                        pending.attempt_count += 1;
+                        match pending.attempt_count < MAX_ATTEMPT_COUNT {
+                            true => waiting.push_front(pending),
+                            false => pending.fail(error.clone()),
+                        }
+                    }
+                    tokio::time::sleep(self.environment.add_jitter(delay)).await;
+                }
+            }
+        }
+    }
+
+    /// Answers and removes the requests of `waiting` that `stored` shows to be possible repetitions. If a lookup
+    /// fails and `is_cached` is set, returns the error: a stale head can reference a collected archive.
+    async fn remove_repetitions(
+        &self,
+        namespace: &Namespace,
+        stored: &StoredHead,
+        is_cached: bool,
+        waiting: &mut VecDeque<Pending>,
+    ) -> Result<()> {
+        let (mut index, mut lookup_error) = (0, None::<Error>);
+        while let Some(identity) = waiting.get(index).map(|pending| pending.request.identity) {
+            let lookup = match (identity, &lookup_error) {
+                (None, _) => Ok(None),
+                (Some(identity), Some(error)) if identity.may_be_repetition() => Err(error.clone()),
+                (Some(identity), _) => {
+                    self.idempotency_store.find_repetition(namespace, stored, identity).await
+                }
+            };
+            let mut remove_request = || waiting.remove(index).expect("index is within the queue");
+            match lookup {
+                Ok(None) => index += 1,
+                Ok(Some(repetition)) => remove_request().send_reply(CommitReply::Repeated(repetition)),
+                Err(error) if is_cached => return Err(error),
+                Err(error) => remove_request().fail(lookup_error.insert(error).clone()),
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes one attempt. On success, answers and removes every request of `group` and returns the new head.
+    async fn commit_group(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        base: &Arc<StoredHead>,
+        group: &mut Vec<Pending>,
+    ) -> Result<Arc<StoredHead>> {
+        let inputs = Group {
+            name: namespace.name.clone(),
+            base: base.head.clone(),
+            operations: group.iter().map(|pending| pending.request.operation.clone()).collect(),
+            matched_ids: self
+                .delete_matcher
+                .match_delete_filter(namespace, &base.head, &group[0].request.operation)
+                .await,
+            log_nonce: self.environment.draw_u64(),
+            log_byte_limit: self.limits.get_log_byte_limit(&self.cluster),
+            now_ms: self.environment.get_unix_time_ms(),
+            limits: self.limits.clone(),
+        };
+        let (Proposal { mut head, log_object, admissions }, matched_ids) =
+            self.environment.compute(move || (inputs.build_proposal(), inputs.matched_ids)).await;
+        let mut matched_ids = matched_ids.unwrap_or_default();
+        let version = head.version;
+        let conflict = || {
+            let message =
+                format!("another node committed version {version} of namespace {:?} first", namespace.name);
+            Error::new(ErrorCode::Overloaded, message)
+        };
+
+        let stored = if admissions.iter().any(Result::is_ok) {
+            let mut receipts = base.receipts.clone();
+            for (index, pending) in group.iter().enumerate().filter(|(index, _)| admissions[*index].is_ok()) {
+                let matched_count = if index == 0 { matched_ids.len() as u32 } else { 0 };
+                let receipt = Receipt { request_id: pending.request.request_id, version, matched_count };
+                receipts.record(receipt, self.limits.retained_receipt_count);
+                if let Some(identity) = pending.request.identity {
+                    let time_ms = self.environment.get_unix_time_ms();
+                    receipts.idempotency.records.push(identity.create_record(
+                        version,
+                        time_ms,
+                        matched_count,
+                    ));
+                }
+            }
+            let store_log = async {
+                let Some(bytes) = log_object else { return Ok(()) };
+                self.store_log_object(namespace, &head, bytes).await
+            };
+            let update_archives = self.idempotency_store.update_archives(
+                namespace,
+                &base.head,
+                &head,
+                &mut receipts.idempotency,
+            );
+            let (log_result, archives) = join(store_log, update_archives).await;
+            self.idempotency_store.set_archives(&mut head, log_result.and(archives)?);
+            let outcome = base.swap(&self.store, &namespace.name, head, receipts).await;
+            if outcome.is_err() {
+                group.iter_mut().for_each(|pending| pending.undecided_version = Some(version));
+                group[0].undecided_matches = Some((version, std::mem::take(&mut matched_ids)));
+                self.indexer_notifier.notify_indexer_of_late_swap(namespace);
+            }
+            metrics::counter!("pagevec_head_swaps_total").increment(1);
+            // Whatever the reply says, the swap may have been applied.
+            self.indexer_notifier.notify_indexer(namespace);
+            let stored = outcome?.ok_or_else(conflict)?;
+            // This swap has taken the version that any undecided one needed.
+            group.iter_mut().for_each(|pending| pending.undecided_version = None);
+            let own_head = stored.head.clone();
+            (observe_stored_head(namespace, stored), own_head)
+        } else {
+            // A refusal is valid only if it was decided on the current head, and no swap proves that here.
+            let stored = self.head_reader.read_stored_head(namespace).await?;
+            if stored.head.version != base.head.version {
+                return Err(conflict());
+            }
+            (stored, base.head.clone())
+        };
+        let (newest, own_head) = stored;
+        for (pending, admission) in group.drain(..).zip(admissions) {
+            let matched_ids = std::mem::take(&mut matched_ids);
+            let head = matches!(*pending.request.operation, Operation::Control(_)).then(|| own_head.clone());
+            let matched_count = matched_ids.len() as u32;
+            let committed = Committed { version, matched_count, matched_ids: Some(matched_ids), head };
+            match admission {
+                Ok(()) => pending.send_reply(CommitReply::Committed(committed)),
+                Err(error) => pending.fail(error),
+            }
+        }
+        Ok(newest)
+    }
+
+    async fn store_log_object(&self, namespace: &Namespace, head: &Head, bytes: Bytes) -> Result<()> {
+        let entry = head.log.last().expect("the proposal has added an entry");
+        let index_section = Bytes::copy_from_slice(&bytes[..entry.index_length as usize]);
+        Artifacts::new(&self.store, &namespace.name, Priority::Head).put(entry.id, 0, bytes).await?;
+        namespace.get_state::<RecentLogs>().insert(head, entry.id, index_section);
+        Ok(())
+    }
+}

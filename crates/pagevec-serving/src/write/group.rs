@@ -1,0 +1,130 @@
+//! Turning the operations of one swap into the next head and its log object.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagevec_catalog::{LogEntry, make_artifact_id};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{RowBatch, RowId, Schema, WriteRequest, write_log};
+use rustc_hash::FxHashSet;
+
+use super::operation::{Control, Operation, adopt_schema};
+use crate::later_writes::append_delete_filter;
+use crate::limits::Limits;
+use crate::state::{Head, list_committed_imports};
+
+/// The inputs of one swap.
+pub struct Group {
+    pub name: Arc<str>,
+    pub base: Arc<Head>,
+    /// One control operation, or any number of writes.
+    pub operations: Vec<Arc<Operation>>,
+    /// The ids that the first write's delete filter matches at `base`. No other write has a filter. For the
+    /// publication of an import, the ids of its rows that late delete filters match.
+    pub matched_ids: Result<Vec<RowId>>,
+    pub log_nonce: u64,
+    pub log_byte_limit: u64,
+    pub now_ms: u64,
+    pub limits: Limits,
+}
+
+/// A head that is ready to be swapped in once `log_object` is stored.
+pub struct Proposal {
+    pub head: Head,
+    /// The content of the last entry of `head.log`, if this swap adds it.
+    pub log_object: Option<Bytes>,
+    /// Whether each operation was accepted.
+    pub admissions: Vec<Result<()>>,
+}
+
+impl Group {
+    /// Validates each operation against the effects of the accepted ones before it.
+    pub fn build_proposal(&self) -> Proposal {
+        let mut head =
+            Head { version: self.base.version + 1, maintenance_due_ms: Some(0), ..(*self.base).clone() };
+        let mut writes = Vec::new();
+        let mut admissions = Vec::new();
+        for (index, operation) in self.operations.iter().enumerate() {
+            admissions.push(match &**operation {
+                Operation::Control(control) => {
+                    self.admit_control(&mut head, control).map(|write| writes.push(write))
+                }
+                Operation::Write(request) => {
+                    self.admit_write(&mut head, request.clone(), index == 0).map(|write| writes.push(write))
+                }
+            });
+        }
+        let log_object = head.schema.as_ref().and_then(|schema| self.encode_log(schema, writes));
+        let log_object = log_object.map(|(entry, bytes)| {
+            head.log.push(entry);
+            bytes
+        });
+        Proposal { head, log_object, admissions }
+    }
+
+    /// Applies `control`, and returns the deletes that the same swap commits.
+    fn admit_control(&self, head: &mut Head, control: &Control) -> Result<WriteRequest> {
+        let deletes = self.matched_ids.clone()?;
+        control.apply(&self.name, head, self.now_ms, &self.limits)?;
+        Ok(WriteRequest { deletes, ..WriteRequest::default() })
+    }
+
+    fn admit_write(
+        &self,
+        head: &mut Head,
+        mut request: WriteRequest,
+        is_first: bool,
+    ) -> Result<WriteRequest> {
+        let schema = request.conform(head.schema.as_ref())?;
+        if is_first {
+            request.deletes.extend(self.matched_ids.clone()?);
+        }
+        let (entry_count, byte_count) = (head.log.len(), head.get_log_index_bytes());
+        if entry_count >= self.limits.max_log_entry_count || byte_count >= self.log_byte_limit {
+            let message = format!(
+                "the unindexed log of namespace {:?} is full: {entry_count} of {} entries, {byte_count} of {} bytes \
+                 of codes and ids; writes resume when an indexer has caught up",
+                self.name, self.limits.max_log_entry_count, self.log_byte_limit
+            );
+            return Err(Error::new(ErrorCode::WriteBacklog, message));
+        }
+        adopt_schema(head, schema, self.now_ms);
+        Ok(request)
+    }
+
+    fn encode_log(&self, schema: &Schema, writes: Vec<WriteRequest>) -> Option<(LogEntry, Bytes)> {
+        // The filter also applies to the rows of committed imports, which cannot be matched yet.
+        let has_import = list_committed_imports(&self.base).next().is_some();
+        let delete_filter =
+            writes.first().filter(|_| has_import).and_then(|write| write.delete_filter.clone());
+        let (rows, deletes) = merge_writes(schema.dimension, writes);
+        if rows.is_empty() && deletes.is_empty() && delete_filter.is_none() {
+            return None;
+        }
+        let id = make_artifact_id(self.base.version + 1, self.log_nonce);
+        let (mut bytes, index_length) = write_log(id, &rows, &deletes, schema.metric);
+        if let Some(mut filter) = delete_filter {
+            // `check_range_delete` cannot see the imported rows, so those that lack the attribute are kept.
+            filter.exclude_missing_from_ranges();
+            append_delete_filter(&self.name, id, &filter, &mut bytes);
+        }
+        let (length, row_count) = (bytes.len() as u64, rows.len() as u32);
+        Some((LogEntry { id, index_length, length, row_count, time_ms: self.now_ms }, bytes.into()))
+    }
+}
+
+/// Keeps the last effect on each id. Within one write, an upsert follows the delete filter.
+fn merge_writes(dimension: usize, writes: Vec<WriteRequest>) -> (RowBatch, Vec<RowId>) {
+    let mut rows = RowBatch::new(dimension);
+    let mut deletes = Vec::new();
+    let mut decided_ids = FxHashSet::default();
+    for mut write in writes.into_iter().rev() {
+        if !write.upserts.is_empty() {
+            let is_last: Vec<_> = write.upserts.ids.iter().map(|id| decided_ids.insert(id.clone())).collect();
+            write.upserts.retain_rows(|index| is_last[index]);
+            rows.append(write.upserts);
+        }
+        deletes.extend(write.deletes.into_iter().filter(|id| decided_ids.insert(id.clone())));
+    }
+    (rows, deletes)
+}

@@ -1,0 +1,163 @@
+//! The committer's lookup and archiving of idempotency records. `journal/idempotency.md` has the alternatives.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use pagevec_catalog::{
+    ArtifactId, IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity, make_artifact_id,
+};
+use pagevec_error::Result;
+use pagevec_storage::{Environment, Priority, Reservation, Store};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::artifacts::Artifacts;
+use crate::limits::IdempotencyLimits;
+use crate::namespace::Namespace;
+use crate::segments::PageLoader;
+use crate::state::{Head, StoredHead};
+
+/// The reason why an attempt must not be committed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Repetition {
+    /// A write with the same key, or without a key and with the same fingerprint, has been committed.
+    Recorded(IdempotencyRecord),
+    /// The record of an earlier attempt may have been evicted.
+    Evicted,
+}
+
+struct LoadedArchive {
+    records: Vec<IdempotencyRecord>,
+    _memory: Reservation,
+}
+
+/// The archives of one namespace that this node has needed as its committer.
+#[derive(Default)]
+struct ArchiveCache(Mutex<FxHashMap<ArtifactId, Arc<LoadedArchive>>>);
+
+/// Reads, caches and writes the archives of idempotency records.
+pub struct IdempotencyStore {
+    pub store: Store,
+    pub environment: Environment,
+    pub page_loader: Arc<PageLoader>,
+    pub limits: IdempotencyLimits,
+}
+
+impl IdempotencyStore {
+    /// Looks for another attempt of `identity` in `stored` and in its archives.
+    pub(super) async fn find_repetition(
+        &self,
+        namespace: &Namespace,
+        stored: &StoredHead,
+        identity: WriteIdentity,
+    ) -> Result<Option<Repetition>> {
+        let (limits, inline) = (&self.limits, &stored.receipts.idempotency);
+        let is_match =
+            |record: &&IdempotencyRecord| identity.matches_record(record, limits.get_retention_ms());
+        if let Some(record) = inline.records.iter().rfind(is_match) {
+            return Ok(Some(Repetition::Recorded(*record)));
+        }
+        let earliest_time_ms = identity.get_earliest_time_ms(limits.get_retention_ms());
+        let mut loads = Vec::new();
+        for archive in &stored.head.idempotency_archives {
+            if archive.time_ms >= earliest_time_ms {
+                loads.push(self.load_archive(namespace, archive.id));
+            }
+        }
+        let lookup_hash = identity.get_lookup_hash();
+        for archive in try_join_all(loads).await?.iter().rev() {
+            let end_index = archive.records.partition_point(|record| record.lookup_hash <= lookup_hash);
+            let newest_first = archive.records[..end_index].iter().rev();
+            if let Some(record) =
+                newest_first.take_while(|record| record.lookup_hash == lookup_hash).find(is_match)
+            {
+                return Ok(Some(Repetition::Recorded(*record)));
+            }
+        }
+        let window_start_ms = identity.arrival_time_ms.saturating_sub(limits.retry_window.as_millis() as u64);
+        let may_be_evicted = identity.is_retry && inline.evicted_through_ms >= Some(window_start_ms);
+        Ok(may_be_evicted.then_some(Repetition::Evicted))
+    }
+
+    async fn load_archive(&self, namespace: &Namespace, id: ArtifactId) -> Result<Arc<LoadedArchive>> {
+        if let Some(archive) = namespace.get_state::<ArchiveCache>().0.lock().get(&id) {
+            return Ok(archive.clone());
+        }
+        let records = Artifacts::new(&self.store, &namespace.name, Priority::Head).read_sealed(id, 0).await?;
+        Ok(self.cache_archive(namespace, id, records))
+    }
+
+    fn cache_archive(
+        &self,
+        namespace: &Namespace,
+        id: ArtifactId,
+        mut records: Vec<IdempotencyRecord>,
+    ) -> Arc<LoadedArchive> {
+        records.shrink_to_fit();
+        let memory = self.page_loader.cache.reserve(size_of_val(records.as_slice()) as u64);
+        let archive = Arc::new(LoadedArchive { records, _memory: memory });
+        namespace.get_state::<ArchiveCache>().0.lock().insert(id, archive.clone());
+        archive
+    }
+
+    /// Returns the archives of `proposed`, the successor of `base`. If `inline` is full, this first moves its
+    /// records to a new archive object. The archives outlive a deletion of the namespace, which a repeated
+    /// upsert would otherwise undo.
+    pub(super) async fn update_archives(
+        &self,
+        namespace: &Namespace,
+        base: &Head,
+        proposed: &Head,
+        inline: &mut InlineRecords,
+    ) -> Result<Vec<IdempotencyArchive>> {
+        let mut archives = base.idempotency_archives.clone();
+        let cache = &namespace.get_state::<ArchiveCache>().0;
+        cache.lock().retain(|id, _| archives.iter().any(|archive| archive.id == *id));
+        // No garbage collection follows the swap that ends maintenance, so it must not retire an archive.
+        if proposed.maintenance_due_ms != Some(0) {
+            return Ok(archives);
+        }
+        let limits = &self.limits;
+        let oldest_time_ms = self.environment.get_unix_time_ms().saturating_sub(limits.get_retention_ms());
+        archives.retain(|archive| archive.time_ms > oldest_time_ms);
+        if inline.records.len() >= limits.max_inline_record_count {
+            inline.records.retain(|record| record.time_ms > oldest_time_ms);
+        }
+        if inline.records.len() < limits.max_inline_record_count {
+            return Ok(archives);
+        }
+
+        let mut records = Vec::new();
+        // An unreadable archive is not extended, so that it cannot block the writes that need no lookup.
+        if let Some(newest_id) = archives.last().map(|archive| archive.id)
+            && let Ok(newest) = self.load_archive(namespace, newest_id).await
+        {
+            if newest.records.len() < limits.max_archive_record_count {
+                records.clone_from(&newest.records);
+                archives.pop();
+            } else {
+                // A namespace that gets no keys and no retries never reads a full archive.
+                cache.lock().remove(&newest_id);
+            }
+        }
+        records.append(&mut inline.records);
+        records.sort();
+        let id = make_artifact_id(proposed.version, self.environment.draw_u64());
+        Artifacts::new(&self.store, &namespace.name, Priority::Head).put_sealed(id, 0, &records).await?;
+        let time_ms = records.iter().map(|record| record.time_ms).fold(0, u64::max);
+        self.cache_archive(namespace, id, records);
+        archives.push(IdempotencyArchive { id, time_ms });
+        for evicted in archives.drain(..archives.len().saturating_sub(limits.max_archive_count)) {
+            inline.evicted_through_ms = inline.evicted_through_ms.max(Some(evicted.time_ms));
+        }
+        Ok(archives)
+    }
+
+    /// Gives `head` its `archives`, and schedules the maintenance that deletes them if no write follows.
+    pub(super) fn set_archives(&self, head: &mut Head, archives: Vec<IdempotencyArchive>) {
+        let expiry_ms = archives.last().map(|archive| archive.time_ms + self.limits.get_retention_ms());
+        head.maintenance_due_ms = head.maintenance_due_ms.into_iter().chain(expiry_ms).min();
+        head.idempotency_archives = archives;
+    }
+}

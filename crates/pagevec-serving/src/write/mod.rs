@@ -1,0 +1,18 @@
+//! The write path: a client on every node forwards operations to the committer of their namespace.
+
+mod client;
+mod committer;
+mod delete_matcher;
+mod group;
+mod idempotency;
+mod operation;
+mod protocol;
+mod repetition;
+
+pub use self::client::CommitClient;
+pub use self::committer::Committer;
+pub use self::delete_matcher::DeleteMatcher;
+pub use self::idempotency::IdempotencyStore;
+pub use self::operation::{Control, IndexChange};
+pub use self::protocol::Committed;
+pub use self::repetition::RepetitionResolver;

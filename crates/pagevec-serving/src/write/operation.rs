@@ -1,0 +1,297 @@
+//! The operations that change a head, and the state transitions of those that write no rows.
+
+use pagevec_catalog::{ArtifactId, IndexPointer, Job, Publication, get_epoch};
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{Schema, SchemaUpdate, WriteRequest};
+use serde::{Deserialize, Serialize};
+
+use crate::limits::Limits;
+use crate::state::{
+    ConflictPolicy, Head, ImportCommit, ImportState, JobKind, create_missing_job_error,
+    create_missing_namespace_error, find_import,
+};
+
+/// These bound the size of the head. An import holds two schemas, and one import of the largest schema fits.
+const MAX_JOB_COUNT: usize = 16;
+const MAX_JOB_BYTES: usize = 64 << 10;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Operation {
+    Write(WriteRequest),
+    /// Has a swap to itself, so that a job id is also no log object's epoch.
+    Control(Control),
+}
+
+/// A change of the head that upserts no rows.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Control {
+    DeleteNamespace,
+    BeginImport {
+        declaration: SchemaUpdate,
+        resume_key: Option<u128>,
+    },
+    ExtendImportSchema {
+        job_id: u64,
+        schema: Schema,
+    },
+    CommitImport {
+        job_id: u64,
+        part_count: u32,
+        conflict_policy: ConflictPolicy,
+    },
+    /// Ends an import with [`ConflictPolicy::Fail`] that would replace at least `conflict_count` rows.
+    RefuseImport {
+        job_id: u64,
+        conflict_count: u64,
+    },
+    BeginExport,
+    /// Revokes an import or an export.
+    EndJob {
+        job_id: u64,
+    },
+    /// Registers the maintenance job, and revokes any earlier one.
+    BeginMaintenance {
+        leader_id: u64,
+    },
+    Publish(IndexChange),
+    /// Changes only the version, which makes every uploaded and uncommitted log object garbage.
+    Advance,
+    /// Ends the maintenance job, provided that nothing has happened since `expected_version`.
+    Settle {
+        expected_version: u64,
+        due_ms: Option<u64>,
+    },
+}
+
+/// A new index that has passed the recall check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IndexChange {
+    pub job_id: u64,
+    /// The manifest from which the new one was derived.
+    pub base_manifest_id: Option<ArtifactId>,
+    /// The version whose log the leader knew when it derived the new manifest.
+    pub base_version: u64,
+    pub index: IndexPointer,
+    /// The runs of the new manifest from this index on are new.
+    pub first_added_run_index: usize,
+    /// The new index includes the log entries up to this version.
+    pub flushed_version: u64,
+    /// The import that this change completes.
+    pub import_id: Option<u64>,
+    /// The committer fills in the version and the time.
+    pub publication: Publication,
+}
+
+/// Gives `head` the `schema` of a write or an import, which creates the namespace if needed.
+pub fn adopt_schema(head: &mut Head, schema: Schema, now_ms: u64) {
+    if head.schema.replace(schema).is_none() {
+        head.created_at_ms = now_ms;
+    }
+    head.updated_at_ms = now_ms;
+}
+
+impl Control {
+    /// Applies the operation to `head`, whose version is already that of the swap.
+    pub fn apply(&self, name: &str, head: &mut Head, now_ms: u64, limits: &Limits) -> Result<()> {
+        let version = head.version;
+        let expires_at_ms = Some(now_ms + limits.job_lifetime.as_millis() as u64);
+        match self {
+            Self::DeleteNamespace => {
+                head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(name))?;
+                *head = Head { version, maintenance_due_ms: head.maintenance_due_ms, ..Head::default() };
+            }
+            Self::BeginImport { declaration, resume_key } => {
+                let import = ImportState {
+                    resume_key: *resume_key,
+                    declaration: declaration.clone(),
+                    schema: head.schema.clone(),
+                    commit: None,
+                };
+                add_client_job(head, JobKind::Import(import), expires_at_ms)?;
+                check_job_bytes(head)?;
+            }
+            Self::ExtendImportSchema { job_id, schema } => {
+                let import = find_uploading_import(head, *job_id)?;
+                import.schema = Some(merge_schemas(import.schema.as_ref(), schema)?);
+                check_job_bytes(head)?;
+            }
+            Self::CommitImport { job_id, part_count, conflict_policy } => {
+                let import = find_uploading_import(head, *job_id)?;
+                import.commit = Some(ImportCommit {
+                    part_count: *part_count,
+                    version,
+                    time_ms: now_ms,
+                    conflict_policy: *conflict_policy,
+                    write_set_version: None,
+                });
+                // Without parts, nothing has applied the declaration yet.
+                let mut declaration =
+                    WriteRequest { schema: import.declaration.clone(), ..Default::default() };
+                let schema = declaration.conform(import.schema.as_ref())?;
+                adopt_schema(head, merge_schemas(head.schema.as_ref(), &schema)?, now_ms);
+                head.jobs.iter_mut().filter(|job| job.id == *job_id).for_each(|job| job.expires_at_ms = None);
+            }
+            Self::RefuseImport { job_id, conflict_count } => {
+                find_import(head, *job_id)?;
+                head.record_refused_import(*job_id, *conflict_count);
+            }
+            Self::BeginExport => {
+                head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(name))?;
+                add_client_job(head, JobKind::Export, expires_at_ms)?;
+            }
+            Self::EndJob { job_id } => {
+                let is_target = |job: &Job<_>| job.id == *job_id && !is_maintenance(job);
+                let position =
+                    head.jobs.iter().position(is_target).ok_or_else(|| create_missing_job_error(*job_id))?;
+                head.jobs.remove(position);
+            }
+            Self::BeginMaintenance { leader_id } => {
+                head.jobs.retain(|job| !is_maintenance(job));
+                let kind = JobKind::Maintenance { leader_id: *leader_id };
+                head.jobs.push(Job { id: version, expires_at_ms: None, kind });
+            }
+            Self::Publish(change) => change.apply(head, now_ms)?,
+            Self::Advance => {}
+            Self::Settle { expected_version, due_ms } => {
+                if version != expected_version + 1 {
+                    let message = format!("the namespace has changed since version {expected_version}");
+                    return Err(Error::new(ErrorCode::VersionRetired, message));
+                }
+                head.jobs.retain(|job| !is_maintenance(job));
+                head.maintenance_due_ms = *due_ms;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl IndexChange {
+    fn apply(&self, head: &mut Head, now_ms: u64) -> Result<()> {
+        // The objects of a revoked job may have been collected.
+        for job_id in [Some(self.job_id), self.import_id].into_iter().flatten() {
+            head.find_job(job_id).ok_or_else(|| create_missing_job_error(job_id))?;
+        }
+        if head.get_manifest_id() != self.base_manifest_id {
+            let message = format!(
+                "the change is based on manifest {:x?}, but {:x?} was published first",
+                self.base_manifest_id,
+                head.get_manifest_id()
+            );
+            return Err(Error::new(ErrorCode::VersionRetired, message));
+        }
+        head.index = Some(self.index);
+        head.log.retain(|entry| get_epoch(entry.id) > self.flushed_version);
+        for job in &mut head.jobs {
+            if let JobKind::Import(ImportState { commit: Some(commit), .. }) = &mut job.kind
+                && commit.version < self.flushed_version
+            {
+                commit.write_set_version = Some(self.flushed_version);
+            }
+        }
+        if self.import_id.is_some() {
+            head.updated_at_ms = now_ms;
+        }
+        let publication = Publication { version: head.version, time_ms: now_ms, ..self.publication };
+        head.record_publication(publication, self.import_id);
+        Ok(())
+    }
+}
+
+fn is_maintenance(job: &Job<ImportState>) -> bool {
+    matches!(job.kind, JobKind::Maintenance { .. })
+}
+
+fn add_client_job(head: &mut Head, kind: JobKind, expires_at_ms: Option<u64>) -> Result<()> {
+    let job_ids: Vec<_> = head.jobs.iter().filter(|job| !is_maintenance(job)).map(|job| job.id).collect();
+    if job_ids.len() >= MAX_JOB_COUNT {
+        let message = format!("the namespace has reached its limit of open imports and exports: {job_ids:?}");
+        return Err(Error::new(ErrorCode::Overloaded, message));
+    }
+    head.jobs.push(Job { id: head.version, expires_at_ms, kind });
+    Ok(())
+}
+
+fn check_job_bytes(head: &Head) -> Result<()> {
+    let byte_count = postcard::to_stdvec(&head.jobs).expect("stored types are postcard-compatible").len();
+    if byte_count > MAX_JOB_BYTES {
+        let message = format!(
+            "the schemas of the open imports would take {byte_count} bytes, and the limit is {MAX_JOB_BYTES}"
+        );
+        return Err(Error::new(ErrorCode::Overloaded, message));
+    }
+    Ok(())
+}
+
+fn find_uploading_import(head: &mut Head, job_id: u64) -> Result<&mut ImportState> {
+    match head.jobs.iter_mut().find(|job| job.id == job_id).map(|job| &mut job.kind) {
+        Some(JobKind::Import(import)) if import.commit.is_none() => Ok(import),
+        Some(JobKind::Import(_)) => {
+            Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} is already committed")))
+        }
+        _ => Err(create_missing_job_error(job_id)),
+    }
+}
+
+fn merge_schemas(current: Option<&Schema>, addition: &Schema) -> Result<Schema> {
+    Ok(current.map_or_else(|| Ok(addition.clone()), |current| current.merge(addition))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use pagevec_catalog::{LogEntry, PublicationKind, Receipt, Receipts};
+    use pagevec_index::limits::{MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_NAME_BYTES};
+    use pagevec_index::{IdType, Metric, ScalarType};
+
+    use super::*;
+
+    #[test]
+    fn the_largest_head_is_within_128_kib() {
+        let (limits, version, time_ms) = (Limits::default(), 1 << 40, 1 << 42);
+        let attributes = (0..MAX_ATTRIBUTE_COUNT)
+            .map(|index| (format!("{index:a<MAX_ATTRIBUTE_NAME_BYTES$}"), ScalarType::Int.into()));
+        let schema = Schema {
+            dimension: 768,
+            metric: Metric::Cosine,
+            id_type: IdType::Text,
+            attributes: attributes.collect(),
+        };
+        let declaration = SchemaUpdate { attributes: schema.attributes.clone(), ..SchemaUpdate::default() };
+        let id = pagevec_catalog::make_artifact_id(version, u64::MAX);
+        let entry = LogEntry { id, index_length: 1 << 27, length: 1 << 28, row_count: 1 << 20, time_ms };
+        let mut head = Head {
+            version,
+            schema: Some(schema),
+            log: vec![entry; limits.max_log_entry_count],
+            ..Head::default()
+        };
+        let mut receipts = Receipts::default();
+        for _ in 0..limits.retained_receipt_count {
+            let (kind, recall, effort) = (PublicationKind::Import, 1.0, u8::MAX);
+            let publication = Publication {
+                version,
+                time_ms,
+                kind,
+                recall,
+                probe_count: 256,
+                mean_query_recall: Some(0.97),
+                perturbed_query_recall: Some(0.97),
+                max_extra_effort: 2,
+                alarm: None,
+                effort,
+                run_count: 1 << 15,
+                row_count: 1 << 34,
+            };
+            head.record_publication(publication, Some(version));
+            head.record_refused_import(version, 1 << 21);
+            receipts.record(Receipt { request_id: u64::MAX, version, matched_count: 1 << 19 }, usize::MAX);
+        }
+
+        let begin_import = Control::BeginImport { declaration, resume_key: None };
+        begin_import.apply("name", &mut head, time_ms, &limits).unwrap();
+        let error = begin_import.apply("name", &mut head.clone(), time_ms, &limits).unwrap_err();
+        assert_eq!(error.code, ErrorCode::Overloaded);
+        head.jobs.clear();
+        let byte_count = postcard::to_stdvec(&(head, receipts)).unwrap().len();
+        assert!(byte_count + MAX_JOB_BYTES <= 128 << 10, "the head has {byte_count} bytes without jobs");
+    }
+}

@@ -1,0 +1,72 @@
+//! The call from a commit client to a committer.
+
+use std::sync::Arc;
+
+use pagevec_catalog::WriteIdentity;
+use pagevec_cluster::Rpc;
+use pagevec_error::{Error, ErrorCode};
+use pagevec_index::RowId;
+use serde::{Deserialize, Serialize};
+
+use super::idempotency::Repetition;
+use super::operation::Operation;
+use crate::state::Head;
+
+/// Asks a node to commit an operation. Any node can; the elected committer avoids conflicts.
+#[derive(Serialize, Deserialize)]
+pub struct Commit {
+    pub namespace: Arc<str>,
+    pub request_id: u64,
+    /// A version at and before which no attempt of this request was committed.
+    pub base_version: u64,
+    pub operation: Arc<Operation>,
+    pub identity: Option<WriteIdentity>,
+}
+
+impl Rpc for Commit {
+    const METHOD: &'static str = "write.commit";
+    type Reply = CommitReply;
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum CommitReply {
+    Committed(Committed),
+    /// This attempt took no effect, because the client may have sent the write before.
+    Repeated(Repetition),
+    /// This attempt took no effect, because the head at `version` has dropped receipts newer than the base.
+    StaleBase {
+        version: u64,
+    },
+    /// The committer panicked, before or after a swap. The request is not repeated, since it may be the cause.
+    Aborted(Error),
+}
+
+/// The result of a committed operation.
+#[derive(Serialize, Deserialize)]
+pub struct Committed {
+    pub version: u64,
+    pub(super) matched_count: u32,
+    /// `None` if only a receipt tells of the commit, and the delete filter matched any row.
+    pub(super) matched_ids: Option<Vec<RowId>>,
+    /// The head at `version`, for a control operation that was not recognized from its receipt.
+    pub head: Option<Arc<Head>>,
+}
+
+impl Committed {
+    /// The result as a receipt or an idempotency record has it, which is without ids.
+    pub(super) fn from_record(version: u64, matched_count: u32) -> Self {
+        Self { version, matched_count, matched_ids: (matched_count == 0).then(Vec::new), head: None }
+    }
+}
+
+pub fn create_unknown_outcome_error(cause: &Error) -> Error {
+    match cause.code {
+        ErrorCode::OutcomeUnknown => cause.clone(),
+        // The message of `cause` can quote row values, and an unknown outcome is logged.
+        ErrorCode::InvalidInput => Error::new(
+            ErrorCode::OutcomeUnknown,
+            "the write may or may not take effect: one attempt got no reply, and a later one was invalid_input",
+        ),
+        _ => Error::new(ErrorCode::OutcomeUnknown, format!("the write may or may not take effect: {cause}")),
+    }
+}

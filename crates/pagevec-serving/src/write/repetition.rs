@@ -1,0 +1,146 @@
+//! The response to an attempt that the committer has recognized as a possible repetition, and has not committed.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_catalog::WriteIdentity;
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{Filter, SelectMode, WriteRequest};
+use pagevec_storage::{Environment, Priority, Store};
+
+use super::idempotency::Repetition;
+use super::operation::Operation;
+use super::protocol::Committed;
+use crate::artifacts::Artifacts;
+use crate::head::HeadReader;
+use crate::namespace::Namespace;
+use crate::query::{QueryService, ReadSet, read_matches};
+use crate::snapshot::{Snapshot, SnapshotCache};
+use crate::state::{Head, JobKind};
+
+/// Bounds the stored rows that one comparison holds in memory.
+const COMPARED_BATCH_ROW_COUNT: usize = 512;
+
+/// Decides whether a repeated attempt succeeds.
+pub struct RepetitionResolver {
+    pub store: Store,
+    pub environment: Environment,
+    pub head_reader: Arc<HeadReader>,
+    pub snapshot_cache: Arc<SnapshotCache>,
+    pub query_service: Arc<QueryService>,
+    pub retry_window: Duration,
+}
+
+impl RepetitionResolver {
+    pub(super) async fn resolve_repetition(
+        &self,
+        namespace: &Arc<Namespace>,
+        operation: &Operation,
+        identity: Option<WriteIdentity>,
+        repetition: Repetition,
+    ) -> Result<Committed> {
+        let Repetition::Recorded(record) = repetition else {
+            let message = format!(
+                "this retry was not applied, and an earlier attempt may have taken effect: later writes have \
+                 evicted idempotency records of the last {:?}",
+                self.retry_window
+            );
+            return Err(Error::new(ErrorCode::OutcomeUnknown, message));
+        };
+        if let Some(WriteIdentity { key_hash: Some(_), fingerprint, .. }) = identity {
+            if fingerprint == record.fingerprint {
+                return Ok(Committed::from_record(record.version, record.matched_count));
+            }
+            let message = format!(
+                "the Idempotency-Key belongs to a different request, committed at version {}; use a new key for \
+                 each write, and the same body for each of its attempts",
+                record.version
+            );
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        }
+        // Without a key, `record` is that of another attempt or of an equal, separate write. Success is correct
+        // in both cases only if committing the operation now would change nothing.
+        let head = self.query_service.run_read(|| self.head_reader.confirm_head(namespace)).await?;
+        let is_applied = match operation {
+            Operation::Write(_) if head.schema.is_none() || has_import_after(&head, record.version) => false,
+            Operation::Write(request) => {
+                let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
+                self.is_write_applied(namespace, &snapshot, request.clone()).await?
+            }
+            // Of the control operations, only a namespace deletion has an identity.
+            Operation::Control(_) => head.schema.is_none(),
+        };
+        if is_applied {
+            return Ok(Committed::from_record(head.version, record.matched_count));
+        }
+        let message = format!(
+            "this attempt was not applied, because it could undo a later write: an equal request was committed \
+             at version {}, and its rows have changed since. Without an Idempotency-Key header, it is unknown \
+             whether that request was an attempt of this write. To apply it regardless, send it as a new request",
+            record.version
+        );
+        Err(Error::new(ErrorCode::OutcomeUnknown, message))
+    }
+
+    /// Returns whether `request` would leave the schema and every row of `snapshot` unchanged.
+    async fn is_write_applied(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Snapshot,
+        mut request: WriteRequest,
+    ) -> Result<bool> {
+        let schema = snapshot.get_schema().clone();
+        let conform = move || (request.conform(Some(&schema)).as_ref() == Ok(&schema)).then_some(request);
+        let Some(WriteRequest { upserts, deletes, delete_filter, schema: _, filterable_names: _ }) =
+            self.environment.compute(conform).await
+        else {
+            return Ok(false);
+        };
+        if !deletes.is_empty() || delete_filter.is_some() {
+            let deleted = Filter::Or(delete_filter.into_iter().chain([Filter::id_in(deletes)]).collect());
+            let filter = Filter::And(vec![deleted, !Filter::id_in(upserts.ids.clone())]);
+            if self
+                .query_service
+                .select_conformed_rows(namespace, snapshot, Some(filter), SelectMode::Count)
+                .await?
+                .count
+                > 0
+            {
+                return Ok(false);
+            }
+        }
+        let mut row_indexes: Vec<_> = (0..upserts.len()).collect();
+        row_indexes.sort_unstable_by_key(|&index| &upserts.ids[index]);
+        for batch in row_indexes.chunks(COMPARED_BATCH_ROW_COUNT) {
+            let filter = Filter::id_in(batch.iter().map(|&index| upserts.ids[index].clone()).collect());
+            let mode = SelectMode::FirstById { limit: batch.len(), descending: false };
+            let matches = self
+                .query_service
+                .select_conformed_rows(namespace, snapshot, Some(filter), mode)
+                .await?
+                .matches;
+            if matches.len() < batch.len() {
+                return Ok(false);
+            }
+            let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query));
+            let stored = read_matches(&reads, &matches, upserts.dimension).await?;
+            let is_equal = |(stored_index, &index): (usize, &usize)| {
+                let mut components = stored.get_vector(stored_index).iter().zip(upserts.get_vector(index));
+                components.all(|(actual, expected)| actual.to_bits() == expected.to_bits())
+                    && stored.attributes[stored_index] == upserts.attributes[index]
+            };
+            if !batch.iter().enumerate().all(is_equal) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+}
+
+/// Returns whether an unpublished import will replace rows that were written at `version`.
+fn has_import_after(head: &Head, version: u64) -> bool {
+    head.jobs.iter().any(|job| match &job.kind {
+        JobKind::Import(import) => import.commit.as_ref().is_some_and(|commit| commit.version > version),
+        _ => false,
+    })
+}
