@@ -61,6 +61,12 @@ impl Search {
         Self { index, request, parameters, boost: None, finder, cache: RerankCache::default() }
     }
 
+    /// Replaces [`SearchParameters::max_rescan_bytes`].
+    pub fn with_max_rescan_bytes(mut self, max_rescan_bytes: u64) -> Self {
+        self.parameters.max_rescan_bytes = max_rescan_bytes;
+        self
+    }
+
     /// Returns whether the search is exhaustive whatever the size of the namespace.
     pub(super) fn is_always_exhaustive(&self) -> bool {
         self.parameters.is_exhaustive
@@ -98,7 +104,9 @@ impl Search {
         let (parameters, work) = match boost.compute_extra_effort(alignment) {
             0 => (parameters, SearchOutput::default()),
             extra_effort => {
-                (SearchParameters::new(&self.request, (effort + extra_effort).min(MAX_EFFORT - 1)), work)
+                let boosted =
+                    SearchParameters::new(&self.request, (effort + extra_effort).min(MAX_EFFORT - 1));
+                (SearchParameters { max_rescan_bytes: parameters.max_rescan_bytes, ..boosted }, work)
             }
         };
         Ok((parameters, SearchOutput { alignment: Some(alignment), ..work }))

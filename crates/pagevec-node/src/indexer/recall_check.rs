@@ -51,11 +51,12 @@ pub struct SearchSettings {
 /// Searches the candidate index.
 pub trait Searcher: Sync {
     /// Returns the [`RECALL_DEPTH`] nearest rows, as a client's query would. It limits its own concurrency.
+    /// Returns `None` if the search stops at its memory limit.
     fn search(
         &self,
         query: &ExactQuery,
         settings: SearchSettings,
-    ) -> impl Future<Output = Result<SearchOutput>> + Send;
+    ) -> impl Future<Output = Result<Option<SearchOutput>>> + Send;
 }
 
 /// How much one check does.
@@ -81,12 +82,18 @@ pub struct RecallReport {
     pub alarm: Option<RecallAlarm>,
 }
 
-/// The recall and the alignment of each query that ran.
-struct Measurement(Vec<(f64, Option<f32>)>);
+#[derive(Default)]
+struct Measurement {
+    /// The recall and the alignment of each query that was answered.
+    samples: Vec<(f64, Option<f32>)>,
+    /// Whether a search stopped at its memory limit. A client gets a slow answer or an error for that query.
+    has_unanswered_query: bool,
+}
 
 impl Measurement {
     fn compute_mean(&self) -> Option<f64> {
-        (!self.0.is_empty()).then(|| self.0.iter().map(|sample| sample.0).sum::<f64>() / self.0.len() as f64)
+        (!self.samples.is_empty())
+            .then(|| self.samples.iter().map(|sample| sample.0).sum::<f64>() / self.samples.len() as f64)
     }
 
     fn is_below(&self, threshold: f64) -> bool {
@@ -94,14 +101,14 @@ impl Measurement {
     }
 
     fn is_decisive(&self, threshold: f64) -> bool {
-        let (Some(mean), count) = (self.compute_mean(), self.0.len() as f64) else { return false };
-        let variance = self.0.iter().map(|sample| (sample.0 - mean).powi(2)).sum::<f64>() / count;
+        let (Some(mean), count) = (self.compute_mean(), self.samples.len() as f64) else { return false };
+        let variance = self.samples.iter().map(|sample| (sample.0 - mean).powi(2)).sum::<f64>() / count;
         let standard_error = variance.sqrt().max(MIN_STANDARD_DEVIATION) / count.sqrt();
         (mean - threshold).abs() >= DECISIVE_ERROR_MULTIPLE * standard_error
     }
 
     fn list_alignment_thresholds(&self) -> Vec<f32> {
-        let mut alignments: Vec<f32> = self.0.iter().filter_map(|sample| sample.1).collect();
+        let mut alignments: Vec<f32> = self.samples.iter().filter_map(|sample| sample.1).collect();
         alignments.sort_by(f32::total_cmp);
         let get_quantile =
             |quantile: f64| alignments.get((quantile * alignments.len() as f64) as usize).copied();
@@ -112,7 +119,7 @@ impl Measurement {
     /// of `thresholds`. Returns `None` if neither can help.
     fn raise_boost(&self, boost: EffortBoost, thresholds: &[f32]) -> Option<EffortBoost> {
         let (mut boosted_misses, mut other_misses) = (0.0, 0.0);
-        for (recall, alignment) in &self.0 {
+        for (recall, alignment) in &self.samples {
             match alignment.is_some_and(|value| boost.compute_fraction(value) >= MIN_EFFECTIVE_BOOST_FRACTION)
             {
                 true => boosted_misses += 1.0 - recall,
@@ -151,11 +158,11 @@ impl<S: Searcher> RecallCheck<'_, S> {
         let alarm = if derived_recalls.iter().flatten().any(|&recall| recall < REQUIRED_RECALL) {
             Some(RecallAlarm::LowOutOfDistributionRecall)
         } else {
-            (effort + settings.boost.max_extra_effort >= NEAR_EXHAUSTIVE_EFFORT)
+            (rows.has_unanswered_query || effort + settings.boost.max_extra_effort >= NEAR_EXHAUSTIVE_EFFORT)
                 .then_some(RecallAlarm::NearExhaustiveEffort)
         };
         let [mean_query_recall, perturbed_query_recall] = derived_recalls;
-        let (recall, query_count) = (rows.compute_mean().unwrap_or(1.0), rows.0.len());
+        let (recall, query_count) = (rows.compute_mean().unwrap_or(1.0), rows.samples.len());
         Ok(RecallReport { settings, recall, query_count, mean_query_recall, perturbed_query_recall, alarm })
     }
 
@@ -227,11 +234,13 @@ impl<S: Searcher> RecallCheck<'_, S> {
         threshold: f64,
     ) -> Result<Measurement> {
         let queries: Vec<_> = self.queries.iter().filter(|query| query.class == class).collect();
-        let mut measurement = Measurement(Vec::new());
+        let mut measurement = Measurement::default();
         for batch in queries.chunks(BATCH_QUERY_COUNT) {
             let searches: Vec<_> =
                 batch.iter().map(|query| self.measure_query(&query.exact, settings)).collect();
-            measurement.0.extend(try_join_all(searches).await?);
+            let samples = try_join_all(searches).await?;
+            measurement.has_unanswered_query |= samples.contains(&None);
+            measurement.samples.extend(samples.into_iter().flatten());
             if measurement.is_decisive(threshold) {
                 break;
             }
@@ -244,11 +253,11 @@ impl<S: Searcher> RecallCheck<'_, S> {
         &self,
         query: &ExactQuery,
         settings: SearchSettings,
-    ) -> Result<(f64, Option<f32>)> {
+    ) -> Result<Option<(f64, Option<f32>)>> {
         let output = self.searcher.search(query, settings).await?;
         let distances: Vec<f32> =
             query.neighbors.get_rows().iter().take(RECALL_DEPTH).map(|row| row.1).collect();
-        Ok((compute_recall(&output.hits, &distances), output.alignment))
+        Ok(output.map(|output| (compute_recall(&output.hits, &distances), output.alignment)))
     }
 }
 

@@ -7,7 +7,7 @@ use pagevec_index::Metric;
 use reqwest::Method;
 use serde_json::{Value as Json, json};
 
-use crate::support::{Node, Reply, start_store, wait_until};
+use crate::support::{Node, Reply, create_command, start_store, wait_until};
 
 const DIMENSION: usize = 48;
 const INDEXED_ROW_COUNT: usize = 6_000;
@@ -101,4 +101,39 @@ async fn pages_add_up_to_the_wider_answer() {
         let ids: BTreeSet<_> = pages[1..].iter().flat_map(|page| list_ids(&page["rows"])).collect();
         assert_eq!((ids.len(), ids), (36, list_ids(&pages[0]["rows"]).into_iter().collect()));
     }
+}
+
+#[tokio::test]
+async fn rows_that_codes_cannot_separate_are_published_with_a_visible_alarm() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    let mut vectors = generate_vectors();
+    for (id, vector) in vectors.chunks_mut(DIMENSION).enumerate() {
+        // The few other values keep every centroid away from the common one.
+        vector[7] = if id % 16 == 0 { 1e8 * id as f32 } else { 4e11 };
+    }
+    let (rows, text) = (vectors.chunks(DIMENSION).enumerate(), "t".repeat(4_000));
+    let rows: Vec<_> = rows.map(|(id, vector)| json!({"id": id, "vector": vector, "text": text})).collect();
+    let get_alarm_after = async |body: Json, row_count: usize| {
+        node.api.post_body("docs", body).await.expect_success();
+        let mut publication = Json::Null;
+        wait_until("the write is indexed", async || {
+            let versions = node.api.get_path("/v1/namespaces/docs/versions").await.expect_success();
+            publication = versions["versions"].as_array().unwrap().last().cloned().unwrap_or_default();
+            publication["row_count"] == row_count
+        })
+        .await;
+        let output = create_command().args(["status", "--url", &node.api.url]).output().await.unwrap();
+        assert!(output.status.success(), "{output:?}");
+        (publication["alarm"].take(), String::from_utf8(output.stdout).unwrap().contains("ALARM docs: "))
+    };
+
+    let body = json!({"upsert_rows": rows, "distance_metric": "euclidean_squared"});
+    assert_eq!(get_alarm_after(body, INDEXED_ROW_COUNT).await, (json!("near_exhaustive_effort"), true));
+    let metrics = node.api.get_path("/metrics").await.expect_success();
+    let mut lines = metrics.as_str().unwrap().lines();
+    assert_eq!(lines.find_map(|line| line.strip_prefix("pagevec_recall_alarms_total ")), Some("1"));
+
+    let body = json!({"deletes": Vec::from_iter(200..INDEXED_ROW_COUNT)});
+    assert_eq!(get_alarm_after(body, 200).await, (Json::Null, false));
 }

@@ -26,7 +26,7 @@ fn create_searcher<F: Fn(QueryClass, u8) -> f64>(get_recall: F) -> ModelSearcher
 }
 
 impl<F: Fn(QueryClass, u8) -> f64 + Sync> Searcher for ModelSearcher<F> {
-    async fn search(&self, query: &ExactQuery, settings: SearchSettings) -> Result<SearchOutput> {
+    async fn search(&self, query: &ExactQuery, settings: SearchSettings) -> Result<Option<SearchOutput>> {
         self.search_count.fetch_add(1, Ordering::Relaxed);
         let (class, index) = (QueryClass::ALL[query.vector[0] as usize], query.vector[1]);
         let min_alignment = if class == Row { 0.5 } else { self.min_derived_alignment };
@@ -37,7 +37,7 @@ impl<F: Fn(QueryClass, u8) -> f64 + Sync> Searcher for ModelSearcher<F> {
         let create_hit =
             |rank: u64| Hit { id: rank.into(), distance: rank as f32, vector: None, attributes: None };
         let hits = (0..count_hits(index + 1.0) - count_hits(index)).map(create_hit).collect();
-        Ok(SearchOutput { hits, alignment: Some(alignment), ..SearchOutput::default() })
+        Ok(Some(SearchOutput { hits, alignment: Some(alignment), ..SearchOutput::default() }))
     }
 }
 

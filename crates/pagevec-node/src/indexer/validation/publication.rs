@@ -34,6 +34,8 @@ const WIDE_SEARCH_EXTRA_EFFORT: u8 = 10;
 const WIDE_SEARCH_BYTES_PER_READ: f32 = 60_000.0;
 /// Indexer memory per concurrent search. Its reads take about a twentieth of that.
 const MEMORY_PER_SEARCH: u64 = 32 << 20;
+/// The part of that memory for rows that codes cannot separate. A search that needs more raises an alarm.
+const MAX_RESCAN_BYTES: u64 = MEMORY_PER_SEARCH / 4;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 impl ValidationSet {
@@ -43,9 +45,13 @@ impl ValidationSet {
         struct Version1 {
             probes: pagevec_catalog::version_1::Probes,
         }
-        match head.index {
-            Some(index) => artifacts.read_upgrading::<Version1, _>(index.probes_id, 0).await,
-            None => Ok(Self::default()),
+        let Some(index) = head.index else { return Ok(Self::default()) };
+        match artifacts.read_upgrading::<Version1, _>(index.probes_id, 0).await {
+            Err(error) if error.is_corrupt() || error.code == ErrorCode::VersionRetired => {
+                tracing::warn!(%error, namespace = %artifacts.namespace, "drawing new validation queries");
+                Ok(Self::default())
+            }
+            result => result,
         }
     }
 }
@@ -173,7 +179,9 @@ impl<'a> CandidateIndex<'a> {
         };
         let output =
             self.run_search(|view| Search::with_parameters(view, request.clone(), parameters)).await?;
-        output.hits.iter().for_each(|hit| query.neighbors.insert_row(&hit.id, hit.distance));
+        for hit in output.iter().flat_map(|output| &output.hits) {
+            query.neighbors.insert_row(&hit.id, hit.distance);
+        }
         Ok(())
     }
 
@@ -243,10 +251,11 @@ impl<'a> CandidateIndex<'a> {
         Ok((pointer, publication))
     }
 
+    /// Returns `None` if the search exceeds [`MAX_RESCAN_BYTES`].
     async fn run_search(
         &self,
         create_search: impl Fn(Arc<pagevec_index::IndexView>) -> Search,
-    ) -> Result<SearchOutput> {
+    ) -> Result<Option<SearchOutput>> {
         retry_transient(&self.node.environment, RETRY_DELAY, || async {
             let permit_count = if self.is_overloaded.load(Ordering::Relaxed) { self.concurrency } else { 1 };
             let _permit =
@@ -258,17 +267,22 @@ impl<'a> CandidateIndex<'a> {
                 first_run_index: 0,
                 reads,
             };
-            let result = create_search(self.index.view.clone()).run(&LogView::default(), &backend).await;
-            result.inspect_err(|error| {
-                _ = self.is_overloaded.fetch_or(error.code == ErrorCode::Overloaded, Ordering::Relaxed)
-            })
+            let mut search = create_search(self.index.view.clone()).with_max_rescan_bytes(MAX_RESCAN_BYTES);
+            match search.run(&LogView::default(), &backend).await {
+                Ok(output) => Ok(Some(output)),
+                Err(error) if error.code == ErrorCode::InvalidInput => Ok(None),
+                Err(error) => {
+                    self.is_overloaded.fetch_or(error.code == ErrorCode::Overloaded, Ordering::Relaxed);
+                    Err(error)
+                }
+            }
         })
         .await
     }
 }
 
 impl Searcher for CandidateIndex<'_> {
-    async fn search(&self, query: &ExactQuery, settings: SearchSettings) -> Result<SearchOutput> {
+    async fn search(&self, query: &ExactQuery, settings: SearchSettings) -> Result<Option<SearchOutput>> {
         let SearchSettings { effort, boost } = settings;
         self.run_search(|view| Search::with_boost(view, create_request(query, RECALL_DEPTH), effort, boost))
             .await
