@@ -38,6 +38,10 @@ pub struct Head<S, I> {
     pub publications: VecDeque<Publication>,
     /// Wall-clock time from which an indexer has work to do, or `None` if the namespace is settled.
     pub maintenance_due_ms: Option<u64>,
+    /// Wall-clock time at which rows were last discarded. A delayed upload can still store them, so the objects
+    /// are listed once more before their erasure deadline. `None` after that listing.
+    #[serde(default)]
+    pub discarded_at_ms: Option<u64>,
     /// The idempotency records that have left the head object, oldest first.
     #[serde(default)]
     pub idempotency_archives: Vec<IdempotencyArchive>,
@@ -139,7 +143,7 @@ pub struct Publication {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum RecallAlarm {
-    /// The required recall takes an effort at which queries scan much of the index.
+    /// Queries scan much of the index for the required recall, or read many rows that codes cannot separate.
     NearExhaustiveEffort,
     /// A class of queries unlike the rows is below the required recall with the largest extra effort.
     LowOutOfDistributionRecall,
@@ -183,6 +187,7 @@ impl<S, I> Default for Head<S, I> {
             refused_imports: VecDeque::new(),
             publications: VecDeque::new(),
             maintenance_due_ms: None,
+            discarded_at_ms: None,
             idempotency_archives: Vec::new(),
         }
     }

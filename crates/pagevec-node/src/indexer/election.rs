@@ -174,7 +174,8 @@ impl Node {
                 (head.get_manifest_id(), oldest_delete_ms);
         }
         let erasure_delay_ms = get_erasure_delay_ms(&self.indexer.config);
-        Ok(Some(oldest_delete_ms.map_or(stored_ms, |time_ms| stored_ms.min(time_ms + erasure_delay_ms))))
+        let start_times = oldest_delete_ms.into_iter().chain(head.discarded_at_ms);
+        Ok(start_times.map(|time_ms| time_ms + erasure_delay_ms).chain([stored_ms]).min())
     }
 
     /// Scans the heads at startup and whenever a member disappears, and again for the swaps that were in flight.

@@ -184,7 +184,8 @@ impl GcSchedule {
         let (node, namespace) = (node.clone(), namespace.clone());
         let retained = Retained::new(head, manifest, Some(job_id));
         Some(async move {
-            let result = state.run_pass(&node, &namespace, retained, should_list, is_in_progress).await;
+            let result =
+                state.run_pass(&node, &namespace, job_id, retained, should_list, is_in_progress).await;
             if let Err(error) = &result {
                 tracing::warn!(%error, namespace = %namespace.name, "garbage collection failed and is tried again");
                 metrics::counter!("pagevec_maintenance_failures_total").increment(1);
@@ -211,6 +212,7 @@ impl PassState {
         &mut self,
         node: &Arc<Node>,
         namespace: &Arc<Namespace>,
+        maintenance_job_id: u64,
         mut retained: Retained,
         should_list: bool,
         is_in_progress: impl Fn(ArtifactId) -> bool,
@@ -233,7 +235,11 @@ impl PassState {
         }
         if listing.is_some() || self.collector.list_retirement_times().any(|time| time.elapsed() >= grace) {
             // This fails if the head has been lost. The older head that an operator may recover needs the garbage.
-            node.serving.head_reader.confirm_head(namespace).await?;
+            // A recovery revokes the job, and is the only event after which `retained` can be too small.
+            if node.serving.head_reader.confirm_head(namespace).await?.find_job(maintenance_job_id).is_none()
+            {
+                return Ok(None);
+            }
             let deleted_count = self.collector.delete_expired(store, &retained, grace).await?;
             metrics::counter!("pagevec_collected_objects_total").increment(deleted_count as u64);
         }

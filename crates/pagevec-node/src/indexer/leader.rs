@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use pagevec_catalog::{ArtifactId, get_epoch};
@@ -61,7 +62,8 @@ pub struct Leader {
     /// The validation queries of the current index.
     validation_set: Arc<ValidationSet>,
     tasks: BTreeMap<u32, RunningTask>,
-    next_task_number: u32,
+    /// Shared with the collection pass.
+    next_task_number: Arc<AtomicU32>,
     events: JoinSet<Event>,
     gc_schedule: GcSchedule,
     /// The first log entry, and when this leader first saw it. Its age does not depend on another node's clock.
@@ -90,7 +92,7 @@ impl Leader {
             .await?
             .into(),
             tasks: BTreeMap::new(),
-            next_task_number: 0,
+            next_task_number: Arc::default(),
             events: JoinSet::new(),
             gc_schedule: GcSchedule::new(&node.indexer.config, namespace),
             oldest_log: None,
@@ -166,10 +168,7 @@ impl Leader {
         if is_idle && self.gc_schedule.is_clean_at(head.version) {
             let control = match self.gc_schedule.has_undecided_log() {
                 true => Control::Advance,
-                false => Control::Settle {
-                    expected_version: head.version,
-                    due_ms: self.find_due_time(&head, manifest),
-                },
+                false => self.create_settle_control(&head, manifest, now_ms),
             };
             let is_settling = matches!(control, Control::Settle { .. });
             self.node.serving.commit_client.commit_control(&self.namespace, control).await?;
@@ -177,11 +176,14 @@ impl Leader {
         }
         // A task's artifacts are protected until it has ended, and by then a published one is in `head`,
         // because no task ends between the confirmation and here.
-        let (job_id, first_future_number) = (self.job_id, self.next_task_number);
+        let (job_id, next_number) = (self.job_id, self.next_task_number.clone());
+        let first_future_number = next_number.load(Ordering::SeqCst);
         let running_numbers: Vec<_> = self.tasks.keys().copied().collect();
         let is_in_progress = move |id| {
+            // A larger number is the nonce of a log object whose swap lost to the registration of this job.
+            let new_numbers = first_future_number..next_number.load(Ordering::SeqCst);
             TaskIds::get_task_number(job_id, id)
-                .is_some_and(|number| number >= first_future_number || running_numbers.contains(&number))
+                .is_some_and(|number| new_numbers.contains(&number) || running_numbers.contains(&number))
         };
         if let Some(pass) =
             self.gc_schedule.start_pass(&self.node, &self.namespace, &head, manifest, job_id, is_in_progress)
@@ -191,11 +193,13 @@ impl Leader {
         Ok(Some(self.gc_schedule.get_start_time(head.version).map_or(wake_time, |time| time.min(wake_time))))
     }
 
-    fn find_due_time(&self, head: &Head, manifest: &Manifest) -> Option<u64> {
+    fn create_settle_control(&self, head: &Head, manifest: &Manifest, now_ms: u64) -> Control {
+        let delay_ms = get_erasure_delay_ms(&self.node.indexer.config);
+        let discarded_at_ms = head.discarded_at_ms.filter(|time_ms| now_ms < time_ms + delay_ms);
         let delete_times = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_ms());
-        let erasure_times =
-            delete_times.map(|time_ms| time_ms + get_erasure_delay_ms(&self.node.indexer.config));
-        erasure_times.chain(head.jobs.iter().filter_map(|job| job.expires_at_ms)).min()
+        let erasure_times = delete_times.chain(discarded_at_ms).map(|time_ms| time_ms + delay_ms);
+        let due_ms = erasure_times.chain(head.jobs.iter().filter_map(|job| job.expires_at_ms)).min();
+        Control::Settle { expected_version: head.version, due_ms, discarded_at_ms }
     }
 
     /// Starts a flush if one is due. Otherwise returns when it will be.
@@ -292,8 +296,7 @@ impl Leader {
     where
         F: Future<Output = Result<TaskOutput>> + Send + 'static,
     {
-        let number = self.next_task_number;
-        self.next_task_number += 1;
+        let number = self.next_task_number.fetch_add(1, Ordering::SeqCst);
         let ids = Arc::new(TaskIds::new(self.job_id, number, self.node.environment.draw_u64() as u32));
         let running = run(Task {
             node: self.node.clone(),

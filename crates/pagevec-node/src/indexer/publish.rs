@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use pagevec_catalog::{
     ArtifactId, EditInput, ManifestDelta, ManifestEdit, PublicationKind, RegionPath, RunPositions,
-    apply_edit, preview_edit,
+    apply_edit, get_epoch, preview_edit,
 };
 use pagevec_cluster::Role;
 use pagevec_error::{Error, ErrorCode, Result};
@@ -85,6 +85,10 @@ impl<'a> CandidateBuilder<'a> {
             .check_recall(&mut self.validation_set, self.ids.allocate(), kind, self.may_lower_effort)
             .await?;
         let phase_durations = [warm_end - start, ground_truth_end - warm_end, ground_truth_end.elapsed()];
+        let flushed_entries =
+            self.base.head.log.iter().filter(|entry| get_epoch(entry.id) <= flushed_version);
+        let written_row_count =
+            output.added_row_count.max(flushed_entries.map(|entry| u64::from(entry.row_count)).sum());
         let change = IndexChange {
             job_id: self.job_id,
             base_manifest_id: self.base.index.manifest_id,
@@ -93,6 +97,7 @@ impl<'a> CandidateBuilder<'a> {
             index: pointer,
             flushed_version,
             import_id,
+            discards_rows: index.live_row_count < self.base.index.live_row_count + written_row_count,
             publication,
         };
         self.node.serving.snapshot_cache.set_candidate(self.namespace, index);

@@ -60,6 +60,7 @@ pub enum Control {
     Settle {
         expected_version: u64,
         due_ms: Option<u64>,
+        discarded_at_ms: Option<u64>,
     },
 }
 
@@ -78,6 +79,8 @@ pub struct IndexChange {
     pub flushed_version: u64,
     /// The import that this change completes.
     pub import_id: Option<u64>,
+    /// Whether the change drops or marks a row that was deleted or overwritten.
+    pub discards_rows: bool,
     /// The committer fills in the version and the time.
     pub publication: Publication,
 }
@@ -99,6 +102,7 @@ impl Control {
             Self::DeleteNamespace => {
                 head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(name))?;
                 *head = Head { version, maintenance_due_ms: head.maintenance_due_ms, ..Head::default() };
+                head.discarded_at_ms = Some(now_ms);
             }
             Self::BeginImport { declaration, resume_key } => {
                 let import = ImportState {
@@ -134,6 +138,7 @@ impl Control {
             Self::RefuseImport { job_id, conflict_count } => {
                 find_import(head, *job_id)?;
                 head.record_refused_import(*job_id, *conflict_count);
+                head.discarded_at_ms = Some(now_ms);
             }
             Self::BeginExport => {
                 head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(name))?;
@@ -143,7 +148,9 @@ impl Control {
                 let is_target = |job: &Job<_>| job.id == *job_id && !is_maintenance(job);
                 let position =
                     head.jobs.iter().position(is_target).ok_or_else(|| create_missing_job_error(*job_id))?;
-                head.jobs.remove(position);
+                if matches!(head.jobs.remove(position).kind, JobKind::Import(_)) {
+                    head.discarded_at_ms = Some(now_ms);
+                }
             }
             Self::BeginMaintenance { leader_id } => {
                 head.jobs.retain(|job| !is_maintenance(job));
@@ -152,13 +159,13 @@ impl Control {
             }
             Self::Publish(change) => change.apply(head, now_ms)?,
             Self::Advance => {}
-            Self::Settle { expected_version, due_ms } => {
+            Self::Settle { expected_version, due_ms, discarded_at_ms } => {
                 if version != expected_version + 1 {
                     let message = format!("the namespace has changed since version {expected_version}");
                     return Err(Error::new(ErrorCode::VersionRetired, message));
                 }
                 head.jobs.retain(|job| !is_maintenance(job));
-                head.maintenance_due_ms = *due_ms;
+                (head.maintenance_due_ms, head.discarded_at_ms) = (*due_ms, *discarded_at_ms);
             }
         }
         Ok(())
@@ -178,6 +185,9 @@ impl IndexChange {
                 head.get_manifest_id()
             );
             return Err(Error::new(ErrorCode::VersionRetired, message));
+        }
+        if self.discards_rows {
+            head.discarded_at_ms = Some(now_ms);
         }
         head.index = Some(self.index);
         head.log.retain(|entry| get_epoch(entry.id) > self.flushed_version);

@@ -8,6 +8,7 @@ mod commits;
 mod head_loss;
 mod head_reads;
 mod import_order;
+mod orphans;
 mod panics;
 mod queries;
 mod relays;
