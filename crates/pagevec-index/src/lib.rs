@@ -6,9 +6,11 @@ pub mod format;
 pub mod rows;
 pub mod search;
 pub mod select;
+mod summary;
 
 pub use brute_force::{ExactQuery, NeighborList, find_exact_neighbors};
 pub use format::*;
 pub use rows::*;
 pub use search::*;
 pub use select::*;
+pub use summary::{KeyPage, KeyShard, KeyTable, RequiredKeys, SegmentPruner};

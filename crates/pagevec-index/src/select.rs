@@ -2,10 +2,18 @@
 //!
 //! They use only the id and attribute columns, so they read no row records.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::rows::{Key, iterate_set_bits, retain_set_bits};
-use crate::{Extent, Filter, FormatError, RowId, SegmentData};
+use crate::summary::KEY_BLOCK_ROW_COUNT;
+use crate::{
+    Extent, Filter, FormatError, ID_FIELD, IdColumn, RequiredKeys, ResolvedFilter, RowId, SegmentData,
+};
+
+/// With more probes per key block, it is faster to test every row against the filter.
+const MAX_PROBES_PER_BLOCK: usize = 8;
 
 /// What to return about the matching rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +34,22 @@ pub struct SelectQuery {
     pub mode: SelectMode,
 }
 
+/// An id that a key index reports for one key block of a segment.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IdProbe {
+    /// The index of the key block in its segment.
+    block: u32,
+    fingerprint: u64,
+}
+
+impl IdProbe {
+    /// Returns `None` if `required` has attribute values, whose entries do not locate rows.
+    pub fn new(required: &RequiredKeys<'_>, key_index: usize, block: u32) -> Option<Self> {
+        (required.field == ID_FIELD)
+            .then(|| Self { block, fingerprint: required.keys[key_index].compute_fingerprint() })
+    }
+}
+
 /// A matching row.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SelectMatch {
@@ -41,6 +65,8 @@ pub struct SelectMatch {
 pub struct SelectReply {
     /// The number of matching rows, in every mode and whatever the limit.
     pub count: u64,
+    /// The same by run id, for the runs that have a matching row.
+    pub counts_by_run: BTreeMap<u128, u64>,
     pub matches: Vec<SelectMatch>,
 }
 
@@ -50,6 +76,9 @@ impl SelectReply {
         let mut merged = Self::default();
         for mut reply in replies {
             merged.count += reply.count;
+            for (run_id, count) in reply.counts_by_run {
+                *merged.counts_by_run.entry(run_id).or_default() += count;
+            }
             merged.matches.append(&mut reply.matches);
         }
         merged.matches.sort_by_key(|row| (row.run_id, row.position));
@@ -68,13 +97,26 @@ type Candidate<'a> = (Key<'a>, usize, usize);
 
 /// Runs `query` on `segments`.
 pub fn execute_select(query: &SelectQuery, segments: &[SegmentData]) -> Result<SelectReply, FormatError> {
-    let (mut count, mut mask) = (0, Vec::new());
+    execute_probed_select(query, segments, &[])
+}
+
+/// Like [`execute_select`]. A list in `probes` that is not empty must cover every matching row of the segment with
+/// the same index, so that the other rows need no test.
+pub fn execute_probed_select(
+    query: &SelectQuery,
+    segments: &[SegmentData],
+    probes: &[Vec<IdProbe>],
+) -> Result<SelectReply, FormatError> {
+    let (mut counts_by_run, mut mask) = (BTreeMap::new(), Vec::new());
     let mut candidates: Vec<Candidate> = Vec::new();
     // Once `limit` candidates are known, no id beyond the last of them can be in the answer.
     let mut cutoff = None;
     for (segment_index, data) in segments.iter().enumerate() {
-        compute_live_matches(data, query.filter.as_ref(), &mut mask)?;
-        count += count_set_bits(&mask);
+        let probes = probes.get(segment_index).map_or(&[][..], Vec::as_slice);
+        compute_live_matches(data, query.filter.as_ref(), probes, &mut mask)?;
+        if let count @ 1.. = count_set_bits(&mask) {
+            *counts_by_run.entry(data.segment.get_run_id()).or_default() += count;
+        }
         if matches!(query.mode, SelectMode::Count | SelectMode::FirstById { limit: 0, .. }) {
             continue;
         }
@@ -110,23 +152,46 @@ pub fn execute_select(query: &SelectQuery, segments: &[SegmentData]) -> Result<S
             record: segment.get_record(row),
         }
     });
-    Ok(SelectReply::merge([SelectReply { count, matches: matches.collect() }], &query.mode))
+    let reply =
+        SelectReply { count: counts_by_run.values().sum(), counts_by_run, matches: matches.collect() };
+    Ok(SelectReply::merge([reply], &query.mode))
 }
 
 fn count_set_bits(mask: &[u64]) -> u64 {
     mask.iter().map(|word| u64::from(word.count_ones())).sum()
 }
 
+/// Replaces `mask` with one bit per row, which is set if one of `probes` finds the row and `filter` matches it.
+fn evaluate_probes(filter: &ResolvedFilter<'_>, ids: &IdColumn, probes: &[IdProbe], mask: &mut Vec<u64>) {
+    const BLOCK_WORD_COUNT: usize = KEY_BLOCK_ROW_COUNT as usize / 64;
+    mask.clear();
+    mask.resize(ids.len().div_ceil(64), 0);
+    for probe in probes {
+        let words = mask.iter_mut().enumerate().skip(probe.block as usize * BLOCK_WORD_COUNT);
+        for (word_index, word) in words.take(BLOCK_WORD_COUNT) {
+            let first_row = word_index * 64;
+            let found = ids.match_fingerprint(first_row..ids.len().min(first_row + 64), probe.fingerprint);
+            *word |= retain_set_bits(found, |offset| filter.evaluate_word(first_row + offset, 1) == 1);
+        }
+    }
+}
+
 /// Replaces `mask` with one bit per row, or with nothing if the filter rules out the whole segment.
 fn compute_live_matches(
     data: &SegmentData,
     filter: Option<&Filter>,
+    probes: &[IdProbe],
     mask: &mut Vec<u64>,
 ) -> Result<(), FormatError> {
     let (first_position, row_count) = (data.segment.get_first_position(), data.segment.get_row_count());
     let all_rows = Filter::And(Vec::new());
     let filter = data.resolve_filter(filter.unwrap_or(&all_rows))?;
-    filter.evaluate(0..if filter.matches_nothing() { 0 } else { row_count as usize }, mask);
+    let max_probe_count = MAX_PROBES_PER_BLOCK * row_count.div_ceil(KEY_BLOCK_ROW_COUNT) as usize;
+    if (1..=max_probe_count).contains(&probes.len()) {
+        evaluate_probes(&filter, data.segment.get_ids(), probes, mask);
+    } else {
+        filter.evaluate(0..if filter.matches_nothing() { 0 } else { row_count as usize }, mask);
+    }
     if data.deleted.is_empty() {
         return Ok(());
     }

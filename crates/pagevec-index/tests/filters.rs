@@ -1,6 +1,11 @@
-//! Column evaluation against row-by-row evaluation, column sizes, and decoding of damaged columns.
+//! Column evaluation and segment pruning against row-by-row evaluation, column sizes, and decoding of damaged columns.
 
-use pagevec_index::{AttributeColumn, Attributes, Filter, IdColumn, Operator, RowId, Uuid, Value};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use pagevec_index::build::LayoutOptions;
+use pagevec_index::*;
 use proptest::prelude::*;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
@@ -120,7 +125,129 @@ fn evaluate_filter(filter: &Filter, (ids, columns): &Columns, first_row: usize) 
     (0..mask.len() * 64).map(|index| mask[index / 64] >> (index % 64) & 1 == 1).collect()
 }
 
+/// A run with its decoded segments.
+struct StoredRun {
+    parts: BTreeMap<u32, Bytes>,
+    top: RunTop,
+    segments: Vec<SegmentData>,
+}
+
+fn read_extent(parts: &BTreeMap<u32, Bytes>, extent: &Extent) -> Bytes {
+    parts[&extent.part].slice(extent.offset as usize..extent.get_end() as usize)
+}
+
+impl StoredRun {
+    fn write(rows: &[(RowId, Attributes)], segment_row_count: usize) -> Self {
+        let mut batch = RowBatch::new(2);
+        for (index, (id, attributes)) in rows.iter().enumerate() {
+            batch.push(id.clone(), &[index as f32, (index % 7) as f32], attributes.clone());
+        }
+        let layout = LayoutOptions {
+            segment_row_count,
+            group_row_count: 8,
+            block_row_count: 4,
+            ..LayoutOptions::default()
+        };
+        let parts = Mutex::new(BTreeMap::new());
+        let emit = |part, bytes: Vec<u8>| drop(parts.lock().unwrap().insert(part, Bytes::from(bytes)));
+        let options = RunOptions { layout, ..RunOptions::default() };
+        let page = write_run(1, &batch, Metric::EuclideanSquared, &options, &emit).top;
+        let parts = parts.into_inner().unwrap();
+        let top = RunTop::decode(&page, read_extent(&parts, &page)).unwrap();
+        let decode =
+            |info: &SegmentInfo| Segment::decode(&info.page, read_extent(&parts, &info.page)).unwrap();
+        let segments =
+            top.get_segments().iter().map(|info| SegmentData::new(Arc::new(decode(info)))).collect();
+        Self { parts, top, segments }
+    }
+
+    /// Returns the probes of each segment that the key index reports, or `None` if it cannot serve `filter`.
+    fn look_up_keys(&self, filter: &Filter, shard_bits: u32) -> Option<BTreeMap<usize, Vec<IdProbe>>> {
+        let required = RequiredKeys::from_filter(filter, &|_| 0)?;
+        let mut probes = BTreeMap::<_, Vec<_>>::new();
+        for (key_index, hash) in required.compute_hashes().into_iter().enumerate() {
+            let shard = KeyShard::from_hash(hash, shard_bits);
+            let page = self.top.get_key_page(required.field, shard)?;
+            let entries = page.decode_entries(&read_extent(&self.parts, &page.extent), shard).unwrap();
+            for (_, block) in KeyTable::build(shard, &[(page, entries)]).find_blocks(hash) {
+                let (segment_index, block) = self.top.locate_key_block(block).unwrap();
+                probes.entry(segment_index).or_default().extend(IdProbe::new(&required, key_index, block));
+            }
+        }
+        Some(probes)
+    }
+
+    /// Asserts that neither the summary nor the key index changes the result of `filter` in any segment.
+    fn assert_exact_pruning(&self, filter: Filter, shard_bits: u32) {
+        let accepted: Vec<_> = SegmentPruner::new(Some(&filter)).list_segments(&self.top).collect();
+        let probes = self.look_up_keys(&filter, shard_bits);
+        let query = SelectQuery { filter: Some(filter), mode: SelectMode::Positions };
+        for (index, segment) in self.segments.chunks(1).enumerate() {
+            let expected = execute_select(&query, segment).unwrap();
+            assert!(expected.count == 0 || accepted.contains(&index), "{query:?}");
+            if let Some(probes) = &probes {
+                let execute =
+                    |probes| execute_probed_select(&query, segment, std::slice::from_ref(probes)).unwrap();
+                assert_eq!(probes.get(&index).map(execute).unwrap_or_default(), expected, "{query:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn the_key_index_locates_ids_in_every_key_block() {
+    let create_id = |index: usize| RowId::Text(format!("custodian/{index:032}"));
+    let rows: Vec<_> = (0..20_000).map(|index| (create_id(index), Attributes::default())).collect();
+    let run = StoredRun::write(&rows, 10_000);
+    assert!(run.segments.len() > 1 && run.top.get_segments().iter().all(|info| info.row_count > 4096));
+    for index in (0..24_000).step_by(97) {
+        let filter = Filter::id_in(vec![create_id(index)]);
+        let probe_count = run.look_up_keys(&filter, 3).unwrap().into_values().flatten().count();
+        assert_eq!(probe_count, usize::from(index < rows.len()));
+        run.assert_exact_pruning(filter, index as u32 % 7);
+    }
+}
+
+#[test]
+fn summaries_rule_out_segments_by_bounds_and_by_bloom_filters() {
+    let create_attributes = |index: i64| {
+        let matter =
+            if index == 1234 { "matter-name-40".to_owned() } else { format!("matter-name-{}", index % 30) };
+        Attributes::from_iter([("day", Value::Datetime(index)), ("matter", Value::Text(matter))])
+    };
+    let rows: Vec<_> =
+        (0..3000).map(|index| (RowId::Integer(index as u64), create_attributes(index))).collect();
+    let run = StoredRun::write(&rows, 100);
+    assert!(run.segments.len() >= 20);
+    for (filter, expected_count) in [
+        (Filter::compare("matter", Operator::Eq, "matter-name-40"), 1),
+        (Filter::compare("matter", Operator::Eq, "matter-name-41"), 0),
+        (Filter::compare("day", Operator::Gte, Value::Datetime(2999)), 1),
+        (Filter::compare("day", Operator::Gt, Value::Datetime(2999)), 0),
+        (!Filter::compare("day", Operator::Gte, Value::Datetime(0)), 0),
+        (Filter::compare("absent", Operator::Eq, 1), 0),
+        (Filter::Compare { attribute: "day".into(), operator: Operator::Eq, value: None }, 0),
+        (Filter::id_in(vec![RowId::Integer(3000)]), 0),
+    ] {
+        assert_eq!(
+            SegmentPruner::new(Some(&filter)).list_segments(&run.top).count(),
+            expected_count,
+            "{filter:?}"
+        );
+    }
+}
+
 proptest! {
+    #[test]
+    fn pruning_keeps_every_matching_row(seed: u64, row_count in 1..400usize) {
+        let mut sampler = Sampler::new(seed);
+        let rows: Vec<_> = (0..row_count).map(|_| sampler.draw_row()).collect();
+        let run = StoredRun::write(&rows, 16);
+        for index in 0..40 {
+            run.assert_exact_pruning(sampler.draw_filter(2, &rows), index % 7);
+        }
+    }
+
     #[test]
     fn columns_agree_with_row_evaluation(seed: u64, row_count in 1..600usize) {
         let mut sampler = Sampler::new(seed);

@@ -64,13 +64,15 @@ impl FormatError {
 
 /// What a frame holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum FrameKind {
+pub(crate) enum FrameKind {
     PrimaryRecord = 1,
     CopyRecord = 2,
     Segment = 3,
     Column = 4,
     RunTop = 5,
     LogIndex = 6,
+    RunSummary = 16,
+    KeySlice = 17,
 }
 
 /// Appends a header whose length and checksum [`seal_frame`] fills in later.
@@ -149,14 +151,43 @@ pub(super) fn decode_page<T: DeserializeOwned>(
     extent: &Extent,
     bytes: &[u8],
 ) -> Result<T, FormatError> {
-    let frame = read_frame(extent, bytes, 0)?;
-    if frame.kind != kind as u8 || frame.extent != *extent {
-        let message = format!(
-            "expected one {kind:?} frame, found kind {} of {} bytes",
-            frame.kind, frame.extent.length
-        );
+    let mut offset = 0;
+    let page = decode_next_page(kind, extent, bytes, &mut offset)?;
+    if offset < bytes.len() {
+        return Err(FormatError::new(
+            extent,
+            format!("expected one {kind:?} frame, but it ends at +{offset}"),
+        ));
+    }
+    Ok(page)
+}
+
+/// Verifies and deserializes the one or more frames of `kind` that fill `extent`.
+pub(crate) fn decode_pages<T: DeserializeOwned>(
+    kind: FrameKind,
+    extent: &Extent,
+    bytes: &[u8],
+) -> Result<Vec<T>, FormatError> {
+    let (mut pages, mut offset) = (Vec::new(), 0);
+    while pages.is_empty() || offset < bytes.len() {
+        pages.push(decode_next_page(kind, extent, bytes, &mut offset)?);
+    }
+    Ok(pages)
+}
+
+/// Verifies and deserializes the frame of `kind` at `offset` in `bytes`, and advances `offset` past it.
+pub(super) fn decode_next_page<T: DeserializeOwned>(
+    kind: FrameKind,
+    extent: &Extent,
+    bytes: &[u8],
+    offset: &mut usize,
+) -> Result<T, FormatError> {
+    let frame = read_frame(extent, bytes, *offset)?;
+    if frame.kind != kind as u8 {
+        let message = format!("expected a {kind:?} frame at +{offset}, found kind {}", frame.kind);
         return Err(FormatError::new(extent, message));
     }
+    *offset += frame.extent.length as usize;
     postcard::from_bytes(frame.payload)
         .map_err(|error| FormatError::new(extent, format!("{kind:?} page: {error}")))
 }

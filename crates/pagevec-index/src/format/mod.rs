@@ -14,6 +14,7 @@ mod tests;
 mod top;
 
 pub use frame::{Extent, FORMAT_VERSION, FormatError};
+pub(crate) use frame::{FrameKind, decode_pages};
 pub(crate) use locations::{Addresses, RecordSpace};
 pub use log::{LogIndex, write_log};
 pub use log_view::{LogEntry, LogView};
@@ -24,7 +25,7 @@ pub use segment::{Segment, SegmentData};
 pub use top::{RunTop, SegmentInfo};
 
 /// Returns whether `offsets` start at zero, never decrease and end at `end`.
-fn are_valid_offsets(offsets: &[u32], end: usize) -> bool {
+pub(crate) fn are_valid_offsets(offsets: &[u32], end: usize) -> bool {
     offsets.first() == Some(&0)
         && offsets.is_sorted()
         && offsets.last().is_some_and(|&last| last as usize == end)

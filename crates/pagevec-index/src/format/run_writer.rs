@@ -1,4 +1,4 @@
-//! Writes a run: record parts first, then the segments, then the top layer.
+//! Writes a run: record parts first, then the segments, the key indexes and the top layer.
 
 use std::ops::Range;
 
@@ -14,6 +14,7 @@ use super::segment::ExitBlocks;
 use super::segment_writer::{EncodedSegment, SegmentContent, choose_origin};
 use super::{Addresses, Extent, RecordSpace, RunTop, SegmentInfo, get_offset_range};
 use crate::build::{Layout, LayoutOptions, build_layout};
+use crate::summary::build_summary;
 use crate::{AttributeColumn, RowBatch};
 
 /// A small `buffer_bytes` lowers the size of a part to no less than this.
@@ -116,6 +117,12 @@ pub fn write_run(
         }
     }
 
+    let summary = build_summary(rows, &layout.order, &segments, |slices| {
+        let encode_slice =
+            |slice: &PodVec<u64>| encode_page(FrameKind::KeySlice, slice, slice.get_memory_bytes());
+        pages.append_frames(slices.iter().map(encode_slice).collect())
+    });
+
     let mut cells = vec![CellSummary::from_cells(&groups)];
     let get_groups = |&index: &usize| &groups[get_offset_range(&layout.segment_offsets, index)];
     cells.extend(segment_indexes.iter().map(get_groups).map(CellSummary::from_cells));
@@ -131,8 +138,13 @@ pub fn write_run(
         segment_offsets: PodVec(layout.segment_offsets.clone()),
         segments,
         record_part_lengths,
+        summary: None,
     };
-    let top_page = pages.append_page(FrameKind::RunTop, &top, top.get_memory_bytes());
+    let top_frames = pages.append_frames(vec![
+        encode_page(FrameKind::RunTop, &top, top.get_memory_bytes()),
+        encode_page(FrameKind::RunSummary, &summary, summary.get_memory_bytes()),
+    ]);
+    let top_page = Extent { length: top_frames.iter().map(|frame| frame.length).sum(), ..top_frames[0] };
     pages.emit_part();
     RunInfo {
         id,
@@ -173,15 +185,23 @@ impl PageWriter<'_> {
     }
 
     fn append_page(&mut self, kind: FrameKind, page: &impl Serialize, capacity: usize) -> Extent {
-        let mut frame = encode_page(kind, page, capacity);
-        if !self.bytes.is_empty() && self.bytes.len() + frame.len() > self.part_bytes {
+        self.append_frames(vec![encode_page(kind, page, capacity)])[0]
+    }
+
+    /// Appends `frames` to one part, so that a single range covers them. Returns the extent of each.
+    fn append_frames(&mut self, frames: Vec<Vec<u8>>) -> Vec<Extent> {
+        let total_bytes: usize = frames.iter().map(Vec::len).sum();
+        if !self.bytes.is_empty() && self.bytes.len() + total_bytes > self.part_bytes {
             self.emit_part();
         }
-        let (offset, length) = (self.bytes.len() as u64, frame.len() as u64);
-        let extent = Extent { artifact_id: self.id, part: self.part, offset, length };
-        seal_frame(&extent, &mut frame);
-        self.bytes.extend_from_slice(&frame);
-        extent
+        let append_frame = |mut frame: Vec<u8>| {
+            let (offset, length) = (self.bytes.len() as u64, frame.len() as u64);
+            let extent = Extent { artifact_id: self.id, part: self.part, offset, length };
+            seal_frame(&extent, &mut frame);
+            self.bytes.extend_from_slice(&frame);
+            extent
+        };
+        frames.into_iter().map(append_frame).collect()
     }
 
     fn emit_part(&mut self) {

@@ -164,6 +164,10 @@ impl AlteredRun {
         for part in top.list_record_parts() {
             decode_rows(&part, &self.get_bytes(&part), DIMENSION)?;
         }
+        let shard = crate::KeyShard { bit_count: 0, index: 0 };
+        for page in ["id", "parity", "text"].iter().filter_map(|field| top.get_key_page(field, shard)) {
+            page.decode_entries(&self.get_bytes(&page.extent), shard)?;
+        }
         let index = Arc::new(
             IndexView::new(Metric::Cosine, DIMENSION, vec![(Arc::new(top), &[])]).with_max_exact_bytes(0),
         );

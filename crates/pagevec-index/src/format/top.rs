@@ -6,8 +6,9 @@ use bytes::Bytes;
 use pagevec_vector::{CentroidTable, MAX_DIMENSION, PodVec, get_rotated_dimension};
 use serde::{Deserialize, Serialize};
 
-use super::frame::{FrameKind, decode_page};
+use super::frame::{FrameKind, decode_next_page};
 use super::{Extent, FormatError, RecordSpace, are_valid_offsets};
+use crate::summary::RunSummary;
 
 /// What a node knows about a segment without loading it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,13 +41,23 @@ pub struct RunTop {
     pub(super) segments: Vec<SegmentInfo>,
     /// The length of the records in each of the first parts.
     pub(super) record_part_lengths: PodVec<u64>,
+    /// The second frame of the page. A run of format 1 has none.
+    #[serde(skip)]
+    pub(crate) summary: Option<RunSummary>,
 }
 
 impl RunTop {
     /// Verifies and decodes the page at [`RunInfo::top`](super::RunInfo::top).
     pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
         let ensure = |is_valid: bool, message: &str| FormatError::ensure(is_valid, extent, message);
-        let top = Self { page: *extent, ..decode_page(FrameKind::RunTop, extent, &bytes)? };
+        let mut offset = 0;
+        let mut top =
+            Self { page: *extent, ..decode_next_page(FrameKind::RunTop, extent, &bytes, &mut offset)? };
+        if offset < bytes.len() {
+            let summary: RunSummary = decode_next_page(FrameKind::RunSummary, extent, &bytes, &mut offset)?;
+            ensure(summary.is_valid(top.segments.len()), "the summary is malformed")?;
+            top.summary = Some(summary);
+        }
         ensure(top.space.is_valid(extent.artifact_id), "the record address space is malformed")?;
         ensure((1..=MAX_DIMENSION).contains(&top.dimension), "the dimension is out of range")?;
         let dimension = get_rotated_dimension(top.dimension);
@@ -101,6 +112,11 @@ impl RunTop {
         let centroid_bytes =
             self.origin.get_memory_bytes() + self.cells.get_memory_bytes() + self.groups.get_memory_bytes();
         let segment_bytes = self.segment_offsets.get_memory_bytes() + size_of_val(self.segments.as_slice());
-        size_of::<Self>() + centroid_bytes + segment_bytes + self.record_part_lengths.get_memory_bytes()
+        let summary_bytes = self.summary.as_ref().map_or(0, RunSummary::get_memory_bytes);
+        size_of::<Self>()
+            + centroid_bytes
+            + segment_bytes
+            + summary_bytes
+            + self.record_part_lengths.get_memory_bytes()
     }
 }

@@ -15,6 +15,7 @@ pub use attributes::Attributes;
 pub use batch::RowBatch;
 pub use columns::{AttributeColumn, IdColumn};
 pub(crate) use columns::{Key, iterate_set_bits, retain_set_bits};
+pub(crate) use filter::Test;
 pub use filter::{Filter, IdSet, Operator, ResolvedFilter};
 pub use id::{IdType, RowId};
 pub use pagevec_vector::Metric;

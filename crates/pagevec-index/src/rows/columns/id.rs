@@ -130,13 +130,19 @@ impl IdColumn {
         }
     }
 
-    /// Tests 1 to 64 rows for `id == key`, where `fingerprint` is that of `key`.
-    pub(in crate::rows) fn match_key(&self, rows: Range<usize>, key: Key<'_>, fingerprint: u64) -> u64 {
+    /// Tests 1 to 64 rows for an id with `fingerprint`.
+    pub(crate) fn match_fingerprint(&self, rows: Range<usize>, fingerprint: u64) -> u64 {
         self.match_members(
             rows,
             |numbers, rows| numbers.match_range(rows, fingerprint, fingerprint),
-            |id| id == key,
+            |_| true,
         )
+    }
+
+    /// Tests 1 to 64 rows for `id == key`, where `fingerprint` is that of `key`.
+    pub(in crate::rows) fn match_key(&self, rows: Range<usize>, key: Key<'_>, fingerprint: u64) -> u64 {
+        let candidates = self.match_fingerprint(rows.clone(), fingerprint);
+        retain_set_bits(candidates, |offset| self.keys.get(rows.start + offset) == key)
     }
 }
 

@@ -59,7 +59,7 @@ pub enum Operator {
 
 /// What an operator tests, apart from negation.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Test {
+pub(crate) enum Test {
     Member,
     Less,
     LessOrEqual,
@@ -82,7 +82,7 @@ impl Operator {
     ];
 
     /// Returns the underlying test and whether the operator negates it.
-    fn decompose(self) -> (Test, bool) {
+    pub(crate) fn decompose(self) -> (Test, bool) {
         match self {
             Self::Eq | Self::In | Self::Contains | Self::ContainsAny => (Test::Member, false),
             Self::NotEq | Self::NotIn | Self::NotContains | Self::NotContainsAny => (Test::Member, true),
