@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
 use crate::failure::{classify_error, find_status, is_bucket_missing};
-use crate::range_client::RangeClient;
 
 /// The store's token for one state of an object. S3 uses the ETag, and GCS the generation.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,19 +36,14 @@ pub struct ObjectEntry {
 
 pub(crate) struct Backend {
     pub client: Arc<dyn ObjectStore>,
-    /// Replaces `client` for range reads.
-    pub range_client: Option<RangeClient>,
     /// Empty, or ends with a slash.
     pub prefix: String,
 }
 
 impl Backend {
     pub async fn get_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let bytes = match &self.range_client {
-            Some(client) => client.get_range(key, || self.resolve_key(key), &range).await?,
-            None => (Box::pin(self.client.get_range(&self.resolve_key(key)?, range.clone())).await)
-                .map_err(|error| classify_error(key, &error))?,
-        };
+        let result = self.client.get_range(&self.resolve_key(key)?, range.clone()).await;
+        let bytes = result.map_err(|error| classify_error(key, &error))?;
         if bytes.len() as u64 != range.end - range.start {
             let message = format!("the range {range:?} returned {} bytes", bytes.len());
             return Err(StoreError::Corrupt { key: key.to_owned(), message });

@@ -5,13 +5,12 @@ use std::time::Duration;
 
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::azure::MicrosoftAzureBuilder;
-use object_store::client::{HttpClient, HttpConnector};
+use object_store::client::HttpConnector;
 use object_store::gcp::GoogleCloudStorageBuilder;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
 
 use crate::StoreError;
 use crate::backend::Backend;
-use crate::range_client::RangeClient;
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// S3 reserves this suffix of bucket names.
@@ -71,35 +70,24 @@ impl StoreConfig {
         Self { url: url.into(), endpoint, region: None, credentials, block_cache_bytes: 0 }
     }
 
-    /// Creates the provider's client without sending a request. If `range_transport` is given, S3 range reads use
-    /// it. All other requests use `connector`.
-    pub(crate) fn build_backend(
-        &self,
-        connector: impl HttpConnector,
-        range_transport: Option<HttpClient>,
-    ) -> Result<Backend, StoreError> {
+    /// Creates the provider's client without sending a request.
+    pub(crate) fn build_backend(&self, connector: impl HttpConnector) -> Result<Backend, StoreError> {
         let (scheme, bucket, prefix) = self.parse_url()?;
         self.check_settings(scheme)?;
-        let clients = match scheme {
-            "s3" => self.build_s3_clients(bucket, connector, range_transport),
-            "gs" => self.build_gcs_client(bucket, connector).map(|client| (client, None)),
-            "az" => self.build_azure_client(bucket, connector).map(|client| (client, None)),
+        let client = match scheme {
+            "s3" => self.build_s3_client(bucket, connector),
+            "gs" => self.build_gcs_client(bucket, connector),
+            "az" => self.build_azure_client(bucket, connector),
             _ => return Err(self.describe_error(format!("the scheme is {scheme}, expected s3, gs or az"))),
         };
         if scheme != "s3" {
             tracing::warn!(scheme, "this object store is untested; only s3:// is tested");
         }
-        let (client, range_client) = clients.map_err(|error| self.describe_error(error))?;
-        Ok(Backend { client, range_client, prefix })
+        Ok(Backend { client: client.map_err(|error| self.describe_error(error))?, prefix })
     }
 
     #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]
-    fn build_s3_clients(
-        &self,
-        bucket: &str,
-        connector: impl HttpConnector,
-        range_transport: Option<HttpClient>,
-    ) -> object_store::Result<(Client, Option<RangeClient>)> {
+    fn build_s3_client(&self, bucket: &str, connector: impl HttpConnector) -> object_store::Result<Client> {
         let builder = match &self.credentials {
             Credentials::Static { access_key_id, secret_access_key, session_token } => {
                 session_token.iter().fold(
@@ -125,10 +113,7 @@ impl StoreConfig {
             .with_unsigned_payload(true)
             .with_retry(create_retry_config())
             .with_client_options(self.create_client_options());
-        let client = builder.clone().with_http_connector(connector).build()?;
-        let range_client =
-            range_transport.and_then(|transport| RangeClient::new(&builder, client.clone(), transport));
-        Ok((Arc::new(client), range_client))
+        Ok(Arc::new(builder.with_http_connector(connector).build()?))
     }
 
     #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]
@@ -160,7 +145,7 @@ impl StoreConfig {
         Ok(Arc::new(builder.with_http_connector(connector).build()?))
     }
 
-    fn is_plaintext(&self) -> bool {
+    pub(crate) fn is_plaintext(&self) -> bool {
         self.endpoint.as_ref().is_some_and(|endpoint| endpoint.starts_with("http://"))
     }
 

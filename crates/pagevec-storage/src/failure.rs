@@ -34,6 +34,7 @@ pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreErr
     use object_store::Error::{Generic, NotFound, NotImplemented, NotSupported};
     /// S3 answers a request to a wrong region with a 301 that has no `Location`. The crate reports no status for it.
     const BARE_REDIRECT_MESSAGE: &str = "redirect without LOCATION";
+    const NOT_PARTIAL_MESSAGE: &str = "non-partial response";
     let status = match error {
         // An in-process backend has no HTTP status, and names the class of its error directly.
         Generic { source, .. } if let Some(error) = source.downcast_ref::<StoreError>() => {
@@ -44,6 +45,11 @@ pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreErr
         _ if find_status(error) == Some(404) => {
             return StoreError::Configuration { message: format!("{key}: {}", describe_cause(error)) };
         }
+        _ if error.to_string().contains(NOT_PARTIAL_MESSAGE) => {
+            let message =
+                format!("{key}: the store or a proxy ignores the Range header and sends the whole object");
+            return StoreError::Configuration { message };
+        }
         NotImplemented { .. } | NotSupported { .. } => Some(501),
         _ => find_status(error).or_else(|| error.to_string().contains(BARE_REDIRECT_MESSAGE).then_some(301)),
     };
@@ -51,7 +57,7 @@ pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreErr
 }
 
 /// `cause` includes the body of the response, if there was one.
-pub(crate) fn classify_response(key: &str, status: Option<u16>, cause: &impl Display) -> StoreError {
+fn classify_response(key: &str, status: Option<u16>, cause: &impl Display) -> StoreError {
     const TRANSIENT_CODES: [&str; 4] = ["BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout"];
     let message = format!("{key}: {}", describe_cause(cause));
     match status {

@@ -4,11 +4,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use object_store::ClientOptions;
-use object_store::aws::AmazonS3Builder;
 use object_store::client::{HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService};
 use parking_lot::Mutex;
 
-use crate::range_client::RangeClient;
 use crate::{
     Credentials, Environment, Priority, Store, StoreConfig, StoreError, SwapOutcome, retry_on_corruption,
 };
@@ -69,8 +67,7 @@ fn create_config(url: &str) -> StoreConfig {
 fn open_store(status: u16, body: &'static str, block_cache_bytes: u64) -> (Store, RecordingConnector) {
     let connector = RecordingConnector::default();
     connector.set_response(status, body);
-    let transport = Some(HttpClient::new(connector.clone()));
-    let backend = create_config("s3://bucket/a/b/").build_backend(connector.clone(), transport).unwrap();
+    let backend = create_config("s3://bucket/a/b/").build_backend(connector.clone()).unwrap();
     (
         Store::from_backend(backend, block_cache_bytes, Default::default(), Environment::simulated(1)),
         connector,
@@ -108,7 +105,7 @@ fn invalid_settings_are_refused_before_a_client_exists() {
     ];
     for (config, expected) in cases {
         let connector = RecordingConnector::default();
-        let message = config.build_backend(connector.clone(), None).err().unwrap().to_string();
+        let message = config.build_backend(connector.clone()).err().unwrap().to_string();
         assert!(message.contains(expected), "{message}");
         assert_eq!(connector.0.lock().client_count, 0);
     }
@@ -185,65 +182,11 @@ async fn corrupt_bytes_do_not_stay_in_the_block_cache() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn signature_of_a_range_read_is_per_object_and_excludes_the_range() {
-    let (store, connector) = open_store(206, "good", 0);
-    for (key, range) in [("a", 0..4), ("a", 0..3), ("b", 0..4)] {
-        let _ = store.get_range(key, range, Priority::Query).await;
-    }
-    let recording = connector.0.lock();
-    let signatures: Vec<&str> = recording
-        .requests
-        .iter()
-        .map(|request| request.headers()["authorization"].to_str().unwrap())
-        .collect();
-    assert!(
-        signatures[0].contains("SignedHeaders=host;x-amz-content-sha256;x-amz-date,"),
-        "{}",
-        signatures[0]
-    );
-    assert_eq!(signatures[0], signatures[1]);
-    assert_ne!(Some(&signatures[0]), signatures.last());
-}
-
-#[test]
-fn range_client_declines_settings_that_need_further_headers() {
-    let connector = RecordingConnector::default();
-    let builder = AmazonS3Builder::new()
-        .with_endpoint(ENDPOINT)
-        .with_bucket_name("bucket")
-        .with_access_key_id("test-id")
-        .with_secret_access_key("test-secret")
-        .with_http_connector(connector.clone());
-    let is_accepted = |builder: AmazonS3Builder| {
-        let client = builder.clone().build().unwrap();
-        RangeClient::new(&builder, client, HttpClient::new(connector.clone())).is_some()
-    };
-    assert!(!is_accepted(builder.clone().with_ssec_encryption("A".repeat(43) + "=")));
-    assert!(!is_accepted(builder.clone().with_request_payer(true)));
-    assert!(!is_accepted(builder.clone().with_skip_signature(true)));
-    assert!(is_accepted(builder));
-}
-
-#[tokio::test(start_paused = true)]
-async fn range_read_has_the_url_of_a_plain_read() {
-    let (store, connector) = open_store(206, "good", 0);
-    let key = "a b/+%41=&é?#~*.-_";
-    store.get_range(key, 0..4, Priority::Query).await.unwrap();
-    let _ = store.get(key, Priority::Background).await;
-    let recording = connector.0.lock();
-    assert_eq!(recording.requests[0].uri(), recording.requests[1].uri());
-    assert_eq!(recording.requests[0].headers()["range"], "bytes=0-3");
-}
-
-#[tokio::test(start_paused = true)]
 async fn response_for_another_range_is_an_error() {
-    for (status, range) in [(206, 4..8), (200, 0..4)] {
+    for (status, range, expected) in [(206, 1..3, "1..3, got 0..4"), (200, 0..4, "Range header")] {
         let error =
             open_store(status, "good", 0).0.get_range("part", range, Priority::Query).await.unwrap_err();
-        assert!(
-            error.to_string().contains("Content-Range") && !error.to_string().contains("good"),
-            "{error}"
-        );
+        assert!(error.to_string().contains(expected) && !error.to_string().contains("good"), "{error}");
     }
 }
 
@@ -278,7 +221,7 @@ async fn error_inside_the_200_of_a_bulk_delete_is_classified_by_its_code() {
 async fn status_404_of_a_credential_provider_is_not_a_missing_object() {
     let connector = RecordingConnector::default();
     connector.set_response(404, "");
-    let backend = create_config("s3://bucket").build_backend(connector, None).unwrap();
+    let backend = create_config("s3://bucket").build_backend(connector).unwrap();
     let result = object_store::ObjectStoreExt::get(&backend.client, &"key".into()).await;
     let Err(object_store::Error::NotFound { source, .. }) = result else { panic!("expected NotFound") };
     // A credential provider wraps its failed request in this way.

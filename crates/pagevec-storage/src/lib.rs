@@ -11,21 +11,27 @@ mod envelope;
 mod environment;
 mod error;
 mod failure;
+mod hedge;
 #[cfg(test)]
 mod http_tests;
 mod page_cache;
 mod range_cache;
-mod range_client;
 mod scheduler;
 mod self_test;
+mod single_flight;
 mod store;
+mod transport;
 
 pub use backend::{ObjectEntry, ObjectVersion};
 pub use config::{Credentials, StoreConfig};
 pub use corruption::retry_on_corruption;
 pub use envelope::{seal, unseal, unseal_upgrading};
-pub use environment::{Environment, ProcessState};
+pub use environment::Environment;
+#[cfg(feature = "test-support")]
+pub use environment::ProcessState;
 pub use error::StoreError;
+pub use hedge::{Budget, HedgePolicy, LatencyTracker, send_hedged, send_with_fallback};
 pub use page_cache::{PageCache, PageCacheUsage, Reservation, Retention};
-pub use scheduler::{Budget, LatencyTracker, Priority};
+pub use scheduler::Priority;
+pub use single_flight::{SharedLoad, SingleFlight};
 pub use store::{RequestSizes, Store, SwapOutcome};

@@ -4,14 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{BoxFuture, WeakShared};
-use parking_lot::Mutex;
 use quick_cache::sync::Cache;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxBuildHasher;
 
 use crate::corruption::is_rereading;
-use crate::{Priority, StoreError};
+use crate::{Priority, SharedLoad, SingleFlight, StoreError};
 
 /// The expected length of a cached range, which sizes the cache's tables.
 const TYPICAL_BLOCK_BYTES: u64 = 64 << 10;
@@ -26,9 +23,6 @@ pub(crate) struct RangeRequest {
     pub priority: Priority,
 }
 
-type Read = BoxFuture<'static, Result<Bytes, StoreError>>;
-type InFlightReads = Arc<Mutex<FxHashMap<RangeRequest, WeakShared<Read>>>>;
-
 #[derive(Clone)]
 struct BlockWeighter;
 
@@ -39,20 +33,8 @@ impl quick_cache::Weighter<RangeRequest, Bytes> for BlockWeighter {
 }
 
 pub(crate) struct RangeCache {
-    in_flight: InFlightReads,
+    in_flight: SingleFlight<RangeRequest, Result<Bytes, StoreError>>,
     blocks: Option<Cache<RangeRequest, Bytes, BlockWeighter, FxBuildHasher>>,
-}
-
-/// Unregisters a read when it finishes, or when its last waiter is dropped.
-struct Registration {
-    in_flight: InFlightReads,
-    request: RangeRequest,
-}
-
-impl Drop for Registration {
-    fn drop(&mut self) {
-        self.in_flight.lock().remove(&self.request);
-    }
 }
 
 impl RangeCache {
@@ -61,7 +43,7 @@ impl RangeCache {
             let entry_count = block_cache_bytes.div_ceil(TYPICAL_BLOCK_BYTES) as usize;
             Cache::with(entry_count, block_cache_bytes, BlockWeighter, FxBuildHasher, Default::default())
         });
-        Self { in_flight: InFlightReads::default(), blocks }
+        Self { in_flight: SingleFlight::default(), blocks }
     }
 
     /// Returns the cached bytes, joins an identical read, or runs the future that `start_read` returns.
@@ -88,19 +70,19 @@ impl RangeCache {
         Ok(bytes)
     }
 
-    fn merge_read<F, S>(&self, request: RangeRequest, start_read: S) -> futures::future::Shared<Read>
+    fn merge_read<F, S>(&self, request: RangeRequest, start_read: S) -> SharedLoad<Result<Bytes, StoreError>>
     where
         F: Future<Output = Result<Bytes, StoreError>> + Send + 'static,
         S: FnOnce(RangeRequest) -> F,
     {
-        let mut in_flight = self.in_flight.lock();
-        if let Some(read) = in_flight.get(&request).and_then(WeakShared::upgrade) {
+        let mut is_merged = true;
+        let read = self.in_flight.join_load(request, |request| {
+            is_merged = false;
+            start_read(request.clone())
+        });
+        if is_merged {
             metrics::counter!("pagevec_store_merged_reads_total").increment(1);
-            return read;
         }
-        let registration = Registration { in_flight: self.in_flight.clone(), request: request.clone() };
-        let read = start_read(request.clone()).inspect(move |_| drop(registration)).boxed().shared();
-        in_flight.extend(read.downgrade().map(|weak| (request, weak)));
         read
     }
 }

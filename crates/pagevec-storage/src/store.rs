@@ -6,13 +6,12 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
-use object_store::client::ReqwestConnector;
 use parking_lot::Mutex;
 
 use crate::backend::Backend;
 use crate::range_cache::{RangeCache, RangeRequest};
-use crate::range_client::create_transport;
 use crate::scheduler::{Operation, Request, Scheduler};
+use crate::transport::TransportFactory;
 use crate::{Environment, ObjectEntry, ObjectVersion, Priority, StoreConfig, StoreError};
 
 const PARALLEL_CHUNK_COUNT: usize = 8;
@@ -71,8 +70,7 @@ impl Store {
 
     /// Opens the store of `config` without sending a request, for callers that never [`Store::swap`].
     pub fn open(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
-        let range_transport = create_transport(config.endpoint.as_deref());
-        let backend = config.build_backend(ReqwestConnector::default(), range_transport)?;
+        let backend = config.build_backend(TransportFactory::new(config.is_plaintext())?)?;
         Ok(Self::from_backend(backend, config.block_cache_bytes, RequestSizes::default(), environment))
     }
 
@@ -88,12 +86,7 @@ impl Store {
         sizes: RequestSizes,
         environment: Environment,
     ) -> Self {
-        Self::from_backend(
-            Backend { client, range_client: None, prefix: String::new() },
-            block_cache_bytes,
-            sizes,
-            environment,
-        )
+        Self::from_backend(Backend { client, prefix: String::new() }, block_cache_bytes, sizes, environment)
     }
 
     pub(crate) fn from_backend(

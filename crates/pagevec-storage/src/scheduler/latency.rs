@@ -1,48 +1,17 @@
-//! Derives the hedge delay from recent latencies.
+//! The hedge delay of store requests.
 
 use std::time::Duration;
 
-const SAMPLE_CAPACITY: usize = 256;
-const SAMPLES_PER_UPDATE: usize = 32;
-/// The delay is a multiple of a moderate quantile, not a high quantile itself. So a distribution without a
-/// tail is never hedged, and a heavy tail does not raise the delay.
-const QUANTILE: f64 = 0.9;
-const QUANTILE_MULTIPLIER: f64 = 1.3;
-const INITIAL_DELAY: Duration = Duration::from_millis(150);
-/// Below this delay, a late response is more often due to this process than to the store.
-const MIN_DELAY: Duration = Duration::from_millis(20);
+use crate::{HedgePolicy, LatencyTracker};
+
+const HEDGE_POLICY: HedgePolicy = HedgePolicy {
+    initial_delay: Duration::from_millis(150),
+    // Below this delay, a late response is more often due to this process than to the store.
+    min_delay: Duration::from_millis(20),
+    latency_multiplier: 1.3,
+};
 /// The bandwidth of one S3 connection.
 const BYTES_PER_SECOND: f64 = 90e6;
-
-/// The time after which a request is slower than usual.
-#[derive(Default)]
-pub struct LatencyTracker {
-    /// A ring buffer.
-    samples: Vec<Duration>,
-    sample_count: usize,
-    hedge_delay: Option<Duration>,
-}
-
-impl LatencyTracker {
-    /// Returns `None` until there are enough samples.
-    pub fn get_hedge_delay(&self) -> Option<Duration> {
-        self.hedge_delay
-    }
-
-    /// Adds the latency of a successful request.
-    pub fn record_latency(&mut self, latency: Duration) {
-        match self.samples.get_mut(self.sample_count % SAMPLE_CAPACITY) {
-            Some(oldest) => *oldest = latency,
-            None => self.samples.push(latency),
-        }
-        self.sample_count += 1;
-        if self.sample_count.is_multiple_of(SAMPLES_PER_UPDATE) {
-            let mut samples = self.samples.clone();
-            let index = (samples.len() as f64 * QUANTILE) as usize;
-            self.hedge_delay = Some(samples.select_nth_unstable(index).1.mul_f64(QUANTILE_MULTIPLIER));
-        }
-    }
-}
 
 /// Tracks the latency of store requests, less the transfer time of their bodies.
 #[derive(Default)]
@@ -54,8 +23,8 @@ fn estimate_transfer_time(byte_count: u64) -> Duration {
 
 impl TransferLatencyTracker {
     pub fn get_hedge_delay(&self, byte_count: u64) -> Duration {
-        self.0.get_hedge_delay().map_or(INITIAL_DELAY, |delay| delay.max(MIN_DELAY))
-            + estimate_transfer_time(byte_count).mul_f64(QUANTILE_MULTIPLIER)
+        self.0.compute_hedge_delay(&HEDGE_POLICY)
+            + estimate_transfer_time(byte_count).mul_f64(HEDGE_POLICY.latency_multiplier)
     }
 
     pub fn record_latency(&mut self, latency: Duration, byte_count: u64) {

@@ -3,7 +3,6 @@
 //! `journal/store-scheduler.md` has the measurements behind the constants.
 
 mod admission;
-mod budget;
 mod latency;
 mod rate_limit;
 mod request;
@@ -14,20 +13,17 @@ mod tests;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use self::admission::Admission;
-pub use self::budget::Budget;
-pub use self::latency::LatencyTracker;
 use self::latency::TransferLatencyTracker;
 use self::rate_limit::RateLimits;
 pub use self::request::Priority;
 pub(crate) use self::request::{Operation, Request};
 use self::telemetry::Telemetry;
-use crate::{Environment, StoreError};
+use crate::{Budget, Environment, StoreError, send_hedged};
 
 const MAX_ATTEMPT_COUNT: u32 = 10;
 const INITIAL_BACKOFF: Duration = Duration::from_millis(5);
@@ -105,7 +101,7 @@ impl Scheduler {
         loop {
             self.wait_for_rate_limit(request, deadline).await?;
             attempt_count += 1;
-            let error = match self.send_hedged(request, &attempt).await {
+            let error = match self.send_attempt(request, &attempt).await {
                 Err(error) if error.is_transient() && request.operation != Operation::Swap => error,
                 result => return result,
             };
@@ -159,7 +155,7 @@ impl Scheduler {
     }
 
     /// Sends one attempt, and a second if the first is slower than usual. The first definite result wins.
-    async fn send_hedged<T, F>(
+    async fn send_attempt<T, F>(
         &self,
         request: &Request<'_>,
         attempt: &impl Fn() -> F,
@@ -167,22 +163,21 @@ impl Scheduler {
     where
         F: Future<Output = Result<T, StoreError>>,
     {
-        let mut first = pin!(self.send_once(request, attempt()));
+        let first = pin!(self.send_once(request, attempt()));
         if !request.is_hedged() {
             return first.await;
         }
         let start = Instant::now();
         let hedge_delay =
             self.state.lock().select_latency_tracker(request).get_hedge_delay(request.byte_count);
-        let result = match timeout(hedge_delay, &mut first).await {
-            Ok(result) => result,
-            Err(_) if !self.try_start_hedge(request) => first.await,
-            Err(_) => match select(first, Box::pin(self.send_once(request, attempt()))).await {
-                Either::Left((Err(error), second)) if error.is_transient() => second.await,
-                Either::Right((Err(error), first)) if error.is_transient() => first.await,
-                Either::Left((result, _)) | Either::Right((result, _)) => result,
-            },
+        let trigger = async {
+            sleep_until(start + hedge_delay).await;
+            if !self.try_start_hedge(request) {
+                std::future::pending().await
+            }
         };
+        let is_final = |result: &Result<T, StoreError>| !result.as_ref().is_err_and(StoreError::is_transient);
+        let result = send_hedged(first, trigger, || self.send_once(request, attempt()), is_final).await;
         if result.is_ok() {
             self.state
                 .lock()

@@ -1,20 +1,17 @@
 //! The wall clock, randomness and compute threads of one node.
 
-use std::collections::BTreeMap;
+#[cfg(feature = "test-support")]
+mod simulated;
+
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering};
-use std::task::{Poll, Waker};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use parking_lot::Mutex;
-use rand::rngs::Xoshiro256PlusPlus;
-use rand::{Rng, SeedableRng};
+use rand::Rng;
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tokio::time::Instant;
 
-/// The wall clock of a simulated environment at its creation: 2030-01-01.
-const SIMULATED_START_UNIX_MS: u64 = 1_893_456_000_000;
+#[cfg(feature = "test-support")]
+pub use self::simulated::ProcessState;
 
 /// Every source of nondeterminism other than the store, the transport and tokio's clock.
 #[derive(Clone)]
@@ -25,31 +22,8 @@ enum Kind {
         foreground: ThreadPool,
         background: ThreadPool,
     },
-    Simulated {
-        generator: Mutex<Xoshiro256PlusPlus>,
-        start: Instant,
-        clock_offset_ms: AtomicI64,
-        process: Mutex<Process>,
-    },
-}
-
-/// The scheduling state of a simulated process.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub enum ProcessState {
-    /// Its tasks run.
-    #[default]
-    Running,
-    /// Its tasks are not polled, while time passes.
-    Paused,
-    /// Its tasks are dropped.
-    Killed,
-}
-
-#[derive(Default)]
-struct Process {
-    state: ProcessState,
-    tasks: Vec<Waker>,
-    event_counts: BTreeMap<&'static str, u64>,
+    #[cfg(feature = "test-support")]
+    Simulated(simulated::Simulated),
 }
 
 impl Environment {
@@ -69,34 +43,18 @@ impl Environment {
         }))
     }
 
-    /// Derives randomness from `seed` and the wall clock from tokio's clock, and computes on the calling thread.
-    pub fn simulated(seed: u64) -> Self {
-        Self(Arc::new(Kind::Simulated {
-            generator: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)),
-            start: Instant::now(),
-            clock_offset_ms: AtomicI64::new(0),
-            process: Mutex::default(),
-        }))
-    }
-
     /// Returns true if computations run inline, where they must not block on another task.
     pub fn is_simulated(&self) -> bool {
-        matches!(*self.0, Kind::Simulated { .. })
+        !matches!(*self.0, Kind::System { .. })
     }
 
     /// Counts `event` if `has_occurred`, so that a simulation can require that it reaches a branch. Does nothing
     /// in a system environment.
+    #[cfg_attr(not(feature = "test-support"), expect(unused_variables))]
     pub fn count_event_if(&self, has_occurred: bool, event: &'static str) {
-        if let (true, Kind::Simulated { process, .. }) = (has_occurred, &*self.0) {
-            *process.lock().event_counts.entry(event).or_default() += 1;
-        }
-    }
-
-    /// Returns and resets the counts of [`Self::count_event_if`].
-    pub fn take_event_counts(&self) -> BTreeMap<&'static str, u64> {
-        match &*self.0 {
-            Kind::System { .. } => BTreeMap::new(),
-            Kind::Simulated { process, .. } => std::mem::take(&mut process.lock().event_counts),
+        #[cfg(feature = "test-support")]
+        if has_occurred && let Kind::Simulated(simulated) = &*self.0 {
+            simulated.count_event(event);
         }
     }
 
@@ -104,7 +62,8 @@ impl Environment {
     pub fn draw_u64(&self) -> u64 {
         match &*self.0 {
             Kind::System { .. } => rand::rng().next_u64(),
-            Kind::Simulated { generator, .. } => generator.lock().next_u64(),
+            #[cfg(feature = "test-support")]
+            Kind::Simulated(simulated) => simulated.draw_u64(),
         }
     }
 
@@ -129,34 +88,9 @@ impl Environment {
             Kind::System { .. } => {
                 SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64
             }
-            Kind::Simulated { start, clock_offset_ms, .. } => (SIMULATED_START_UNIX_MS
-                + start.elapsed().as_millis() as u64)
-                .saturating_add_signed(clock_offset_ms.load(Ordering::Relaxed)),
+            #[cfg(feature = "test-support")]
+            Kind::Simulated(simulated) => simulated.get_unix_time_ms(),
         }
-    }
-
-    /// Sets the offset of the simulated wall clock.
-    ///
-    /// # Panics
-    /// If the environment is not simulated.
-    pub fn set_clock_offset_ms(&self, offset_ms: i64) {
-        match &*self.0 {
-            Kind::System { .. } => panic!("set_clock_offset_ms requires a simulated environment"),
-            Kind::Simulated { clock_offset_ms, .. } => clock_offset_ms.store(offset_ms, Ordering::Relaxed),
-        }
-    }
-
-    /// Pauses, resumes or kills every task that was wrapped by [`Self::bind_task`].
-    ///
-    /// # Panics
-    /// If the environment is not simulated.
-    pub fn set_process_state(&self, state: ProcessState) {
-        let Kind::Simulated { process, .. } = &*self.0 else {
-            panic!("set_process_state requires a simulated environment");
-        };
-        let mut process = process.lock();
-        process.state = state;
-        process.tasks.iter().for_each(Waker::wake_by_ref);
     }
 
     /// Wraps the root future of a spawned task, so that a simulation can pause and kill it with its process.
@@ -164,20 +98,11 @@ impl Environment {
         let environment = self.clone();
         let task = Box::pin(task);
         async move {
-            let Kind::Simulated { process, .. } = &*environment.0 else { return task.await };
-            let (mut task, mut is_registered) = (Some(task), false);
-            std::future::poll_fn(|context| {
-                if !std::mem::replace(&mut is_registered, true) {
-                    process.lock().tasks.push(context.waker().clone());
-                }
-                let state = process.lock().state;
-                task.take_if(|_| state == ProcessState::Killed);
-                match &mut task {
-                    Some(task) if state == ProcessState::Running => task.as_mut().poll(context),
-                    _ => Poll::Pending,
-                }
-            })
-            .await
+            match &*environment.0 {
+                Kind::System { .. } => task.await,
+                #[cfg(feature = "test-support")]
+                Kind::Simulated(simulated) => simulated.run_task(task).await,
+            }
         }
     }
 
@@ -185,7 +110,8 @@ impl Environment {
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         match &*self.0 {
             Kind::System { foreground, .. } => run_on_pool(foreground, work).await,
-            Kind::Simulated { .. } => work(),
+            #[cfg(feature = "test-support")]
+            Kind::Simulated(_) => work(),
         }
     }
 
@@ -196,7 +122,8 @@ impl Environment {
     ) -> T {
         match &*self.0 {
             Kind::System { background, .. } => run_on_pool(background, work).await,
-            Kind::Simulated { .. } => work(),
+            #[cfg(feature = "test-support")]
+            Kind::Simulated(_) => work(),
         }
     }
 }
@@ -223,28 +150,6 @@ fn lower_thread_priority() {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn simulated_environment_follows_the_seed_and_the_paused_clock() {
-        let environment = Environment::simulated(5);
-        assert_eq!(environment.draw_u128(), Environment::simulated(5).draw_u128());
-        tokio::time::sleep(Duration::from_secs(10)).await;
-        environment.set_clock_offset_ms(-3_000);
-        assert_eq!(environment.get_unix_time_ms(), SIMULATED_START_UNIX_MS + 7_000);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn bound_task_follows_the_process_state() {
-        let environment = Environment::simulated(5);
-        let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
-        tokio::spawn(environment.bind_task(async move { while sender.send(()).await.is_ok() {} }));
-        environment.set_process_state(ProcessState::Paused);
-        assert!(tokio::time::timeout(Duration::from_secs(1), receiver.recv()).await.is_err());
-        environment.set_process_state(ProcessState::Running);
-        assert_eq!(receiver.recv().await, Some(()));
-        environment.set_process_state(ProcessState::Killed);
-        assert_eq!(receiver.recv().await, None);
-    }
 
     #[tokio::test]
     async fn panic_in_a_computation_fails_only_its_task() {

@@ -1,0 +1,123 @@
+//! Opens the connections of range reads.
+
+use std::io;
+use std::net::SocketAddr;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use hyper_rustls::{HttpsConnectorBuilder, MaybeHttpsStream};
+use hyper_util::client::legacy::connect::dns::Name;
+use hyper_util::client::legacy::connect::{Connected, Connection, HttpConnector};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use rustc_hash::FxHashMap;
+use rustls::{ClientConfig, RootCertStore};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tower::util::BoxCloneSyncService;
+use tower::{BoxError, Service, ServiceExt};
+
+use super::cancellation::acquire_handshake_permit;
+use crate::config::CONNECT_TIMEOUT;
+
+/// Without a limit, a store gets more handshakes the slower it is. At 10 ms per handshake, the pool can still
+/// grow by 6,400 connections per second.
+pub(super) const MAX_HANDSHAKE_COUNT: usize = 64;
+/// Limits the time for which name resolution, TCP and TLS together hold a handshake permit.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
+/// The read buffer below TLS. Without it, rustls makes at least one system call per 16 KiB record.
+const TLS_READ_BUFFER_BYTES: usize = 64 << 10;
+
+type Stream = MaybeHttpsStream<TokioIo<BufferedSocket>>;
+pub(super) type Connector = BoxCloneSyncService<http::Uri, Stream, io::Error>;
+
+/// Returns a connector that tries the addresses from `resolver` in random order, so that connections spread over
+/// all of them. It has at most [`MAX_HANDSHAKE_COUNT`] handshakes in progress per host.
+pub(super) fn create_connector<R>(resolver: R, is_plaintext: bool) -> Result<Connector, BoxError>
+where
+    R: Service<Name, Response: Iterator<Item = SocketAddr>, Error = io::Error, Future: Send>,
+    R: Clone + Send + Sync + 'static,
+{
+    let mut tcp = HttpConnector::new_with_resolver(resolver.map_response(shuffle_addresses));
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    // A read that is larger than the buffer bypasses it.
+    let buffer_bytes = if is_plaintext { 1 } else { TLS_READ_BUFFER_BYTES };
+    let tcp = tcp.map_response(move |socket: TokioIo<TcpStream>| {
+        TokioIo::new(BufferedSocket(BufReader::with_capacity(buffer_bytes, socket.into_inner())))
+    });
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let tls = if is_plaintext {
+        let config = ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        let config = config.with_root_certificates(RootCertStore::empty()).with_no_client_auth();
+        HttpsConnectorBuilder::new().with_tls_config(config).https_or_http()
+    } else {
+        HttpsConnectorBuilder::new().with_provider_and_platform_verifier(provider)?.https_only()
+    };
+    Ok(limit_handshakes(Connector::new(tls.enable_http1().wrap_connector(tcp).map_err(io::Error::other))))
+}
+
+fn shuffle_addresses(addresses: impl Iterator<Item = SocketAddr>) -> std::vec::IntoIter<SocketAddr> {
+    let mut addresses: Vec<SocketAddr> = addresses.collect();
+    addresses.shuffle(&mut rand::rng());
+    addresses.into_iter()
+}
+
+fn limit_handshakes(connector: Connector) -> Connector {
+    // hyper clones the connector several times per request, so its state is behind one pointer.
+    let state = Arc::new((connector, Mutex::new(FxHashMap::default())));
+    Connector::new(tower::service_fn(move |uri: http::Uri| {
+        let (connector, permits_by_host) = &*state;
+        let create_permits = || Arc::new(Semaphore::new(MAX_HANDSHAKE_COUNT));
+        let permits =
+            permits_by_host.lock().entry(uri.authority().cloned()).or_insert_with(create_permits).clone();
+        let handshake = connector.clone().oneshot(uri);
+        async move {
+            let Some(_permit) = acquire_handshake_permit(&permits).await else {
+                return Err(io::Error::other("no request needs the connection"));
+            };
+            (timeout(HANDSHAKE_TIMEOUT, handshake).await).map_err(|_| {
+                io::Error::other(format!("the handshake timed out after {HANDSHAKE_TIMEOUT:?}"))
+            })?
+        }
+    }))
+}
+
+/// A socket with a read buffer. The wrapper exists to implement [`Connection`].
+pub(super) struct BufferedSocket(BufReader<TcpStream>);
+
+impl Connection for BufferedSocket {
+    fn connected(&self) -> Connected {
+        Connected::new()
+    }
+}
+
+impl AsyncRead for BufferedSocket {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for BufferedSocket {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.0).poll_shutdown(context)
+    }
+}
