@@ -6,16 +6,44 @@
 //! before its first call, and a node on a copy writes it only to the copy.
 
 use std::io;
+use std::sync::Arc;
 
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::tls::Session;
-use crate::{Cluster, Member, NodeId, Stream, StreamReader};
+use crate::member::{Member, NodeId};
+use crate::tls::{Session, TlsEndpoint};
+use crate::transport::{Stream, StreamReader, Transport};
+use crate::view::MembershipView;
 
-impl Cluster {
+/// Opens and accepts authorized connections.
+pub struct Connector {
+    local_id: NodeId,
+    pub view: Arc<MembershipView>,
+    pub transport: Arc<dyn Transport>,
+    tls: TlsEndpoint,
+    /// The nodes that a connection has shown to use this bucket. They stay authorized after their heartbeats expire.
+    authorized_ids: Mutex<FxHashSet<NodeId>>,
+    /// Held while the heartbeats are listed for an unknown client.
+    authorization_lock: tokio::sync::Mutex<()>,
+}
+
+impl Connector {
+    pub fn new(view: Arc<MembershipView>, transport: Arc<dyn Transport>, tls: TlsEndpoint) -> Self {
+        Self {
+            local_id: view.get_local_member().id,
+            view,
+            transport,
+            tls,
+            authorized_ids: Mutex::default(),
+            authorization_lock: tokio::sync::Mutex::default(),
+        }
+    }
+
     /// The client side. [`io::ErrorKind::ConnectionRefused`] means that the process of `member` has ended, and
     /// [`io::ErrorKind::PermissionDenied`] that the process at its address is not in this cluster.
-    pub(crate) async fn open_session(&self, member: &Member) -> io::Result<Session> {
+    pub async fn open_session(&self, member: &Member) -> io::Result<Session> {
         let session = self.tls.connect(self.transport.connect(&member.rpc_address).await?).await?;
         if session.peer_id != member.id {
             let message = format!("expected node {}, but node {} answered", member.id, session.peer_id);
@@ -25,16 +53,12 @@ impl Cluster {
     }
 
     /// Whether an earlier connection, in either direction, has shown that `member` uses this bucket.
-    pub(crate) fn is_authorized(&self, member: &Member) -> bool {
+    pub fn is_authorized(&self, member: &Member) -> bool {
         self.authorized_ids.lock().contains(&member.id)
     }
 
     /// Reads the byte of [`Self::accept_session`]. A rejection is [`io::ErrorKind::PermissionDenied`].
-    pub(crate) async fn read_authorization(
-        &self,
-        member: &Member,
-        reader: &mut StreamReader,
-    ) -> io::Result<()> {
+    pub async fn read_authorization(&self, member: &Member, reader: &mut StreamReader) -> io::Result<()> {
         let is_authorized = reader.read_u8().await? == 1;
         if !is_authorized {
             let message = format!(
@@ -48,7 +72,7 @@ impl Cluster {
     }
 
     /// The server side. After the TLS handshake it sends one byte: 1 if the client is authorized, otherwise 0.
-    pub(crate) async fn accept_session(&self, stream: Stream) -> io::Result<Stream> {
+    pub async fn accept_session(&self, stream: Stream) -> io::Result<Stream> {
         let Session { mut stream, peer_id, .. } = self.tls.accept(stream).await?;
         let is_authorized = self.authorize_client(peer_id).await?;
         stream.writer.write_u8(is_authorized.into()).await?;
@@ -62,14 +86,15 @@ impl Cluster {
     }
 
     async fn authorize_client(&self, id: NodeId) -> io::Result<bool> {
-        let is_known = || self.authorized_ids.lock().contains(&id) || self.directory.lock().contains_peer(id);
+        let is_known =
+            || self.authorized_ids.lock().contains(&id) || self.view.directory.lock().contains_peer(id);
         if is_known() {
             return Ok(true);
         }
         // One listing authorizes all the nodes that started before it.
         let _guard = self.authorization_lock.lock().await;
         if !is_known() {
-            self.list_heartbeats(false).await.map_err(io::Error::other)?;
+            self.view.list_heartbeats(false).await.map_err(io::Error::other)?;
         }
         Ok(is_known())
     }

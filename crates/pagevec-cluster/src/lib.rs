@@ -13,10 +13,12 @@ mod peer;
 mod rpc;
 mod server;
 mod store_access;
+mod tasks;
 #[cfg(test)]
 mod tests;
 mod tls;
 mod transport;
+mod view;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -24,25 +26,26 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pagevec_storage::{Environment, Store};
-use parking_lot::{Mutex, RwLock};
-use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::sync::Notify;
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::credentials::{Credentials, compute_node_id};
-use self::directory::Directory;
 use self::false_suspicions::FalseSuspicions;
+use self::handshake::Connector;
 pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_score};
-use self::membership::HeartbeatWriter;
 #[cfg(feature = "test-support")]
 pub use self::memory_network::MemoryNetwork;
 pub use self::peer::Health;
 use self::peer::Peer;
 pub use self::rpc::Rpc;
 use self::rpc::{HandlerTable, PROTOCOL_VERSIONS};
+use self::server::Server;
+use self::tasks::TaskScope;
 use self::tls::TlsEndpoint;
 pub use self::transport::{Stream, StreamReader, StreamWriter, TcpTransport, Transport};
+use self::view::MembershipView;
 use pagevec_error::{Error, ErrorCode};
 
 /// How the local node presents itself to the cluster.
@@ -80,22 +83,12 @@ pub struct Cluster {
     heartbeat_interval: Duration,
     store: Store,
     environment: Environment,
-    transport: Arc<dyn Transport>,
-    tls: TlsEndpoint,
-    /// The nodes that a connection has shown to use this bucket. They stay authorized after their heartbeats expire.
-    authorized_ids: Mutex<FxHashSet<NodeId>>,
-    /// Held while the heartbeats are listed for an unknown client.
-    authorization_lock: tokio::sync::Mutex<()>,
-    handlers: HandlerTable,
-    directory: Mutex<Directory>,
-    members: RwLock<Arc<Vec<Member>>>,
-    members_changed: Notify,
-    /// A copy from `directory`, so that elections do not take its lock.
-    disconnected_ids: RwLock<Vec<NodeId>>,
-    heartbeat_writer: tokio::sync::Mutex<HeartbeatWriter>,
+    connector: Arc<Connector>,
+    handlers: Arc<HandlerTable>,
+    view: Arc<MembershipView>,
     peers: RwLock<FxHashMap<NodeId, Arc<Peer>>>,
     false_suspicions: Arc<FalseSuspicions>,
-    stopped: CancellationToken,
+    tasks: TaskScope,
 }
 
 impl Cluster {
@@ -121,48 +114,41 @@ impl Cluster {
         };
         let tls = TlsEndpoint::new(credentials, config.protocol_versions)
             .map_err(|error| Error::new(ErrorCode::Internal, format!("cannot configure TLS: {error}")))?;
+        let (local_id, view) = (local.id, Arc::new(MembershipView::new(store.clone(), local)));
         let cluster = Arc::new(Self {
-            local_id: local.id,
+            local_id,
             heartbeat_interval: config.heartbeat_interval,
-            tls,
-            authorized_ids: Mutex::default(),
-            authorization_lock: tokio::sync::Mutex::default(),
+            connector: Arc::new(Connector::new(view.clone(), transport, tls)),
+            tasks: TaskScope { environment: environment.clone(), stopped: CancellationToken::new() },
             store,
             environment,
-            transport,
-            handlers: HandlerTable::default(),
-            directory: Mutex::new(Directory::new(local)),
-            members: RwLock::default(),
-            members_changed: Notify::new(),
-            disconnected_ids: RwLock::default(),
-            heartbeat_writer: tokio::sync::Mutex::default(),
+            handlers: Arc::default(),
+            view,
             peers: RwLock::default(),
             false_suspicions: Arc::default(),
-            stopped: CancellationToken::new(),
         });
-        cluster.list_heartbeats(false).await?;
+        cluster.view.list_heartbeats(false).await?;
         cluster
+            .view
             .update_directory(|directory| directory.local.generation = directory.compute_next_generation());
-        cluster.spawn(server::accept_connections(cluster.clone()));
+        let server = Server {
+            connector: cluster.connector.clone(),
+            handlers: cluster.handlers.clone(),
+            tasks: cluster.tasks.clone(),
+        };
+        cluster.spawn(server::accept_connections(Arc::new(server)));
         Ok(cluster)
     }
 
     /// Closes all connections, ends the tasks of [`Self::spawn`] and drops the handlers.
     pub fn stop(&self) {
-        self.stopped.cancel();
+        self.tasks.stopped.cancel();
         self.handlers.clear();
     }
 
     /// Runs `task` in the background until it ends or the node stops.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
-        let stopped = self.stopped.clone();
-        tokio::spawn(self.environment.bind_task(async move {
-            tokio::select! {
-                biased;
-                () = stopped.cancelled() => {}
-                () = task => {}
-            }
-        }));
+        self.tasks.spawn(task);
     }
 
     /// Sets the handler of one call. Its future is dropped if the caller gives up or disconnects, so
@@ -207,7 +193,10 @@ impl Cluster {
             }
             let min_protocol_version = request.get_min_protocol_version();
             let payload = rpc::encode_request(request, &self.environment).await?;
-            let reply = self.get_peer(member).call(self, payload, min_protocol_version, timeout).await?;
+            let reply = self
+                .get_peer(member)
+                .call(&self.connector, &self.tasks, payload, min_protocol_version, timeout)
+                .await?;
             rpc::decode_reply::<R>(reply, &self.environment).await
         };
         tokio::time::timeout(timeout, exchange).await.unwrap_or_else(|_| {
@@ -241,7 +230,7 @@ impl Cluster {
 
     /// The current record of the local node.
     pub fn get_local_member(&self) -> Member {
-        self.directory.lock().local.clone()
+        self.view.get_local_member()
     }
 
     pub fn is_local(&self, member: &Member) -> bool {
@@ -250,7 +239,7 @@ impl Cluster {
 
     /// The live nodes, the local one and suspected ones included, in the same order on every node.
     pub fn get_members(&self) -> Arc<Vec<Member>> {
-        self.members.read().clone()
+        self.view.get_members()
     }
 
     /// Returns those of [`Self::get_members`] that do the work of `role`.
@@ -260,10 +249,7 @@ impl Cluster {
 
     /// Waits until [`Self::get_members`] has changed since it returned `known`.
     pub async fn wait_for_membership_change(&self, known: &Arc<Vec<Member>>) {
-        let change = self.members_changed.notified();
-        if Arc::ptr_eq(known, &self.get_members()) {
-            change.await;
-        }
+        self.view.wait_for_change(known).await;
     }
 
     pub fn get_health(&self, member: &Member) -> Health {

@@ -8,13 +8,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt};
-use pagevec_storage::{Priority, seal};
+use pagevec_error::Error;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use crate::directory::{Directory, HEARTBEAT_DIRECTORY, format_heartbeat_key};
 use crate::{Cluster, Member, MemberState, Rpc};
-use pagevec_error::Error;
 
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The duration of a heartbeat round after which the node checks whether it alone has lost the store.
@@ -30,28 +28,19 @@ impl Rpc for Announce {
     type Reply = Member;
 }
 
-/// What the local node has stored under [`HEARTBEAT_DIRECTORY`].
-#[derive(Default)]
-pub struct HeartbeatWriter {
-    /// Every key that a PUT was sent to and that is not known to be deleted.
-    keys: Vec<String>,
-    /// Makes each body unique, because an ETag may be a hash of the body.
-    sequence_number: u64,
-}
-
 impl Cluster {
     /// Makes the node a member, in the state [`MemberState::Joining`].
     pub async fn join(self: &Arc<Self>) -> Result<(), Error> {
         let cluster = self.clone();
         self.register(move |Announce(member)| {
-            cluster.update_directory(|directory| directory.record_announcement(member));
+            cluster.view.update_directory(|directory| directory.record_announcement(member));
             std::future::ready(Ok(cluster.get_local_member()))
         });
         self.register_store_access_handlers();
         // Each node writes before it lists, so of two nodes that start together at least one sees the
         // other and announces itself.
-        self.write_heartbeat().await?;
-        self.list_heartbeats(false).await?;
+        self.view.write_heartbeat().await?;
+        self.view.list_heartbeats(false).await?;
         self.announce().await;
         self.spawn(self.clone().send_heartbeats());
         Ok(())
@@ -59,8 +48,8 @@ impl Cluster {
 
     /// Advances the state of the local node, and tells the peers and the bucket.
     pub async fn set_state(self: &Arc<Self>, state: MemberState) {
-        self.update_directory(|directory| directory.local.state = directory.local.state.max(state));
-        if let ((), Err(error)) = tokio::join!(biased; self.announce(), self.write_heartbeat()) {
+        self.view.update_directory(|directory| directory.local.state = directory.local.state.max(state));
+        if let ((), Err(error)) = tokio::join!(biased; self.announce(), self.view.write_heartbeat()) {
             tracing::warn!(%error, ?state, "cannot store the new state of this node");
         }
     }
@@ -93,7 +82,7 @@ impl Cluster {
 
     async fn announce_to(self: &Arc<Self>, peers: Vec<Member>) {
         let replies = self.broadcast(peers, Announce(self.get_local_member()), ANNOUNCEMENT_TIMEOUT).await;
-        self.update_directory(|directory| {
+        self.view.update_directory(|directory| {
             replies.into_iter().for_each(|member| directory.record_announcement(member));
         });
     }
@@ -111,7 +100,7 @@ impl Cluster {
             if let (Err(error), ()) = tokio::join!(biased; round.clone(), check) {
                 tracing::warn!(%error, "heartbeat failed; the membership is kept as it is");
             } else if self.is_disconnected(&self.get_local_member()) {
-                self.update_directory(|directory| directory.set_disconnected(self.local_id, false));
+                self.view.update_directory(|directory| directory.set_disconnected(self.local_id, false));
                 self.announce().await;
             }
             self.retry_rejected_announcements();
@@ -120,7 +109,7 @@ impl Cluster {
 
     /// A peer on the same bucket also rejects this node if the local heartbeat has expired, as after a pause.
     fn retry_rejected_announcements(self: &Arc<Self>) {
-        let (cluster, peers) = (self.clone(), self.directory.lock().list_rejecting_peers());
+        let (cluster, peers) = (self.clone(), self.view.directory.lock().list_rejecting_peers());
         if !peers.is_empty() {
             self.spawn(async move { cluster.announce_to(peers).await });
         }
@@ -128,54 +117,10 @@ impl Cluster {
 
     /// A failed write ends the round, because the peers' writes may be failing too.
     async fn run_heartbeat_round(&self) -> Result<(), Error> {
-        self.write_heartbeat().await?;
-        self.list_heartbeats(true).await?;
+        self.view.write_heartbeat().await?;
+        self.view.list_heartbeats(true).await?;
         self.peers.write().retain(|_, peer| peer.is_in_use() || Arc::strong_count(peer) > 1);
-        let stale_keys = self.directory.lock().list_stale_keys();
-        self.delete_keys(stale_keys).await
-    }
-
-    /// Stores the current record of the local node, and deletes its earlier records.
-    async fn write_heartbeat(&self) -> Result<(), Error> {
-        let mut writer = self.heartbeat_writer.lock().await;
-        let local = self.get_local_member();
-        let key = format_heartbeat_key(&local);
-        if local.state != MemberState::Left {
-            if !writer.keys.contains(&key) {
-                writer.keys.push(key.clone());
-            }
-            writer.sequence_number += 1;
-            self.store.put(&key, seal(&key, &writer.sequence_number), Priority::Head).await?;
-        }
-        self.delete_keys(writer.keys.iter().filter(|&other| *other != key).cloned().collect()).await?;
-        writer.keys.retain(|other| *other == key);
-        Ok(())
-    }
-
-    pub(crate) async fn list_heartbeats(&self, is_periodic: bool) -> Result<(), Error> {
-        let objects = self.store.list(HEARTBEAT_DIRECTORY, None, None, Priority::Head).await?;
-        self.update_directory(|directory| directory.record_listing(objects, is_periodic));
-        Ok(())
-    }
-
-    async fn delete_keys(&self, keys: Vec<String>) -> Result<(), Error> {
-        if !keys.is_empty() {
-            self.store.delete(keys).await?;
-        }
-        Ok(())
-    }
-
-    /// Applies `update`, and notifies the watchers if the members have changed.
-    pub(crate) fn update_directory(&self, update: impl FnOnce(&mut Directory)) {
-        let mut directory = self.directory.lock();
-        update(&mut directory);
-        *self.disconnected_ids.write() = directory.list_disconnected_ids();
-        let members = directory.list_members();
-        if *self.get_members() != members {
-            tracing::debug!(member_count = members.len(), "membership changed");
-            metrics::gauge!("pagevec_cluster_members").set(members.len() as f64);
-            *self.members.write() = Arc::new(members);
-            self.members_changed.notify_waiters();
-        }
+        let stale_keys = self.view.directory.lock().list_stale_keys();
+        self.view.delete_keys(stale_keys).await
     }
 }

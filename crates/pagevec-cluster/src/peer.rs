@@ -10,16 +10,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use pagevec_error::{Error, ErrorCode};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Cluster;
 use crate::false_suspicions::FalseSuspicions;
 use crate::frames::{Message, MessageKind, MessageReceiver, MessageSender};
+use crate::handshake::Connector;
 use crate::member::Member;
+use crate::tasks::TaskScope;
 use crate::transport::Stream;
-use pagevec_error::{Error, ErrorCode};
 
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// Silence is measured by counting these intervals instead of reading the clock, so that a pause of
@@ -106,7 +107,8 @@ impl Peer {
     /// Sends a request and waits for its reply. Dropping the future cancels the remote handler.
     pub async fn call(
         self: &Arc<Self>,
-        cluster: &Arc<Cluster>,
+        connector: &Arc<Connector>,
+        tasks: &TaskScope,
         payload: Bytes,
         min_protocol_version: u16,
         call_timeout: Duration,
@@ -135,7 +137,7 @@ impl Peer {
             (state.sender.get_or_insert_default().clone(), call_id, is_first_call, is_connected)
         };
         if is_first_call {
-            cluster.spawn(self.clone().maintain_connection(cluster.clone()));
+            tasks.spawn(self.clone().maintain_connection(connector.clone()));
         }
         if is_connected {
             sender.send(Message { kind: MessageKind::Request, call_id, payload });
@@ -152,20 +154,20 @@ impl Peer {
     }
 
     /// Connects, and after a failure probes by reconnecting for as long as the peer is a member.
-    async fn maintain_connection(self: Arc<Self>, cluster: Arc<Cluster>) {
+    async fn maintain_connection(self: Arc<Self>, connector: Arc<Connector>) {
         let mut reconnect_delay = MIN_RECONNECT_DELAY;
         loop {
             let sender = self.state.lock().sender.get_or_insert_default().clone();
             let exchange = async {
                 let connect_timeout = CONNECT_TIMEOUT.max(self.get_suspicion_silence());
                 // A reconnection sends its requests without waiting one round trip for the authorization.
-                let is_authorized = cluster.is_authorized(&self.member);
+                let is_authorized = connector.is_authorized(&self.member);
                 let Stream { mut reader, writer } =
-                    timeout(connect_timeout, self.connect(&cluster, &sender, is_authorized)).await??;
+                    timeout(connect_timeout, self.connect(&connector, &sender, is_authorized)).await??;
                 reconnect_delay = MIN_RECONNECT_DELAY;
                 let receive = async {
                     if is_authorized {
-                        cluster.read_authorization(&self.member, &mut reader).await?;
+                        connector.read_authorization(&self.member, &mut reader).await?;
                     }
                     self.receive_replies(MessageReceiver::new(reader)).await
                 };
@@ -183,7 +185,7 @@ impl Peer {
             let Err(error) = result else { return };
             // The view changes first, so that `join` returns without the members of another cluster.
             if error.kind() == io::ErrorKind::PermissionDenied {
-                cluster.update_directory(|directory| {
+                connector.view.update_directory(|directory| {
                     if directory.record_rejection(self.member.id) {
                         tracing::warn!(peer = %self.member.http_address, %error, "peer is not in this cluster");
                     }
@@ -191,11 +193,11 @@ impl Peer {
             }
             self.fail_connection(&error);
             if error.kind() == io::ErrorKind::ConnectionRefused {
-                cluster.update_directory(|directory| directory.mark_stopped(self.member.id));
+                connector.view.update_directory(|directory| directory.mark_stopped(self.member.id));
             }
             sleep(reconnect_delay).await;
             reconnect_delay = (2 * reconnect_delay).min(MAX_RECONNECT_DELAY);
-            if !cluster.get_members().iter().any(|member| member.id == self.member.id) {
+            if !connector.view.get_members().iter().any(|member| member.id == self.member.id) {
                 // If the peer becomes a member again, it starts with a clean record.
                 let mut state = self.state.lock();
                 *state = PeerState { last_call_id: state.last_call_id, ..PeerState::default() };
@@ -207,13 +209,13 @@ impl Peer {
     /// Opens a session, and queues the waiting requests that its protocol version supports.
     async fn connect(
         &self,
-        cluster: &Cluster,
+        connector: &Connector,
         sender: &MessageSender,
         is_authorized: bool,
     ) -> io::Result<Stream> {
-        let mut session = cluster.open_session(&self.member).await?;
+        let mut session = connector.open_session(&self.member).await?;
         if !is_authorized {
-            cluster.read_authorization(&self.member, &mut session.stream.reader).await?;
+            connector.read_authorization(&self.member, &mut session.stream.reader).await?;
         }
         let mut state = self.state.lock();
         self.record_frame(&mut state);

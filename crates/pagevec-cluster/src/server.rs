@@ -5,29 +5,38 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use pagevec_error::{Error, ErrorCode, catch_panic};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::Cluster;
 use crate::frames::{Message, MessageKind, MessageReceiver, MessageSender};
+use crate::handshake::Connector;
 use crate::peer::IDLE_TIMEOUT;
-use crate::rpc::encode_error;
+use crate::rpc::{HandlerTable, encode_error};
+use crate::tasks::TaskScope;
 use crate::transport::Stream;
-use pagevec_error::{Error, ErrorCode, catch_panic};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause after a failed accept, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CALLS_PER_CONNECTION: usize = 16_384;
 
-pub async fn accept_connections(cluster: Arc<Cluster>) {
+pub struct Server {
+    pub connector: Arc<Connector>,
+    pub handlers: Arc<HandlerTable>,
+    pub tasks: TaskScope,
+}
+
+pub async fn accept_connections(server: Arc<Server>) {
     loop {
-        match cluster.transport.accept().await {
+        match server.connector.transport.accept().await {
             Ok(stream) => {
-                let connection = serve_connection(cluster.clone(), stream);
-                cluster.spawn(connection.map(|error| tracing::debug!(%error, "incoming connection ended")));
+                let connection = serve_connection(server.clone(), stream);
+                server
+                    .tasks
+                    .spawn(connection.map(|error| tracing::debug!(%error, "incoming connection ended")));
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -44,8 +53,8 @@ struct Connection {
 }
 
 /// Returns the reason why the connection ended.
-async fn serve_connection(cluster: Arc<Cluster>, stream: Stream) -> io::Error {
-    let stream = match timeout(HANDSHAKE_TIMEOUT, cluster.accept_session(stream)).await {
+async fn serve_connection(server: Arc<Server>, stream: Stream) -> io::Error {
+    let stream = match timeout(HANDSHAKE_TIMEOUT, server.connector.accept_session(stream)).await {
         Ok(Ok(stream)) => stream,
         Ok(Err(error)) => return error,
         Err(elapsed) => return elapsed.into(),
@@ -57,12 +66,12 @@ async fn serve_connection(cluster: Arc<Cluster>, stream: Stream) -> io::Error {
     tokio::select! {
         biased;
         error = connection.sender.run(stream.writer) => error,
-        error = receive_requests(&cluster, &connection, MessageReceiver::new(stream.reader)) => error,
+        error = receive_requests(&server, &connection, MessageReceiver::new(stream.reader)) => error,
     }
 }
 
 async fn receive_requests(
-    cluster: &Arc<Cluster>,
+    server: &Arc<Server>,
     connection: &Arc<Connection>,
     mut receiver: MessageReceiver,
 ) -> io::Error {
@@ -76,7 +85,7 @@ async fn receive_requests(
             Err(elapsed) => return elapsed.into(),
         };
         match message.kind {
-            MessageKind::Request => start_call(cluster, connection, message),
+            MessageKind::Request => start_call(server, connection, message),
             MessageKind::Cancel => {
                 let task = connection.running_calls.lock().remove(&message.call_id);
                 task.inspect(|task| task.abort());
@@ -87,7 +96,7 @@ async fn receive_requests(
     }
 }
 
-fn start_call(cluster: &Arc<Cluster>, connection: &Arc<Connection>, request: Message) {
+fn start_call(server: &Arc<Server>, connection: &Arc<Connection>, request: Message) {
     let call_id = request.call_id;
     // The lock is held until the task is recorded, so the task cannot remove its entry earlier.
     let mut running_calls = connection.running_calls.lock();
@@ -96,10 +105,10 @@ fn start_call(cluster: &Arc<Cluster>, connection: &Arc<Connection>, request: Mes
         let payload = encode_error(Error::new(ErrorCode::Overloaded, message));
         return connection.sender.send(Message { kind: MessageKind::Reply, call_id, payload });
     }
-    let (cluster, connection) = (cluster.clone(), connection.clone());
-    let environment = cluster.environment.clone();
+    let (server, connection) = (server.clone(), connection.clone());
+    let environment = server.tasks.environment.clone();
     let task = tokio::spawn(environment.bind_task(async move {
-        let reply = catch_panic("the handler", cluster.handlers.handle_remote(request.payload)).await;
+        let reply = catch_panic("the handler", server.handlers.handle_remote(request.payload)).await;
         let payload = reply.unwrap_or_else(encode_error);
         connection.sender.send(Message { kind: MessageKind::Reply, call_id, payload });
         connection.running_calls.lock().remove(&call_id);

@@ -40,7 +40,7 @@ impl Rpc for ReportDisconnection {
 impl Cluster {
     /// Whether `member` has reported that it cannot reach the store while its peers can.
     pub fn is_disconnected(&self, member: &Member) -> bool {
-        self.disconnected_ids.read().contains(&member.id)
+        self.view.is_disconnected(member.id)
     }
 
     pub(crate) fn register_store_access_handlers(self: &Arc<Self>) {
@@ -51,7 +51,7 @@ impl Cluster {
         });
         let cluster = self.clone();
         self.register(move |ReportDisconnection(id)| {
-            cluster.update_directory(|directory| directory.set_disconnected(id, true));
+            cluster.view.update_directory(|directory| directory.set_disconnected(id, true));
             std::future::ready(Ok(()))
         });
     }

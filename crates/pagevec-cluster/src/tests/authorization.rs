@@ -74,7 +74,7 @@ async fn a_node_that_was_rejected_after_its_heartbeat_expired_rejoins() {
     let expired = fixture.start_node("expired").await;
     fixture.store.delete(vec![directory::format_heartbeat_key(&expired.get_local_member())]).await.unwrap();
     let newer = fixture.start_node("newer").await;
-    expired.list_heartbeats(false).await.unwrap();
+    expired.view.list_heartbeats(false).await.unwrap();
     call_echo(&expired, &newer).await.unwrap_err();
     assert_eq!(expired.get_members().len(), 1);
     sleep(Duration::from_secs(12)).await;

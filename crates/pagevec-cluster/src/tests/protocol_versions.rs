@@ -104,7 +104,7 @@ async fn heartbeats_can_gain_fields_and_those_of_format_1_are_ignored() {
             .put(&directory::format_record_key(&record), Bytes::new(), Priority::Head)
             .await
             .unwrap();
-        nodes[0].list_heartbeats(false).await.unwrap();
+        nodes[0].view.list_heartbeats(false).await.unwrap();
         assert_eq!(nodes[0].get_members().len(), expected_member_count);
     }
 }

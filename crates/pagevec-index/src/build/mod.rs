@@ -7,55 +7,23 @@ mod frame;
 mod graph;
 mod hierarchy;
 mod neighbors;
+mod options;
 mod partition;
 mod splitter;
 mod storage;
 mod votes;
 
 pub use adjacency::Adjacency;
+pub use options::{LayoutOptions, MAX_RECORDS_PER_ROW};
 use pagevec_vector::Metric;
-use serde::{Deserialize, Serialize};
 pub use splitter::Splitter;
 
 use self::adjacency::invert_permutation;
 use self::blocks::ScanBlocks;
 use self::frame::Vectors;
 
-/// Upper bound on the number of records of one row, the primary record included.
-pub const MAX_RECORDS_PER_ROW: usize = 16;
-
 /// Upper bound on the rows of one layout, whose lists have 32-bit offsets.
 const MAX_RUN_ROW_COUNT: usize = 1 << 26;
-
-/// Parameters of [`build_layout`].
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LayoutOptions {
-    /// Target number of rows in a segment.
-    pub segment_row_count: usize,
-    /// Target number of rows in a group.
-    pub group_row_count: usize,
-    /// Target number of rows in a scan block.
-    pub block_row_count: usize,
-    /// Most edges of a row. Reachability repair may append two more.
-    pub degree: usize,
-    /// Upper bound on the mean number of additional records per row.
-    pub copy_count: usize,
-    /// Seed of every random choice.
-    pub seed: u64,
-}
-
-impl Default for LayoutOptions {
-    fn default() -> Self {
-        Self {
-            segment_row_count: 65_536,
-            group_row_count: 2_048,
-            block_row_count: 64,
-            degree: 24,
-            copy_count: 3,
-            seed: 0,
-        }
-    }
-}
 
 /// The order, partitions, graph and storage order of the rows of one run. No range is empty.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -1,16 +1,15 @@
-//! Bearer keys, and the extractors that check them before a request body is read.
+//! Bearer keys, and their permissions.
 
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use axum::extract::{FromRequestParts, RawPathParams};
+use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, ORIGIN};
-use axum::http::{HeaderMap, request::Parts};
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
 
-use super::{ApiError, ApiState, Code};
+use super::{ApiError, Code};
 
 const MIN_KEY_LENGTH: usize = 16;
 
@@ -61,7 +60,7 @@ impl Principal {
         Err(ApiError::new(Code::Forbidden, message))
     }
 
-    fn require_access(&self, namespace: &str, access: Access) -> Result<(), ApiError> {
+    pub fn require_access(&self, namespace: &str, access: Access) -> Result<(), ApiError> {
         let message = if !self.covers_namespace(namespace) {
             format!("key {:?} does not cover namespace {namespace:?}", self.name)
         } else if self.access < access {
@@ -132,7 +131,7 @@ impl ApiKeys {
         self.entries.is_empty()
     }
 
-    fn authenticate_request(&self, headers: &HeaderMap) -> Result<Arc<Principal>, ApiError> {
+    pub fn authenticate_request(&self, headers: &HeaderMap) -> Result<Arc<Principal>, ApiError> {
         if self.is_empty() {
             // Without this check, any web page open on the machine could send writes to a loopback port.
             if headers.contains_key(ORIGIN) {
@@ -161,54 +160,6 @@ impl ApiKeys {
         tracing::Span::current().record("key", principal.name.as_str());
         Ok(principal.clone())
     }
-}
-
-/// Extracts the client of a route that names no namespace.
-pub struct Authenticated(pub Arc<Principal>);
-
-/// Extracts the route's `{namespace}`, if the client may read it.
-pub struct ReadAccess(pub String);
-
-/// Extracts the route's `{namespace}`, if the client may change it.
-pub struct WriteAccess(pub String);
-
-impl FromRequestParts<ApiState> for Authenticated {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
-        state.keys.authenticate_request(&parts.headers).map(Self)
-    }
-}
-
-impl FromRequestParts<ApiState> for ReadAccess {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
-        authorize_namespace(parts, state, Access::ReadOnly).await.map(Self)
-    }
-}
-
-impl FromRequestParts<ApiState> for WriteAccess {
-    type Rejection = ApiError;
-
-    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
-        authorize_namespace(parts, state, Access::ReadWrite).await.map(Self)
-    }
-}
-
-async fn authorize_namespace(
-    parts: &mut Parts,
-    state: &ApiState,
-    access: Access,
-) -> Result<String, ApiError> {
-    let principal = state.keys.authenticate_request(&parts.headers)?;
-    let parameters = RawPathParams::from_request_parts(parts, state)
-        .await
-        .map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
-    let namespace = parameters.iter().find(|(name, _)| *name == "namespace").map_or("", |(_, value)| value);
-    pagevec_node::check_namespace_name(namespace)?;
-    principal.require_access(namespace, access)?;
-    Ok(namespace.to_owned())
 }
 
 #[cfg(test)]

@@ -5,26 +5,16 @@
 mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod avx512;
+mod prefetcher;
+mod tile;
 
+pub(super) use self::prefetcher::Prefetcher;
+pub use self::prefetcher::prefetch;
+pub use self::tile::TILE_ROW_COUNT;
+pub(super) use self::tile::{TABLE_BYTES_PER_WORD, TILE_PADDING, Tile};
 use crate::Cpu;
 #[cfg(target_arch = "x86_64")]
 use crate::InstructionSet;
-
-/// The maximum number of rows in a tile.
-pub const TILE_ROW_COUNT: usize = 64;
-/// Kernels may load, and then ignore, this many words past the end of a tile.
-pub(super) const TILE_PADDING: usize = 64;
-/// Eight tables of 16 entries serve the eight nibbles of a code word.
-pub(super) const TABLE_BYTES_PER_WORD: usize = 128;
-const CACHE_LINE_BYTES: usize = 64;
-
-/// The sign bits of up to [`TILE_ROW_COUNT`] rows.
-#[derive(Clone, Copy)]
-pub(super) struct Tile<'a> {
-    /// Word `w` of row `r` is at `w * row_count + r`. At least [`TILE_PADDING`] words follow.
-    pub words: &'a [u32],
-    pub row_count: usize,
-}
 
 /// Sums, for each row of `tile`, the table entries that its nibbles select. Other sums are unspecified.
 ///
@@ -118,54 +108,4 @@ pub(super) fn select_at_most(cpu: Cpu, values: &[f32; TILE_ROW_COUNT], limit: f3
             !values.iter().enumerate().fold(0, |mask, (bit, &value)| mask | (u64::from(value > limit) << bit))
         }
     }
-}
-
-/// Starts loading `values` into the cache.
-#[inline(always)]
-pub fn prefetch<T>(values: &[T]) {
-    Prefetcher::new(values).finish();
-}
-
-/// Loads a range of memory into the cache a few lines at a time, so that loading overlaps computation.
-pub(super) struct Prefetcher {
-    next_line: *const u8,
-    end: *const u8,
-}
-
-impl Prefetcher {
-    #[inline(always)]
-    pub fn new<T>(values: &[T]) -> Self {
-        let range = values.as_ptr_range();
-        let start = range.start.cast::<u8>();
-        Self { next_line: start.wrapping_sub(start.addr() % CACHE_LINE_BYTES), end: range.end.cast() }
-    }
-
-    #[inline(always)]
-    fn prefetch_lines(&mut self, line_count: usize) {
-        if self.next_line < self.end {
-            for _ in 0..line_count {
-                prefetch_line(self.next_line);
-                self.next_line = self.next_line.wrapping_add(CACHE_LINE_BYTES);
-            }
-        }
-    }
-
-    /// Loads the remaining lines.
-    #[inline(always)]
-    pub fn finish(mut self) {
-        while self.next_line < self.end {
-            self.prefetch_lines(1);
-        }
-    }
-}
-
-#[inline(always)]
-fn prefetch_line(address: *const u8) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: SSE is part of x86-64, and a prefetch of any address has no effect but on the cache.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
 }

@@ -1,0 +1,106 @@
+//! The shared [`Directory`] of a node, and the store requests that publish and update it.
+
+use std::sync::Arc;
+
+use pagevec_error::Error;
+use pagevec_storage::{Priority, Store, seal};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Notify;
+
+use crate::directory::{Directory, HEARTBEAT_DIRECTORY, format_heartbeat_key};
+use crate::member::{Member, MemberState, NodeId};
+
+/// What the local node has stored under [`HEARTBEAT_DIRECTORY`].
+#[derive(Default)]
+struct HeartbeatWriter {
+    /// Every key that a PUT was sent to and that is not known to be deleted.
+    keys: Vec<String>,
+    /// Makes each body unique, because an ETag may be a hash of the body.
+    sequence_number: u64,
+}
+
+pub struct MembershipView {
+    store: Store,
+    pub directory: Mutex<Directory>,
+    members: RwLock<Arc<Vec<Member>>>,
+    members_changed: Notify,
+    /// A copy from `directory`, so that elections do not take its lock.
+    disconnected_ids: RwLock<Vec<NodeId>>,
+    heartbeat_writer: tokio::sync::Mutex<HeartbeatWriter>,
+}
+
+impl MembershipView {
+    pub fn new(store: Store, local: Member) -> Self {
+        Self {
+            store,
+            directory: Mutex::new(Directory::new(local)),
+            members: RwLock::default(),
+            members_changed: Notify::new(),
+            disconnected_ids: RwLock::default(),
+            heartbeat_writer: tokio::sync::Mutex::default(),
+        }
+    }
+
+    pub fn get_local_member(&self) -> Member {
+        self.directory.lock().local.clone()
+    }
+
+    pub fn get_members(&self) -> Arc<Vec<Member>> {
+        self.members.read().clone()
+    }
+
+    pub fn is_disconnected(&self, id: NodeId) -> bool {
+        self.disconnected_ids.read().contains(&id)
+    }
+
+    pub async fn wait_for_change(&self, known: &Arc<Vec<Member>>) {
+        let change = self.members_changed.notified();
+        if Arc::ptr_eq(known, &self.get_members()) {
+            change.await;
+        }
+    }
+
+    /// Stores the current record of the local node, and deletes its earlier records.
+    pub async fn write_heartbeat(&self) -> Result<(), Error> {
+        let mut writer = self.heartbeat_writer.lock().await;
+        let local = self.get_local_member();
+        let key = format_heartbeat_key(&local);
+        if local.state != MemberState::Left {
+            if !writer.keys.contains(&key) {
+                writer.keys.push(key.clone());
+            }
+            writer.sequence_number += 1;
+            self.store.put(&key, seal(&key, &writer.sequence_number), Priority::Head).await?;
+        }
+        self.delete_keys(writer.keys.iter().filter(|&other| *other != key).cloned().collect()).await?;
+        writer.keys.retain(|other| *other == key);
+        Ok(())
+    }
+
+    pub async fn list_heartbeats(&self, is_periodic: bool) -> Result<(), Error> {
+        let objects = self.store.list(HEARTBEAT_DIRECTORY, None, None, Priority::Head).await?;
+        self.update_directory(|directory| directory.record_listing(objects, is_periodic));
+        Ok(())
+    }
+
+    pub async fn delete_keys(&self, keys: Vec<String>) -> Result<(), Error> {
+        if !keys.is_empty() {
+            self.store.delete(keys).await?;
+        }
+        Ok(())
+    }
+
+    /// Applies `update`, and notifies the watchers if the members have changed.
+    pub fn update_directory(&self, update: impl FnOnce(&mut Directory)) {
+        let mut directory = self.directory.lock();
+        update(&mut directory);
+        *self.disconnected_ids.write() = directory.list_disconnected_ids();
+        let members = directory.list_members();
+        if *self.get_members() != members {
+            tracing::debug!(member_count = members.len(), "membership changed");
+            metrics::gauge!("pagevec_cluster_members").set(members.len() as f64);
+            *self.members.write() = Arc::new(members);
+            self.members_changed.notify_waiters();
+        }
+    }
+}

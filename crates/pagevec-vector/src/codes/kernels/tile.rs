@@ -1,0 +1,16 @@
+//! The layout of codes that the kernels read.
+
+/// The maximum number of rows in a tile.
+pub const TILE_ROW_COUNT: usize = 64;
+/// Kernels may load, and then ignore, this many words past the end of a tile.
+pub const TILE_PADDING: usize = 64;
+/// Eight tables of 16 entries serve the eight nibbles of a code word.
+pub const TABLE_BYTES_PER_WORD: usize = 128;
+
+/// The sign bits of up to [`TILE_ROW_COUNT`] rows.
+#[derive(Clone, Copy)]
+pub struct Tile<'a> {
+    /// Word `w` of row `r` is at `w * row_count + r`. At least [`TILE_PADDING`] words follow.
+    pub words: &'a [u32],
+    pub row_count: usize,
+}

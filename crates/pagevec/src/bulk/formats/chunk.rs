@@ -1,0 +1,61 @@
+//! What the reader of a format returns.
+
+use pagevec_index::{RowBatch, SchemaUpdate};
+
+use super::options::ColumnNames;
+use crate::bulk::manifest::ExportFileName;
+
+/// Consecutive rows of one file, decoded but not yet validated.
+#[derive(Default)]
+pub struct Chunk {
+    /// Unless `has_ids` is set, the ids are placeholders.
+    pub rows: RowBatch,
+    pub has_ids: bool,
+    pub locations: RowLocations,
+    /// The columns of these rows, including the excluded ones.
+    pub column_names: ColumnNames,
+    /// The types that the file declares.
+    pub schema: SchemaUpdate,
+    /// The share of the file's size that the chunk accounts for, for the progress bar.
+    pub input_bytes: u64,
+}
+
+/// Where the rows of a chunk are in their file.
+pub enum RowLocations {
+    /// Row numbers count from 0, as in NumPy and pandas.
+    Rows { first_row: u64 },
+    /// Line numbers count from 1, as in an editor.
+    Lines(Vec<u64>),
+}
+
+impl Default for RowLocations {
+    fn default() -> Self {
+        Self::Rows { first_row: 0 }
+    }
+}
+
+impl RowLocations {
+    pub fn describe_row(&self, index: usize) -> String {
+        match self {
+            Self::Rows { first_row } => format!("row {}", first_row + index as u64),
+            Self::Lines(line_numbers) => format!("line {}", line_numbers[index]),
+        }
+    }
+}
+
+/// The deferred, blocking decoding of one chunk.
+pub type ChunkTask = Box<dyn FnOnce() -> anyhow::Result<Chunk> + Send>;
+
+/// The chunks of one file, in order. Iteration blocks.
+pub type ChunkTasks = Box<dyn Iterator<Item = anyhow::Result<ChunkTask>> + Send>;
+
+/// What is known about a file before its rows are read.
+#[derive(Default)]
+pub struct FileHeader {
+    /// `None` if only the rows name the columns.
+    pub column_names: Option<ColumnNames>,
+    /// Whether `pagevec export` wrote the file.
+    pub is_exported: bool,
+    /// The original name of a file of a directory export.
+    pub export_file_name: Option<ExportFileName>,
+}

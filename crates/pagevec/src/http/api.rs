@@ -1,0 +1,33 @@
+//! The state that all routes share.
+
+use std::sync::Arc;
+
+use axum::extract::Request;
+use metrics_exporter_prometheus::PrometheusHandle;
+use pagevec_node::Node;
+use tokio_util::sync::CancellationToken;
+
+use super::{ApiError, ApiKeys, BodyReader, CodecPool, MemoryBudget, RequestBody};
+
+/// The state that every route receives.
+pub type ApiState = Arc<Api>;
+
+/// The node and the HTTP layer's shared resources.
+pub struct Api {
+    pub node: Arc<Node>,
+    pub keys: ApiKeys,
+    pub body_reader: BodyReader,
+    pub codec_pool: CodecPool,
+    /// Bounds the store reads and rows of the queries that return many rows.
+    pub result_budget: MemoryBudget,
+    pub metrics: PrometheusHandle,
+    /// Cancelled once the node has been told to stop.
+    pub stopping: CancellationToken,
+}
+
+impl Api {
+    /// Receives and inflates the body of `request`, within the node's limits.
+    pub async fn read_body(&self, request: Request) -> Result<RequestBody, ApiError> {
+        self.body_reader.read_body(request).await
+    }
+}

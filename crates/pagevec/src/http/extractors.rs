@@ -1,0 +1,57 @@
+//! The extractors that check a client's key before the request body is read.
+
+use std::sync::Arc;
+
+use axum::extract::{FromRequestParts, RawPathParams};
+use axum::http::request::Parts;
+
+use super::auth::{Access, Principal};
+use super::{ApiError, ApiState};
+
+/// Extracts the client of a route that names no namespace.
+pub struct Authenticated(pub Arc<Principal>);
+
+/// Extracts the route's `{namespace}`, if the client may read it.
+pub struct ReadAccess(pub String);
+
+/// Extracts the route's `{namespace}`, if the client may change it.
+pub struct WriteAccess(pub String);
+
+impl FromRequestParts<ApiState> for Authenticated {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
+        state.keys.authenticate_request(&parts.headers).map(Self)
+    }
+}
+
+impl FromRequestParts<ApiState> for ReadAccess {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
+        authorize_namespace(parts, state, Access::ReadOnly).await.map(Self)
+    }
+}
+
+impl FromRequestParts<ApiState> for WriteAccess {
+    type Rejection = ApiError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
+        authorize_namespace(parts, state, Access::ReadWrite).await.map(Self)
+    }
+}
+
+async fn authorize_namespace(
+    parts: &mut Parts,
+    state: &ApiState,
+    access: Access,
+) -> Result<String, ApiError> {
+    let principal = state.keys.authenticate_request(&parts.headers)?;
+    let parameters = RawPathParams::from_request_parts(parts, state)
+        .await
+        .map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
+    let namespace = parameters.iter().find(|(name, _)| *name == "namespace").map_or("", |(_, value)| value);
+    pagevec_node::check_namespace_name(namespace)?;
+    principal.require_access(namespace, access)?;
+    Ok(namespace.to_owned())
+}
