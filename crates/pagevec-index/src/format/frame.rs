@@ -73,6 +73,7 @@ pub(crate) enum FrameKind {
     LogIndex = 6,
     RunSummary = 16,
     KeySlice = 17,
+    SequentialCopy = 18,
 }
 
 /// Appends a header whose length and checksum [`seal_frame`] fills in later.

@@ -1,4 +1,4 @@
-//! Writes a run: record parts first, then the segments, the key indexes and the top layer.
+//! Writes a run: record parts first, then the sequential copy, the segments, the key indexes and the top layer.
 
 use std::ops::Range;
 
@@ -7,7 +7,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::frame::{FrameKind, encode_page, seal_frame};
+use super::frame::{FORMAT_VERSION, FrameKind, encode_page, seal_frame};
 use super::locations::RecordLocations;
 use super::record::RecordContent;
 use super::segment::ExitBlocks;
@@ -61,8 +61,8 @@ impl RunOptions {
 
 /// What a manifest records about a run.
 ///
-/// The order of fields is the stored format: see `docs/format.md`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The names of fields are the stored format: see `docs/format.md`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunInfo {
     pub id: u128,
     pub row_count: u32,
@@ -72,6 +72,9 @@ pub struct RunInfo {
     pub memory_bytes: u64,
     /// The size of all parts.
     pub stored_bytes: u64,
+    /// The [`FORMAT_VERSION`] of the run's frames. It is 0 for a run of format 1, whose manifest did not record it.
+    #[serde(default)]
+    pub frame_version: u8,
 }
 
 /// Builds a run from `rows`, of which there is at least one, on the ambient thread pool.
@@ -103,6 +106,9 @@ pub fn write_run(
         emitted_bytes: 0,
     };
     let record_part_lengths: PodVec<u64> = (0..=last_part).map(|part| writer.measure_part(part)).collect();
+    let has_copies = layout.records.len() > rows.len();
+    let sequential_copy =
+        if has_copies { pages.append_sequential_copy(rows, &layout.order) } else { Vec::new() };
 
     let (mut segments, mut groups) = (Vec::new(), Vec::new());
     let segment_indexes: Vec<usize> = (0..layout.segment_offsets.len() - 1).collect();
@@ -139,10 +145,12 @@ pub fn write_run(
         segments,
         record_part_lengths,
         summary: None,
+        sequential_copy,
     };
     let top_frames = pages.append_frames(vec![
         encode_page(FrameKind::RunTop, &top, top.get_memory_bytes()),
         encode_page(FrameKind::RunSummary, &summary, summary.get_memory_bytes()),
+        encode_page(FrameKind::SequentialCopy, &top.sequential_copy, 0),
     ]);
     let top_page = Extent { length: top_frames.iter().map(|frame| frame.length).sum(), ..top_frames[0] };
     pages.emit_part();
@@ -152,6 +160,7 @@ pub fn write_run(
         top: top_page,
         memory_bytes: top.segments.iter().map(|segment| segment.memory_bytes).sum(),
         stored_bytes: top.record_part_lengths[..last_part].iter().sum::<u64>() + pages.emitted_bytes,
+        frame_version: FORMAT_VERSION,
     }
 }
 
@@ -166,6 +175,27 @@ struct PageWriter<'a> {
 }
 
 impl PageWriter<'_> {
+    /// Appends one record without edges for each position of `order`. Returns their range in each part.
+    fn append_sequential_copy(&mut self, rows: &RowBatch, order: &[u32]) -> Vec<Extent> {
+        let mut ranges = Vec::<Extent>::new();
+        for (position, &row_index) in (0..).zip(order) {
+            let content = RecordContent { rows, row_index: row_index as usize, position, edges: &[] };
+            let length = content.measure_bytes();
+            if !self.bytes.is_empty() && self.bytes.len() + length > self.part_bytes {
+                self.emit_part();
+                self.bytes.reserve_exact(self.part_bytes);
+            }
+            let (offset, length) = (self.bytes.len() as u64, length as u64);
+            let extent = Extent { artifact_id: self.id, part: self.part, offset, length };
+            content.append(true, &extent, &mut self.bytes);
+            match ranges.last_mut().filter(|range| range.part == extent.part) {
+                Some(range) => range.length += length,
+                None => ranges.push(extent),
+            }
+        }
+        ranges
+    }
+
     fn append_segment(
         &mut self,
         EncodedSegment { mut segment, large_columns, .. }: EncodedSegment,

@@ -94,6 +94,28 @@ fn a_run_of_several_parts_round_trips() {
 }
 
 #[test]
+fn the_row_extents_of_a_run_with_copies_hold_each_row_once() {
+    let rows = create_rows(0..3_000, 12_000);
+    let run = StoredRun::write(&rows, 512);
+    let top = run.decode_top();
+    let decode_extent = |extent: &Extent| decode_rows(extent, &run.get_bytes(extent), DIMENSION).unwrap();
+    let (mut positions, mut decoded) = (Vec::new(), RowBatch::new(DIMENSION));
+    for (extent_positions, batch) in top.list_row_extents().iter().map(decode_extent) {
+        positions.extend(extent_positions);
+        decoded.append(batch);
+    }
+    assert!(top.list_row_extents().len() > 1);
+    assert!(positions.into_iter().eq(0..3_000) && sort_rows(&decoded) == sort_rows(&rows));
+
+    let mut query_record_count = 0;
+    for (positions, batch) in top.list_record_parts().iter().map(decode_extent) {
+        assert!(positions.iter().map(|&position| &decoded.ids[position as usize]).eq(&batch.ids));
+        query_record_count += batch.len();
+    }
+    assert!(query_record_count > rows.len() * 3 / 2);
+}
+
+#[test]
 fn a_small_run_is_one_part_and_does_not_depend_on_the_thread_count() {
     let rows = create_rows(0..2_000, 4);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
@@ -161,7 +183,7 @@ impl AlteredRun {
     /// Decodes every page and record, by a filtered search for all rows.
     fn search(&self, strategy: Strategy) -> Result<SearchOutput, FormatError> {
         let top = RunTop::decode(&SMALL_RUN.info.top, self.get_bytes(&SMALL_RUN.info.top))?;
-        for part in top.list_record_parts() {
+        for part in [top.list_record_parts(), top.list_row_extents()].concat() {
             decode_rows(&part, &self.get_bytes(&part), DIMENSION)?;
         }
         let shard = crate::KeyShard { bit_count: 0, index: 0 };

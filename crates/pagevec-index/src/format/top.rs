@@ -44,6 +44,9 @@ pub struct RunTop {
     /// The second frame of the page. A run of format 1 has none.
     #[serde(skip)]
     pub(crate) summary: Option<RunSummary>,
+    /// The third frame: ranges with exactly one record per row. Empty in a run without copies or of format 1.
+    #[serde(skip)]
+    pub(super) sequential_copy: Vec<Extent>,
 }
 
 impl RunTop {
@@ -57,6 +60,7 @@ impl RunTop {
             let summary: RunSummary = decode_next_page(FrameKind::RunSummary, extent, &bytes, &mut offset)?;
             ensure(summary.is_valid(top.segments.len()), "the summary is malformed")?;
             top.summary = Some(summary);
+            top.sequential_copy = decode_next_page(FrameKind::SequentialCopy, extent, &bytes, &mut offset)?;
         }
         ensure(top.space.is_valid(extent.artifact_id), "the record address space is malformed")?;
         ensure((1..=MAX_DIMENSION).contains(&top.dimension), "the dimension is out of range")?;
@@ -99,7 +103,12 @@ impl RunTop {
         index.checked_sub(1).filter(|_| position < self.get_row_count())
     }
 
-    /// Returns ranges of whole records that together hold every record of the run.
+    /// Returns the shortest ranges of whole records that together hold one primary record of each row.
+    pub fn list_row_extents(&self) -> Vec<Extent> {
+        if self.sequential_copy.is_empty() { self.list_record_parts() } else { self.sequential_copy.clone() }
+    }
+
+    /// Returns ranges of whole records that together hold every record that a query can read.
     pub fn list_record_parts(&self) -> Vec<Extent> {
         let parts = (0..).zip(self.record_part_lengths.iter());
         parts
@@ -117,6 +126,7 @@ impl RunTop {
             + centroid_bytes
             + segment_bytes
             + summary_bytes
+            + size_of_val(self.sequential_copy.as_slice())
             + self.record_part_lengths.get_memory_bytes()
     }
 }

@@ -145,7 +145,7 @@ mod tests {
     fn create_manifest(runs: &[(&[u16], u32)]) -> Manifest {
         let runs = (0..).zip(runs).map(|(id, &(region, row_count))| {
             let top = Extent { artifact_id: id, part: 0, offset: 0, length: 0 };
-            let info = RunInfo { id, row_count, top, memory_bytes: 0, stored_bytes: 0 };
+            let info = RunInfo { id, row_count, top, ..RunInfo::default() };
             Run {
                 id,
                 info,

@@ -57,7 +57,7 @@ impl Source {
     /// Describes a run that will be removed. Only its bitmaps decide which rows are dropped, and never a count.
     pub fn from_compaction_input(index: &LoadedIndex, run_index: usize) -> Self {
         let run = &index.manifest.runs[run_index];
-        let extents = index.tops[run_index].top.list_record_parts();
+        let extents = index.tops[run_index].top.list_row_extents();
         Self { encoding: Encoding::Records, extents, deletes: run.deletes.clone(), size: Size::from_run(run) }
     }
 
