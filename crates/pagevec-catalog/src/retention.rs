@@ -97,6 +97,11 @@ impl Retained {
         }
     }
 
+    /// Also retains `ids`, which the caller is still reading.
+    pub fn add_artifacts(&mut self, ids: &[ArtifactId]) {
+        self.referenced_ids.extend(ids);
+    }
+
     /// Returns whether `id` must be kept.
     pub fn contains(&self, id: ArtifactId) -> bool {
         let epoch = get_epoch(id);

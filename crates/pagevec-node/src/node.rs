@@ -3,27 +3,24 @@
 use std::sync::Arc;
 
 use pagevec_catalog::WriteIdentity;
-use pagevec_cluster::{Cluster, Member, Role, Transport};
+use pagevec_cluster::{Cluster, Member, Transport};
 use pagevec_error::Result;
-use pagevec_index::{Filter, SearchRequest, WriteRequest};
-use pagevec_serving::state::Head;
+use pagevec_index::{Filter, RowBatch, SchemaUpdate, SearchRequest, WriteRequest};
+use pagevec_indexer::{ExportDescription, ImportStatus, Indexer, RecallSample};
+use pagevec_serving::state::{ConflictPolicy, Head};
 use pagevec_serving::{
-    CountOutcome, Limits, LookupOutcome, LookupRequest, NamespaceDescription, NamespacePage, QueryOutcome,
+    CountOutcome, LookupOutcome, LookupRequest, NamespaceDescription, NamespacePage, QueryOutcome,
     QueryPermit, Serving, WriteOutcome,
 };
 use pagevec_storage::{Environment, Store};
 
 use crate::config::NodeConfig;
-use crate::indexer::Indexer;
 
 /// A query node, an indexer, or both. It holds no state that the bucket cannot restore.
 pub struct Node {
-    pub(crate) limits: Limits,
-    pub(crate) store: Store,
-    pub(crate) environment: Environment,
-    pub(crate) cluster: Arc<Cluster>,
-    pub(crate) serving: Serving,
-    pub(crate) indexer: Indexer,
+    cluster: Arc<Cluster>,
+    serving: Serving,
+    indexer: Indexer,
 }
 
 impl Node {
@@ -35,29 +32,13 @@ impl Node {
         environment: Environment,
         transport: Arc<dyn Transport>,
     ) -> Result<Arc<Self>> {
-        let (role, memory_bytes) = (config.cluster.role, config.cluster.memory_bytes);
         let cluster = Cluster::start(config.cluster, store.clone(), environment.clone(), transport).await?;
-        let node = Arc::new(Self {
-            serving: Serving::new(
-                cluster.clone(),
-                store.clone(),
-                environment.clone(),
-                config.limits.clone(),
-                config.segments,
-            ),
-            indexer: Indexer::new(config.indexer, memory_bytes),
-            limits: config.limits,
-            store,
-            environment,
-            cluster,
-        });
-        if role.includes(Role::Indexer) {
-            node.register_indexer_handlers();
-        }
+        let serving =
+            Serving::new(cluster.clone(), store.clone(), environment, config.limits.clone(), config.segments);
+        let indexer = Indexer::new(&cluster, store, &serving, config.limits, config.indexer);
+        let node = Arc::new(Self { cluster, serving, indexer });
         node.serving.handover.join().await.inspect_err(|_| node.stop())?;
-        if role.includes(Role::Indexer) {
-            node.cluster.spawn(node.clone().watch_for_orphaned_namespaces());
-        }
+        node.indexer.start_maintenance();
         Ok(node)
     }
 
@@ -173,5 +154,84 @@ impl Node {
         identity: Option<WriteIdentity>,
     ) -> Result<u64> {
         self.serving.commit_client.delete_namespace(name, identity).await
+    }
+
+    /// Compares the default search with the exact neighbors, for `vector` or for `sample_count` stored rows.
+    pub async fn measure_recall(
+        &self,
+        name: &str,
+        vector: Option<Vec<f32>>,
+        sample_count: usize,
+        top_k: usize,
+        filter: Option<Filter>,
+    ) -> Result<Vec<RecallSample>> {
+        self.indexer.recall_service.measure_recall(name, vector, sample_count, top_k, filter).await
+    }
+
+    /// Opens an import, or finds the unfinished one with `resume_key`, and returns its job id.
+    pub async fn begin_import(
+        &self,
+        name: &str,
+        declaration: SchemaUpdate,
+        resume_key: Option<u128>,
+    ) -> Result<u64> {
+        self.indexer.import_service.begin_import(name, declaration, resume_key).await
+    }
+
+    /// Validates and stores one part of an import.
+    pub async fn put_import_part(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_index: u32,
+        rows: RowBatch,
+    ) -> Result<()> {
+        self.indexer.import_service.put_import_part(name, job_id, part_index, rows).await
+    }
+
+    /// Returns the progress of an import, or the error that ended it.
+    pub async fn get_import(&self, name: &str, job_id: u64) -> Result<ImportStatus> {
+        self.indexer.import_service.get_import(name, job_id).await
+    }
+
+    /// Commits an import with [`ConflictPolicy::Replace`].
+    pub async fn commit_import(&self, name: &str, job_id: u64, part_count: u32) -> Result<()> {
+        self.indexer.import_service.commit_import(name, job_id, part_count, ConflictPolicy::Replace).await
+    }
+
+    /// Hands the parts `0..part_count` of an import to the indexers.
+    pub async fn commit_import_with_policy(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_count: u32,
+        conflict_policy: ConflictPolicy,
+    ) -> Result<()> {
+        self.indexer.import_service.commit_import(name, job_id, part_count, conflict_policy).await
+    }
+
+    /// Cancels an import that has not been published, or releases an export.
+    pub async fn cancel_job(&self, name: &str, job_id: u64) -> Result<()> {
+        self.indexer.import_service.cancel_job(name, job_id).await
+    }
+
+    /// Pins the current version until [`Self::finish_export`], or until the job expires.
+    pub async fn begin_export(&self, name: &str) -> Result<ExportDescription> {
+        self.indexer.export_service.begin_export(name).await
+    }
+
+    /// Describes a live export.
+    pub async fn get_export(&self, name: &str, job_id: u64) -> Result<ExportDescription> {
+        self.indexer.export_service.get_export(name, job_id).await
+    }
+
+    /// Returns one part of an export. Each live row of the version is in exactly one part.
+    pub async fn get_export_part(&self, name: &str, job_id: u64, part_index: u32) -> Result<RowBatch> {
+        self.indexer.export_service.get_export_part(name, job_id, part_index).await
+    }
+
+    /// Releases an export. Fails for any other job.
+    pub async fn finish_export(&self, name: &str, job_id: u64) -> Result<()> {
+        self.indexer.export_service.finish_export(name, job_id).await
     }
 }

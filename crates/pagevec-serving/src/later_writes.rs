@@ -112,16 +112,22 @@ pub async fn store_write_sets(
 }
 
 /// Streams every write between `commit` and `snapshot`, which is the head that `commit` was read from.
+/// It omits the write sets up to `known_version`, an earlier value of [`ImportCommit::write_set_version`].
 pub async fn read_later_writes<'a>(
     artifacts: &'a Artifacts,
     snapshot: &Snapshot,
     job_id: u64,
     commit: ImportCommit,
+    known_version: Option<u64>,
 ) -> Result<BoxStream<'a, Result<WriteSet>>> {
     let logged_writes = stream::iter([Ok(read_logged_writes(artifacts, snapshot, commit).await?)]);
-    let Some(last_version) = commit.write_set_version else { return Ok(logged_writes.boxed()) };
+    let first_version = known_version.map_or(0, |version| version + 1);
+    let is_new = move |version: &u64| *version >= first_version;
+    let Some(last_version) = commit.write_set_version.filter(is_new) else {
+        return Ok(logged_writes.boxed());
+    };
     // The listing lets the reads overlap. It includes the write sets of flushes that were never published.
-    let first_id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE);
+    let first_id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + first_version);
     let last_id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + last_version);
     let is_write_set = move |id| (first_id..=last_id).contains(&id);
     let (listed, _) = list_artifacts(&artifacts.store, &artifacts.namespace, first_id, is_write_set).await?;
@@ -134,7 +140,7 @@ pub async fn read_later_writes<'a>(
         .boxed();
     let stored_writes =
         stream::try_unfold((reads, Some(last_version)), move |(mut reads, expected)| async move {
-            let Some(expected_version) = expected else { return Ok(None) };
+            let Some(expected_version) = expected.filter(is_new) else { return Ok(None) };
             while let Some((version, stored)) = reads.try_next().await? {
                 if version == expected_version {
                     return Ok(Some((stored.writes, (reads, stored.previous_version))));

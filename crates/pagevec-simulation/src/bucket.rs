@@ -31,6 +31,9 @@ pub enum Access {
     Delete,
 }
 
+/// Selects requests by node index, kind and key.
+type RequestFilter = fn(usize, Access, &str) -> bool;
+
 /// The probability of each fault, per request.
 #[derive(Clone, Debug, Default)]
 pub struct StoreFaults {
@@ -50,6 +53,8 @@ pub struct StoreFaults {
     pub corruption_rate: f64,
     /// The node whose requests all fail.
     pub disconnected_node: Option<usize>,
+    /// The requests that fail without an effect, and the time after which they do.
+    pub failing_requests: Option<(RequestFilter, Duration)>,
 }
 
 /// A request that a scenario has stopped before it takes effect. Dropping it lets the request continue.
@@ -145,6 +150,11 @@ impl Bucket {
     ) -> Result<T, StoreError> {
         self.record_request(node, access, key);
         let faults = self.faults.lock().clone();
+        if let Some((_, delay)) = faults.failing_requests.filter(|(is_match, _)| is_match(node, access, key))
+        {
+            sleep(delay).await;
+            return Err(create_server_error());
+        }
         let draw = |probability| probability > 0.0 && self.random.draw_bool(probability);
         let draw_latency =
             || self.random.draw_duration(if draw(faults.delay_rate) { 100..=8000 } else { 5..=40 });

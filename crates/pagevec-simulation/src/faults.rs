@@ -118,6 +118,7 @@ impl Simulation {
             late_effect_rate: draw_rate(),
             delay_rate: draw_rate() / 4.0,
             corruption_rate: draw_rate() / 2.0,
+            failing_requests: None,
             disconnected_node: None,
         }
     }

@@ -78,6 +78,11 @@ pub fn format_address(index: usize) -> String {
 impl Simulation {
     /// Starts node `index` with empty caches, after killing its previous process.
     pub fn restart_node(self: &Arc<Self>, index: usize) {
+        self.restart_node_with(index, |_| {});
+    }
+
+    /// Like [`Self::restart_node`], with settings that `configure` has changed.
+    pub fn restart_node_with(self: &Arc<Self>, index: usize, configure: fn(&mut NodeConfig)) {
         self.kill_node(index);
         let environment = Environment::simulated(self.random.draw_seed());
         let start_ms = self.bucket.get_elapsed_time().as_millis() as i64;
@@ -85,16 +90,26 @@ impl Simulation {
         self.processes
             .lock()
             .insert(index, Process { environment: environment.clone(), start_ms, node: None });
-        tokio::spawn(environment.bind_task(self.clone().start_until_success(index, environment.clone())));
+        tokio::spawn(environment.bind_task(self.clone().start_until_success(
+            index,
+            environment.clone(),
+            configure,
+        )));
     }
 
-    async fn start_until_success(self: Arc<Self>, index: usize, environment: Environment) {
+    async fn start_until_success(
+        self: Arc<Self>,
+        index: usize,
+        environment: Environment,
+        configure: fn(&mut NodeConfig),
+    ) {
         let (topology, address) = (&self.topology, format_address(index));
         let mut config = NodeConfig::new(topology.roles[index], MEMORY_BYTES, address.clone());
         (config.indexer, config.limits) = (topology.indexer.clone(), topology.limits.clone());
         config.segments = topology.segments.clone();
         config.segments.memory_bytes = topology.page_cache_bytes;
         config.segments.replica_count = topology.replica_count;
+        configure(&mut config);
         let node = loop {
             let client = Arc::new(BucketClient { bucket: self.bucket.clone(), node: index });
             let store = Store::with_settings(

@@ -5,13 +5,14 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pagevec_catalog::{format_part_key, make_artifact_id};
+use pagevec_catalog::{format_part_key, get_nonce, make_artifact_id, parse_artifact_id};
 use pagevec_index::{RowId, Value};
 use pagevec_node::{ConflictPolicy, ErrorCode, ImportStatus, LookupRequest, PublicationKind, Result};
-use pagevec_simulation::{Access, Interception, Row, Simulation, Topology, Write, run_scenario};
+use pagevec_simulation::{Access, Interception, Row, Simulation, StoreFaults, Topology, Write, run_scenario};
 
 use crate::{INDEXERS, NAME, SHAPE, count_publications, delete_rows};
 
@@ -19,6 +20,8 @@ type Table = BTreeMap<u64, Row>;
 
 const ROWS_PART: u32 = 0;
 const SUMMARY_PART: u32 = 1;
+/// Those of the first 1,000 versions.
+const WRITE_SET_NONCES: Range<u64> = 1 << 32..(1 << 32) + 1000;
 /// Exceeds the retries and hedged reads of one object during a scenario.
 const MAX_BLOCKED_READ_COUNT: usize = 1000;
 
@@ -140,7 +143,7 @@ fn later_writes_win_after_flushes_compactions_and_a_leader_change() {
         wait_until_flushed(&simulation).await;
         INDEXERS.for_each(|index| simulation.restart_node(index));
 
-        assert_eq!(get_status(&simulation, job_id).await, Ok(ImportStatus::Building));
+        assert!(matches!(get_status(&simulation, job_id).await, Ok(ImportStatus::Building { .. })));
         drop(blocked_reads);
         assert_final_rows(&simulation, &expected).await;
     });
@@ -229,6 +232,13 @@ fn check_delete_filter_during_publication(max_filter_delete_count: usize, expect
         let mut publication_reads = block_reads(&simulation, first_id, SUMMARY_PART);
         drop((build_read, build_reads));
         let publication_read = publication_reads.remove(0).await;
+        // A flush would make the import derive its manifest again. Its first upload is a write set.
+        let is_write_set_upload = |_, access, key: &str| {
+            access == Access::Put
+                && parse_artifact_id(key).is_some_and(|id| WRITE_SET_NONCES.contains(&get_nonce(id)))
+        };
+        let failing_requests = Some((is_write_set_upload as _, Duration::ZERO));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
 
         delete_group(&simulation, 1).await;
         expected.extend(first_rows);
@@ -241,6 +251,7 @@ fn check_delete_filter_during_publication(max_filter_delete_count: usize, expect
         assert_eq!(simulation.get_head(NAME).log.len(), expected_entry_count);
         assert_rows(&simulation, &expected).await;
 
+        simulation.set_store_faults(StoreFaults::default());
         drop(second_build_reads);
         expected.extend(second_rows);
         assert_final_rows(&simulation, &expected).await;

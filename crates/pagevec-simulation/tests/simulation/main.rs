@@ -15,6 +15,8 @@ mod relays;
 mod retention;
 mod seeds;
 mod store_access;
+mod stored_imports;
+mod write_availability;
 
 use std::ops::Range;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
 //! The JSON bodies of the import and export routes, shared by the server and the commands.
 
 use pagevec_index::{InvalidInput, Schema, SchemaUpdate, format_metric, parse_metric};
-use pagevec_node::ConflictPolicy;
+use pagevec_node::{BuildProgress, ConflictPolicy};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
@@ -73,9 +73,16 @@ pub struct CommitImportRequest {
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
 pub enum ImportState {
-    Uploading { parts: Vec<u32> },
-    Building,
-    Done { index_version: u64 },
+    Uploading {
+        parts: Vec<u32>,
+    },
+    Building {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        progress: Option<BuildProgress>,
+    },
+    Done {
+        index_version: u64,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -136,7 +136,7 @@ async fn get_import(
 ) -> Result<Json<ImportState>, ApiError> {
     Ok(Json(match state.node.get_import(&namespace, parse_job_path(path)?.job_id).await? {
         ImportStatus::Uploading { part_indexes } => ImportState::Uploading { parts: part_indexes },
-        ImportStatus::Building => ImportState::Building,
+        ImportStatus::Building { progress } => ImportState::Building { progress },
         ImportStatus::Done { version } => ImportState::Done { index_version: version },
     }))
 }

@@ -3,6 +3,7 @@
 //! Files are cut into chunks, decoded in parallel, validated in order against the growing schema, and uploaded
 //! in parallel. Every stage has a bounded queue. Nothing is visible before the commit that follows the last part.
 
+mod build_display;
 mod builder;
 mod distinct_ids;
 mod files;
@@ -24,6 +25,7 @@ use pagevec_node::ConflictPolicy;
 use reqwest::Method;
 use sha2::{Digest, Sha256};
 
+use self::build_display::BuildDisplay;
 use self::builder::Part;
 use self::files::resolve_files;
 use self::parts::{PartStream, read_parts};
@@ -31,7 +33,7 @@ use self::types::TypeOptions;
 use super::formats::{DEFAULT_CHUNK_BYTES, ReadOptions};
 use super::input::InputFile;
 use super::node_pool::{NodePool, TransferArguments, has_status, is_not_found, is_refusal};
-use super::progress::{BYTES_TEMPLATE, SPINNER_TEMPLATE, start_progress_bar};
+use super::progress::{BYTES_TEMPLATE, start_progress_bar};
 use super::protocol::{
     BeginImportRequest, BeginImportResponse, CommitImportRequest, ImportState, MAX_PART_BYTES, WireSchema,
 };
@@ -184,7 +186,7 @@ impl ImportJob {
     }
 
     async fn wait_until_published(&self) -> anyhow::Result<u64> {
-        let _progress = start_progress_bar("indexing", SPINNER_TEMPLATE, 0);
+        let mut display = BuildDisplay::start_display();
         loop {
             let state = match self.pool.get_json(&self.path).await {
                 // Only an import with implicit ids can be refused after its commit.
@@ -194,8 +196,10 @@ impl ImportJob {
                 ),
                 state => state.context("cannot follow the committed import")?,
             };
-            if let ImportState::Done { index_version } = state {
-                return Ok(index_version);
+            match state {
+                ImportState::Done { index_version } => return Ok(index_version),
+                ImportState::Building { progress: Some(progress) } => display.show_progress(progress),
+                _ => {}
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }

@@ -1,0 +1,90 @@
+//! Settings of the indexer role.
+
+use std::time::Duration;
+
+use pagevec_index::RunOptions;
+
+/// Settings of the indexer role. The maintenance leader's values apply to a namespace.
+#[derive(Clone, Debug)]
+pub struct IndexerConfig {
+    /// Bits per dimension in the codes of new runs: 1 or 2.
+    pub code_bits: u8,
+    /// Copies of each row that a large run stores next to the row's neighbors.
+    pub copy_count: usize,
+    /// Upper bound on the rows of one run. Indexer and fleet memory can lower it.
+    pub max_run_row_count: u64,
+    /// Lower bound on the rows of one segment.
+    pub min_segment_row_count: usize,
+    /// Target number of rows in a group of scan blocks.
+    pub group_row_count: usize,
+    /// Target number of rows in a scan block.
+    pub block_row_count: usize,
+    /// Upper bound on the size of one object of a run. Indexer memory can lower it.
+    pub max_run_part_bytes: usize,
+    /// Size above which an attribute column of a run is never stored inside its segment.
+    pub max_inline_column_bytes: usize,
+    /// Upper bound on the validation queries of a namespace. Half of them are stored rows.
+    pub max_probe_count: usize,
+    /// Bytes of older runs that one publication reads for the ground truth of new validation queries.
+    pub ground_truth_scan_bytes: u64,
+    /// Deleted positions of a run that stay in the manifest before they move to a bitmap object. They are
+    /// also sent with each subquery. `journal/large-manifests.md` has the trade-off against PUTs.
+    pub max_pending_delete_count: u64,
+    /// Ids that a publication resolves to positions with one request to the query nodes. A request has
+    /// fewer than twice as many.
+    pub max_select_id_count: usize,
+    /// Delete filters after which the publication of an import sends such a request.
+    pub max_select_filter_count: usize,
+    /// Parts of an import whose summaries one step reads.
+    pub max_described_part_count: u32,
+    /// Ids of an import that one deduplication step holds. Indexer memory can lower it.
+    pub max_deduplication_id_count: u64,
+    /// Bytes of rows that one task partitions among regions. Indexer memory can lower it.
+    pub max_partition_input_bytes: u64,
+    /// Approximate size of the objects that a partitioning task writes.
+    pub partition_object_bytes: u64,
+    /// Upper bound on the children of one region, at least 4. More children cost reads, because neighbors are
+    /// spread over more runs.
+    pub max_region_child_count: u16,
+    /// Time for which a publication, and so every later one, waits for the query nodes to load its segments.
+    pub prefetch_timeout: Duration,
+    /// A compaction with more segment bytes has them loaded before it enters the publisher.
+    pub max_serial_prefetch_bytes: u64,
+    /// Age of the oldest log entry at which the log is indexed.
+    pub flush_interval: Duration,
+    /// Time between the retirement of an object and its deletion.
+    pub gc_grace: Duration,
+    /// Time within which the bytes of a deleted row leave the bucket.
+    pub erasure_deadline: Duration,
+}
+
+impl Default for IndexerConfig {
+    fn default() -> Self {
+        let run = RunOptions::default();
+        Self {
+            code_bits: 2,
+            copy_count: 3,
+            max_run_row_count: 2_000_000,
+            min_segment_row_count: 4096,
+            group_row_count: run.layout.group_row_count,
+            block_row_count: run.layout.block_row_count,
+            max_run_part_bytes: run.max_part_bytes,
+            max_inline_column_bytes: run.max_inline_column_bytes,
+            max_probe_count: 512,
+            ground_truth_scan_bytes: 128 << 20,
+            max_pending_delete_count: 128,
+            max_select_id_count: 1_000_000,
+            max_select_filter_count: 64,
+            max_described_part_count: 256,
+            max_deduplication_id_count: 4_000_000,
+            max_partition_input_bytes: 512 << 20,
+            partition_object_bytes: 32 << 20,
+            max_region_child_count: 256,
+            prefetch_timeout: Duration::from_secs(3),
+            max_serial_prefetch_bytes: 64 << 20,
+            flush_interval: Duration::from_secs(15),
+            gc_grace: Duration::from_secs(30),
+            erasure_deadline: Duration::from_secs(30 * 24 * 3600),
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! Resolves ids and filters to row positions. The query nodes find them, since they hold the columns in memory.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use pagevec_catalog::RunPositions;
+use pagevec_error::{Error, Result};
+use pagevec_index::{Filter, RowId, SelectMatch, SelectMode, SelectQuery};
+use pagevec_serving::later_writes::{WriteSet, read_later_writes};
+use pagevec_serving::state::{Manifest, find_import_commit};
+use pagevec_serving::{Artifacts, RunSet, SegmentClient, Snapshot};
+
+use crate::config::IndexerConfig;
+use crate::retry::retry_transient;
+use crate::staged::{PartSummary, read_summaries};
+
+/// Batches of ids that an import resolves at once.
+const SELECT_CONCURRENCY: usize = 4;
+const BITMAP_READ_CONCURRENCY: usize = 64;
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// Receives matches in batches, so that only their positions have to fit in memory.
+pub type MatchVisitor<'a> = &'a mut (dyn FnMut(Vec<SelectMatch>) + Send);
+pub type WriteStream<'a> = BoxStream<'a, Result<WriteSet>>;
+
+pub fn insert_positions(positions: &mut RunPositions, matches: &[SelectMatch]) {
+    for found in matches {
+        positions.entry(found.run_id).or_default().insert(found.position);
+    }
+}
+
+pub fn contains_position(positions: &RunPositions, found: &SelectMatch) -> bool {
+    positions.get(&found.run_id).is_some_and(|positions| positions.contains(found.position))
+}
+
+pub struct DeleteResolver {
+    pub segments: Arc<SegmentClient>,
+    pub artifacts: Artifacts,
+    pub config: Arc<IndexerConfig>,
+}
+
+impl DeleteResolver {
+    /// Returns the live rows with `ids` in the runs from `first_run_index` on. A repeated id can repeat its match.
+    pub async fn find_ids(
+        &self,
+        runs: &RunSet,
+        first_run_index: usize,
+        ids: &[RowId],
+    ) -> Result<Vec<SelectMatch>> {
+        // A batch of `merge_writes` exceeds the limit, and its remainder must not cost another request.
+        let request_count = (ids.len() / self.config.max_select_id_count).max(1);
+        let mut matches = Vec::new();
+        for batch in ids.chunks(ids.len().div_ceil(request_count).max(1)) {
+            let query =
+                SelectQuery { filter: Some(Filter::id_in(batch.to_vec())), mode: SelectMode::Positions };
+            matches.extend(self.segments.select_from_run(runs, first_run_index, query).await?.matches);
+        }
+        Ok(matches)
+    }
+
+    /// Returns the rows of `base` that the import `import_id` replaces: those that have one of its ids and were
+    /// written before its commit.
+    pub async fn find_replaced_rows(&self, base: &Snapshot, import_id: u64) -> Result<RunPositions> {
+        let (runs, commit) = (&base.index.run_set, find_import_commit(&base.head, import_id)?);
+        if runs.get_runs().is_empty() {
+            return Ok(RunPositions::new());
+        }
+        let mut positions =
+            self.find_positions(runs, self.read_imported_ids(import_id, commit.part_count)).await?;
+        if !positions.is_empty() {
+            let later_writes = self.read_later_writes(base, import_id, None).await?;
+            for (run_id, later_positions) in self.find_positions(runs, later_writes).await? {
+                positions.entry(run_id).and_modify(|positions| *positions -= later_positions);
+            }
+            positions.retain(|_, positions| !positions.is_empty());
+        }
+        Ok(positions)
+    }
+
+    async fn find_positions(&self, runs: &RunSet, batches: WriteStream<'_>) -> Result<RunPositions> {
+        let environment = self.artifacts.store.get_environment();
+        let find_batch = |batch: WriteSet| async move {
+            retry_transient(environment, RETRY_DELAY, || self.find_ids(runs, 0, &batch.ids)).await
+        };
+        let mut replies = batches.map_ok(find_batch).try_buffer_unordered(SELECT_CONCURRENCY).boxed();
+        let (mut positions, mut batch_count) = (RunPositions::new(), 0);
+        while let Some(matches) = replies.try_next().await? {
+            batch_count += 1;
+            environment.count_event_if(batch_count == 2, "several select batches");
+            insert_positions(&mut positions, &matches);
+        }
+        Ok(positions)
+    }
+
+    /// Removes from `positions`, which are live in `previous`, those that are deleted in `current`.
+    pub async fn remove_deleted_positions(
+        &self,
+        positions: &mut RunPositions,
+        previous: &Manifest,
+        current: &Manifest,
+    ) -> Result<()> {
+        let previous_ids: BTreeSet<_> = previous.list_artifact_ids().collect();
+        let mut reads = Vec::new();
+        for run in &current.runs {
+            let Some(run_positions) = positions.get_mut(&run.id) else { continue };
+            *run_positions -= &**run.deletes.get_pending();
+            if run.deletes.get_stored_id().is_some_and(|id| !previous_ids.contains(&id)) {
+                reads.push(async move {
+                    Ok::<_, Error>((run.id, self.artifacts.read_deletes(&run.deletes).await?))
+                });
+            }
+        }
+        let mut bitmaps = stream::iter(reads).buffer_unordered(BITMAP_READ_CONCURRENCY);
+        while let Some((run_id, deleted)) = bitmaps.try_next().await? {
+            positions.entry(run_id).and_modify(|positions| *positions -= deleted);
+        }
+        Ok(())
+    }
+
+    /// Bisects the runs from `first_run_index` on until a reply has one run or `max_select_id_count` matches.
+    pub async fn visit_filter_matches(
+        &self,
+        runs: &RunSet,
+        first_run_index: usize,
+        filter: Filter,
+        visit: MatchVisitor<'_>,
+    ) -> Result<()> {
+        let create_query = |mode| SelectQuery { filter: Some(filter.clone()), mode };
+        let mut ranges = vec![(first_run_index, runs.get_runs().len())];
+        while let Some((start, end)) = ranges.pop() {
+            let select = |mode| self.segments.select_in_runs(runs, start..end, create_query(mode));
+            let match_count = select(SelectMode::Count).await?.count;
+            if match_count > self.config.max_select_id_count as u64 && end - start > 1 {
+                ranges.extend([(start, start.midpoint(end)), (start.midpoint(end), end)]);
+            } else if match_count > 0 {
+                visit(select(SelectMode::Positions).await?.matches);
+            }
+        }
+        Ok(())
+    }
+
+    /// Streams the ids of an import, in batches of one request each.
+    pub fn read_imported_ids(&self, import_id: u64, part_count: u32) -> WriteStream<'_> {
+        let convert = |summary: PartSummary| WriteSet { ids: summary.ids, ..WriteSet::default() };
+        self.merge_writes(read_summaries(&self.artifacts, import_id, 0..part_count).map_ok(convert).boxed())
+    }
+
+    /// Streams the writes between the commit of `import_id` and `snapshot`, in batches of one request each. It
+    /// omits the write sets up to `known_version`.
+    pub async fn read_later_writes(
+        &self,
+        snapshot: &Snapshot,
+        import_id: u64,
+        known_version: Option<u64>,
+    ) -> Result<WriteStream<'_>> {
+        let commit = find_import_commit(&snapshot.head, import_id)?;
+        Ok(self.merge_writes(
+            read_later_writes(&self.artifacts, snapshot, import_id, commit, known_version).await?,
+        ))
+    }
+
+    /// Merges consecutive items of `writes` until they fill a request. The result may be polled after its end.
+    fn merge_writes<'a>(&'a self, writes: WriteStream<'a>) -> WriteStream<'a> {
+        let batches = stream::try_unfold(writes.fuse().boxed(), move |mut writes| async move {
+            let Some(mut batch) = writes.try_next().await? else { return Ok(None) };
+            while batch.ids.len() < self.config.max_select_id_count
+                && batch.delete_filters.len() < self.config.max_select_filter_count
+                && let Some(next) = writes.try_next().await?
+            {
+                batch.ids.extend(next.ids);
+                batch.delete_filters.extend(next.delete_filters);
+            }
+            Ok(Some((batch, writes)))
+        });
+        batches.fuse().boxed()
+    }
+}

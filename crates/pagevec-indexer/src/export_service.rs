@@ -1,0 +1,157 @@
+//! Export: a job pins one version, and any node serves its rows part by part.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use pagevec_catalog::{read_pinned_head, write_pinned_head};
+use pagevec_cluster::Cluster;
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{RowBatch, Schema};
+use pagevec_serving::state::{Head, JobKind, create_missing_job_error};
+use pagevec_serving::{Artifacts, Control, Namespace, NamespaceRegistry, Snapshot};
+use pagevec_storage::Priority;
+use parking_lot::Mutex;
+
+use crate::source::{Source, SourceReader};
+use crate::term::CatalogClient;
+
+/// A pinned version, divided into parts of one read each.
+struct Export {
+    snapshot: Snapshot,
+    /// The runs, and then the log entries.
+    sources: Vec<Source>,
+}
+
+/// The export of a namespace that this node served last, while its job is live.
+type CachedExport = Mutex<Option<Arc<Export>>>;
+
+/// Drops `export` from the cache of `namespace` once this node has seen its job end.
+async fn evict_ended_export(namespace: Weak<Namespace>, export: Weak<Export>) {
+    while export.strong_count() > 0 {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let Some(namespace) = namespace.upgrade() else { return };
+        namespace
+            .get_state::<CachedExport>()
+            .lock()
+            .take_if(|export| export.has_ended(&namespace.get_newest_head()));
+    }
+}
+
+impl Export {
+    fn has_ended(&self, head: &Head) -> bool {
+        let job_id = self.snapshot.head.version;
+        head.version > job_id && head.find_job(job_id).is_none()
+    }
+}
+
+/// A pinned version that can be read part by part.
+#[derive(Clone, Debug)]
+pub struct ExportDescription {
+    /// The job that pins the version.
+    pub job_id: u64,
+    /// The exported version.
+    pub version: u64,
+    /// Number of parts. A part can be empty.
+    pub part_count: u32,
+    /// The schema at that version.
+    pub schema: Schema,
+}
+
+/// Pins versions and serves their rows.
+pub struct ExportService {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) namespaces: Arc<NamespaceRegistry>,
+    pub(crate) catalog: CatalogClient,
+    pub(crate) reader: SourceReader,
+}
+
+impl ExportService {
+    /// Pins the current version until [`Self::finish_export`], or until the job expires.
+    pub async fn begin_export(&self, name: &str) -> Result<ExportDescription> {
+        let namespace = self.namespaces.open(name)?;
+        let committed = self.catalog.commit_client.commit_control(&namespace, Control::BeginExport).await?;
+        let job_id = committed.version;
+        let describe = async {
+            let message = "the reply that described the pinned version was lost";
+            let head = committed.head.ok_or(Error::new(ErrorCode::NodeUnreachable, message))?;
+            write_pinned_head(&self.catalog.store, name, &head).await?;
+            self.get_export(name, job_id).await
+        };
+        let description = describe.await;
+        if description.is_err() {
+            // If this fails too, the job expires.
+            self.end_job(&namespace, job_id).await.ok();
+        }
+        description
+    }
+
+    /// Describes a live export.
+    pub async fn get_export(&self, name: &str, job_id: u64) -> Result<ExportDescription> {
+        let export = self.load_export(&self.namespaces.open(name)?, job_id).await?;
+        let part_count = export.sources.iter().map(|source| source.extents.len() as u32).sum();
+        Ok(ExportDescription {
+            job_id,
+            version: job_id,
+            part_count,
+            schema: export.snapshot.get_schema().clone(),
+        })
+    }
+
+    /// Returns one part of an export. Each live row of the version is in exactly one part.
+    pub async fn get_export_part(&self, name: &str, job_id: u64, part_index: u32) -> Result<RowBatch> {
+        let namespace = self.namespaces.open(name)?;
+        let export = self.load_export(&namespace, job_id).await?;
+        let part = (export.sources.iter().enumerate())
+            .flat_map(|(source_index, source)| source.split().map(move |part| (source_index, part)))
+            .nth(part_index as usize);
+        let (source_index, source) = part.ok_or_else(|| {
+            Error::new(ErrorCode::InvalidInput, format!("export {job_id} has no part {part_index}"))
+        })?;
+        let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);
+        let mut rows =
+            self.reader.read_rows(&artifacts, vec![source], export.snapshot.get_schema().dimension).await?;
+        if source_index < export.snapshot.index.manifest.runs.len() {
+            let is_live: Vec<_> = rows.ids.iter().map(|id| !export.snapshot.log.masks(id)).collect();
+            rows.retain_rows(|index| is_live[index]);
+        }
+        Ok(rows)
+    }
+
+    /// Releases an export, also one whose node failed before it stored the pinned head. Fails for any other job.
+    pub async fn finish_export(&self, name: &str, job_id: u64) -> Result<()> {
+        let namespace = self.namespaces.open(name)?;
+        self.check_export_is_live(&namespace, job_id).await?;
+        self.end_job(&namespace, job_id).await
+    }
+
+    async fn end_job(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<()> {
+        self.catalog.commit_client.commit_control(namespace, Control::EndJob { job_id }).await.map(drop)
+    }
+
+    async fn check_export_is_live(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<()> {
+        let head = self.catalog.head_reader.confirm_head(namespace).await?;
+        let export = head.find_job(job_id).filter(|job| job.kind == JobKind::Export);
+        export.map(drop).ok_or_else(|| create_missing_job_error(job_id))
+    }
+
+    async fn load_export(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<Arc<Export>> {
+        self.check_export_is_live(namespace, job_id).await?;
+        if let Some(export) = namespace
+            .get_state::<CachedExport>()
+            .lock()
+            .clone()
+            .filter(|export| export.snapshot.head.version == job_id)
+        {
+            return Ok(export);
+        }
+        let head = Arc::new(read_pinned_head(&self.catalog.store, &namespace.name, job_id).await?);
+        let snapshot = self.catalog.snapshot_cache.load_snapshot(namespace, head).await?;
+        let run_sources =
+            (0..snapshot.index.tops.len()).map(|run_index| Source::from_run(&snapshot.index, run_index));
+        let sources = run_sources.chain(Source::list_log(&snapshot)).collect();
+        let export = Arc::new(Export { snapshot, sources });
+        *namespace.get_state::<CachedExport>().lock() = Some(export.clone());
+        self.cluster.spawn(evict_ended_export(Arc::downgrade(namespace), Arc::downgrade(&export)));
+        Ok(export)
+    }
+}

@@ -1,0 +1,245 @@
+//! When the maintenance leader collects garbage.
+//!
+//! Most passes delete only the artifacts that the leader has seen leave the head, which needs no listing. A
+//! listing finds the rest: uploads that were never committed, and what an ended job has protected. Every term
+//! ends with one, so a settled namespace has no garbage.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_catalog::{ArtifactId, GarbageCollector, ListingStatistics, PinCache, Retained};
+use pagevec_error::Result;
+use pagevec_index::{RunInfo, Schema};
+use pagevec_serving::Control;
+use pagevec_serving::state::{Head, ImportState, Manifest};
+use tokio::time::Instant;
+
+use crate::config::IndexerConfig;
+use crate::term::Term;
+
+const MIN_PASS_INTERVAL: Duration = Duration::from_millis(500);
+/// During a long term, every object is listed after this many pass intervals: 10 minutes by default.
+const PASSES_PER_LISTING: u32 = 40;
+/// The listing interval is also at most this fraction of the erasure deadline.
+const LISTINGS_PER_ERASURE_DEADLINE: u32 = 8;
+/// Listings of a large namespace are at least this far apart for each of its objects.
+const LISTING_INTERVAL_PER_OBJECT: Duration = Duration::from_millis(1);
+/// An export is revoked if its pinned head is still missing after this time, because nobody can read it.
+const PINNED_HEAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Returns the age of a delete at which its run is rewritten. The other half of the deadline is for the rewrite
+/// and the collection.
+pub fn get_erasure_delay_ms(config: &IndexerConfig) -> u64 {
+    config.erasure_deadline.as_millis() as u64 / 2
+}
+
+/// An ended pass.
+pub struct GcPass {
+    state: PassState,
+    position: Position,
+    /// `None` if the pass did not list the objects.
+    result: Result<Option<ListingStatistics>>,
+}
+
+/// The events that can have made garbage so far.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Position {
+    version: u64,
+    /// The end of a job makes garbage without changing the version.
+    ended_job_count: u64,
+}
+
+/// What one pass hands to the next.
+#[derive(Default)]
+struct PassState {
+    collector: GarbageCollector,
+    pins: PinCache,
+    /// A pinned version whose head is not stored, and when a pass first saw that.
+    unresolved_pin: Option<(u64, Instant)>,
+}
+
+/// Runs one pass at a time, for as long as there may be garbage.
+pub struct GcSchedule {
+    term: Arc<Term>,
+    grace: Duration,
+    pass_interval: Duration,
+    listing_interval: Duration,
+    /// `None` while a pass runs.
+    state: Option<PassState>,
+    position: Position,
+    /// The part count of each artifact that `position.version` references.
+    part_counts: BTreeMap<ArtifactId, u32>,
+    job_ids: Vec<u64>,
+    /// The id, part count and retirement time of the artifacts retired since the last pass began.
+    retired: Vec<(ArtifactId, u32, Instant)>,
+    next_pass_time: Instant,
+    next_listing_time: Instant,
+    min_listing_time: Instant,
+    last_listing: Option<(Position, ListingStatistics)>,
+}
+
+impl GcSchedule {
+    pub fn new(config: &IndexerConfig, term: Arc<Term>, is_takeover: bool) -> Self {
+        let (now, pass_interval) = (Instant::now(), MIN_PASS_INTERVAL.max(config.gc_grace / 2));
+        let listing_interval =
+            (pass_interval * PASSES_PER_LISTING).min(config.erasure_deadline / LISTINGS_PER_ERASURE_DEADLINE);
+        Self {
+            term,
+            grace: config.gc_grace,
+            pass_interval,
+            listing_interval,
+            state: Some(PassState::default()),
+            position: Position::default(),
+            part_counts: BTreeMap::new(),
+            job_ids: Vec::new(),
+            retired: Vec::new(),
+            next_pass_time: now + pass_interval,
+            next_listing_time: if is_takeover { now } else { now + listing_interval },
+            min_listing_time: now,
+            last_listing: None,
+        }
+    }
+
+    /// Makes the next pass list the objects, which finds those that a released pin has retained.
+    pub fn request_listing(&mut self) {
+        self.next_listing_time = Instant::now();
+    }
+
+    pub fn record_ended_job(&mut self) {
+        self.position.ended_job_count += 1;
+    }
+
+    fn is_listed_at(&self, version: u64) -> bool {
+        self.last_listing.is_some_and(|(position, _)| position == Position { version, ..self.position })
+    }
+
+    pub fn is_clean_at(&self, version: u64) -> bool {
+        let has_no_garbage = |state: &PassState| state.collector.list_retirement_times().next().is_none();
+        self.is_listed_at(version) && self.state.as_ref().is_some_and(has_no_garbage)
+    }
+
+    pub fn has_undecided_log(&self) -> bool {
+        self.last_listing.is_some_and(|(_, listing)| listing.has_undecided_log)
+    }
+
+    /// Returns when the next pass starts, unless one is running or none is needed at `version`.
+    pub fn get_start_time(&self, version: u64) -> Option<Instant> {
+        (self.state.is_some() && !self.is_clean_at(version)).then_some(self.next_pass_time)
+    }
+
+    /// Records what `head` has retired. An artifact of a version that this call never sees waits for a listing.
+    fn observe_version(&mut self, head: &Head, manifest: &Manifest) {
+        if head.version <= self.position.version {
+            return;
+        }
+        let now = Instant::now();
+        // The top layer is the last frame of a run. All other referenced artifacts have one part.
+        let run_part_counts = manifest.runs.iter().map(|run| (run.id, run.info.top.part + 1));
+        let ids = head.list_artifact_ids().chain(manifest.list_artifact_ids());
+        let mut part_counts: BTreeMap<_, _> = ids.map(|id| (id, 1)).collect();
+        part_counts.extend(run_part_counts);
+        // Without an index, the namespace may just have been deleted and created again.
+        let mut needs_listing = (self.position.version == 0 && head.index.is_none())
+            || self.job_ids.iter().any(|&job_id| head.find_job(job_id).is_none());
+        for (&id, &part_count) in self.part_counts.iter().filter(|(id, _)| !part_counts.contains_key(id)) {
+            self.retired.push((id, part_count, now));
+            // A large compaction stores partitioned rows, which no head references.
+            needs_listing |= part_count > 1;
+        }
+        if needs_listing {
+            self.next_listing_time = now;
+        }
+        (self.position.version, self.part_counts) = (head.version, part_counts);
+        self.job_ids = head.jobs.iter().map(|job| job.id).collect();
+    }
+
+    /// Returns a pass to run, if one is due. `is_in_progress` tells the artifacts that this term may
+    /// still publish. Those that it has published must be in `head` and its `manifest`, or else they would be
+    /// protected by neither.
+    pub fn start_pass<P: Fn(ArtifactId) -> bool>(
+        &mut self,
+        head: &Head,
+        manifest: &Manifest,
+        pinned_ids: &[ArtifactId],
+        is_in_progress: P,
+    ) -> Option<impl Future<Output = GcPass> + use<P>> {
+        self.observe_version(head, manifest);
+        let (now, grace, position) =
+            (Instant::now(), self.grace, Position { version: head.version, ..self.position });
+        self.get_start_time(head.version).filter(|&start_time| start_time <= now)?;
+        let mut state = self.state.take()?;
+        for (id, part_count, retirement_time) in self.retired.drain(..) {
+            state.collector.add_retired(&self.term.namespace.name, id, part_count, retirement_time);
+        }
+        let may_be_last_pass =
+            head.log.is_empty() && state.collector.list_retirement_times().all(|time| time + grace <= now);
+        let should_list = (may_be_last_pass || now >= self.next_listing_time)
+            && now >= self.min_listing_time
+            && !self.is_listed_at(head.version);
+        if should_list {
+            self.next_listing_time = now + self.listing_interval;
+        }
+        let term = self.term.clone();
+        let mut retained = Retained::new(head, manifest, Some(term.id));
+        retained.add_artifacts(pinned_ids);
+        Some(async move {
+            let result = state.run_pass(&term, grace, retained, should_list, is_in_progress).await;
+            if let Err(error) = &result {
+                tracing::warn!(%error, namespace = %term.namespace.name, "garbage collection failed and is tried again");
+                metrics::counter!("pagevec_maintenance_failures_total").increment(1);
+            }
+            GcPass { state, position, result }
+        })
+    }
+
+    pub fn end_pass(&mut self, pass: GcPass) {
+        let now = Instant::now();
+        if pass.result.is_err() || pass.state.unresolved_pin.is_some() {
+            // Only a later listing finds what this pass has missed, or has kept for the unresolved pin.
+            self.next_listing_time = now;
+        } else if let Ok(Some(listing)) = pass.result {
+            self.last_listing = Some((pass.position, listing));
+            self.min_listing_time = now + LISTING_INTERVAL_PER_OBJECT * listing.kept_count as u32;
+        }
+        (self.state, self.next_pass_time) = (Some(pass.state), now + self.pass_interval);
+    }
+}
+
+impl PassState {
+    async fn run_pass(
+        &mut self,
+        term: &Term,
+        grace: Duration,
+        mut retained: Retained,
+        should_list: bool,
+        is_in_progress: impl Fn(ArtifactId) -> bool,
+    ) -> Result<Option<ListingStatistics>> {
+        let (store, name) = (&term.catalog.store, &term.namespace.name);
+        self.pins.resolve_pins::<Schema, ImportState, RunInfo>(store, name, &mut retained).await?;
+        let unresolved_version = retained.get_unresolved_versions().first().copied();
+        self.unresolved_pin.take_if(|(version, _)| Some(*version) != unresolved_version);
+        if let Some(job_id) = unresolved_version
+            && self.unresolved_pin.get_or_insert((job_id, Instant::now())).1.elapsed() >= PINNED_HEAD_TIMEOUT
+        {
+            tracing::warn!(namespace = %name, job_id, "revoking an export whose pinned head was never stored");
+            term.commit_control(Control::EndJob { job_id }).await?;
+        }
+        let mut listing = None;
+        if should_list && unresolved_version.is_none() {
+            let statistics = self.collector.list_garbage(store, name, &retained, is_in_progress).await?;
+            term.namespace.observe_published_version(statistics.proven_version);
+            listing = Some(statistics);
+        }
+        if listing.is_some() || self.collector.list_retirement_times().any(|time| time.elapsed() >= grace) {
+            // This fails if the head has been lost. The older head that an operator may recover needs the garbage.
+            // A recovery revokes the job, and is the only event after which `retained` can be too small.
+            if term.confirm_head().await?.find_job(term.id).is_none() {
+                return Ok(None);
+            }
+            let deleted_count = self.collector.delete_expired(store, &retained, grace).await?;
+            metrics::counter!("pagevec_collected_objects_total").increment(deleted_count as u64);
+        }
+        Ok(listing)
+    }
+}

@@ -1,0 +1,204 @@
+//! The client's side of a bulk import: parts are staged under a job, and become visible all at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagevec_catalog::{get_epoch, get_nonce, list_artifacts, make_artifact_id};
+use pagevec_cluster::Cluster;
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{Extent, RowBatch, SchemaUpdate, WriteRequest};
+use pagevec_serving::state::{ConflictPolicy, find_import};
+use pagevec_serving::{Artifacts, Control, NamespaceRegistry, find_job_holder};
+use pagevec_storage::{Priority, SwapOutcome};
+
+use crate::progress::{BuildProgress, GetImportProgress};
+use crate::source::encode_section;
+use crate::staged::{PartSummary, ROWS_PART, SUMMARY_PART};
+use crate::term::CatalogClient;
+
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// The progress of an import.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ImportStatus {
+    /// Parts are accepted.
+    Uploading {
+        /// Indexes of the stored parts, ascending.
+        part_indexes: Vec<u32>,
+    },
+    /// The import is committed and the indexers are building it.
+    Building {
+        /// `None` until the rows have been counted, and while no leader answers.
+        progress: Option<BuildProgress>,
+    },
+    /// Every row is indexed and published.
+    Done {
+        /// The version that published the rows.
+        version: u64,
+    },
+}
+
+/// Accepts the parts of imports, and commits them.
+pub struct ImportService {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) namespaces: Arc<NamespaceRegistry>,
+    pub(crate) catalog: CatalogClient,
+}
+
+impl ImportService {
+    /// Opens an import, and returns its job id. Nothing changes in the namespace until the commit. If an
+    /// unfinished import has the same `resume_key`, returns that one instead.
+    pub async fn begin_import(
+        &self,
+        name: &str,
+        declaration: SchemaUpdate,
+        resume_key: Option<u128>,
+    ) -> Result<u64> {
+        let namespace = self.namespaces.open(name)?;
+        if resume_key.is_some() {
+            let head = self.catalog.head_reader.confirm_head(&namespace).await?;
+            let has_key = |job_id: &u64| {
+                find_import(&head, *job_id).is_ok_and(|import| import.resume_key == resume_key)
+            };
+            if let Some(job_id) = head.jobs.iter().map(|job| job.id).find(has_key) {
+                return Ok(job_id);
+            }
+        }
+        Ok(self
+            .catalog
+            .commit_client
+            .commit_control(&namespace, Control::BeginImport { declaration, resume_key })
+            .await?
+            .version)
+    }
+
+    /// Validates and stores one part. Repeating the call with the same rows has no further effect.
+    pub async fn put_import_part(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_index: u32,
+        rows: RowBatch,
+    ) -> Result<()> {
+        let namespace = self.namespaces.open(name)?;
+        let import = find_import(&*self.catalog.head_reader.confirm_head(&namespace).await?, job_id)?.clone();
+        if import.commit.is_some() {
+            return Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} is already committed")));
+        }
+        let id = make_artifact_id(job_id, part_index.into());
+        let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);
+        let key = artifacts.format_key(id, ROWS_PART);
+        let mut request =
+            WriteRequest { upserts: rows, schema: import.declaration, ..WriteRequest::default() };
+        let (known_schema, sealed_key) = (import.schema.clone(), key.clone());
+        let encode = move || {
+            let schema = request.conform(known_schema.as_ref())?;
+            Ok::<_, Error>((schema, encode_section(&sealed_key, 0, &request.upserts), request.upserts.ids))
+        };
+        let (schema, bytes, ids) = self.catalog.store.get_environment().compute(encode).await?;
+        if import.schema.as_ref() != Some(&schema) {
+            self.catalog
+                .commit_client
+                .commit_control(&namespace, Control::ExtendImportSchema { job_id, schema })
+                .await?;
+        }
+        let rows = Extent { artifact_id: id, part: ROWS_PART, offset: 0, length: bytes.len() as u64 };
+        if !create_object(&artifacts, &key, bytes).await? {
+            let message = format!("part {part_index} of import {job_id} is already stored with other rows");
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        }
+        artifacts.put_sealed(id, SUMMARY_PART, &PartSummary { rows, ids }).await
+    }
+
+    /// Returns the progress of an import, or the error that ended it.
+    pub async fn get_import(&self, name: &str, job_id: u64) -> Result<ImportStatus> {
+        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+        if let Some(&(_, version)) = head.finished_imports.iter().find(|(id, _)| *id == job_id) {
+            return Ok(ImportStatus::Done { version });
+        }
+        if let Some((_, conflict_count)) = head.refused_imports.iter().find(|(id, _)| *id == job_id) {
+            let message = format!(
+                "import {job_id} was not applied: it would replace at least {conflict_count} existing rows of \
+                 namespace {name:?}; import under unused ids, or allow it to replace rows"
+            );
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        }
+        if find_import(&head, job_id)?.commit.is_some() {
+            let mut progress = None;
+            if let Some(leader) = find_job_holder(&self.cluster, &head) {
+                let request = GetImportProgress { namespace: name.into(), import_id: job_id };
+                progress = self.cluster.call(&leader, request, PROGRESS_TIMEOUT).await.unwrap_or(None);
+            }
+            return Ok(ImportStatus::Building { progress });
+        }
+        let is_part = |id| get_epoch(id) == job_id && u32::try_from(get_nonce(id)).is_ok();
+        let (artifacts, _) =
+            list_artifacts(&self.catalog.store, name, make_artifact_id(job_id, 0), is_part).await?;
+        let parts = artifacts.into_iter().filter(|(_, keys)| keys.len() == 2);
+        Ok(ImportStatus::Uploading { part_indexes: parts.map(|(id, _)| get_nonce(id) as u32).collect() })
+    }
+
+    /// Declares that the import consists of the parts `0..part_count`, and hands it to the indexers. Where
+    /// parts share an id, the later part wins. Repeating the call has no further effect.
+    pub async fn commit_import(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_count: u32,
+        conflict_policy: ConflictPolicy,
+    ) -> Result<()> {
+        let ImportStatus::Uploading { part_indexes } = self.get_import(name, job_id).await? else {
+            return Ok(());
+        };
+        let missing_index = (0..part_count).find(|&index| part_indexes.get(index as usize) != Some(&index));
+        let problem = match missing_index {
+            Some(index) => format!("part {index} is missing"),
+            None if part_indexes.len() > part_count as usize => {
+                format!("{} parts are stored", part_indexes.len())
+            }
+            None => {
+                let control = Control::CommitImport { job_id, part_count, conflict_policy };
+                return self
+                    .catalog
+                    .commit_client
+                    .commit_control(&self.namespaces.open(name)?, control)
+                    .await
+                    .map(drop);
+            }
+        };
+        let message = format!("cannot commit import {job_id} with part_count {part_count}: {problem}");
+        Err(Error::new(ErrorCode::InvalidInput, message))
+    }
+
+    /// Cancels an import that has not been published, or releases an export.
+    pub async fn cancel_job(&self, name: &str, job_id: u64) -> Result<()> {
+        self.catalog
+            .commit_client
+            .commit_control(&self.namespaces.open(name)?, Control::EndJob { job_id })
+            .await
+            .map(drop)
+    }
+}
+
+/// Stores `bytes` unless `key` exists. Returns whether `key` now holds `bytes`.
+async fn create_object(artifacts: &Artifacts, key: &str, bytes: Bytes) -> Result<bool> {
+    let mut result = Ok(false);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        result = match artifacts.store.swap(key, bytes.clone(), None).await {
+            SwapOutcome::Applied(_) => Ok(true),
+            // A difference can also come from corruption in transit, so it has to repeat.
+            SwapOutcome::Conflict => Ok(artifacts
+                .store
+                .get(key, artifacts.priority)
+                .await?
+                .is_some_and(|(stored, _)| stored == bytes)),
+            SwapOutcome::Unknown(error) => Err(error.into()),
+        };
+        if result == Ok(true) {
+            break;
+        }
+    }
+    result
+}

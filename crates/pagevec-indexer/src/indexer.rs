@@ -1,0 +1,130 @@
+//! Constructs the components of this crate in the order of their dependencies.
+
+use std::sync::Arc;
+
+use pagevec_cluster::{Cluster, Role};
+use pagevec_serving::{Limits, Serving, Wake};
+use pagevec_storage::Store;
+
+use crate::config::IndexerConfig;
+use crate::export_service::ExportService;
+use crate::import_service::ImportService;
+use crate::jobs::JobServices;
+use crate::memory_budget::MemoryBudget;
+use crate::progress::{GetImportProgress, ImportProgress};
+use crate::recall_service::RecallService;
+use crate::run_builder::RunBuilder;
+use crate::source::SourceReader;
+use crate::supervisor::Supervisor;
+use crate::term::CatalogClient;
+use crate::validation::RowScanner;
+use crate::validator::Validator;
+use crate::worker::{Worker, register_worker};
+use crate::worker_pool::WorkerPool;
+
+/// The components that other crates call. Nodes of every role have the three services.
+pub struct Indexer {
+    pub import_service: ImportService,
+    pub export_service: ExportService,
+    pub recall_service: RecallService,
+    /// `None` without the indexer role.
+    supervisor: Option<Arc<Supervisor>>,
+}
+
+impl Indexer {
+    /// Creates the components and registers their handlers with `cluster`.
+    pub fn new(
+        cluster: &Arc<Cluster>,
+        store: Store,
+        serving: &Serving,
+        limits: Limits,
+        config: IndexerConfig,
+    ) -> Self {
+        let (config, environment, member) =
+            (Arc::new(config), store.get_environment().clone(), cluster.get_local_member());
+        let (namespaces, segment_client) = (&serving.namespaces, &serving.segment_client);
+        let catalog = CatalogClient {
+            store: store.clone(),
+            head_reader: serving.head_reader.clone(),
+            snapshot_cache: serving.snapshot_cache.clone(),
+            commit_client: serving.commit_client.clone(),
+        };
+        let budget = Arc::new(MemoryBudget::new(member.memory_bytes));
+        let reader = SourceReader { environment: environment.clone(), budget: budget.clone() };
+        let scanner =
+            RowScanner { environment: environment.clone(), budget: budget.clone(), reader: reader.clone() };
+        let mut indexer = Self {
+            import_service: ImportService {
+                cluster: cluster.clone(),
+                namespaces: namespaces.clone(),
+                catalog: catalog.clone(),
+            },
+            export_service: ExportService {
+                cluster: cluster.clone(),
+                namespaces: namespaces.clone(),
+                catalog: catalog.clone(),
+                reader: reader.clone(),
+            },
+            recall_service: RecallService {
+                store: store.clone(),
+                namespaces: namespaces.clone(),
+                snapshot_cache: serving.snapshot_cache.clone(),
+                query_service: serving.query_service.clone(),
+                scanner: scanner.clone(),
+                ground_truth_scan_bytes: config.ground_truth_scan_bytes,
+                measurement_mutex: Default::default(),
+            },
+            supervisor: None,
+        };
+        if !member.role.includes(Role::Indexer) {
+            return indexer;
+        }
+
+        register_worker(
+            cluster,
+            Worker { store, budget, reader, partition_object_bytes: config.partition_object_bytes },
+        );
+        let validator = Arc::new(Validator {
+            config: config.clone(),
+            environment: environment.clone(),
+            scanner,
+            segment_client: segment_client.clone(),
+        });
+        let services = Arc::new(JobServices {
+            config: config.clone(),
+            cluster: cluster.clone(),
+            segment_client: segment_client.clone(),
+            worker_pool: Arc::new(WorkerPool::new(cluster.clone())),
+            run_builder: Arc::new(RunBuilder {
+                config,
+                cluster: cluster.clone(),
+                validator: validator.clone(),
+            }),
+            validator,
+        });
+        let supervisor = Arc::new(Supervisor {
+            cluster: cluster.clone(),
+            environment,
+            namespaces: namespaces.clone(),
+            catalog,
+            services,
+            limits,
+        });
+        cluster.register_method(&supervisor, async |supervisor, Wake(name)| supervisor.wake_namespace(&name));
+        cluster.register_method(namespaces, async |namespaces, request: GetImportProgress| {
+            Ok(namespaces
+                .open(&request.namespace)?
+                .get_state::<ImportProgress>()
+                .get_progress(request.import_id))
+        });
+        indexer.supervisor = Some(supervisor);
+        indexer
+    }
+
+    /// Starts to look for namespaces that have work and no leader. The node must have joined the cluster.
+    pub fn start_maintenance(&self) {
+        if let Some(supervisor) = &self.supervisor {
+            supervisor.cluster.spawn(supervisor.clone().watch_for_orphaned_namespaces());
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! The components that one job uses.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pagevec_cluster::Cluster;
+use pagevec_error::Result;
+use pagevec_serving::SegmentClient;
+use pagevec_storage::Priority;
+use tokio::sync::watch;
+use tokio::time::Instant;
+
+use crate::artifact_ids::IdAllocator;
+use crate::candidate::CandidateBuilder;
+use crate::checkpoints::Checkpoints;
+use crate::config::IndexerConfig;
+use crate::delete_resolver::DeleteResolver;
+use crate::prefetcher::Prefetcher;
+use crate::publisher::{JobTicket, Publisher};
+use crate::retry::retry_transient;
+use crate::run_builder::RunBuilder;
+use crate::run_locks::RunLocks;
+use crate::step_runner::{StepMode, StepRunner};
+use crate::term::Term;
+use crate::validator::Validator;
+use crate::worker_pool::WorkerPool;
+
+/// Calibration costs several times as much as the recall check, so only one job in this many may start it to save effort.
+const LOWER_EFFORT_PERIOD: u32 = 32;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum JobKind {
+    Flush,
+    Compaction,
+    Import { import_id: u64 },
+}
+
+/// What the jobs of all namespaces share.
+pub struct JobServices {
+    pub config: Arc<IndexerConfig>,
+    pub cluster: Arc<Cluster>,
+    pub segment_client: Arc<SegmentClient>,
+    pub worker_pool: Arc<WorkerPool>,
+    pub run_builder: Arc<RunBuilder>,
+    pub validator: Arc<Validator>,
+}
+
+/// Creates the jobs of one term.
+pub struct JobFactory {
+    pub services: Arc<JobServices>,
+    pub term: Arc<Term>,
+    pub locks: watch::Sender<RunLocks>,
+    pub publisher: Arc<Publisher>,
+}
+
+/// One job. It uses the last five fields in their order.
+pub struct Job {
+    pub ticket: JobTicket,
+    pub config: Arc<IndexerConfig>,
+    pub term: Arc<Term>,
+    pub locks: watch::Sender<RunLocks>,
+    pub steps: StepRunner,
+    pub run_builder: Arc<RunBuilder>,
+    pub resolver: DeleteResolver,
+    pub candidate_builder: CandidateBuilder,
+    pub publisher: Arc<Publisher>,
+}
+
+impl JobFactory {
+    pub fn create_job(&self, number: u32, kind: JobKind) -> Job {
+        let (services, term) = (&self.services, &self.term);
+        let (environment, artifacts) =
+            (term.catalog.store.get_environment(), term.open_artifacts(Priority::Background));
+        let ids = Arc::new(IdAllocator::for_job(term.id, number, environment));
+        let (output_ids, mode) = match kind {
+            JobKind::Flush => (ids.clone(), StepMode::Urgent),
+            JobKind::Compaction => (ids.clone(), StepMode::Background),
+            JobKind::Import { import_id } => (
+                Arc::new(IdAllocator::for_import(import_id, environment)),
+                StepMode::Stored(Checkpoints::new(artifacts.clone(), import_id)),
+            ),
+        };
+        Job {
+            ticket: JobTicket { number, start: Instant::now(), is_flush: kind == JobKind::Flush },
+            config: services.config.clone(),
+            term: term.clone(),
+            locks: self.locks.clone(),
+            steps: StepRunner::new(services.worker_pool.clone(), artifacts, output_ids, mode),
+            run_builder: services.run_builder.clone(),
+            resolver: DeleteResolver {
+                segments: services.segment_client.clone(),
+                artifacts: term.open_artifacts(Priority::Warming),
+                config: services.config.clone(),
+            },
+            candidate_builder: CandidateBuilder {
+                config: services.config.clone(),
+                prefetcher: Prefetcher {
+                    cluster: services.cluster.clone(),
+                    environment: environment.clone(),
+                    snapshot_cache: term.catalog.snapshot_cache.clone(),
+                    namespace: term.namespace.clone(),
+                },
+                validator: services.validator.clone(),
+                artifacts: term.open_artifacts(Priority::Warming),
+                ids,
+                term_id: term.id,
+                may_lower_effort: number.is_multiple_of(LOWER_EFFORT_PERIOD),
+            },
+            publisher: self.publisher.clone(),
+        }
+    }
+}
+
+impl Job {
+    /// Repeats `step` after a transient error, so that the work before it is not lost.
+    pub async fn retry_step<T, F: Future<Output = Result<T>>>(&self, step: impl Fn() -> F) -> Result<T> {
+        retry_transient(self.term.catalog.store.get_environment(), RETRY_DELAY, step).await
+    }
+}

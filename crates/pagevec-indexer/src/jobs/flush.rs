@@ -1,0 +1,41 @@
+//! The job that turns the log into a run.
+
+use std::sync::Arc;
+
+use pagevec_catalog::{EditInput, get_epoch};
+use pagevec_error::Result;
+use pagevec_serving::Snapshot;
+use pagevec_serving::later_writes::store_write_sets;
+use pagevec_storage::Priority;
+
+use super::context::Job;
+use crate::candidate::{Base, EditKind, ResolvedEdit};
+use crate::delete_resolver::insert_positions;
+use crate::run_builder::BuildInput;
+use crate::source::Source;
+
+/// Indexes the log of `snapshot`. With `is_large`, its size has started the flush.
+pub async fn run_flush(job: Job, snapshot: Arc<Snapshot>, is_large: bool) -> Result<()> {
+    let Some((first, last)) = snapshot.head.log.first().zip(snapshot.head.log.last()) else { return Ok(()) };
+    let (job, flushed_version, oldest_ms) = (&job, get_epoch(last.id), first.time_ms);
+    let (masked_ids, added_row_count) = (&snapshot.log.list_masked_ids(), snapshot.log.get_live_row_count());
+    let input = BuildInput {
+        added_row_count,
+        // Under heavy writes the run is soon merged, and copies would quadruple the upload that writers wait for.
+        allows_copies: !is_large,
+        ..BuildInput::new(&snapshot, job.publisher.get_validation_set())
+    };
+    let sources = Source::list_log(&snapshot).collect();
+    store_write_sets(&job.term.open_artifacts(Priority::Warming), &snapshot, flushed_version).await?;
+    drop(snapshot);
+    let output = &job.run_builder.build_runs(&job.steps, input, sources).await?;
+
+    let rebase = |base: Base| async move {
+        let edit = output.create_edit(EditInput::NewRows(added_row_count), oldest_ms);
+        let mut resolved = ResolvedEdit::new(EditKind::Flush { flushed_version }, edit, &output.ground_truth);
+        resolved.deleted_rows = job.resolver.find_ids(&base.snapshot.index.run_set, 0, masked_ids).await?;
+        insert_positions(&mut resolved.edit.deleted_positions, &resolved.deleted_rows);
+        job.candidate_builder.build_candidate(&base, resolved).await
+    };
+    job.publisher.publish_candidate(job.ticket, rebase).await
+}

@@ -1,0 +1,45 @@
+//! Turns the log and imports into runs, compacts runs, collects garbage, and serves exports.
+//!
+//! The `supervisor` gives each namespace with work a leader, whose `scheduler` starts `jobs`. A job has the
+//! `run_builder` run steps on `worker`s, derives a `candidate` index, and hands it to the `publisher`.
+
+mod artifact_ids;
+mod candidate;
+mod capacity;
+mod checkpoints;
+mod config;
+mod deduplication;
+mod delete_resolver;
+mod export_service;
+mod garbage_collector;
+mod import_service;
+mod indexer;
+mod jobs;
+mod memory_budget;
+mod planner;
+mod prefetcher;
+mod progress;
+mod publisher;
+mod recall_check;
+mod recall_service;
+mod retry;
+mod run_builder;
+mod run_locks;
+mod scheduler;
+mod source;
+mod staged;
+mod step_runner;
+mod supervisor;
+mod term;
+mod validation;
+mod validation_cache;
+mod validator;
+mod worker;
+mod worker_pool;
+
+pub use config::IndexerConfig;
+pub use export_service::{ExportDescription, ExportService};
+pub use import_service::{ImportService, ImportStatus};
+pub use indexer::Indexer;
+pub use progress::BuildProgress;
+pub use recall_service::{RecallSample, RecallService};

@@ -1,0 +1,58 @@
+//! The memory that all namespaces share on one indexer.
+
+use std::sync::Arc;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+
+/// Fraction of an indexer's memory that all steps together may reserve. Transfers and schedulers use the rest.
+const STEP_MEMORY_FRACTION: f64 = 0.7;
+/// Fraction of an indexer's memory that one build may take. The rest is for flushes and transfers.
+pub const BUILD_MEMORY_FRACTION: f64 = 0.5;
+const MAX_TRANSFER_CONCURRENCY: u64 = 48;
+const MAX_TRANSFER_BYTES: u64 = 1 << 30;
+
+pub struct MemoryBudget {
+    pub memory_bytes: u64,
+    /// In KiB.
+    step_memory: Arc<Semaphore>,
+    /// The part of `step_memory` that is open to steps that are not urgent.
+    background_memory: Arc<Semaphore>,
+}
+
+fn convert_to_kib(byte_count: u64, fraction: f64) -> u32 {
+    (byte_count as f64 * fraction / 1024.0) as u32
+}
+
+impl MemoryBudget {
+    pub fn new(memory_bytes: u64) -> Self {
+        let create_semaphore =
+            |fraction| Arc::new(Semaphore::new(convert_to_kib(memory_bytes, fraction) as usize));
+        Self {
+            memory_bytes,
+            step_memory: create_semaphore(STEP_MEMORY_FRACTION),
+            background_memory: create_semaphore(BUILD_MEMORY_FRACTION),
+        }
+    }
+
+    /// Waits until `byte_count` is free.
+    pub async fn reserve_memory(&self, byte_count: u64, is_urgent: bool) -> Vec<OwnedSemaphorePermit> {
+        let kib_count =
+            convert_to_kib(byte_count, 1.0).min(convert_to_kib(self.memory_bytes, BUILD_MEMORY_FRACTION));
+        let mut permits = Vec::new();
+        for semaphore in [&self.background_memory, &self.step_memory].into_iter().skip(is_urgent.into()) {
+            let permit = semaphore.clone().acquire_many_owned(kib_count).await;
+            permits.push(permit.expect("the semaphore is never closed"));
+        }
+        permits
+    }
+
+    /// Returns the memory for the objects that one step has in flight.
+    pub fn get_transfer_bytes(&self) -> u64 {
+        MAX_TRANSFER_BYTES.min(self.memory_bytes / 24)
+    }
+
+    /// Returns how many objects of `byte_count` one step transfers at a time.
+    pub fn get_transfer_concurrency(&self, byte_count: u64) -> usize {
+        (self.get_transfer_bytes() / byte_count.max(1)).clamp(1, MAX_TRANSFER_CONCURRENCY) as usize
+    }
+}

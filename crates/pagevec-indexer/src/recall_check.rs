@@ -1,0 +1,281 @@
+//! The recall check: validation queries on a candidate index choose its search effort before it is published.
+
+#[cfg(test)]
+mod tests;
+
+use futures::future::try_join_all;
+use pagevec_catalog::RecallAlarm;
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{DEFAULT_EFFORT, EffortBoost, ExactQuery, Hit, MAX_EFFORT, SearchOutput};
+
+use crate::validation::{QueryClass, RECALL_DEPTH, ValidationQuery};
+
+/// No index is published if stored rows are below this recall. Another class below it raises an alarm.
+const REQUIRED_RECALL: f64 = 0.95;
+/// From this effort on, a query scans about 200 times the codes of the default effort.
+const NEAR_EXHAUSTIVE_EFFORT: u8 = 32;
+/// Below this recall the target is more than `LARGE_EFFORT_STEP` levels away.
+const LARGE_STEP_RECALL: f64 = 0.85;
+const LARGE_EFFORT_STEP: u8 = 4;
+/// Queries run in batches of this size, until the mean is `DECISIVE_ERROR_MULTIPLE` standard errors from its threshold.
+const BATCH_QUERY_COUNT: usize = 64;
+const DECISIVE_ERROR_MULTIPLE: f64 = 3.0;
+/// A batch can lack the rare bad queries, so the standard deviation of a query's recall counts as at least this.
+const MIN_STANDARD_DEVIATION: f64 = 0.07;
+/// The alignment threshold takes these quantiles of the stored rows' alignments, in turn.
+const THRESHOLD_QUANTILES: [f64; 4] = [0.05, 0.12, 0.25, 0.5];
+const EXTRA_EFFORT_STEP: u8 = 2;
+const MAX_EXTRA_EFFORT: u8 = 16;
+/// More extra effort helps a query that gets at least this fraction of it.
+const MIN_EFFECTIVE_BOOST_FRACTION: f32 = 0.25;
+const DERIVED_CLASSES: [QueryClass; 2] = [QueryClass::Mean, QueryClass::Perturbed];
+
+/// Returns the share of the exact neighbors, given by their ascending `exact_distances`, that `hits`
+/// matches. Rows tied with the last distance are interchangeable, but do not replace a closer row.
+pub fn compute_recall(hits: &[Hit], exact_distances: &[f32]) -> f64 {
+    let Some(&last) = exact_distances.last() else { return 1.0 };
+    let tied_slot_count = exact_distances.iter().filter(|&&distance| distance == last).count();
+    let closer_count = hits.iter().filter(|hit| hit.distance < last).count();
+    let tied_count = hits.iter().filter(|hit| hit.distance == last).count();
+    (closer_count + tied_count.min(tied_slot_count)) as f64 / exact_distances.len() as f64
+}
+
+/// A setting is raised when the recall is below `minimum`, until it reaches `target`. The margin over
+/// [`REQUIRED_RECALL`] covers the sampling error.
+struct RecallLimits {
+    minimum: f64,
+    target: f64,
+}
+
+const ROW_LIMITS: RecallLimits = RecallLimits { minimum: 0.96, target: 0.97 };
+const DERIVED_LIMITS: RecallLimits = RecallLimits { minimum: 0.955, target: 0.965 };
+
+/// The search settings of an index.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SearchSettings {
+    pub effort: u8,
+    pub boost: EffortBoost,
+}
+
+/// Searches the candidate index.
+pub trait Searcher: Sync {
+    /// Returns the [`RECALL_DEPTH`] nearest rows, as a client's query would. It limits its own concurrency.
+    /// Returns `None` if the search stops at its memory limit.
+    fn search(
+        &self,
+        query: &ExactQuery,
+        settings: SearchSettings,
+    ) -> impl Future<Output = Result<Option<SearchOutput>>> + Send;
+}
+
+/// How much one check does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CheckScope {
+    /// Measures stored rows, and raises the effort if they are below their minimum.
+    Rows,
+    /// Also measures the derived classes, and raises the boost likewise.
+    AllClasses,
+    /// Finds the lowest settings that reach the targets.
+    Calibration,
+}
+
+/// The settings to publish, and what was measured with them.
+#[derive(Clone, Debug)]
+pub struct RecallReport {
+    pub settings: SearchSettings,
+    /// The recall of stored rows, and the number of queries behind it.
+    pub recall: f64,
+    pub query_count: usize,
+    pub mean_query_recall: Option<f64>,
+    pub perturbed_query_recall: Option<f64>,
+    pub alarm: Option<RecallAlarm>,
+}
+
+#[derive(Default)]
+struct Measurement {
+    /// The recall and the alignment of each query that was answered.
+    samples: Vec<(f64, Option<f32>)>,
+    /// Whether a search stopped at its memory limit. A client gets a slow answer or an error for that query.
+    has_unanswered_query: bool,
+}
+
+impl Measurement {
+    fn compute_mean(&self) -> Option<f64> {
+        (!self.samples.is_empty())
+            .then(|| self.samples.iter().map(|sample| sample.0).sum::<f64>() / self.samples.len() as f64)
+    }
+
+    fn is_below(&self, threshold: f64) -> bool {
+        self.compute_mean().is_some_and(|mean| mean < threshold)
+    }
+
+    fn is_decisive(&self, threshold: f64) -> bool {
+        let (Some(mean), count) = (self.compute_mean(), self.samples.len() as f64) else { return false };
+        let variance = self.samples.iter().map(|sample| (sample.0 - mean).powi(2)).sum::<f64>() / count;
+        let standard_error = variance.sqrt().max(MIN_STANDARD_DEVIATION) / count.sqrt();
+        (mean - threshold).abs() >= DECISIVE_ERROR_MULTIPLE * standard_error
+    }
+
+    fn list_alignment_thresholds(&self) -> Vec<f32> {
+        let mut alignments: Vec<f32> = self.samples.iter().filter_map(|sample| sample.1).collect();
+        alignments.sort_by(f32::total_cmp);
+        let get_quantile =
+            |quantile: f64| alignments.get((quantile * alignments.len() as f64) as usize).copied();
+        THRESHOLD_QUANTILES.into_iter().filter_map(get_quantile).collect()
+    }
+
+    /// Returns `boost` with more extra effort if it applies to most of the misses, and otherwise with the next
+    /// of `thresholds`. Returns `None` if neither can help.
+    fn raise_boost(&self, boost: EffortBoost, thresholds: &[f32]) -> Option<EffortBoost> {
+        let (mut boosted_misses, mut other_misses) = (0.0, 0.0);
+        for (recall, alignment) in &self.samples {
+            match alignment.is_some_and(|value| boost.compute_fraction(value) >= MIN_EFFECTIVE_BOOST_FRACTION)
+            {
+                true => boosted_misses += 1.0 - recall,
+                false => other_misses += 1.0 - recall,
+            }
+        }
+        let with_more_effort = (boosted_misses > 0.0 && boost.max_extra_effort < MAX_EXTRA_EFFORT)
+            .then(|| EffortBoost { max_extra_effort: boost.max_extra_effort + EXTRA_EFFORT_STEP, ..boost });
+        let next_threshold = thresholds.iter().find(|&&threshold| threshold > boost.alignment_threshold);
+        let with_next_threshold = next_threshold.map(|&alignment_threshold| EffortBoost {
+            alignment_threshold,
+            max_extra_effort: boost.max_extra_effort.max(EXTRA_EFFORT_STEP),
+        });
+        match boosted_misses >= other_misses {
+            true => with_more_effort.or(with_next_threshold),
+            false => with_next_threshold.or(with_more_effort),
+        }
+    }
+}
+
+/// Runs `queries`, which are in random order, through `searcher`.
+pub struct RecallCheck<'a, S> {
+    pub searcher: &'a S,
+    pub queries: &'a [ValidationQuery],
+}
+
+impl<S: Searcher> RecallCheck<'_, S> {
+    /// Returns settings near `previous` with which the index may be published, or an error if there are none.
+    pub async fn choose_settings(&self, previous: SearchSettings, scope: CheckScope) -> Result<RecallReport> {
+        let (effort, rows) = self.choose_effort(previous.effort, scope).await?;
+        let mut settings = SearchSettings { effort, ..previous };
+        let mut derived_recalls = [None; 2];
+        if scope >= CheckScope::AllClasses {
+            (settings.boost, derived_recalls) = self.choose_boost(settings, &rows, scope).await?;
+        }
+        let alarm = if derived_recalls.iter().flatten().any(|&recall| recall < REQUIRED_RECALL) {
+            Some(RecallAlarm::LowOutOfDistributionRecall)
+        } else {
+            (rows.has_unanswered_query || effort + settings.boost.max_extra_effort >= NEAR_EXHAUSTIVE_EFFORT)
+                .then_some(RecallAlarm::NearExhaustiveEffort)
+        };
+        let [mean_query_recall, perturbed_query_recall] = derived_recalls;
+        let (recall, query_count) = (rows.compute_mean().unwrap_or(1.0), rows.samples.len());
+        Ok(RecallReport { settings, recall, query_count, mean_query_recall, perturbed_query_recall, alarm })
+    }
+
+    /// Stored rows run without the boost, so the effort holds whatever the boost becomes.
+    async fn choose_effort(&self, previous: u8, scope: CheckScope) -> Result<(u8, Measurement)> {
+        let measure_rows = |effort, threshold| {
+            self.measure_class(
+                QueryClass::Row,
+                SearchSettings { effort, boost: EffortBoost::default() },
+                threshold,
+            )
+        };
+        let (mut effort, target) = (previous, ROW_LIMITS.target);
+        let (mut minimum, threshold) = ROW_LIMITS.get_initial_limits(scope);
+        let mut measurement = measure_rows(effort, threshold).await?;
+        while measurement.is_below(minimum) && effort < MAX_EFFORT {
+            let step = if measurement.is_below(LARGE_STEP_RECALL) { LARGE_EFFORT_STEP } else { 1 };
+            (effort, minimum) = ((effort + step).min(MAX_EFFORT), target);
+            measurement = measure_rows(effort, target).await?;
+        }
+        if let Some(recall) = measurement.compute_mean().filter(|&recall| recall < REQUIRED_RECALL) {
+            metrics::counter!("pagevec_recall_refusals_total").increment(1);
+            let message = format!(
+                "the index is not published: its recall@{RECALL_DEPTH} is {recall:.3} at the maximum effort \
+                 {MAX_EFFORT}, and {REQUIRED_RECALL} is required"
+            );
+            return Err(Error::new(ErrorCode::Internal, message));
+        }
+        while scope == CheckScope::Calibration && (DEFAULT_EFFORT + 1..=previous).contains(&effort) {
+            let lower = measure_rows(effort - 1, target).await?;
+            if lower.is_below(target) {
+                break;
+            }
+            (effort, measurement) = (effort - 1, lower);
+        }
+        Ok((effort, measurement))
+    }
+
+    /// Returns the boost, and the recall of each of [`DERIVED_CLASSES`] with it.
+    async fn choose_boost(
+        &self,
+        mut settings: SearchSettings,
+        rows: &Measurement,
+        scope: CheckScope,
+    ) -> Result<(EffortBoost, [Option<f64>; 2])> {
+        if scope == CheckScope::Calibration {
+            settings.boost = EffortBoost::default();
+        }
+        let thresholds = rows.list_alignment_thresholds();
+        let (mut minimum, mut threshold) = DERIVED_LIMITS.get_initial_limits(scope);
+        loop {
+            let measurements =
+                try_join_all(DERIVED_CLASSES.map(|class| self.measure_class(class, settings, threshold)))
+                    .await?;
+            let mut failures = measurements.iter().filter(|measurement| measurement.is_below(minimum));
+            match failures.find_map(|failure| failure.raise_boost(settings.boost, &thresholds)) {
+                Some(boost) => settings.boost = boost,
+                None => return Ok((settings.boost, [0, 1].map(|index| measurements[index].compute_mean()))),
+            }
+            (minimum, threshold) = (DERIVED_LIMITS.target, DERIVED_LIMITS.target);
+        }
+    }
+
+    /// Runs as many queries of `class` as it takes to tell their mean recall from `threshold`.
+    async fn measure_class(
+        &self,
+        class: QueryClass,
+        settings: SearchSettings,
+        threshold: f64,
+    ) -> Result<Measurement> {
+        let queries: Vec<_> = self.queries.iter().filter(|query| query.class == class).collect();
+        let mut measurement = Measurement::default();
+        for batch in queries.chunks(BATCH_QUERY_COUNT) {
+            let searches: Vec<_> =
+                batch.iter().map(|query| self.measure_query(&query.exact, settings)).collect();
+            let samples = try_join_all(searches).await?;
+            measurement.has_unanswered_query |= samples.contains(&None);
+            measurement.samples.extend(samples.into_iter().flatten());
+            if measurement.is_decisive(threshold) {
+                break;
+            }
+        }
+        tracing::debug!(?class, ?settings, recall = measurement.compute_mean(), "measured recall");
+        Ok(measurement)
+    }
+
+    async fn measure_query(
+        &self,
+        query: &ExactQuery,
+        settings: SearchSettings,
+    ) -> Result<Option<(f64, Option<f32>)>> {
+        let output = self.searcher.search(query, settings).await?;
+        let distances: Vec<f32> =
+            query.neighbors.get_rows().iter().take(RECALL_DEPTH).map(|row| row.1).collect();
+        Ok(output.map(|output| (compute_recall(&output.hits, &distances), output.alignment)))
+    }
+}
+
+impl RecallLimits {
+    /// Returns the recall that the first measurement must reach, and the one that it must be told from.
+    fn get_initial_limits(&self, scope: CheckScope) -> (f64, f64) {
+        match scope {
+            CheckScope::Calibration => (self.target, self.target),
+            _ => (self.minimum, REQUIRED_RECALL),
+        }
+    }
+}

@@ -1,0 +1,153 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures::executor::block_on;
+use pagevec_index::{Hit, NeighborList};
+
+use super::CheckScope::{AllClasses, Calibration, Rows};
+use super::QueryClass::{Mean, Perturbed, Row};
+use super::*;
+
+const CLASS_QUERY_COUNT: usize = 192;
+const DEFAULT_SETTINGS: SearchSettings = create_settings(DEFAULT_EFFORT, 0.0, 0);
+
+const fn create_settings(effort: u8, alignment_threshold: f32, max_extra_effort: u8) -> SearchSettings {
+    SearchSettings { effort, boost: EffortBoost { alignment_threshold, max_extra_effort } }
+}
+
+/// An index whose mean recall is a function of the class and the effort. Rows have alignments from 0.5 to 0.7.
+struct ModelSearcher<F> {
+    get_recall: F,
+    min_derived_alignment: f32,
+    search_count: AtomicUsize,
+}
+
+fn create_searcher<F: Fn(QueryClass, u8) -> f64>(get_recall: F) -> ModelSearcher<F> {
+    ModelSearcher { get_recall, min_derived_alignment: 0.2, search_count: AtomicUsize::new(0) }
+}
+
+impl<F: Fn(QueryClass, u8) -> f64 + Sync> Searcher for ModelSearcher<F> {
+    async fn search(&self, query: &ExactQuery, settings: SearchSettings) -> Result<Option<SearchOutput>> {
+        self.search_count.fetch_add(1, Ordering::Relaxed);
+        let (class, index) = (QueryClass::ALL[query.vector[0] as usize], query.vector[1]);
+        let min_alignment = if class == Row { 0.5 } else { self.min_derived_alignment };
+        let alignment = min_alignment + 0.2 * (index * 0.618).fract();
+        let recall =
+            (self.get_recall)(class, settings.effort + settings.boost.compute_extra_effort(alignment));
+        let count_hits = |query_count: f32| (recall * 10.0 * f64::from(query_count)).round() as u64;
+        let create_hit =
+            |rank: u64| Hit { id: rank.into(), distance: rank as f32, vector: None, attributes: None };
+        let hits = (0..count_hits(index + 1.0) - count_hits(index)).map(create_hit).collect();
+        Ok(Some(SearchOutput { hits, alignment: Some(alignment), ..SearchOutput::default() }))
+    }
+}
+
+fn run_check(searcher: &impl Searcher, previous: SearchSettings, scope: CheckScope) -> Result<RecallReport> {
+    let mut neighbors = NeighborList::new(16);
+    (0..16u64).for_each(|rank| neighbors.insert_row(&rank.into(), rank as f32));
+    let create_query = |number: usize| {
+        let vector = vec![(number % 3) as f32, (number / 3) as f32];
+        let exact = ExactQuery { vector, excluded_id: None, neighbors: neighbors.clone() };
+        ValidationQuery {
+            number: number as u32,
+            class: QueryClass::ALL[number % 3],
+            source_ids: Vec::new(),
+            exact,
+        }
+    };
+    let queries: Vec<_> = (0..3 * CLASS_QUERY_COUNT).map(create_query).collect();
+    block_on(RecallCheck { searcher, queries: &queries }.choose_settings(previous, scope))
+}
+
+#[test]
+fn a_good_index_keeps_its_settings_after_one_batch_per_class() {
+    for (scope, class_count) in [(Rows, 1), (AllClasses, 3)] {
+        let searcher = create_searcher(|_, _| 0.99);
+        let report = run_check(&searcher, create_settings(15, 0.4, 2), scope).unwrap();
+        assert_eq!((report.settings, report.alarm), (create_settings(15, 0.4, 2), None));
+        assert_eq!(report.mean_query_recall.is_some(), scope == AllClasses);
+        assert_eq!(searcher.search_count.into_inner(), class_count * BATCH_QUERY_COUNT);
+    }
+}
+
+#[test]
+fn effort_rises_to_the_target_once_recall_is_below_the_minimum() {
+    let searcher = create_searcher(|_, effort| (0.915 + 0.01 * f64::from(effort - DEFAULT_EFFORT)).min(1.0));
+    let report = run_check(&searcher, DEFAULT_SETTINGS, Rows).unwrap();
+    assert_eq!((report.settings.effort, report.alarm), (18, None));
+    assert!((report.recall - 0.975).abs() < 0.001, "{report:?}");
+    assert_eq!(run_check(&searcher, create_settings(17, 0.0, 0), Rows).unwrap().settings.effort, 17);
+    assert_eq!(run_check(&searcher, create_settings(17, 0.0, 0), Calibration).unwrap().settings.effort, 18);
+}
+
+#[test]
+fn calibration_lowers_the_settings_but_not_below_the_default() {
+    for (required_effort, expected_effort) in [(16, 16), (3, DEFAULT_EFFORT)] {
+        let searcher = create_searcher(|_, effort| if effort >= required_effort { 0.98 } else { 0.9 });
+        let report = run_check(&searcher, create_settings(35, 0.6, 8), Calibration).unwrap();
+        assert_eq!((report.settings, report.alarm), (create_settings(expected_effort, 0.0, 0), None));
+    }
+}
+
+#[test]
+fn an_index_that_no_effort_repairs_is_refused() {
+    for scope in [Rows, AllClasses, Calibration] {
+        let error = run_check(&create_searcher(|_, _| 0.6), DEFAULT_SETTINGS, scope).unwrap_err();
+        assert!(error.message.contains("recall@10 is 0.600"), "{error}");
+    }
+}
+
+#[test]
+fn a_near_exhaustive_effort_raises_an_alarm_in_every_publication() {
+    for required_effort in [NEAR_EXHAUSTIVE_EFFORT, MAX_EFFORT] {
+        let searcher = create_searcher(|_, effort| if effort >= required_effort { 1.0 } else { 0.7 });
+        let report = run_check(&searcher, DEFAULT_SETTINGS, AllClasses).unwrap();
+        assert_eq!(
+            (report.settings.effort, report.alarm),
+            (required_effort, Some(RecallAlarm::NearExhaustiveEffort))
+        );
+        assert_eq!(run_check(&searcher, report.settings, Rows).unwrap().alarm, report.alarm);
+    }
+}
+
+#[test]
+fn a_failing_derived_class_gets_a_boost_that_spares_stored_rows() {
+    for failing_class in [Mean, Perturbed] {
+        let searcher =
+            create_searcher(|class, effort| if class == failing_class && effort < 18 { 0.9 } else { 0.99 });
+        let report = run_check(&searcher, DEFAULT_SETTINGS, AllClasses).unwrap();
+        let SearchSettings { effort, boost } = report.settings;
+        assert_eq!((effort, boost.max_extra_effort, report.alarm), (DEFAULT_EFFORT, 6, None));
+        assert_eq!(boost.compute_extra_effort(0.52), 0);
+        assert!(report.mean_query_recall > Some(0.98) && report.perturbed_query_recall > Some(0.98));
+    }
+}
+
+#[test]
+fn the_threshold_rises_for_a_class_that_overlaps_stored_rows() {
+    let mut searcher = create_searcher(|class, effort| if class == Mean && effort < 14 { 0.7 } else { 0.99 });
+    searcher.min_derived_alignment = 0.36;
+    let report = run_check(&searcher, DEFAULT_SETTINGS, AllClasses).unwrap();
+    assert!(
+        report.settings.boost.alignment_threshold > 0.54 && report.mean_query_recall > Some(0.965),
+        "{report:?}"
+    );
+}
+
+#[test]
+fn a_derived_class_that_no_boost_repairs_raises_an_alarm() {
+    let searcher = create_searcher(|class, _| if class == Perturbed { 0.8 } else { 0.99 });
+    let report = run_check(&searcher, DEFAULT_SETTINGS, AllClasses).unwrap();
+    assert_eq!(
+        (report.settings.effort, report.alarm),
+        (DEFAULT_EFFORT, Some(RecallAlarm::LowOutOfDistributionRecall))
+    );
+}
+
+#[test]
+fn a_tied_row_does_not_replace_a_closer_one() {
+    let create_hit = |distance| Hit { id: 0.into(), distance, vector: None, attributes: None };
+    let exact_distances = [0.1, 0.2, 0.5, 0.5];
+    assert_eq!(compute_recall(&[0.1, 0.2, 0.5, 0.5].map(create_hit), &exact_distances), 1.0);
+    assert_eq!(compute_recall(&[0.1, 0.5, 0.5, 0.5].map(create_hit), &exact_distances), 0.75);
+    assert_eq!(compute_recall(&[0.2, 0.5, 0.6, 0.7].map(create_hit), &exact_distances), 0.5);
+}

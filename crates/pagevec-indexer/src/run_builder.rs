@@ -1,0 +1,323 @@
+//! Turns stored rows into new runs, partitioning them among regions until each partition fits into one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pagevec_catalog::{DeleteSet, EditInput, ManifestEdit, Region, RegionPath, RunPositions};
+use pagevec_cluster::Cluster;
+use pagevec_error::Result;
+use pagevec_index::build::{LayoutOptions, Splitter};
+use pagevec_index::{ExactQuery, RunInfo, RunOptions, Schema};
+use pagevec_serving::state::Run;
+use pagevec_serving::{LoadedIndex, Snapshot};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::capacity::{CHILD_LOAD, Capacity, compute_capacity};
+use crate::config::IndexerConfig;
+use crate::progress::BuildProgress;
+use crate::source::{Size, Source, group_sources};
+use crate::step_runner::{StepMode, StepRunner, join_steps};
+use crate::validation::{TaskGroundTruth, ValidationSet};
+use crate::validator::Validator;
+use crate::worker::{BuildRun, PartitionRows, TrainPartitioner};
+
+/// Fewer children make the tree deep, and a large fraction of the rows then waits in inner regions.
+const MIN_CHILD_COUNT: u16 = 4;
+
+/// What a job builds, apart from the rows.
+pub struct BuildInput {
+    pub schema: Schema,
+    /// The index when the job began.
+    pub index: Arc<LoadedIndex>,
+    pub validation_set: Arc<ValidationSet>,
+    /// The runs are built in or below this region.
+    pub region: RegionPath,
+    /// Whether the rows move to the children of `region` even if they fit into one run.
+    pub is_push_down: bool,
+    /// The region of `index` whose children the job replaces.
+    pub removed_region: Option<RegionPath>,
+    /// Rows that are not in `index`.
+    pub added_row_count: u64,
+    pub allows_copies: bool,
+    pub progress: Arc<Mutex<BuildProgress>>,
+}
+
+impl BuildInput {
+    /// Describes a build at the root of the index of `snapshot` that adds no rows.
+    pub fn new(snapshot: &Snapshot, validation_set: Arc<ValidationSet>) -> Self {
+        Self {
+            schema: snapshot.get_schema().clone(),
+            index: snapshot.index.clone(),
+            validation_set,
+            region: Vec::new(),
+            is_push_down: false,
+            removed_region: None,
+            added_row_count: 0,
+            allows_copies: true,
+            progress: Arc::default(),
+        }
+    }
+}
+
+/// What a job adds to the manifest.
+pub struct BuildOutput {
+    pub runs: Vec<Run>,
+    pub regions: BTreeMap<RegionPath, Region>,
+    pub ground_truth: TaskGroundTruth,
+}
+
+impl BuildOutput {
+    /// Returns the edit that adds the runs, without deletes.
+    pub fn create_edit(&self, input: EditInput, delete_time_ms: u64) -> ManifestEdit<RunInfo> {
+        ManifestEdit {
+            input,
+            added_runs: self.runs.clone(),
+            removed_region: None,
+            added_regions: self.regions.clone(),
+            deleted_positions: RunPositions::new(),
+            delete_time_ms,
+        }
+    }
+}
+
+/// The choices that apply to all steps of a job. An import stores them, so the names of fields are the stored format.
+#[derive(Serialize, Deserialize)]
+struct BuildPlan {
+    capacity: Capacity,
+    /// Bytes of rows that one step partitions.
+    chunk_bytes: u64,
+    options: RunOptions,
+    ground_truth: TaskGroundTruth,
+}
+
+pub struct RunBuilder {
+    pub config: Arc<IndexerConfig>,
+    pub cluster: Arc<Cluster>,
+    pub validator: Arc<Validator>,
+}
+
+impl RunBuilder {
+    /// Builds the rows of `sources` into runs.
+    pub async fn build_runs(
+        &self,
+        steps: &StepRunner,
+        input: BuildInput,
+        sources: Vec<Source>,
+    ) -> Result<BuildOutput> {
+        let plan = steps.run_once("plan_build", self.plan_build(steps, &input, &sources)).await?;
+        let output = BuildOutput {
+            runs: Vec::new(),
+            regions: BTreeMap::new(),
+            ground_truth: plan.ground_truth.clone(),
+        };
+        let build = Build {
+            steps,
+            max_child_count: self.config.max_region_child_count.max(MIN_CHILD_COUNT),
+            validation_queries: plan.ground_truth.list_exact_queries(),
+            output: Mutex::new(output),
+            input,
+            plan,
+        };
+        build.build_region(sources, build.input.region.clone(), build.input.is_push_down).await?;
+        Ok(build.output.into_inner())
+    }
+
+    /// Returns the limits on new runs when `added_row_count` rows join those of `index`.
+    pub fn compute_capacity(&self, index: &LoadedIndex, added_row_count: u64) -> Capacity {
+        let (members, memory_bytes) =
+            (self.cluster.get_members(), self.cluster.get_local_member().memory_bytes);
+        let dimension = index.view.get_dimension();
+        compute_capacity(&self.config, &members, memory_bytes, dimension, &index.manifest, added_row_count)
+    }
+
+    async fn plan_build(
+        &self,
+        steps: &StepRunner,
+        input: &BuildInput,
+        sources: &[Source],
+    ) -> Result<BuildPlan> {
+        let BuildInput { index, validation_set, added_row_count, .. } = input;
+        let ground_truth = self
+            .validator
+            .prepare_ground_truth(&steps.artifacts, index, validation_set, sources, *added_row_count)
+            .await?;
+        let capacity = self.compute_capacity(index, *added_row_count);
+        let chunk_bytes = self.config.max_partition_input_bytes.min(capacity.build_bytes / 3);
+        Ok(BuildPlan {
+            capacity,
+            chunk_bytes,
+            options: self.choose_run_options(input, &capacity),
+            ground_truth,
+        })
+    }
+
+    /// Returns the options of all runs of a job. A run that is small for its region gets fewer copies.
+    fn choose_run_options(&self, input: &BuildInput, capacity: &Capacity) -> RunOptions {
+        let layout = LayoutOptions {
+            segment_row_count: capacity.segment_row_count,
+            group_row_count: self.config.group_row_count,
+            block_row_count: self.config.block_row_count,
+            copy_count: if input.allows_copies { self.config.copy_count } else { 0 },
+            ..LayoutOptions::default()
+        };
+        RunOptions {
+            code_bits: self.config.code_bits,
+            layout,
+            max_part_bytes: self.config.max_run_part_bytes,
+            max_inline_column_bytes: self.config.max_inline_column_bytes,
+            ..RunOptions::default()
+        }
+    }
+}
+
+/// One call of [`RunBuilder::build_runs`].
+struct Build<'a> {
+    steps: &'a StepRunner,
+    input: BuildInput,
+    plan: BuildPlan,
+    max_child_count: u16,
+    validation_queries: Arc<[ExactQuery]>,
+    output: Mutex<BuildOutput>,
+}
+
+fn format_step_name(kind: &str, path: &[u16]) -> String {
+    path.iter().fold(kind.to_owned(), |name, child| format!("{name}/{child}"))
+}
+
+impl Build<'_> {
+    fn build_region(
+        &self,
+        sources: Vec<Source>,
+        path: RegionPath,
+        is_push_down: bool,
+    ) -> BoxFuture<'_, Result<()>> {
+        async move {
+            if sources.iter().all(|source| source.extents.is_empty()) {
+                return Ok(());
+            }
+            if !is_push_down && self.plan.capacity.fits(Size::from_sources(&sources)) {
+                self.count_partitioned_rows(&sources, &path);
+                return self.build_run(sources, path).await;
+            }
+            let children = self.partition_rows(sources, &path).await?.into_iter();
+            let builds = children
+                .map(|(child, sources)| self.build_region(sources, [&path[..], &[child]].concat(), false));
+            join_steps(builds.collect()).await.map(drop)
+        }
+        .boxed()
+    }
+
+    /// Returns the rows of each child of the region `path`.
+    async fn partition_rows(
+        &self,
+        sources: Vec<Source>,
+        path: &RegionPath,
+    ) -> Result<BTreeMap<u16, Vec<Source>>> {
+        let load = self.plan.capacity.measure_load(Size::from_sources(&sources));
+        let extents: Vec<_> = sources.iter().flat_map(Source::split).collect();
+        drop(sources);
+        let choice = self.choose_children(&extents, path, load);
+        let region = self.steps.run_once(&format_step_name("choose_children", path), choice).await?;
+        if !self.uses_published_region(path) {
+            self.output.lock().regions.insert(path.clone(), region);
+        }
+        let (dimension, step_name) = (self.input.schema.dimension, &format_step_name("partition_rows", path));
+        let partition_chunk = |(index, chunk): (usize, Vec<Source>)| async move {
+            let call = self.steps.call_worker(|header| PartitionRows {
+                header,
+                sources: chunk.clone(),
+                dimension,
+                region,
+            });
+            let reply = self.steps.run_once(&format!("{step_name}/{index}"), call).await?;
+            self.count_partitioned_rows(&chunk, path);
+            Ok(reply)
+        };
+        let chunks = group_sources(extents, self.plan.chunk_bytes);
+        self.steps
+            .artifacts
+            .store
+            .get_environment()
+            .count_event_if(chunks.len() > 1, "several partitioning tasks");
+        let replies = join_steps(chunks.into_iter().enumerate().map(partition_chunk).collect()).await?;
+        let mut children = BTreeMap::<u16, Vec<Source>>::new();
+        for (child, source) in replies.into_iter().flatten() {
+            children.entry(child).or_default().push(source);
+        }
+        Ok(children)
+    }
+
+    fn count_partitioned_rows(&self, sources: &[Source], path: &RegionPath) {
+        if *path == self.input.region {
+            self.input.progress.lock().partitioned_row_count += Size::from_sources(sources).row_count;
+        }
+    }
+
+    fn find_published_region(&self, path: &RegionPath) -> Option<Region> {
+        let is_removed = self.input.removed_region.as_ref().is_some_and(|removed| path.starts_with(removed));
+        self.input.index.manifest.regions.get(path).copied().filter(|_| !is_removed)
+    }
+
+    /// A stored job can outlive a published partitioner, so it uses a copy.
+    fn uses_published_region(&self, path: &RegionPath) -> bool {
+        self.find_published_region(path).is_some() && !matches!(self.steps.mode, StepMode::Stored(_))
+    }
+
+    /// Returns the children of the region `path`, whose `sources` amount to `load` runs of full capacity.
+    async fn choose_children(&self, sources: &[Source], path: &RegionPath, load: f64) -> Result<Region> {
+        if let Some(mut region) = self.find_published_region(path) {
+            if let Some(id) = region.splitter_id.as_mut().filter(|_| !self.uses_published_region(path)) {
+                let partitioner: Splitter = self.steps.artifacts.read_sealed(*id, 0).await?;
+                *id = self.steps.ids.allocate_id();
+                self.steps.artifacts.put_sealed(*id, 0, &partitioner).await?;
+            }
+            return Ok(region);
+        }
+        let create_request = |header| TrainPartitioner {
+            header,
+            sources: sources.to_vec(),
+            dimension: self.input.schema.dimension,
+            metric: self.input.schema.metric,
+            child_count: ((load / CHILD_LOAD).ceil() as u16).clamp(MIN_CHILD_COUNT, self.max_child_count),
+            max_chunk_bytes: self.plan.chunk_bytes,
+        };
+        self.steps.call_worker(create_request).await
+    }
+
+    async fn build_run(&self, sources: Vec<Source>, region: RegionPath) -> Result<()> {
+        let mut options = self.plan.options.clone();
+        // Copies save reads only where a query finds several of its neighbors in the same run.
+        let row_count = Size::from_sources(&sources).row_count.max(1);
+        options.layout.copy_count = match self.input.index.manifest.count_live_rows(&region) / row_count {
+            0..4 => options.layout.copy_count,
+            4..12 => options.layout.copy_count.min(1),
+            _ => 0,
+        };
+        let call = self.steps.call_worker(|header| BuildRun {
+            header,
+            sources: sources.clone(),
+            dimension: self.input.schema.dimension,
+            metric: self.input.schema.metric,
+            options: options.clone(),
+            validation_queries: self.validation_queries.clone(),
+        });
+        if let Some(built) = self.steps.run_once(&format_step_name("build_run", &region), call).await? {
+            let (info, logical_bytes, deletes) = (built.info, built.logical_bytes, DeleteSet::default());
+            self.input.progress.lock().built_row_count += u64::from(info.row_count);
+            let mut output = self.output.lock();
+            output.runs.push(Run {
+                id: info.id,
+                row_count: info.row_count,
+                info,
+                logical_bytes,
+                region,
+                deletes,
+            });
+            output.ground_truth.merge_lists(&built.neighbors);
+        }
+        Ok(())
+    }
+}

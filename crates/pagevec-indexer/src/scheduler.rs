@@ -1,0 +1,289 @@
+//! The event loop of one term. It starts jobs and garbage collection passes as tasks, and never awaits one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use pagevec_catalog::ArtifactId;
+use pagevec_cluster::Role;
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_serving::state::{Head, Manifest, list_committed_imports};
+use pagevec_serving::{Control, Limits, Snapshot};
+use pagevec_storage::{Environment, Priority};
+use tokio::sync::{Notify, watch};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+use tokio_util::sync::CancellationToken;
+
+use crate::artifact_ids::get_job_number;
+use crate::garbage_collector::{GcPass, GcSchedule, get_erasure_delay_ms};
+use crate::jobs::{Job, JobFactory, JobKind, JobServices, run_compaction, run_flush, run_import};
+use crate::planner::plan_compactions;
+use crate::publisher::Publisher;
+use crate::run_builder::BuildInput;
+use crate::run_locks::RunLocks;
+use crate::term::Term;
+use crate::validation::ValidationSet;
+
+/// The log is indexed when it reaches this fraction of the size at which writes are refused.
+const FLUSH_FRACTION: u64 = 6;
+/// Compactions that may be in progress per indexer. Their inputs and outputs exist side by side.
+const COMPACTIONS_PER_INDEXER: usize = 4;
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The head is read at least this often during a term, in case a notification was lost.
+const MAX_SLEEP: Duration = Duration::from_secs(10);
+
+enum Event {
+    JobEnded(u32, Result<()>),
+    PassEnded(GcPass),
+}
+
+pub struct Scheduler {
+    services: Arc<JobServices>,
+    limits: Limits,
+    environment: Environment,
+    term: Arc<Term>,
+    job_factory: JobFactory,
+    /// By job number.
+    running_jobs: BTreeMap<u32, JobKind>,
+    /// Shared with the garbage collection pass.
+    next_job_number: Arc<AtomicU32>,
+    /// The job id of the running import, and the token that stops its build.
+    running_import: Option<(u64, CancellationToken)>,
+    events: JoinSet<Event>,
+    gc_schedule: GcSchedule,
+    /// The first log entry, and when this leader first saw it. Its age does not depend on another node's clock.
+    oldest_log: Option<(ArtifactId, Instant)>,
+    /// After a failed flush, no flush starts before this time.
+    flush_backoff_end: Instant,
+    /// The same for imports and compactions.
+    background_backoff_end: Instant,
+}
+
+impl Scheduler {
+    /// With `is_takeover`, the previous term has ended without completing its work.
+    pub async fn new(
+        services: Arc<JobServices>,
+        limits: Limits,
+        term: Term,
+        is_takeover: bool,
+    ) -> Result<Self> {
+        let head = term.confirm_head().await?;
+        if head.schema.is_none() {
+            term.catalog.snapshot_cache.spawn_refresh(&term.namespace);
+        }
+        let validation_set = ValidationSet::read(&term.open_artifacts(Priority::Warming), &head).await?;
+        let (term, locks) = (Arc::new(term), watch::Sender::new(RunLocks::new(head.get_manifest_id())));
+        let publisher = Arc::new(Publisher::new(term.clone(), locks.clone(), validation_set));
+        Ok(Self {
+            limits,
+            environment: term.catalog.store.get_environment().clone(),
+            job_factory: JobFactory { services: services.clone(), term: term.clone(), locks, publisher },
+            running_jobs: BTreeMap::new(),
+            next_job_number: Arc::default(),
+            running_import: None,
+            events: JoinSet::new(),
+            gc_schedule: GcSchedule::new(&services.config, term.clone(), is_takeover),
+            oldest_log: None,
+            flush_backoff_end: Instant::now(),
+            background_backoff_end: Instant::now(),
+            services,
+            term,
+        })
+    }
+
+    /// Maintains the namespace until it is idle. An error ends the term and cancels its jobs.
+    pub async fn run_until_idle(mut self, head_changed: &Notify) -> Result<()> {
+        loop {
+            let wake_time = match self.start_due_work().await {
+                Ok(Some(wake_time)) => wake_time,
+                Ok(None) => return Ok(()),
+                // A store outage or a lost node must not cost the builds in progress.
+                Err(error) if error.is_transient() || error.code == ErrorCode::OutcomeUnknown => {
+                    tracing::debug!(%error, namespace = %self.term.namespace.name, "cannot plan maintenance");
+                    Instant::now() + RETRY_DELAY
+                }
+                Err(error) => return Err(error),
+            };
+            tokio::select! {
+                biased;
+                Some(event) = self.events.join_next() => {
+                    match event.map_err(|error| Error::new(ErrorCode::Internal, error.to_string()))? {
+                        Event::JobEnded(number, result) => self.end_job(number, result)?,
+                        Event::PassEnded(pass) => self.gc_schedule.end_pass(pass),
+                    }
+                }
+                () = head_changed.notified() => {}
+                () = sleep_until(wake_time) => {}
+            }
+        }
+    }
+
+    /// Returns when to look again, or `None` once the term has ended because the namespace is idle.
+    async fn start_due_work(&mut self) -> Result<Option<Instant>> {
+        let (head, snapshot) = self.term.confirm_version().await?;
+        let (now, now_ms) = (Instant::now(), self.environment.get_unix_time_ms());
+        if let Some(job) =
+            head.jobs.iter().find(|job| job.expires_at_ms.is_some_and(|time_ms| time_ms <= now_ms))
+        {
+            self.term.commit_control(Control::EndJob { job_id: job.id }).await?;
+            return Ok(Some(now));
+        }
+        let backoff_end =
+            [self.flush_backoff_end, self.background_backoff_end].into_iter().filter(|&end| now < end).min();
+        let mut flush_time = None;
+        if let Some(snapshot) = &snapshot {
+            if now >= self.flush_backoff_end {
+                flush_time = self.start_flush(snapshot);
+            }
+            if now >= self.background_backoff_end {
+                self.start_import(snapshot);
+                self.start_compactions(snapshot, now_ms);
+            }
+        }
+        let empty_manifest = Manifest::default();
+        let manifest = snapshot.as_ref().map_or(&empty_manifest, |snapshot| &snapshot.index.manifest);
+        let is_idle = self.running_jobs.is_empty() && head.log.is_empty() && backoff_end.is_none();
+        if is_idle && self.gc_schedule.is_clean_at(head.version) {
+            if self.gc_schedule.has_undecided_log() {
+                self.term.commit_control(Control::Advance).await?;
+                return Ok(Some(now));
+            }
+            self.term.commit_control(self.create_settle_control(&head, manifest, now_ms)).await?;
+            return Ok(None);
+        }
+        self.start_gc_pass(&head, manifest);
+        let wake_times = [backoff_end, flush_time, self.gc_schedule.get_start_time(head.version)];
+        Ok(Some(wake_times.into_iter().flatten().fold(now + MAX_SLEEP, Instant::min)))
+    }
+
+    fn create_settle_control(&self, head: &Head, manifest: &Manifest, now_ms: u64) -> Control {
+        let delay_ms = get_erasure_delay_ms(&self.services.config);
+        let discarded_at_ms = head.discarded_at_ms.filter(|time_ms| now_ms < time_ms + delay_ms);
+        let delete_times = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_ms());
+        let erasure_times = delete_times.chain(discarded_at_ms).map(|time_ms| time_ms + delay_ms);
+        let due_ms = erasure_times.chain(head.jobs.iter().filter_map(|job| job.expires_at_ms)).min();
+        Control::Settle { expected_version: head.version, due_ms, discarded_at_ms }
+    }
+
+    fn start_gc_pass(&mut self, head: &Head, manifest: &Manifest) {
+        // A job's artifacts are protected until `end_job`. By then a published one is in `head`, because
+        // `end_job` does not run between the confirmation of `head` and here.
+        let (term_id, next_number) = (self.term.id, self.next_job_number.clone());
+        let first_future_number = next_number.load(Ordering::SeqCst);
+        let running_numbers: Vec<_> = self.running_jobs.keys().copied().collect();
+        let is_in_progress = move |id| {
+            // A larger number is the nonce of a log object whose swap lost to the registration of this term.
+            let new_numbers = first_future_number..next_number.load(Ordering::SeqCst);
+            get_job_number(term_id, id)
+                .is_some_and(|number| new_numbers.contains(&number) || running_numbers.contains(&number))
+        };
+        let locks = self.job_factory.locks.borrow();
+        if let Some(pass) = self.gc_schedule.start_pass(head, manifest, &locks.pinned_ids, is_in_progress) {
+            self.events.spawn(self.environment.bind_task(pass.map(Event::PassEnded)));
+        }
+    }
+
+    /// Starts a flush if one is due. Otherwise returns when it will be.
+    fn start_flush(&mut self, snapshot: &Arc<Snapshot>) -> Option<Instant> {
+        let (head, first) = (&snapshot.head, snapshot.head.log.first()?);
+        if self.running_jobs.values().any(|&kind| kind == JobKind::Flush) {
+            return None;
+        }
+        self.oldest_log.take_if(|(id, _)| *id != first.id);
+        let flush_time =
+            self.oldest_log.get_or_insert((first.id, Instant::now())).1 + self.services.config.flush_interval;
+        let is_large = head.get_log_index_bytes() * FLUSH_FRACTION
+            >= self.limits.get_log_byte_limit(&self.services.cluster)
+            || head.log.len() * 3 >= self.limits.max_log_entry_count;
+        let blocks_import = list_committed_imports(head).any(|(_, commit)| commit.is_blocked_by_log(head));
+        if !is_large && !blocks_import && Instant::now() < flush_time {
+            return Some(flush_time);
+        }
+        self.spawn_job(JobKind::Flush, |job| run_flush(job, snapshot.clone(), is_large).boxed());
+        None
+    }
+
+    /// Starts the import that was committed first, unless one is running. Stops one that has been cancelled.
+    fn start_import(&mut self, snapshot: &Snapshot) {
+        let head = &snapshot.head;
+        if let Some((import_id, cancellation)) = &self.running_import {
+            if head.find_job(*import_id).is_none() {
+                cancellation.cancel();
+            }
+        } else if let Some((import_id, commit)) =
+            list_committed_imports(head).min_by_key(|(_, commit)| commit.version)
+            && !commit.is_blocked_by_log(head)
+        {
+            let cancellation = self.running_import.insert((import_id, CancellationToken::new())).1.clone();
+            let input = BuildInput::new(snapshot, self.job_factory.publisher.get_validation_set());
+            self.spawn_job(JobKind::Import { import_id }, |job| {
+                run_import(job, input, import_id, commit, cancellation).boxed()
+            });
+        }
+    }
+
+    fn start_compactions(&mut self, snapshot: &Arc<Snapshot>, now_ms: u64) {
+        let (index, locks) = (&snapshot.index, self.job_factory.locks.clone());
+        let capacity = self.services.run_builder.compute_capacity(index, 0);
+        let erasure_cutoff_ms = now_ms.saturating_sub(get_erasure_delay_ms(&self.services.config));
+        let busy_ids =
+            index.manifest.runs.iter().map(|run| run.id).filter(|&id| locks.borrow().is_locked(id)).collect();
+        let compactions = plan_compactions(&index.manifest, &busy_ids, &capacity, erasure_cutoff_ms);
+        let indexer_count = self.services.cluster.list_members_with_role(Role::Indexer).len().max(1);
+        let free_count = (COMPACTIONS_PER_INDEXER * indexer_count).saturating_sub(self.running_jobs.len());
+        for compaction in compactions.into_iter().take(free_count) {
+            let input_ids =
+                compaction.run_indexes.iter().map(|&run_index| index.manifest.runs[run_index].id).collect();
+            let number = self.next_job_number.load(Ordering::SeqCst);
+            // After a concurrent publication, the end of its job leads to a new plan.
+            if locks.send_if_modified(|locks| locks.lock_inputs(number, index.manifest_id, input_ids)) {
+                self.spawn_job(JobKind::Compaction, |job| {
+                    run_compaction(job, snapshot.clone(), compaction, now_ms).boxed()
+                });
+            }
+        }
+    }
+
+    fn spawn_job(&mut self, kind: JobKind, run_job: impl FnOnce(Job) -> BoxFuture<'static, Result<()>>) {
+        let number = self.next_job_number.fetch_add(1, Ordering::SeqCst);
+        let task = run_job(self.job_factory.create_job(number, kind))
+            .map(move |result| Event::JobEnded(number, result));
+        self.events.spawn(self.environment.bind_task(task));
+        self.running_jobs.insert(number, kind);
+    }
+
+    fn end_job(&mut self, number: u32, result: Result<()>) -> Result<()> {
+        let kind = self.running_jobs.remove(&number).expect("each job ends once");
+        self.gc_schedule.record_ended_job();
+        match kind {
+            JobKind::Flush => {}
+            JobKind::Compaction => self.job_factory.locks.send_modify(|locks| locks.unlock_inputs(number)),
+            JobKind::Import { .. } => {
+                self.running_import = None;
+                self.job_factory.locks.send_modify(RunLocks::release_import_locks);
+                self.gc_schedule.request_listing();
+            }
+        }
+        match result {
+            // Only the end of the term keeps a publication from being applied later.
+            Err(error) if error.code == ErrorCode::OutcomeUnknown => return Err(error),
+            // With `JobNotFound`, the import was cancelled or refused, or the term is over.
+            Err(error) if error.code != ErrorCode::JobNotFound => {
+                let namespace = &self.term.namespace.name;
+                tracing::warn!(%error, %namespace, "a maintenance task failed and is planned again");
+                metrics::counter!("pagevec_maintenance_failures_total").increment(1);
+                self.environment.count_event_if(true, "failed job");
+                match kind {
+                    JobKind::Flush => self.flush_backoff_end = Instant::now() + RETRY_DELAY,
+                    _ => self.background_backoff_end = Instant::now() + RETRY_DELAY,
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,194 @@
+//! Stored rows as the input of a step: runs, log objects, import parts and partitioned batches.
+
+use std::iter::Sum;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagevec_catalog::DeleteSet;
+use pagevec_error::{Error, Result};
+use pagevec_index::build::estimate_build_bytes_per_row;
+use pagevec_index::{Extent, RowBatch, decode_primary_rows};
+use pagevec_serving::state::Run;
+use pagevec_serving::{Artifacts, LoadedIndex, Snapshot, pack_by_bytes};
+use pagevec_storage::{Environment, seal, unseal};
+use roaring::RoaringBitmap;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::memory_budget::MemoryBudget;
+
+/// An amount of rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Size {
+    pub row_count: u64,
+    /// Bytes of the ids, vectors and attributes.
+    pub byte_count: u64,
+}
+
+impl Size {
+    pub fn from_run(run: &Run) -> Self {
+        Self { row_count: run.get_live_count(), byte_count: run.get_live_bytes() }
+    }
+
+    pub fn from_sources(sources: &[Source]) -> Self {
+        sources.iter().map(|source| source.size).sum()
+    }
+
+    /// Returns the peak memory of building a run of this size.
+    pub fn estimate_build_bytes(self, dimension: usize) -> u64 {
+        let attribute_bytes = self.byte_count.saturating_sub(self.row_count * 4 * dimension as u64);
+        self.row_count * estimate_build_bytes_per_row(dimension) as u64 + 2 * attribute_bytes
+    }
+}
+
+impl Sum for Size {
+    fn sum<I: Iterator<Item = Self>>(sizes: I) -> Self {
+        sizes.fold(Self::default(), |total, size| Self {
+            row_count: total.row_count + size.row_count,
+            byte_count: total.byte_count + size.byte_count,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Encoding {
+    /// Row records, which carry their positions.
+    Records,
+    /// The output of [`encode_section`]. A row's position is its index.
+    Batch,
+}
+
+/// Live rows in the bucket.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Source {
+    pub encoding: Encoding,
+    pub extents: Vec<Extent>,
+    /// Positions to leave out.
+    pub deletes: DeleteSet,
+    /// Size of the live rows. It is an estimate for a share of a run.
+    pub size: Size,
+}
+
+/// Encodes `value` with a checksum, for storage at `offset` of the object `key`.
+pub fn encode_section(key: &str, offset: u64, value: &impl Serialize) -> Bytes {
+    seal(&format_section_context(key, offset), value)
+}
+
+pub fn decode_section<T: DeserializeOwned>(key: &str, offset: u64, bytes: &[u8]) -> Result<T> {
+    Ok(unseal(&format_section_context(key, offset), bytes)?)
+}
+
+fn format_section_context(key: &str, offset: u64) -> String {
+    format!("{key}@{offset}")
+}
+
+/// Packs consecutive sources into groups of at most `max_bytes`, or of one source.
+pub fn group_sources(sources: Vec<Source>, max_bytes: u64) -> Vec<Vec<Source>> {
+    pack_by_bytes(sources, max_bytes, |source| source.size.byte_count)
+}
+
+impl Source {
+    /// Describes a run. It has no extents if all of its rows are deleted.
+    pub fn from_run(index: &LoadedIndex, run_index: usize) -> Self {
+        let mut source = Self::from_compaction_input(index, run_index);
+        if source.size.row_count == 0 {
+            source.extents.clear();
+        }
+        source
+    }
+
+    /// Describes a run that will be removed. Only its bitmaps decide which rows are dropped, and never a count.
+    pub fn from_compaction_input(index: &LoadedIndex, run_index: usize) -> Self {
+        let run = &index.manifest.runs[run_index];
+        let extents = index.tops[run_index].top.list_row_extents();
+        Self { encoding: Encoding::Records, extents, deletes: run.deletes.clone(), size: Size::from_run(run) }
+    }
+
+    /// Describes a single extent of `row_count` rows, of which `excluded` are not live.
+    pub fn from_extent(encoding: Encoding, extent: Extent, row_count: u64, excluded: RoaringBitmap) -> Self {
+        let live_count = row_count - excluded.len();
+        let size = Size { row_count: live_count, byte_count: extent.length / row_count.max(1) * live_count };
+        let extents = if live_count > 0 { vec![extent] } else { Vec::new() };
+        Self { encoding, extents, deletes: DeleteSet::from_positions(excluded), size }
+    }
+
+    /// Returns one source per log entry, without the rows that later entries supersede.
+    pub fn list_log(snapshot: &Snapshot) -> impl Iterator<Item = Self> {
+        snapshot.log.get_entries().iter().zip(&snapshot.head.log).map(|(loaded, entry)| {
+            let superseded = RoaringBitmap::clone(&loaded.superseded);
+            Self::from_extent(
+                Encoding::Records,
+                loaded.index.get_records(),
+                entry.row_count.into(),
+                superseded,
+            )
+        })
+    }
+
+    /// Returns one source per extent, each with an equal share of the size.
+    pub fn split(&self) -> impl Iterator<Item = Self> {
+        self.extents.iter().map(|&extent| {
+            let share = |total: u64| total.div_ceil(self.extents.len() as u64);
+            let size =
+                Size { row_count: share(self.size.row_count), byte_count: share(self.size.byte_count) };
+            Self { encoding: self.encoding, extents: vec![extent], deletes: self.deletes.clone(), size }
+        })
+    }
+}
+
+/// Reads sources with as many concurrent requests as `budget` allows.
+#[derive(Clone)]
+pub struct SourceReader {
+    pub environment: Environment,
+    pub budget: Arc<MemoryBudget>,
+}
+
+impl SourceReader {
+    /// Returns the peak memory of [`Self::read_rows`] beside its output.
+    pub fn estimate_read_bytes(&self, sources: &[Source]) -> u64 {
+        let lengths = sources.iter().flat_map(|source| &source.extents).map(|extent| extent.length);
+        let longest = lengths.clone().max().unwrap_or(0);
+        // An extent exists twice while its ranges are joined, and again while it is decoded.
+        2 * lengths.sum::<u64>().min(longest * self.budget.get_transfer_concurrency(longest) as u64)
+    }
+
+    /// Returns the live rows of `sources`, in order.
+    pub async fn read_rows(
+        &self,
+        artifacts: &Artifacts,
+        sources: Vec<Source>,
+        dimension: usize,
+    ) -> Result<RowBatch> {
+        let mut rows = RowBatch::new(dimension);
+        rows.vectors.reserve_exact(Size::from_sources(&sources).row_count as usize * dimension);
+        let mut reads = Vec::new();
+        for source in sources {
+            let deleted = Arc::new(artifacts.read_deletes(&source.deletes).await?);
+            reads.extend(source.extents.into_iter().map(|extent| (extent, source.encoding, deleted.clone())));
+        }
+        let longest = reads.iter().map(|(extent, ..)| extent.length).max().unwrap_or(0);
+        let read_extent = |(extent, encoding, deleted): (Extent, Encoding, Arc<RoaringBitmap>)| {
+            artifacts.read_decoded(extent, move |bytes| {
+                let (key, deleted) = (artifacts.format_key(extent.artifact_id, extent.part), deleted.clone());
+                self.environment.compute(move || {
+                    let (positions, mut batch) = match encoding {
+                        Encoding::Records => decode_primary_rows(&extent, &bytes, dimension)?,
+                        Encoding::Batch => {
+                            let batch: RowBatch = decode_section(&key, extent.offset, &bytes)?;
+                            ((0..batch.len() as u32).collect(), batch)
+                        }
+                    };
+                    batch.retain_rows(|index| !deleted.contains(positions[index]));
+                    Ok::<_, Error>(batch)
+                })
+            })
+        };
+        let mut batches =
+            stream::iter(reads).map(read_extent).buffered(self.budget.get_transfer_concurrency(longest));
+        while let Some(batch) = batches.try_next().await? {
+            rows.append(batch);
+        }
+        Ok(rows)
+    }
+}

@@ -1,0 +1,154 @@
+//! The validation set against a model of the runs, with tasks that overlap other publications.
+
+use std::collections::BTreeMap;
+
+use pagevec_catalog::ArtifactId;
+use pagevec_index::{ExactQuery, Extent, Metric, NeighborList, RowBatch, RowId, find_exact_neighbors};
+use pagevec_storage::Environment;
+
+use super::*;
+use crate::source::{Encoding, Source};
+
+const METRIC: Metric = Metric::EuclideanSquared;
+const PART_ROW_COUNT: usize = 50;
+/// In the model a row takes one byte.
+const SCAN_BUDGET: u64 = 120;
+
+/// A row and whether it is live.
+type ModelRow = (RowId, [f32; 3], bool);
+
+struct Model {
+    environment: Environment,
+    runs: BTreeMap<ArtifactId, Vec<ModelRow>>,
+    set: ValidationSet,
+}
+
+struct ModelTask {
+    rows: Vec<ModelRow>,
+    input_ids: Vec<ArtifactId>,
+    ground_truth: TaskGroundTruth,
+}
+
+fn collect_live_rows<'a>(rows: impl IntoIterator<Item = &'a ModelRow>) -> RowBatch {
+    let mut batch = RowBatch::new(3);
+    rows.into_iter()
+        .filter(|row| row.2)
+        .for_each(|row| batch.push(row.0.clone(), &row.1, Default::default()));
+    batch
+}
+
+fn get_target_count(_: QueryClass) -> usize {
+    8
+}
+
+impl Model {
+    fn begin_task(&self, rows: Vec<ModelRow>, input_ids: Vec<ArtifactId>) -> ModelTask {
+        let (batch, adds_rows) = (collect_live_rows(&rows), input_ids.is_empty());
+        let classes =
+            self.set.plan_new_queries(0.1 * f64::from(adds_rows), get_target_count, &self.environment);
+        let mut ground_truth =
+            self.set.begin_task(adds_rows, derive_queries(&classes, &batch, METRIC, &self.environment));
+        ground_truth.merge_lists(&find_exact_neighbors(METRIC, &ground_truth.list_exact_queries(), &batch));
+        ModelTask { rows, input_ids, ground_truth }
+    }
+
+    fn begin_upserts(&self) -> ModelTask {
+        let first_id = self.environment.draw_u64() % 3_000;
+        let create_row = |id: u64| (id.into(), [0; 3].map(|_| self.environment.draw_fraction() as f32), true);
+        self.begin_task((first_id..first_id + 200).map(create_row).collect(), Vec::new())
+    }
+
+    fn delete_rows(&mut self, ids: &[RowId]) {
+        let ids = ids.iter().collect();
+        self.set.remove_rows(&ids);
+        self.runs.values_mut().flatten().for_each(|row| row.2 &= !ids.contains(&row.0));
+    }
+
+    /// Returns the number of queries whose ground truth started anew.
+    fn publish_task(&mut self, mut task: ModelTask) -> u64 {
+        if task.input_ids.is_empty() {
+            self.delete_rows(&collect_live_rows(&task.rows).ids);
+        } else {
+            task.rows = task.input_ids.iter().flat_map(|id| self.runs.remove(id).unwrap()).collect();
+        }
+        let (run_id, mut run_ids) = (self.environment.draw_u128(), Vec::from_iter(self.runs.keys().copied()));
+        let live_ids = collect_live_rows(&task.rows).ids.into_iter().collect();
+        let new_numbers = self.set.finish_task(task.ground_truth, (&run_ids, &[run_id]), &live_ids);
+        self.runs.insert(run_id, task.rows);
+        run_ids.push(run_id);
+        let reset_count = self.set.reset_depleted_queries(&run_ids).len();
+        self.set.evict_queries(&new_numbers, get_target_count, &self.environment);
+        reset_count
+    }
+
+    fn scan_pending_runs(&mut self) {
+        let (parts, numbers) = self.set.take_pending_scans(SCAN_BUDGET, |artifact_id| {
+            let (row_count, length) = (self.runs[&artifact_id].len() as u64, PART_ROW_COUNT as u64);
+            let extent = Extent { artifact_id, part: 0, offset: 0, length: row_count };
+            let extents = (0..row_count)
+                .step_by(PART_ROW_COUNT)
+                .map(|offset| Extent { offset, length, ..extent })
+                .collect();
+            Source {
+                extents,
+                ..Source::from_extent(Encoding::Records, extent, row_count, Default::default())
+            }
+        });
+        assert!(parts.len() as u64 <= SCAN_BUDGET.div_ceil(PART_ROW_COUNT as u64));
+        let extents = parts.iter().map(|part| part.extents[0]);
+        let rows =
+            collect_live_rows(extents.flat_map(|extent| {
+                &self.runs[&extent.artifact_id][extent.offset as usize..][..PART_ROW_COUNT]
+            }));
+        for query in self.set.queries.iter_mut().filter(|query| numbers.contains(query.number)) {
+            let lists = find_exact_neighbors(METRIC, std::slice::from_ref(&query.exact), &rows);
+            query.exact.neighbors.merge_list(&lists[0]);
+        }
+    }
+
+    /// Asserts that each query without a pending scan has its exact neighbors, and returns their number.
+    fn check_complete_queries(&self) -> usize {
+        let (rows, pending_numbers) =
+            (collect_live_rows(self.runs.values().flatten()), self.set.list_pending_numbers());
+        let complete: Vec<_> =
+            self.set.queries.iter().filter(|query| !pending_numbers.contains(query.number)).collect();
+        for query in &complete {
+            assert!(query.source_ids.iter().all(|id| rows.ids.contains(id)));
+            let fresh = ExactQuery { neighbors: NeighborList::new(RECALL_DEPTH), ..query.exact.clone() };
+            let expected = find_exact_neighbors(METRIC, &[fresh], &rows);
+            assert_eq!(&query.exact.neighbors.get_rows()[..RECALL_DEPTH], expected[0].get_rows());
+        }
+        complete.len()
+    }
+}
+
+#[test]
+fn ground_truth_stays_exact_through_overlapping_tasks_deletes_and_bounded_scans() {
+    let (mut checked_count, mut reset_count) = (0, 0);
+    for seed in 0..4 {
+        let mut model = Model {
+            environment: Environment::simulated(seed),
+            runs: BTreeMap::new(),
+            set: ValidationSet::default(),
+        };
+        for step in 0..12 {
+            let slow_task = if step % 3 == 2 {
+                let input_ids: Vec<_> = model.runs.keys().copied().take(3).collect();
+                model.begin_task(input_ids.iter().flat_map(|id| model.runs[id].clone()).collect(), input_ids)
+            } else {
+                model.begin_upserts()
+            };
+            if let Some(query) = model.set.queries.first() {
+                model.delete_rows(&Vec::from_iter(
+                    query.exact.neighbors.get_rows().iter().map(|row| row.0.clone()),
+                ));
+            }
+            for task in [model.begin_upserts(), slow_task] {
+                reset_count += model.publish_task(task);
+                (0..model.environment.draw_u64() % 40).for_each(|_| model.scan_pending_runs());
+                checked_count += model.check_complete_queries();
+            }
+        }
+    }
+    assert!(checked_count > 500 && reset_count > 5, "{checked_count} queries checked, {reset_count} reset");
+}

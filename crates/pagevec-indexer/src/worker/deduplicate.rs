@@ -1,0 +1,170 @@
+//! The steps that find the rows of an import whose id recurs in a later part.
+
+use std::collections::BTreeMap;
+use std::future::ready;
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, stream};
+use pagevec_cluster::Rpc;
+use pagevec_error::Result;
+use pagevec_index::{Extent, RowId};
+use pagevec_serving::Artifacts;
+use roaring::RoaringBitmap;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+
+use super::context::{StepHeader, Worker, hash_id};
+use crate::source::decode_section;
+use crate::staged::{PartSummary, read_summaries, read_summary};
+
+/// Upper bound on the memory of one id in a hash set.
+pub const ID_BYTES: u64 = 128;
+const READ_CONCURRENCY: usize = 16;
+
+/// Row positions by the index of their import part.
+pub type PartPositions = BTreeMap<u32, RoaringBitmap>;
+/// An id, the index of its part, and its position in the part.
+type IdEntry = (RowId, u32, u32);
+
+/// Stored ids in the order of their parts.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct IdBlock {
+    pub location: IdLocation,
+    pub id_count: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum IdLocation {
+    /// The summary of an uploaded part.
+    Summary { import_id: u64, part_index: u32 },
+    /// A section that [`PartitionIds`] wrote.
+    Section(Extent),
+}
+
+/// Reads the summaries of consecutive parts.
+#[derive(Serialize, Deserialize)]
+pub struct DescribeParts {
+    pub header: StepHeader,
+    pub import_id: u64,
+    pub part_indexes: Range<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct PartDescription {
+    pub rows: Extent,
+    pub row_count: u64,
+    /// The smallest and the largest id, unless the part is empty.
+    pub id_range: Option<(RowId, RowId)>,
+}
+
+impl Rpc for DescribeParts {
+    const METHOD: &'static str = "indexer.describe_parts";
+    type Reply = Vec<PartDescription>;
+}
+
+/// Distributes the ids of `blocks` among `partition_count` partitions by hash, in order.
+#[derive(Serialize, Deserialize)]
+pub struct PartitionIds {
+    pub header: StepHeader,
+    pub blocks: Vec<IdBlock>,
+    pub partition_count: u64,
+    pub seed: u64,
+}
+
+impl Rpc for PartitionIds {
+    const METHOD: &'static str = "indexer.partition_ids";
+    /// The ids of each partition that has any.
+    type Reply = Vec<(u16, IdBlock)>;
+}
+
+/// Finds the rows of `blocks` whose id recurs later in `blocks`.
+#[derive(Serialize, Deserialize)]
+pub struct FindDuplicates {
+    pub header: StepHeader,
+    pub blocks: Vec<IdBlock>,
+}
+
+impl Rpc for FindDuplicates {
+    const METHOD: &'static str = "indexer.find_duplicates";
+    type Reply = PartPositions;
+}
+
+pub async fn describe_parts(worker: Arc<Worker>, request: DescribeParts) -> Result<Vec<PartDescription>> {
+    let describe_part = |PartSummary { rows, ids }| PartDescription {
+        rows,
+        row_count: ids.len() as u64,
+        id_range: ids.iter().min().cloned().zip(ids.iter().max().cloned()),
+    };
+    let artifacts = worker.open_artifacts(&request.header);
+    read_summaries(&artifacts, request.import_id, request.part_indexes)
+        .map_ok(describe_part)
+        .try_collect()
+        .await
+}
+
+pub async fn partition_ids(worker: Arc<Worker>, request: PartitionIds) -> Result<Vec<(u16, IdBlock)>> {
+    let PartitionIds { header, blocks, partition_count, seed } = request;
+    let (artifacts, byte_count) = (worker.open_artifacts(&header), estimate_memory_bytes(&blocks));
+    let _memory = worker.budget.reserve_memory(2 * byte_count, header.is_urgent).await;
+    let entries: Vec<_> = read_blocks(&artifacts, blocks).try_collect().await?;
+    let mut writer = worker.create_section_writer(&header, byte_count);
+    let partition = move || {
+        let mut partitions = vec![Vec::new(); partition_count as usize];
+        for entry in entries.into_iter().flatten() {
+            partitions[(hash_id(&entry.0, seed) % partition_count) as usize].push(entry);
+        }
+        let mut blocks = Vec::new();
+        for (index, entries) in (0..).zip(partitions).filter(|(_, entries)| !entries.is_empty()) {
+            let location = IdLocation::Section(writer.append_section(&entries));
+            blocks.push((index, IdBlock { location, id_count: entries.len() as u64 }));
+        }
+        (blocks, writer)
+    };
+    let (blocks, writer) = worker.run_computation(&header, partition).await;
+    worker.upload_sections(writer).await?;
+    Ok(blocks)
+}
+
+pub async fn find_duplicates(worker: Arc<Worker>, request: FindDuplicates) -> Result<PartPositions> {
+    let FindDuplicates { header, mut blocks } = request;
+    let artifacts = worker.open_artifacts(&header);
+    let _memory = worker.budget.reserve_memory(estimate_memory_bytes(&blocks), header.is_urgent).await;
+    blocks.reverse();
+    let mut reads = read_blocks(&artifacts, blocks);
+    let (mut later_ids, mut duplicates) = (FxHashSet::default(), PartPositions::new());
+    while let Some(entries) = reads.try_next().await? {
+        let insert_entries = move || {
+            for (id, part_index, position) in entries.into_iter().rev() {
+                if !later_ids.insert(id) {
+                    duplicates.entry(part_index).or_default().insert(position);
+                }
+            }
+            (later_ids, duplicates)
+        };
+        (later_ids, duplicates) = worker.store.get_environment().compute(insert_entries).await;
+    }
+    Ok(duplicates)
+}
+
+fn estimate_memory_bytes(blocks: &[IdBlock]) -> u64 {
+    blocks.iter().map(|block| block.id_count * ID_BYTES).sum()
+}
+
+fn read_blocks(artifacts: &Artifacts, blocks: Vec<IdBlock>) -> BoxStream<'_, Result<Vec<IdEntry>>> {
+    stream::iter(blocks).map(|block| read_block(artifacts, block.location)).buffered(READ_CONCURRENCY).boxed()
+}
+
+async fn read_block(artifacts: &Artifacts, location: IdLocation) -> Result<Vec<IdEntry>> {
+    match location {
+        IdLocation::Summary { import_id, part_index } => {
+            let ids = read_summary(artifacts, import_id, part_index).await?.ids;
+            Ok((0..).zip(ids).map(|(position, id)| (id, part_index, position)).collect())
+        }
+        IdLocation::Section(extent) => {
+            let key = artifacts.format_key(extent.artifact_id, extent.part);
+            artifacts.read_decoded(extent, |bytes| ready(decode_section(&key, extent.offset, &bytes))).await
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! The steps that any indexer runs for a maintenance leader.
+//!
+//! A step reads immutable objects and writes at most one new artifact, so a failed step is run again under a new id.
+
+mod build;
+mod context;
+mod deduplicate;
+mod partition;
+mod train;
+
+use std::sync::Arc;
+
+use pagevec_cluster::Cluster;
+
+pub use self::build::BuildRun;
+pub use self::context::{StepHeader, Worker};
+pub use self::deduplicate::{
+    DescribeParts, FindDuplicates, ID_BYTES, IdBlock, IdLocation, PartPositions, PartitionIds,
+};
+pub use self::partition::PartitionRows;
+pub use self::train::TrainPartitioner;
+
+pub fn register_worker(cluster: &Cluster, worker: Worker) {
+    let worker = &Arc::new(worker);
+    cluster.register_method(worker, build::build_run);
+    cluster.register_method(worker, partition::partition_rows);
+    cluster.register_method(worker, train::train_partitioner);
+    cluster.register_method(worker, deduplicate::describe_parts);
+    cluster.register_method(worker, deduplicate::partition_ids);
+    cluster.register_method(worker, deduplicate::find_duplicates);
+}

@@ -1,0 +1,107 @@
+//! The step that chooses the children of a region from a sample of its rows.
+
+use std::sync::Arc;
+
+use pagevec_catalog::Region;
+use pagevec_cluster::Rpc;
+use pagevec_error::Result;
+use pagevec_index::Metric;
+use pagevec_index::build::Splitter;
+use pagevec_serving::Artifacts;
+use serde::{Deserialize, Serialize};
+
+use super::context::{StepHeader, Worker};
+use crate::source::{Size, Source, SourceReader, group_sources};
+
+const SAMPLE_ROWS_PER_CHILD: u64 = 512;
+const MIN_SAMPLE_ROW_COUNT: u64 = 32_768;
+/// Fraction of the worker's memory that a sample may take.
+const SAMPLE_MEMORY_FRACTION: f64 = 0.2;
+/// Import parts may be ordered by topic, so a sample is drawn from many of them.
+const MIN_SAMPLE_EXTENT_COUNT: u64 = 64;
+/// If one child gets this fraction of the sample, the rows are too similar to be partitioned by geometry.
+const MAX_CHILD_FRACTION: f64 = 0.75;
+
+#[derive(Serialize, Deserialize)]
+pub struct TrainPartitioner {
+    pub header: StepHeader,
+    /// Each has one extent.
+    pub sources: Vec<Source>,
+    pub dimension: usize,
+    pub metric: Metric,
+    pub child_count: u16,
+    /// Bytes of rows that are read at once.
+    pub max_chunk_bytes: u64,
+}
+
+impl Rpc for TrainPartitioner {
+    const METHOD: &'static str = "indexer.train_partitioner";
+    type Reply = Region;
+}
+
+pub async fn train_partitioner(worker: Arc<Worker>, request: TrainPartitioner) -> Result<Region> {
+    let TrainPartitioner { header, sources, dimension, metric, child_count, max_chunk_bytes } = request;
+    let (artifacts, budget) = (worker.open_artifacts(&header), &worker.budget);
+    // A sampled row is held as `f32` and, during training, as 8-bit codes.
+    let row_bytes = 5 * dimension as u64;
+    let memory_row_count = (budget.memory_bytes as f64 * SAMPLE_MEMORY_FRACTION) as u64 / row_bytes;
+    let sample_count =
+        (SAMPLE_ROWS_PER_CHILD * u64::from(child_count)).max(MIN_SAMPLE_ROW_COUNT).min(memory_row_count);
+    let chunks = group_sources(
+        choose_sampled_sources(sources, sample_count),
+        max_chunk_bytes.min(budget.memory_bytes / 16),
+    );
+    let estimate_chunk_bytes =
+        |chunk: &Vec<Source>| Size::from_sources(chunk).byte_count + worker.reader.estimate_read_bytes(chunk);
+    let chunk_bytes = chunks.iter().map(estimate_chunk_bytes).max().unwrap_or(0);
+    let memory = budget.reserve_memory(sample_count * row_bytes + chunk_bytes, header.is_urgent).await;
+    let sample = sample_vectors(&worker.reader, &artifacts, chunks, dimension, sample_count).await?;
+    let train = move || {
+        let _memory = memory;
+        let sample_count = sample.len() / dimension;
+        if sample_count < child_count.into() {
+            return None;
+        }
+        let partitioner = Splitter::train(&sample, dimension, metric, child_count.into(), 0);
+        let mut row_counts = vec![0; partitioner.get_child_count()];
+        partitioner.assign(&sample).into_iter().for_each(|child| row_counts[child as usize] += 1);
+        let is_balanced =
+            row_counts.iter().all(|&count| f64::from(count) < sample_count as f64 * MAX_CHILD_FRACTION);
+        is_balanced.then_some(partitioner)
+    };
+    let Some(partitioner) = worker.run_computation(&header, train).await else {
+        return Ok(Region { splitter_id: None, child_count });
+    };
+    artifacts.put_sealed(header.output_id, 0, &partitioner).await?;
+    Ok(Region { splitter_id: Some(header.output_id), child_count: partitioner.get_child_count() as u16 })
+}
+
+/// Returns evenly spaced `sources` with at least `sample_count` rows.
+fn choose_sampled_sources(sources: Vec<Source>, sample_count: u64) -> Vec<Source> {
+    let row_count = Size::from_sources(&sources).row_count;
+    let stride = (sources.len() as u64 / MIN_SAMPLE_EXTENT_COUNT).min(row_count / sample_count.max(1)).max(1);
+    sources.into_iter().step_by(stride as usize).collect()
+}
+
+/// Returns at most `sample_count` vectors, evenly spaced over `chunks`.
+async fn sample_vectors(
+    reader: &SourceReader,
+    artifacts: &Artifacts,
+    chunks: Vec<Vec<Source>>,
+    dimension: usize,
+    sample_count: u64,
+) -> Result<Vec<f32>> {
+    let row_count = chunks.iter().map(|chunk| Size::from_sources(chunk).row_count).sum::<u64>().max(1);
+    let mut sample = Vec::with_capacity(sample_count.min(row_count) as usize * dimension);
+    let mut seen_count = 0;
+    for chunk in chunks {
+        for vector in reader.read_rows(artifacts, chunk, dimension).await?.vectors.chunks(dimension) {
+            seen_count += 1;
+            let target_count = (seen_count * sample_count).div_ceil(row_count).min(sample_count);
+            if ((sample.len() / dimension) as u64) < target_count {
+                sample.extend_from_slice(vector);
+            }
+        }
+    }
+    Ok(sample)
+}

@@ -1,0 +1,145 @@
+//! Flushes continue while nodes load segments and while large jobs publish, so no write is refused.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::time::Duration;
+
+use pagevec_catalog::{get_nonce, parse_artifact_id};
+use pagevec_simulation::{Access, Simulation, StoreFaults, Topology, run_scenario};
+use tokio::time::sleep;
+
+use crate::{INDEXERS, NAME, QUERY_NODES, SHAPE, delete_rows, index_rows, upsert_rows};
+
+const WRITE_INTERVAL: Duration = Duration::from_secs(1);
+/// Without a flush, writes are refused after this many.
+const MAX_LOG_ENTRY_COUNT: usize = 30;
+const STALL_DURATION: Duration = Duration::from_secs(3600);
+const LAST_QUERY_NODE: usize = QUERY_NODES.end - 1;
+
+fn create_topology() -> Topology {
+    let mut topology = Topology::default();
+    topology.limits.max_log_entry_count = MAX_LOG_ENTRY_COUNT;
+    topology.indexer.flush_interval = Duration::from_secs(5);
+    topology
+}
+
+/// Runs `operation` beside overwrites and deletes, each of which must succeed, through the node `entry_index`.
+async fn write_during(
+    simulation: &Simulation,
+    entry_index: &Cell<usize>,
+    operation: impl Future<Output = ()>,
+) {
+    let is_done = Cell::new(false);
+    let write_rows = async {
+        let mut write_count = 0;
+        while !is_done.get() {
+            let id = write_count * 7 % 150;
+            upsert_rows(simulation, entry_index.get(), id..id + 1).await;
+            if entry_index.get() == 0 && write_count % 8 == 0 {
+                delete_rows(simulation, id + 200..id + 201).await;
+            }
+            write_count += 1;
+            sleep(WRITE_INTERVAL).await;
+        }
+        assert!(write_count as usize > MAX_LOG_ENTRY_COUNT, "{write_count} writes cannot fill the log");
+    };
+    futures::join!(write_rows, async {
+        operation.await;
+        is_done.set(true);
+    });
+}
+
+fn stall_requests(simulation: &Simulation, is_stalled: fn(usize, Access, &str) -> bool) {
+    let failing_requests = Some((is_stalled, STALL_DURATION));
+    simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+}
+
+async fn commit_import(simulation: &Simulation, ids: Range<u64>) {
+    let job_id = simulation.begin_import(0, NAME, SHAPE).await.unwrap();
+    let rows = simulation.generate_upserts(SHAPE, ids).upserts;
+    simulation.put_import_part(0, NAME, (job_id, 0), SHAPE, &rows).await.unwrap();
+    simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+}
+
+/// Checks that the import stays unpublished for two minutes, and is published once the requests succeed.
+async fn delay_publication(simulation: &Simulation) {
+    let is_published = || !simulation.get_head(NAME).finished_imports.is_empty();
+    sleep(Duration::from_secs(120)).await;
+    assert!(!is_published());
+    simulation.set_store_faults(StoreFaults::default());
+    simulation.wait_until("the import is published", is_published).await;
+}
+
+#[test]
+fn node_that_takes_ten_minutes_to_join_causes_no_refused_write() {
+    run_scenario(create_topology(), async |simulation| {
+        simulation.kill_node(LAST_QUERY_NODE);
+        index_rows(&simulation, 0, 0..400).await;
+        let join_slowly = async {
+            simulation
+                .restart_node_with(LAST_QUERY_NODE, |config| config.segments.warming_bytes_per_second = 1);
+            sleep(Duration::from_secs(600)).await;
+        };
+        write_during(&simulation, &Cell::new(0), join_slowly).await;
+        assert_eq!(simulation.call_node(LAST_QUERY_NODE, async |node| Ok(node.is_ready())).await, Ok(false));
+        assert_eq!(simulation.get_event_count("missed prefetch deadline"), 0);
+    });
+}
+
+#[test]
+fn rolling_restart_causes_no_refused_write() {
+    run_scenario(create_topology(), async |simulation| {
+        index_rows(&simulation, 0, 0..400).await;
+        let entry_index = Cell::new(1);
+        let restart_nodes = async {
+            for index in QUERY_NODES.chain(INDEXERS) {
+                entry_index.set((index + 1) % QUERY_NODES.end);
+                sleep(Duration::from_secs(10)).await;
+                simulation
+                    .call_node(index, async |node| {
+                        node.drain().await;
+                        Ok(())
+                    })
+                    .await
+                    .unwrap();
+                simulation.restart_node(index);
+                simulation.wait_until_ready().await;
+            }
+        };
+        write_during(&simulation, &entry_index, restart_nodes).await;
+    });
+}
+
+#[test]
+fn slow_prefetch_of_an_import_causes_no_refused_write() {
+    run_scenario(create_topology(), async |simulation| {
+        index_rows(&simulation, 0, 0..400).await;
+        // Log objects have random nonces too, but the query nodes get those from the committer.
+        stall_requests(&simulation, |node, access, key| {
+            let is_import_output = parse_artifact_id(key).is_some_and(|id| get_nonce(id) >> 63 == 1);
+            QUERY_NODES.contains(&node) && access == Access::Get && is_import_output
+        });
+        commit_import(&simulation, 100..500).await;
+        write_during(&simulation, &Cell::new(0), delay_publication(&simulation)).await;
+        simulation.wait_until_settled(NAME).await;
+        simulation.assert_no_garbage(NAME);
+    });
+}
+
+#[test]
+fn slow_search_for_replaced_rows_causes_no_refused_write() {
+    run_scenario(create_topology(), async |simulation| {
+        index_rows(&simulation, 0, 0..400).await;
+        commit_import(&simulation, 100..500).await;
+        simulation
+            .wait_until("the build has begun", || simulation.get_event_count("indexer.build_run") > 0)
+            .await;
+        // After the build has begun, only the publication reads the summary of the import's part.
+        stall_requests(&simulation, |_, access, key| {
+            access == Access::Get && key.ends_with("0000000000000000-1")
+        });
+        write_during(&simulation, &Cell::new(0), delay_publication(&simulation)).await;
+        simulation.wait_until_settled(NAME).await;
+        simulation.assert_no_garbage(NAME);
+    });
+}
