@@ -6,12 +6,16 @@ use std::hash::Hash;
 use std::sync::Arc;
 
 use futures::FutureExt;
-use futures::channel::oneshot;
-use futures::future::Shared;
+use futures::future::{BoxFuture, Either, Ready, ready};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use scopeguard::ScopeGuard;
+
+use crate::SingleFlight;
 
 type AnyValue = Arc<dyn Any + Send + Sync>;
+/// A cached page, or its load.
+type PageLoad<T, E> = Either<Ready<Result<Arc<T>, E>>, BoxFuture<'static, Result<Arc<T>, E>>>;
 
 /// The eviction class of a page. Lower classes are evicted first, and never displace higher ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -39,7 +43,8 @@ pub struct PageCacheUsage {
     pub page_count: usize,
 }
 
-/// Holds values of any type by key. A key must always be used with the same value type. Clones share the pages.
+/// Holds values of any type by key. A key must always be used with the same value and error types.
+/// Clones share the pages.
 #[derive(Clone)]
 pub struct PageCache<K>(Arc<Mutex<State<K>>>);
 
@@ -47,7 +52,10 @@ struct State<K> {
     pages: FxHashMap<K, Page>,
     /// The keys of `pages`, next victim first.
     eviction_order: BTreeMap<Rank, K>,
-    loads: FxHashMap<K, Load>,
+    /// Each yields the page or the error.
+    loads: SingleFlight<K, Result<AnyValue, AnyValue>>,
+    /// The retention with which each loading page will be inserted.
+    load_retentions: FxHashMap<K, Retention>,
     access_count: u64,
     usage: PageCacheUsage,
 }
@@ -61,19 +69,14 @@ struct Page {
     rank: Rank,
 }
 
-struct Load {
-    /// The page or the error.
-    result: Shared<oneshot::Receiver<AnyValue>>,
-    retention: Retention,
-}
-
 impl<K: Clone + Eq + Hash + Send + 'static> PageCache<K> {
     /// Creates an empty cache.
     pub fn new(capacity_bytes: u64) -> Self {
         Self(Arc::new(Mutex::new(State {
             pages: FxHashMap::default(),
             eviction_order: BTreeMap::new(),
-            loads: FxHashMap::default(),
+            loads: SingleFlight::default(),
+            load_retentions: FxHashMap::default(),
             access_count: 0,
             usage: PageCacheUsage { capacity_bytes, ..PageCacheUsage::default() },
         })))
@@ -89,67 +92,90 @@ impl<K: Clone + Eq + Hash + Send + 'static> PageCache<K> {
         self.0.lock().pages.contains_key(key)
     }
 
+    /// Returns true if a load of the page is in progress.
+    pub fn is_loading(&self, key: &K) -> bool {
+        self.0.lock().loads.contains_key(key)
+    }
+
     /// Returns the cached page, or awaits `loader`, which yields the page and its size in bytes.
     ///
-    /// Concurrent callers share one load and its result. If the loading caller is dropped, another one continues
-    /// with its own `loader`. The page's retention is raised to at least `retention`. Room for `estimated_bytes`
-    /// is freed before the load. A page that does not fit beside higher classes is returned but not cached.
+    /// Concurrent callers share one load and its result. The load continues while any caller waits for it. The
+    /// page's retention is raised to at least `retention`. Room for `estimated_bytes` is freed before the load.
+    /// A page that does not fit beside higher classes is returned but not cached.
     pub async fn get_or_load<T, E>(
         &self,
         key: K,
         retention: Retention,
         estimated_bytes: u64,
-        loader: impl Future<Output = Result<(T, u64), E>>,
+        loader: impl Future<Output = Result<(T, u64), E>> + Send + 'static,
     ) -> Result<Arc<T>, E>
     where
         T: Any + Send + Sync,
         E: Any + Clone + Send + Sync,
     {
-        let sender = loop {
-            let result = {
-                let mut state = self.0.lock();
-                if let Some(value) = state.touch_page(&key, retention) {
-                    return Ok(downcast_page(value));
-                }
-                let Some(load) = state.loads.get_mut(&key) else {
-                    let (sender, result) = oneshot::channel();
-                    state.loads.insert(key.clone(), Load { result: result.shared(), retention });
-                    state.make_room(estimated_bytes, retention);
-                    break sender;
-                };
-                load.retention = load.retention.max(retention);
-                load.result.clone()
-            };
-            match result.await.ok().map(Arc::downcast::<T>) {
-                Some(Ok(page)) => return Ok(page),
-                Some(Err(ref other)) if let Some(error) = other.downcast_ref::<E>() => {
-                    return Err(error.clone());
-                }
-                _ => {}
-            }
-        };
-        let registration = LoadRegistration { state: &self.0, key: &key };
-        metrics::counter!("pagevec_page_cache_loads_total").increment(1);
-        let result = loader.await.map(|(page, byte_count)| {
-            let page = Arc::new(page);
-            let mut state = self.0.lock();
-            let retention = state.loads[&key].retention;
-            state.insert_page(key.clone(), page.clone(), byte_count, retention);
-            page
+        self.try_join_load(key, retention, estimated_bytes, || Ok(loader))?.await
+    }
+
+    /// Like [`Self::get_or_load`], but registers the load before it returns. `start_load` is called only for a new
+    /// load, and can refuse it. It must not use the cache.
+    pub fn try_join_load<T, E, F, S>(
+        &self,
+        key: K,
+        retention: Retention,
+        estimated_bytes: u64,
+        start_load: S,
+    ) -> Result<PageLoad<T, E>, E>
+    where
+        T: Any + Send + Sync,
+        E: Any + Clone + Send + Sync,
+        F: Future<Output = Result<(T, u64), E>> + Send + 'static,
+        S: FnOnce() -> Result<F, E>,
+    {
+        let mut state = self.0.lock();
+        if let Some(value) = state.touch_page(&key, retention) {
+            return Ok(Either::Left(ready(Ok(downcast_page(value)))));
+        }
+        let mut is_new = false;
+        let load = state.loads.try_join_load(key.clone(), |key| {
+            is_new = true;
+            start_load().map(|loader| self.insert_when_loaded(key.clone(), retention, loader))
+        })?;
+        if is_new {
+            state.load_retentions.insert(key, retention);
+            state.make_room(estimated_bytes, retention);
+        } else if let Some(load_retention) = state.load_retentions.get_mut(&key) {
+            *load_retention = retention.max(*load_retention);
+        }
+        let downcast_error = |error| E::clone(&downcast_page(error));
+        Ok(Either::Right(load.map(move |result| result.map(downcast_page).map_err(downcast_error)).boxed()))
+    }
+
+    fn insert_when_loaded<T: Any + Send + Sync, E: Any + Send + Sync>(
+        &self,
+        key: K,
+        retention: Retention,
+        loader: impl Future<Output = Result<(T, u64), E>> + Send + 'static,
+    ) -> BoxFuture<'static, Result<AnyValue, AnyValue>> {
+        let registration = scopeguard::guard((self.0.clone(), key), |(state, key)| {
+            state.lock().load_retentions.remove(&key);
         });
-        drop(registration);
-        let _ = sender.send(match &result {
-            Ok(page) => page.clone(),
-            Err(error) => Arc::new(error.clone()),
-        });
-        result
+        Box::pin(async move {
+            metrics::counter!("pagevec_page_cache_loads_total").increment(1);
+            let (page, byte_count) = loader.await.map_err(|error| Arc::new(error) as AnyValue)?;
+            let page: AnyValue = Arc::new(page);
+            let (state, key) = ScopeGuard::into_inner(registration);
+            let mut state = state.lock();
+            let retention = state.load_retentions.remove(&key).unwrap_or(retention);
+            state.insert_page(key, page.clone(), byte_count, retention);
+            Ok(page)
+        })
     }
 
     /// Raises or lowers the retention of a cached or loading page. Returns true if the page is cached.
     pub fn set_retention(&self, key: &K, retention: Retention) -> bool {
         let mut state = self.0.lock();
-        if let Some(load) = state.loads.get_mut(key) {
-            load.retention = retention;
+        if let Some(load_retention) = state.load_retentions.get_mut(key) {
+            *load_retention = retention;
         }
         state.update_rank(key, |(_, last_access)| (retention, last_access)).is_some()
     }
@@ -237,18 +263,6 @@ impl<K: Clone + Eq + Hash> State<K> {
             metrics::counter!("pagevec_page_cache_evictions_total").increment(1);
         }
         true
-    }
-}
-
-/// Unregisters a load when it finishes or is cancelled.
-struct LoadRegistration<'a, K: Eq + Hash> {
-    state: &'a Mutex<State<K>>,
-    key: &'a K,
-}
-
-impl<K: Eq + Hash> Drop for LoadRegistration<'_, K> {
-    fn drop(&mut self) {
-        self.state.lock().loads.remove(self.key);
     }
 }
 

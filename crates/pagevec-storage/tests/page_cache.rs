@@ -1,14 +1,16 @@
 //! Eviction order, memory accounting and single-flight loading of the page cache.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::join_all;
 use pagevec_storage::{PageCache, Retention};
 use tokio::time::{sleep, timeout};
 
 async fn load_page(cache: &PageCache<u32>, key: u32, retention: Retention) {
-    let page = cache.get_or_load(key, retention, 10, async { Ok::<_, ()>((key, 10)) }).await;
+    let page = cache.get_or_load(key, retention, 10, async move { Ok::<_, ()>((key, 10)) }).await;
     assert_eq!(*page.unwrap(), key);
 }
 
@@ -57,10 +59,11 @@ async fn reservation_displaces_pages_until_it_is_dropped() {
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_callers_share_one_load_and_its_error() {
-    let (cache, load_count) = (PageCache::new(20), AtomicUsize::new(0));
+    let (cache, load_count) = (PageCache::new(20), Arc::new(AtomicUsize::new(0)));
     for expected in [Err("failed"), Ok(7)] {
         let results = join_all([Retention::Transient, Retention::Primary].map(|retention| {
-            cache.get_or_load(0, retention, 10, async {
+            let load_count = load_count.clone();
+            cache.get_or_load(0, retention, 10, async move {
                 load_count.fetch_add(1, Ordering::Relaxed);
                 sleep(Duration::from_secs(1)).await;
                 expected.map(|page| (page, 10))
@@ -75,7 +78,8 @@ async fn concurrent_callers_share_one_load_and_its_error() {
 #[tokio::test(start_paused = true)]
 async fn waiter_continues_a_cancelled_load() {
     let cache = PageCache::new(20);
-    let stalled = cache.get_or_load::<u32, ()>(0, Retention::Primary, 10, std::future::pending());
+    let loader = sleep(Duration::from_secs(5)).map(|()| Ok((0, 10)));
+    let stalled = cache.get_or_load::<u32, ()>(0, Retention::Primary, 10, loader);
     let (result, ()) = tokio::join!(biased; timeout(Duration::from_secs(1), stalled), load_page(&cache, 0, Retention::Primary));
     assert!(result.is_err() && cache.contains(&0));
 }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use pagevec_cluster::{Cluster, Member, Role, Rpc};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_storage::{Environment, LatencyTracker, Store};
+use pagevec_storage::{Environment, HedgePolicy, LatencyTracker, Store};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -33,9 +33,11 @@ const STORE_READ_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_CALL_INTERVAL: Duration = Duration::from_millis(5);
 /// Spaces the calls of each relay, so that the committer receives at most 1,000 per second from all of them.
 const CALL_INTERVAL_PER_GROUP: Duration = Duration::from_millis(1);
-/// The time after which a call is repeated, until its usual latency is known.
-const INITIAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
+const HEDGE_POLICY: HedgePolicy = HedgePolicy {
+    initial_delay: Duration::from_millis(100),
+    min_delay: Duration::from_millis(20),
+    latency_multiplier: 1.3,
+};
 /// If both calls are slow because the store is, every node falls back at once. So the time between a node's
 /// own reads grows with the fleet, or they would keep the store slow.
 const FALLBACK_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(2500);
@@ -182,8 +184,7 @@ impl HeadReader {
         calls: &HeadCalls,
         call: impl Future<Output = Result<Arc<Head>>> + Send,
     ) -> Result<Arc<Head>> {
-        let hedge_delay = calls.latency.lock().get_hedge_delay();
-        let hedge_delay = hedge_delay.map_or(INITIAL_HEDGE_DELAY, |delay| delay.max(MIN_HEDGE_DELAY));
+        let hedge_delay = calls.latency.lock().compute_hedge_delay(&HEDGE_POLICY);
         let timed_call = async {
             let start = Instant::now();
             let head = call.await?;

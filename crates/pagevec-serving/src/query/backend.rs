@@ -3,15 +3,13 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, Shared, try_join_all};
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
     AttributeColumn, Extent, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
 };
-use pagevec_storage::Priority;
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use pagevec_storage::{Priority, SingleFlight};
 
 use crate::artifacts::Artifacts;
 use crate::segments::{RunSet, SegmentClient};
@@ -19,7 +17,7 @@ use crate::segments::{RunSet, SegmentClient};
 /// A larger round would take all of the store client's in-flight bytes, and other queries would queue behind it.
 const MAX_CONCURRENT_READ_COUNT: usize = 640;
 
-type SharedReads<T> = Mutex<FxHashMap<Extent, Shared<BoxFuture<'static, Result<T>>>>>;
+type SharedReads<T> = SingleFlight<Extent, Result<T>>;
 
 /// The range reads of one request. A search that is repeated on a newer version reuses them, whether or
 /// not they have ended. They include distances, so another request needs another set.
@@ -31,14 +29,17 @@ pub struct ReadSet {
 
 impl ReadSet {
     pub fn new(artifacts: Artifacts) -> Self {
-        Self { artifacts, plain_reads: Mutex::default(), scored_reads: Mutex::default() }
+        Self {
+            artifacts,
+            plain_reads: SingleFlight::with_memoization(),
+            scored_reads: SingleFlight::with_memoization(),
+        }
     }
 
     /// Returns the number of reads and their bytes.
     pub fn count_reads(&self) -> (u64, u64) {
-        let (plain_reads, scored_reads) = (self.plain_reads.lock(), self.scored_reads.lock());
-        let extents = plain_reads.keys().chain(scored_reads.keys());
-        extents.fold((0, 0), |(count, bytes), extent| (count + 1, bytes + extent.length))
+        let add_read = |(count, bytes), extent: &Extent| (count + 1, bytes + extent.length);
+        self.scored_reads.fold_keys(self.plain_reads.fold_keys((0, 0), add_read), add_read)
     }
 
     /// Reads `extents` in parallel.
@@ -51,24 +52,18 @@ impl ReadSet {
         &self,
         reads: &SharedReads<T>,
         extents: Vec<Extent>,
-        decode: impl FnOnce(Extent, Bytes) -> Result<T> + Clone + Send + 'static,
+        decode: impl FnOnce(Extent, Bytes) -> Result<T> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
         if self.artifacts.priority == Priority::Query && self.count_reads().0 == 0 {
             let keys =
                 extents.iter().map(|extent| self.artifacts.format_key(extent.artifact_id, extent.part));
             self.artifacts.store.check_read_admission(keys)?;
         }
-        let round: Vec<_> = {
-            let create_read = |&extent: &Extent| {
-                let (artifacts, decode) = (self.artifacts.clone(), decode.clone());
-                async move { decode(extent, artifacts.read(extent).await?) }.boxed().shared()
-            };
-            let mut reads = reads.lock();
-            extents
-                .into_iter()
-                .map(|extent| reads.entry(extent).or_insert_with_key(create_read).clone())
-                .collect()
+        let create_read = |&extent: &Extent| {
+            let (artifacts, decode) = (self.artifacts.clone(), decode.clone());
+            async move { decode(extent, artifacts.read(extent).await?) }
         };
+        let round: Vec<_> = extents.into_iter().map(|extent| reads.join_load(extent, create_read)).collect();
         if round.len() > MAX_CONCURRENT_READ_COUNT {
             let reads = stream::iter(round.clone()).buffer_unordered(MAX_CONCURRENT_READ_COUNT);
             reads.try_for_each(|_| std::future::ready(Ok(()))).await?;

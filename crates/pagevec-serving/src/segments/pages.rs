@@ -1,20 +1,19 @@
 //! Loads pages into the cache: segments, stored delete bitmaps and large attribute columns.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, Shared, try_join_all};
-use futures::{FutureExt, TryFutureExt};
+use futures::FutureExt;
+use futures::future::try_join_all;
 use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{AttributeColumn, Extent, Filter, Segment, SegmentInfo};
-use pagevec_storage::{PageCache, Priority, Retention, Store};
-use parking_lot::Mutex;
+use pagevec_storage::{PageCache, Priority, Retention, SharedLoad, Store};
 use roaring::RoaringBitmap;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::Semaphore;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::artifacts::Artifacts;
@@ -71,19 +70,13 @@ pub fn list_large_columns(segment: &Segment, filter: Option<&Filter>) -> Vec<Ext
     filter.map(|filter| segment.list_large_columns(filter)).unwrap_or_default()
 }
 
-pub type SegmentLoad = Shared<BoxFuture<'static, Result<Arc<Segment>>>>;
-
-#[derive(Default)]
-struct RunningLoads {
-    by_key: FxHashMap<PageKey, SegmentLoad>,
-    total_bytes: u64,
-}
+pub type SegmentLoad = SharedLoad<Result<Arc<Segment>>>;
 
 pub struct PageLoader {
     pub cache: PageCache<PageKey>,
     cluster: Arc<Cluster>,
     pub store: Store,
-    running_loads: Mutex<RunningLoads>,
+    loading_bytes: AtomicU64,
     max_cold_bytes: u64,
     /// One permit per byte.
     read_buffers: Semaphore,
@@ -98,7 +91,7 @@ impl PageLoader {
             cache: PageCache::new(capacity_bytes),
             cluster,
             store,
-            running_loads: Mutex::default(),
+            loading_bytes: AtomicU64::new(0),
             max_cold_bytes,
             read_buffers: Semaphore::new(read_buffer_bytes as usize),
             read_buffer_bytes,
@@ -107,11 +100,11 @@ impl PageLoader {
 
     /// The decoded size of the segments that are being loaded.
     pub fn get_loading_bytes(&self) -> u64 {
-        self.running_loads.lock().total_bytes
+        self.loading_bytes.load(Ordering::Relaxed)
     }
 
     pub fn is_loading(&self, key: &PageKey) -> bool {
-        self.running_loads.lock().by_key.contains_key(key)
+        self.cache.is_loading(key)
     }
 
     /// Starts or joins the load of a segment. The load continues if the result is dropped, so a query
@@ -127,42 +120,34 @@ impl PageLoader {
         priority: Priority,
     ) -> Result<SegmentLoad> {
         let key = namespace.get_page_key(page.extent);
-        let mut loads = self.running_loads.lock();
-        if let Some(load) = loads.by_key.get(&key) {
-            return Ok(load.clone());
-        }
-        let (loading_bytes, limit) = (loads.total_bytes, self.max_cold_bytes);
-        if priority == Priority::Query && loading_bytes > 0 && loading_bytes + page.memory_bytes > limit {
-            metrics::counter!("pagevec_segment_loads_refused_total").increment(1);
-            let message =
-                format!("the index is cold: {loading_bytes} bytes are loading, and the limit is {limit}");
-            return Err(Error::new(ErrorCode::Overloaded, message));
-        }
-        let (sender, receiver) = oneshot::channel();
-        let create_stop_error = |_| Err(Error::new(ErrorCode::NodeUnreachable, "the node is stopping"));
-        let load = receiver.unwrap_or_else(create_stop_error).boxed().shared();
-        loads.by_key.insert(key, load.clone());
-        loads.total_bytes += page.memory_bytes;
-        drop(loads);
-
-        let cause = if priority == Priority::Query { "demand" } else { "background" };
-        metrics::counter!("pagevec_segment_loads_total", "cause" => cause).increment(1);
-        let registration = scopeguard::guard(self.clone(), move |loader| {
-            let mut loads = loader.running_loads.lock();
-            loads.by_key.remove(&key);
-            loads.total_bytes -= page.memory_bytes;
-        });
-        let (loader, namespace) = (self.clone(), namespace.clone());
-        self.cluster.spawn(async move {
-            let read = loader.read_page(&namespace, page.extent, priority, |extent, bytes| {
-                let segment = Segment::decode(extent, bytes)?;
-                let memory_bytes = segment.get_memory_bytes() as u64;
-                Ok((segment, memory_bytes))
+        let mut is_new = false;
+        let start_load = || {
+            let (loading_bytes, limit) = (self.get_loading_bytes(), self.max_cold_bytes);
+            if priority == Priority::Query && loading_bytes > 0 && loading_bytes + page.memory_bytes > limit {
+                metrics::counter!("pagevec_segment_loads_refused_total").increment(1);
+                let message =
+                    format!("the index is cold: {loading_bytes} bytes are loading, and the limit is {limit}");
+                return Err(Error::new(ErrorCode::Overloaded, message));
+            }
+            is_new = true;
+            self.loading_bytes.fetch_add(page.memory_bytes, Ordering::Relaxed);
+            let cause = if priority == Priority::Query { "demand" } else { "background" };
+            metrics::counter!("pagevec_segment_loads_total", "cause" => cause).increment(1);
+            let registration = scopeguard::guard(self.clone(), move |loader| {
+                loader.loading_bytes.fetch_sub(page.memory_bytes, Ordering::Relaxed);
             });
-            let result = loader.cache.get_or_load(key, retention, page.memory_bytes, read).await;
-            drop(registration);
-            sender.send(result).ok();
-        });
+            let read =
+                self.clone().read_page(namespace.name.clone(), page.extent, priority, |extent, bytes| {
+                    let segment = Segment::decode(extent, bytes)?;
+                    let memory_bytes = segment.get_memory_bytes() as u64;
+                    Ok((segment, memory_bytes))
+                });
+            Ok(read.inspect(move |_| drop(registration)))
+        };
+        let load = self.cache.try_join_load(key, retention, page.memory_bytes, start_load)?.boxed().shared();
+        if is_new {
+            self.cluster.spawn(load.clone().map(drop));
+        }
         Ok(load)
     }
 
@@ -174,9 +159,9 @@ impl PageLoader {
         retention: Retention,
         priority: Priority,
     ) -> Result<Arc<RoaringBitmap>> {
-        let read = async {
-            let bitmap: RoaringBitmap =
-                Artifacts::new(&self.store, &namespace.name, priority).read_sealed(artifact_id, 0).await?;
+        let artifacts = Artifacts::new(&self.store, &namespace.name, priority);
+        let read = async move {
+            let bitmap: RoaringBitmap = artifacts.read_sealed(artifact_id, 0).await?;
             let memory_bytes = bitmap.serialized_size() as u64;
             Ok((bitmap, memory_bytes))
         };
@@ -185,30 +170,31 @@ impl PageLoader {
 
     /// Loads attribute columns that are too large to be part of their segment.
     pub async fn load_columns(
-        &self,
+        self: &Arc<Self>,
         namespace: &NamespaceKey,
         extents: Vec<Extent>,
     ) -> Result<Vec<Arc<AttributeColumn>>> {
         try_join_all(extents.into_iter().map(|extent| {
-            let read = self.read_page(namespace, extent, Priority::Query, |extent, bytes| {
-                let column = AttributeColumn::decode(extent, bytes)?;
-                let memory_bytes = column.get_memory_bytes() as u64;
-                Ok((column, memory_bytes))
-            });
+            let read =
+                self.clone().read_page(namespace.name.clone(), extent, Priority::Query, |extent, bytes| {
+                    let column = AttributeColumn::decode(extent, bytes)?;
+                    let memory_bytes = column.get_memory_bytes() as u64;
+                    Ok((column, memory_bytes))
+                });
             self.cache.get_or_load(namespace.get_page_key(extent), Retention::Transient, extent.length, read)
         }))
         .await
     }
 
     async fn read_page<T: Send + 'static>(
-        &self,
-        namespace: &NamespaceKey,
+        self: Arc<Self>,
+        namespace: Arc<str>,
         extent: Extent,
         priority: Priority,
         decode: fn(&Extent, Bytes) -> Result<T>,
     ) -> Result<T> {
         let _buffer = self.read_buffers.acquire_many(extent.length.min(self.read_buffer_bytes) as u32).await;
         let decode = |bytes| self.store.get_environment().compute(move || decode(&extent, bytes));
-        Artifacts::new(&self.store, &namespace.name, priority).read_decoded(extent, decode).await
+        Artifacts::new(&self.store, &namespace, priority).read_decoded(extent, decode).await
     }
 }

@@ -8,9 +8,9 @@ use bytes::Bytes;
 use pagevec_catalog::ArtifactId;
 use pagevec_cluster::{Cluster, Member, Rpc};
 use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_storage::SingleFlight;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::OnceCell;
 
 use crate::election::Election;
 use crate::namespace::{Namespace, NamespaceRegistry};
@@ -20,39 +20,28 @@ const MAX_SECTION_COUNT: usize = 64;
 const MAX_SECTION_BYTES: usize = 8 << 20;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Empty while a relay fetches the section.
-type Section = Arc<OnceCell<Bytes>>;
-
 /// The sections that this node wrote or relayed last.
 #[derive(Default)]
-pub struct RecentLogs(Mutex<VecDeque<(ArtifactId, Section)>>);
+pub struct RecentLogs {
+    sections: Mutex<VecDeque<(ArtifactId, Bytes)>>,
+    fetches: SingleFlight<ArtifactId, Result<Bytes>>,
+}
 
 impl RecentLogs {
-    /// Keeps the section of a log object that this node has written for `head`.
+    /// Keeps the section `id`, and drops those that precede the log of `head` or exceed the limits.
     pub fn insert(&self, head: &Head, id: ArtifactId, bytes: Bytes) {
-        self.open_section(head, id).set(bytes).ok();
-    }
-
-    fn get(&self, id: ArtifactId) -> Option<Bytes> {
-        self.0.lock().iter().find(|entry| entry.0 == id)?.1.get().cloned()
-    }
-
-    /// Returns the section `id`. To add it, drops those that precede the log of `head` or exceed the limits.
-    fn open_section(&self, head: &Head, id: ArtifactId) -> Section {
-        let mut sections = self.0.lock();
-        if let Some((_, section)) = sections.iter().find(|entry| entry.0 == id) {
-            return section.clone();
-        }
+        let mut sections = self.sections.lock();
         sections.retain(|(id, _)| head.log.first().is_none_or(|first| *id >= first.id));
         while sections.len() >= MAX_SECTION_COUNT
-            || sections.iter().filter_map(|entry| entry.1.get()).map(Bytes::len).sum::<usize>()
-                > MAX_SECTION_BYTES
+            || sections.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > MAX_SECTION_BYTES
         {
             sections.pop_front();
         }
-        let section = Section::default();
-        sections.push_back((id, section.clone()));
-        section
+        sections.push_back((id, bytes));
+    }
+
+    fn get(&self, id: ArtifactId) -> Option<Bytes> {
+        Some(self.sections.lock().iter().find(|entry| entry.0 == id)?.1.clone())
     }
 }
 
@@ -87,19 +76,23 @@ impl LogFetcher {
         FetchLog { namespace, id, should_relay }: FetchLog,
     ) -> Result<Bytes> {
         let namespace = self.namespaces.open(&namespace)?;
-        if should_relay {
-            let section = namespace.get_state::<RecentLogs>().open_section(&namespace.get_newest_head(), id);
-            let fetch = async || {
-                self.request_log(&self.election.elect_committer(&namespace), &namespace, id, false).await
-            };
-            return section.get_or_try_init(fetch).await.cloned();
+        let recent_logs = namespace.get_state::<RecentLogs>();
+        if let Some(bytes) = recent_logs.get(id) {
+            return Ok(bytes);
         }
-        namespace.get_state::<RecentLogs>().get(id).ok_or_else(|| {
-            Error::new(
-                ErrorCode::VersionRetired,
-                format!("the committer does not hold log object {id:032x} of namespace {:?}", namespace.name),
-            )
-        })
+        if !should_relay {
+            let message =
+                format!("the committer does not hold log object {id:032x} of namespace {:?}", namespace.name);
+            return Err(Error::new(ErrorCode::VersionRetired, message));
+        }
+        recent_logs.fetches.join_load(id, |_| self.relay_log(namespace.clone(), id)).await
+    }
+
+    async fn relay_log(self: Arc<Self>, namespace: Arc<Namespace>, id: ArtifactId) -> Result<Bytes> {
+        let bytes =
+            self.request_log(&self.election.elect_committer(&namespace), &namespace, id, false).await?;
+        namespace.get_state::<RecentLogs>().insert(&namespace.get_newest_head(), id, bytes.clone());
+        Ok(bytes)
     }
 
     /// Fetches the index section of the log object `id` from the committer, through a relay if there is one.

@@ -33,11 +33,6 @@ impl LatencyTracker {
         })
     }
 
-    /// Returns `None` until there are enough samples.
-    pub fn get_hedge_delay(&self) -> Option<Duration> {
-        self.quantile_latency.map(|latency| latency.mul_f64(1.3))
-    }
-
     /// Adds the latency of a successful request.
     pub fn record_latency(&mut self, latency: Duration) {
         match self.samples.get_mut(self.sample_count % SAMPLE_CAPACITY) {

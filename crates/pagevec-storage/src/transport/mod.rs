@@ -34,8 +34,8 @@ use crate::StoreError;
 
 /// S3 closes a connection after about 20 idle seconds.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(15);
-/// The size of hyper's read buffer per connection. Its default starts at 8 KiB and grows to 408 KiB.
-const READ_BUFFER_BYTES: usize = 128 << 10;
+/// Limits the growth of hyper's read buffer per connection. Its default of 408 KiB allows 816 MiB for queries.
+const MAX_READ_BUFFER_BYTES: usize = 128 << 10;
 /// Limits the memory that a `Content-Length` reserves before the body arrives.
 const MAX_RESERVED_BODY_BYTES: u64 = 64 << 20;
 
@@ -92,7 +92,7 @@ impl RangeTransport {
         let client = Client::builder(TokioExecutor::new())
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
-            .http1_read_buf_exact_size(READ_BUFFER_BYTES)
+            .http1_max_buf_size(MAX_READ_BUFFER_BYTES)
             .build(connector);
         Self { client, drainer: Drainer::default() }
     }
