@@ -73,7 +73,7 @@ Checked and unchanged:
 | 5 GB per PUT | No multipart upload is needed: record parts have 32 MB, import parts 64 MB and export files about 256 MB |
 | Ranges | The crate requires 206 and the requested `Content-Range`. A short range and a 416 are reported as corruption |
 | Bulk deletes | At most 1,000 keys, with `Content-MD5`. Only the failed keys are sent again |
-| Signatures | Reused for 60 s, against S3's 15 minutes and the 5 minutes that the crate leaves on a temporary credential |
-| 307 | Followed once, without the signature. That serves the test store's shards. S3 may send one just after a bucket is created, and would refuse the unsigned request with an explicit 403 |
+| Signatures | The crate signs each request |
+| 307 | Followed, without the signature if the host changes. That serves the test store's shards. S3 may send one just after a bucket is created, and would refuse the unsigned request with an explicit 403 |
 
 An input object that is overwritten during an import is not detected, because range reads send no `If-Match`.

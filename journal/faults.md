@@ -16,7 +16,8 @@ The first versions of the last two scenarios provoked little or nothing, and bot
 - **Cold publication** gave 273 ms in its worst second, because the recall gate's probes load the new run before the swap. `--disable-warming` now also
   evicts what they loaded, so the figure is for no warming and no probes. The store is still not throttled: a cold segment costs one read that all
   waiting queries share, not 150 reads per query. My first check took the worst second of the whole run, and passed for a wrong reason, the
-  CPU shortage during the upload. It now looks at the second after each publication.
+  CPU shortage during the upload. It now looks at the second after each publication. The switch and the scenario have since been
+  removed, because the switch could only cause failures. Commit `8e299ad` has them.
 - **Deletion** needs a query that outlasts a collection pass, and a default query takes 80 ms. `no-gc-grace-long-queries` uses beam search for the top 100.
   Restarts were also invisible, because they were counted as corrupt reads. `no-gc-grace` keeps the default search at full load: none of its 280,000 queries restarted or failed.
 

@@ -59,6 +59,8 @@ CPU time per query relative to the build without the change, per round:
 
 - **The allocator.** mimalloc returns a freed block only after every other free block of its page, so a small allocation touches
   a line that was last used many queries ago. The cache returns the block that the thread freed last. Only I/O threads use it.
+  The cache has since been removed, and commit `8e299ad` has it. It saved 5% of the CPU time, but used bytes beyond the requested
+  size and was not shown to be sound.
 - **Link-time optimization** takes 12 minutes on 10 busy vCPUs, most of it on one core (thin: 6), so `release` does not have it.
 - Together with the new walk, the `release` build takes 0.927, 0.923 and 0.913 of the time before these changes. The history checker
   passed over 280,000 answers of the `production` binary of `0965105`, which CI does not build.

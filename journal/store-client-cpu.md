@@ -1,5 +1,7 @@
 # CPU time of the store client
 
+The direct transport and the signature cache below have been removed; commit `8e299ad` has them. The last section describes their replacement.
+
 ## Problem
 
 A query makes about four range reads, and its whole CPU goal is 1 ms. With the stock `object_store` client, `perf` showed
@@ -78,3 +80,28 @@ At 2,000 reads/s the kernel takes 59% of a 3 KB read, and most of that is thread
 server to the sender. The cost per read falls with load for that reason. TLS was not timed.
 
 Wrong guess: signing was expected to dominate. It is less than a fifth.
+
+## Back to `object_store`
+
+The direct transport sent every read to the first address of the store's host, failed on a chunked 206, and downloaded and retried a 200 with the
+whole object. Its gain is 1 to 2% of the projected CPU time of a query at 4 billion rows. Range reads now go through `object_store`, over hyper's pool.
+
+`read_cost --seconds 2 --lengths 3000,350000` at 2,000 reads/s, with nginx for TLS 1.3. Microseconds per read of three alternating runs, sorted. The load average
+was 40 to 250 on 32 cores, so only large differences count. A dash is a run that ended early; its error was not recorded.
+
+| Variant | HTTP, 3 KB | HTTP, 350 KB | TLS, 3 KB | TLS, 350 KB | `recvfrom` calls per TLS read of 350 KB |
+|---|---|---|---|---|---|
+| Direct transport, signature reused | 97, 131, - | 161, 179, - | 94, 96, 133 | 210, 226, 285 | 28 |
+| reqwest | 132, 165, 176 | 288, -, - | 123, 192, 195 | 335, 347, - | 29 |
+| hyper, fixed read buffer of 128 KiB | 98, 173, 185 | 226, 231, 279 | 107, 188, 199 | 293, 329, 332 | |
+| hyper, buffer up to 408 KiB (its default) | 100, 114, 159 | 143, 230, 242 | | | |
+| hyper, buffer up to 128 KiB, none below TLS | | | 108, 143, 203 | 398, 434, - | |
+| **hyper, buffer up to 128 KiB, 64 KiB below TLS** | 116, 145, 192 | 242, 254, 293 | 81, 156, 175 | 297, 380, - | 6 |
+
+- A read costs about 50 µs more at 3 KB and 100 µs more at 350 KB. It needs a signature, a connection task and one copy of the body.
+- I expected a fixed buffer to win, and it did not clearly. The limit of 408 KiB may be cheaper, but 2,048 connections would hold 816 MiB.
+- The addresses are shuffled for each connection.
+- A semaphore around the connector is not enough to limit handshakes. hyper completes a connection attempt in the background when its request gets a pooled
+  connection first, so every queued read would still open one later. A queued attempt therefore ends when its request no longer polls it.
+- hyper closes the connection of a dropped request, such as the loser of a hedge. Up to 512 cancelled reads now continue for 250 ms. A longer time would keep
+  the connections to a slow address in the pool. Neither number was tuned.
