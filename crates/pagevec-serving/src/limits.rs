@@ -31,7 +31,8 @@ pub struct Limits {
     pub max_log_index_bytes: u64,
     /// Bytes of writes at which a swap takes no further request.
     pub max_group_bytes: usize,
-    /// Rows that a delete filter may match. Every query node holds their ids until they are indexed.
+    /// Rows that one write deletes by filter. Every query node holds their ids until they are indexed. A receipt
+    /// with a larger `matched_count` denotes a partial delete, so all nodes must use the same value.
     pub max_filter_delete_count: usize,
     /// Up to this many query nodes call the committer directly, because a relay is one more node that can
     /// stall a query.

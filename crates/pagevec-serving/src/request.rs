@@ -15,6 +15,8 @@ pub struct WriteOutcome {
     pub deleted_count: u64,
     /// Ids that the delete filter matched. `None` if there are some, but the committer's reply was lost.
     pub matched_ids: Option<Vec<RowId>>,
+    /// Whether a partial delete has left rows that its filter matched.
+    pub has_remaining_rows: bool,
 }
 
 /// Work counts of one query.

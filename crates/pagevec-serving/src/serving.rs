@@ -96,8 +96,12 @@ impl Serving {
             page_loader.clone(),
             segment_cache.clone(),
         );
-        let segment_client =
-            Arc::new(SegmentClient::new(cluster.clone(), locator.clone(), page_loader.clone()));
+        let segment_client = Arc::new(SegmentClient::new(
+            cluster.clone(),
+            locator.clone(),
+            page_loader.clone(),
+            config.clone(),
+        ));
         let handover = Arc::new(Handover {
             cluster: cluster.clone(),
             store: store.clone(),
@@ -133,6 +137,7 @@ impl Serving {
             snapshot_cache: snapshot_cache.clone(),
             query_service: query_service.clone(),
             retry_window: limits.idempotency.retry_window,
+            max_filter_delete_count: limits.max_filter_delete_count,
         };
         let commit_client = Arc::new(CommitClient {
             cluster: cluster.clone(),
@@ -141,6 +146,7 @@ impl Serving {
             election,
             repetition_resolver,
             timeout: limits.write_timeout,
+            max_filter_delete_count: limits.max_filter_delete_count,
         });
         let delete_matcher = DeleteMatcher {
             store: store.clone(),

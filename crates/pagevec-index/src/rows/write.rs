@@ -18,6 +18,9 @@ pub struct WriteRequest {
     pub upserts: RowBatch,
     pub deletes: Vec<RowId>,
     pub delete_filter: Option<Filter>,
+    /// Whether `delete_filter` deletes only some rows, instead of failing, if it matches too many for one write.
+    #[serde(default)]
+    pub allows_partial_delete: bool,
     pub schema: SchemaUpdate,
     /// The attributes that the client declares with an explicit `filterable: true`. A declaration without that
     /// option keeps an existing attribute unfilterable.

@@ -38,6 +38,11 @@ impl ScanQuery {
         self.parameters.is_background
     }
 
+    /// Returns whether earlier stages have found enough matching rows to bound the distance.
+    pub fn has_bound(&self) -> bool {
+        self.bound.is_full()
+    }
+
     /// Returns whether tasks scan whole segments, which takes far longer than a walk.
     pub fn is_exhaustive(&self) -> bool {
         self.parameters.is_exhaustive
@@ -146,4 +151,16 @@ pub(super) struct TaskReply {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ScanReply {
     pub(super) tasks: Vec<TaskReply>,
+}
+
+impl ScanReply {
+    /// Returns the reply to `tasks` whose segments have no row that matches the filter.
+    pub fn without_matches(tasks: impl Iterator<Item = SegmentTask>) -> Self {
+        let create_reply = |SegmentTask { run_index, segment_index, .. }| TaskReply {
+            run_index,
+            segment_index,
+            ..Default::default()
+        };
+        Self { tasks: tasks.map(create_reply).collect() }
+    }
 }

@@ -1,5 +1,6 @@
 //! Reads without a query vector: lookup in id order, and count.
 
+use std::ops::Range;
 use std::pin::pin;
 
 use futures::future::try_join_all;
@@ -21,6 +22,8 @@ use crate::snapshot::Snapshot;
 /// Records closer together than this share one read.
 const MAX_GAP_BYTES: u64 = 64 << 10;
 const MAX_MERGED_BYTES: u64 = 2 << 20;
+/// The first round of [`QueryService::select_any_rows`] returns at most this fraction of its `limit`.
+const FIRST_ROUND_LIMIT_DIVISOR: usize = 1024;
 
 impl QueryService {
     /// Returns the first matching rows in id order.
@@ -106,6 +109,42 @@ impl QueryService {
         self.select_conformed_rows(namespace, snapshot, filter, mode).await
     }
 
+    /// Counts the rows that match `filter`, and returns any `limit` of them in id order.
+    ///
+    /// For the smallest ids, every batch of segments would send up to `limit` matches. So a first round counts
+    /// the matches per run, and a second one visits only as many runs as `limit` needs.
+    pub(crate) async fn select_any_rows(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Snapshot,
+        mut filter: Filter,
+        limit: usize,
+    ) -> Result<SelectReply> {
+        snapshot.get_schema().conform_filter(&mut filter)?;
+        let runs = snapshot.index.run_set.get_runs();
+        let select_in_runs = |run_count, limit| {
+            let mode = SelectMode::FirstById { limit, descending: false };
+            self.select_in_log_and_runs(
+                namespace,
+                snapshot,
+                0..run_count,
+                SelectQuery { filter: Some(filter.clone()), mode },
+            )
+        };
+        let first_reply = select_in_runs(runs.len(), limit / FIRST_ROUND_LIMIT_DIVISOR).await?;
+        if first_reply.matches.len() as u64 == first_reply.count {
+            return Ok(first_reply);
+        }
+        let mut preceding_count = 0;
+        let required_runs = runs.iter().take_while(|run| {
+            let is_required = preceding_count < limit as u64;
+            preceding_count += first_reply.counts_by_run.get(&run.info.id).unwrap_or(&0);
+            is_required
+        });
+        let run_count = required_runs.count();
+        Ok(SelectReply { matches: select_in_runs(run_count, limit).await?.matches, ..first_reply })
+    }
+
     /// Like [`Self::select_rows`], for a `filter` that is derived from a conformed one and may exceed the size limits.
     pub(crate) async fn select_conformed_rows(
         &self,
@@ -114,7 +153,18 @@ impl QueryService {
         filter: Option<Filter>,
         mode: SelectMode,
     ) -> Result<SelectReply> {
-        let log_query = SelectQuery { filter, mode };
+        let run_indexes = 0..snapshot.index.run_set.get_runs().len();
+        self.select_in_log_and_runs(namespace, snapshot, run_indexes, SelectQuery { filter, mode }).await
+    }
+
+    async fn select_in_log_and_runs(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Snapshot,
+        run_indexes: Range<usize>,
+        log_query: SelectQuery,
+    ) -> Result<SelectReply> {
+        let mode = log_query.mode;
         let log_segments = try_join_all(snapshot.log.get_entries().iter().map(|entry| async {
             let segment = entry.index.get_segment().clone();
             let mut data = self
@@ -143,7 +193,8 @@ impl QueryService {
             })
             .await;
         let run_query = SelectQuery { filter: Some(run_filter), mode };
-        let run_reply = self.segment_client.select(&snapshot.index.run_set, run_query).await?;
+        let run_reply =
+            self.segment_client.select_in_runs(&snapshot.index.run_set, run_indexes, run_query).await?;
         Ok(SelectReply::merge(vec![run_reply, log_reply?], &mode))
     }
 }

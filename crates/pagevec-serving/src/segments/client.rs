@@ -20,7 +20,9 @@ use pagevec_storage::Budget;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use super::config::SegmentsConfig;
 use super::fleet::{LatencyAverage, Owner};
+use super::key_client::KeyClient;
 use super::locator::SegmentLocator;
 use super::pages::{NamespaceKey, PageLoader, SegmentPage, list_large_columns};
 use super::routing::{Exclusions, Router};
@@ -61,14 +63,21 @@ pub struct SegmentClient {
     cluster: Arc<Cluster>,
     locator: Arc<SegmentLocator>,
     loader: Arc<PageLoader>,
+    key_client: KeyClient,
     hedging: Mutex<HedgeControl>,
     call_counter: metrics::Counter,
     task_counter: metrics::Counter,
 }
 
 impl SegmentClient {
-    pub(crate) fn new(cluster: Arc<Cluster>, locator: Arc<SegmentLocator>, loader: Arc<PageLoader>) -> Self {
+    pub(crate) fn new(
+        cluster: Arc<Cluster>,
+        locator: Arc<SegmentLocator>,
+        loader: Arc<PageLoader>,
+        config: SegmentsConfig,
+    ) -> Self {
         Self {
+            key_client: KeyClient { cluster: cluster.clone(), locator: locator.clone(), config },
             cluster,
             locator,
             loader,
@@ -85,16 +94,28 @@ impl SegmentClient {
         run_set: &RunSet,
         first_run_index: usize,
         query: Arc<ScanQuery>,
-        tasks: Vec<SegmentTask>,
+        mut tasks: Vec<SegmentTask>,
     ) -> Result<Vec<ScanReply>> {
-        let tasks = tasks.into_iter().map(|task| {
-            let run_index = first_run_index + task.run_index as usize;
-            (SegmentAddress { run_index, segment_index: task.segment_index as usize }, task)
-        });
-        self.scatter(run_set, query, tasks.collect()).await
+        let get_address = |task: &SegmentTask| SegmentAddress {
+            run_index: first_run_index + task.run_index as usize,
+            segment_index: task.segment_index as usize,
+        };
+        let mut empty_reply = None;
+        if tasks.len() > self.key_client.config.max_unindexed_task_count
+            && !query.has_bound()
+            && let Some(filter) = query.get_filter()
+            && let Some(candidates) = self.key_client.find_candidates(run_set, filter).boxed().await
+        {
+            let skipped_tasks = tasks.extract_if(.., |task| !candidates.may_match_segment(get_address(task)));
+            empty_reply = Some(ScanReply::without_matches(skipped_tasks));
+        }
+        let tasks = tasks.into_iter().map(|task| (get_address(&task), task)).collect();
+        let mut replies = self.scatter(run_set, query, tasks).await?;
+        replies.extend(empty_reply);
+        Ok(replies)
     }
 
-    /// Executes `query` on every segment of `run_set`.
+    /// Executes `query` on the segments of `run_set` that can match its filter.
     pub async fn select(&self, run_set: &RunSet, query: SelectQuery) -> Result<SelectReply> {
         self.select_from_run(run_set, 0, query).await
     }
@@ -114,11 +135,13 @@ impl SegmentClient {
         &self,
         run_set: &RunSet,
         run_indexes: Range<usize>,
-        query: SelectQuery,
+        mut query: SelectQuery,
     ) -> Result<SelectReply> {
+        let tasks = self.key_client.plan_select(run_set, run_indexes, &mut query).boxed().await;
+        metrics::counter!("pagevec_select_tasks_total").increment(tasks.len() as u64);
+        let has_probes = tasks.last().is_some_and(|(_, probes)| !probes.is_empty());
+        self.loader.store.get_environment().count_event_if(has_probes, "select through the key index");
         let query = Arc::new(query);
-        let addresses = run_set.list_segments().filter(|address| run_indexes.contains(&address.run_index));
-        let tasks = addresses.map(|address| (address, ())).collect();
         let replies = self.scatter(run_set, query.clone(), tasks).await?;
         Ok(SelectReply::merge(replies, &query.mode))
     }

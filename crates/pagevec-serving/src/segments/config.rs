@@ -22,6 +22,10 @@ pub struct SegmentsConfig {
     pub max_inline_bytes: u64,
     /// Segment bytes in one batch of a long operation, which bound how long it occupies a compute thread.
     pub max_batch_bytes: u64,
+    /// A filtered operation with more segment tasks than this first calls the key index.
+    pub max_unindexed_task_count: usize,
+    /// The rows of a namespace per shard of its key index, until the shard count reaches its maximum.
+    pub min_key_shard_row_count: u64,
 }
 
 impl SegmentsConfig {
@@ -35,6 +39,8 @@ impl SegmentsConfig {
             max_inline_task_count: 32,
             max_inline_bytes: 1 << 20,
             max_batch_bytes: 16 << 20,
+            max_unindexed_task_count: 16,
+            min_key_shard_row_count: 2_000_000,
         }
     }
 }

@@ -20,7 +20,7 @@ pub struct RunState {
 }
 
 /// Identifies a segment within a [`RunSet`].
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SegmentAddress {
     pub run_index: usize,
     pub segment_index: usize,
@@ -30,6 +30,8 @@ pub struct SegmentAddress {
 pub struct RunSet {
     pub(super) namespace: NamespaceKey,
     runs: Vec<RunState>,
+    /// The hash of the ids of `runs`, in order.
+    pub(super) run_list_hash: u128,
     shapes: Vec<RunShape>,
     routes: Mutex<Option<Arc<Routes>>>,
 }
@@ -73,8 +75,10 @@ impl RunSet {
             top_bytes: run.top.get_memory_bytes() as u64,
             segment_bytes: run.top.get_segments().iter().map(|segment| segment.memory_bytes).collect(),
         };
+        let run_id_bytes: Vec<u8> = runs.iter().flat_map(|run| run.info.id.to_le_bytes()).collect();
         Self {
             namespace: NamespaceKey::new(namespace),
+            run_list_hash: xxhash_rust::xxh3::xxh3_128(&run_id_bytes),
             shapes: runs.iter().map(describe_run).collect(),
             runs,
             routes: Mutex::default(),

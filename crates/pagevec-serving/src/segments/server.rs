@@ -12,6 +12,7 @@ use tokio::sync::Semaphore;
 
 use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
+use super::key_server::KeyServer;
 use super::pages::{NamespaceKey, PageLoader, list_large_columns};
 use super::subquery::{MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem, SubqueryReply};
 use crate::packing::pack_by_bytes;
@@ -45,12 +46,13 @@ pub struct SegmentServer {
 impl SegmentServer {
     /// Registers a server with `cluster`, which owns it from then on.
     pub fn register_handlers(
-        cluster: &Cluster,
+        cluster: &Arc<Cluster>,
         environment: Environment,
         config: SegmentsConfig,
         loader: Arc<PageLoader>,
         segment_cache: Arc<SegmentCache>,
     ) {
+        KeyServer::register_handler(cluster, loader.clone(), config.memory_bytes);
         let server = Arc::new(Self {
             environment,
             config,

@@ -6,8 +6,8 @@ use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Rpc;
 use pagevec_error::Result;
 use pagevec_index::{
-    Filter, ScanQuery, ScanReply, SegmentData, SegmentTask, SelectQuery, SelectReply, execute_scan,
-    execute_select,
+    Filter, IdProbe, ScanQuery, ScanReply, SegmentData, SegmentTask, SelectQuery, SelectReply,
+    execute_probed_select, execute_scan,
 };
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
@@ -72,7 +72,8 @@ impl Operation for ScanQuery {
 
 impl Operation for SelectQuery {
     const METHOD: &'static str = "segments.select";
-    type Task = ();
+    /// Empty for a whole segment.
+    type Task = Vec<IdProbe>;
     type Output = SelectReply;
 
     fn get_filter(&self) -> Option<&Filter> {
@@ -83,9 +84,9 @@ impl Operation for SelectQuery {
         true
     }
 
-    fn execute(&self, inputs: Vec<((), SegmentData)>) -> Result<SelectReply> {
-        let segments: Vec<_> = inputs.into_iter().map(|((), data)| data).collect();
-        Ok(execute_select(self, &segments)?)
+    fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<SelectReply> {
+        let (probes, segments): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+        Ok(execute_probed_select(self, &segments, &probes)?)
     }
 }
 

@@ -208,7 +208,8 @@ impl Fixture {
             source: source.clone(),
             config,
         });
-        let client = SegmentClient::new(cluster.clone(), locator.clone(), loader.clone());
+        let client =
+            SegmentClient::new(cluster.clone(), locator.clone(), loader.clone(), self.config.clone());
         let node = TestNode { cluster, loader, locator, source, cache, client, handover, run_set };
         node.handover.join().await.unwrap();
         while !node.handover.is_warm() {

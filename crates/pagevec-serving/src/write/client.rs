@@ -28,6 +28,7 @@ pub struct CommitClient {
     pub(crate) election: Arc<Election>,
     pub(crate) repetition_resolver: RepetitionResolver,
     pub(crate) timeout: Duration,
+    pub(crate) max_filter_delete_count: usize,
 }
 
 impl CommitClient {
@@ -39,11 +40,14 @@ impl CommitClient {
         identity: Option<WriteIdentity>,
     ) -> Result<WriteOutcome> {
         let (upserted_count, delete_count) = (request.upserts.len() as u64, request.deletes.len() as u64);
-        let committed = self.commit_client_operation(name, Operation::Write(request), identity).await?;
+        let mut committed = self.commit_client_operation(name, Operation::Write(request), identity).await?;
+        let (matched_count, max_count) = (committed.matched_count as usize, self.max_filter_delete_count);
+        committed.matched_ids.iter_mut().for_each(|ids| ids.truncate(max_count));
         Ok(WriteOutcome {
             version: committed.version,
             upserted_count,
-            deleted_count: delete_count + u64::from(committed.matched_count),
+            deleted_count: delete_count + matched_count.min(max_count) as u64,
+            has_remaining_rows: matched_count > max_count,
             matched_ids: committed.matched_ids,
         })
     }

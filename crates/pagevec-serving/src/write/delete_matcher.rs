@@ -26,33 +26,57 @@ pub struct DeleteMatcher {
 }
 
 impl DeleteMatcher {
-    /// Returns the ids that the delete filter of `operation` matches at exactly the version `head`.
+    /// Returns the ids that the delete filter of `operation` matches at exactly the version `head`. If a
+    /// partial delete leaves rows, the result has `max_row_count` ids to delete and one more.
     pub(super) async fn match_delete_filter(
         &self,
         namespace: &Namespace,
         head: &Arc<Head>,
         operation: &Operation,
     ) -> Result<Vec<RowId>> {
-        let filter = match operation {
-            Operation::Control(Control::Publish(change)) => {
-                return self.match_late_delete_filters(namespace, head, change).await;
-            }
-            Operation::Write(WriteRequest { delete_filter: Some(filter), .. }) if head.schema.is_some() => {
-                filter
-            }
-            _ => return Ok(Vec::new()),
-        };
+        let (filter, allows_partial_delete) =
+            match operation {
+                Operation::Control(Control::Publish(change)) => {
+                    return self.match_late_delete_filters(namespace, head, change).await;
+                }
+                Operation::Write(WriteRequest {
+                    delete_filter: Some(filter), allows_partial_delete, ..
+                }) if head.schema.is_some() => (filter, *allows_partial_delete),
+                _ => return Ok(Vec::new()),
+            };
         let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
+        if allows_partial_delete {
+            self.check_delete_backlog(&snapshot)?;
+        }
         self.check_range_delete(namespace, &snapshot, filter.clone()).await?;
         let max_count = self.max_row_count;
-        let mode = SelectMode::FirstById { limit: max_count + 1, descending: false };
-        let matches =
-            self.query_service.select_rows(namespace, &snapshot, Some(filter.clone()), mode).await?.matches;
-        if matches.len() > max_count {
-            let message = format!("delete_by_filter matches more than {max_count} rows; narrow the filter");
+        let reply =
+            self.query_service.select_any_rows(namespace, &snapshot, filter.clone(), max_count + 1).await?;
+        if reply.count > max_count as u64 && !allows_partial_delete {
+            let message = format!(
+                "delete_by_filter matches {} rows, and one write deletes at most {max_count}; set \
+                 delete_by_filter_allow_partial to true, and repeat the write while rows_remaining is true",
+                reply.count
+            );
             return Err(Error::new(ErrorCode::InvalidInput, message));
         }
-        Ok(matches.into_iter().map(|found| found.id).collect())
+        Ok(reply.matches.into_iter().map(|found| found.id).collect())
+    }
+
+    /// Fails until the previous step of a partial delete is indexed, so that the steps cannot fill the log, which
+    /// would refuse every other write.
+    fn check_delete_backlog(&self, snapshot: &Snapshot) -> Result<()> {
+        let delete_count: usize =
+            snapshot.log.get_entries().iter().map(|entry| entry.index.get_deletes().len()).sum();
+        if delete_count < self.max_row_count {
+            return Ok(());
+        }
+        let message = format!(
+            "the unindexed log has {delete_count} deletes; a write with delete_by_filter_allow_partial resumes when \
+             an indexer has reduced them to fewer than {}",
+            self.max_row_count
+        );
+        Err(Error::new(ErrorCode::WriteBacklog, message))
     }
 
     /// Returns the ids of the import `change` that match a delete filter which was committed between the base

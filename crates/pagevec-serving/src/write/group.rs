@@ -77,7 +77,9 @@ impl Group {
     ) -> Result<WriteRequest> {
         let schema = request.conform(head.schema.as_ref())?;
         if is_first {
-            request.deletes.extend(self.matched_ids.clone()?);
+            request
+                .deletes
+                .extend(self.matched_ids.clone()?.into_iter().take(self.limits.max_filter_delete_count));
         }
         let (entry_count, byte_count) = (head.log.len(), head.get_log_index_bytes());
         if entry_count >= self.limits.max_log_entry_count || byte_count >= self.log_byte_limit {

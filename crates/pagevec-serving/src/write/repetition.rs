@@ -29,6 +29,7 @@ pub struct RepetitionResolver {
     pub snapshot_cache: Arc<SnapshotCache>,
     pub query_service: Arc<QueryService>,
     pub retry_window: Duration,
+    pub max_filter_delete_count: usize,
 }
 
 impl RepetitionResolver {
@@ -65,7 +66,13 @@ impl RepetitionResolver {
             Operation::Write(_) if head.schema.is_none() || has_import_after(&head, record.version) => false,
             Operation::Write(request) => {
                 let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
-                self.is_write_applied(namespace, &snapshot, request.clone()).await?
+                // The steps of a partial delete are equal requests. A result with remaining rows does not claim
+                // that any particular row is gone, and the client sends the next step.
+                let mut request = request.clone();
+                request
+                    .delete_filter
+                    .take_if(|_| record.matched_count as usize > self.max_filter_delete_count);
+                self.is_write_applied(namespace, &snapshot, request).await?
             }
             // Of the control operations, only a namespace deletion has an identity.
             Operation::Control(_) => head.schema.is_none(),
@@ -91,8 +98,14 @@ impl RepetitionResolver {
     ) -> Result<bool> {
         let schema = snapshot.get_schema().clone();
         let conform = move || (request.conform(Some(&schema)).as_ref() == Ok(&schema)).then_some(request);
-        let Some(WriteRequest { upserts, deletes, delete_filter, schema: _, filterable_names: _ }) =
-            self.environment.compute(conform).await
+        let Some(WriteRequest {
+            upserts,
+            deletes,
+            delete_filter,
+            allows_partial_delete: _,
+            schema: _,
+            filterable_names: _,
+        }) = self.environment.compute(conform).await
         else {
             return Ok(false);
         };

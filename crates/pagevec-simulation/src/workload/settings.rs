@@ -60,6 +60,8 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.4, &mut segments.max_batch_bytes, &[1, 8000]);
     lower_setting(random, 0.4, &mut request_sizes.range_chunk_bytes, &[2000, 5000]);
     lower_setting(random, 0.4, &mut request_sizes.key_count, &[2, 5]);
+    lower_setting(random, 0.7, &mut segments.max_unindexed_task_count, &[0, 1]);
+    lower_setting(random, 0.5, &mut segments.min_key_shard_row_count, &[4, 16]);
 }
 
 fn lower_setting<T: Clone>(random: &Random, probability: f64, setting: &mut T, values: &[T]) {

@@ -41,6 +41,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "repeated answer",
         "run with several record parts",
         "run with several segments",
+        "select through the key index",
         "several bulk deletes",
         "several deduplication passes",
         "several listing pages",

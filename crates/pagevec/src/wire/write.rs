@@ -14,9 +14,7 @@ struct WriteBody {
     upsert_columns: Option<UpsertColumns>,
     deletes: Option<Vec<WireId>>,
     delete_by_filter: Option<ExactJson>,
-    /// Permits a partial delete. Deletes are always complete, which satisfies both values.
-    #[serde(rename = "delete_by_filter_allow_partial")]
-    _allows_partial_delete: Option<bool>,
+    delete_by_filter_allow_partial: Option<bool>,
     distance_metric: Option<String>,
     schema: Option<ExactJson>,
     return_affected_ids: Option<bool>,
@@ -56,16 +54,18 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
     if let Some(filter) = &delete_filter {
         filter.check_has_condition().map_err(|error| error.with_context("delete_by_filter"))?;
     }
+    let allows_partial_delete = delete_filter.is_some() && body.delete_by_filter_allow_partial == Some(true);
     Ok(ParsedWrite {
         request: WriteRequest {
             upserts: upserts.unwrap_or_default(),
             deletes: body.deletes.into_iter().flatten().map(|id| id.0).collect(),
             delete_filter,
+            allows_partial_delete,
             ..declaration
         },
         returns_affected_ids: body.return_affected_ids == Some(true),
         requires_existing_namespace: body.create_namespace == Some(false),
-        waits_for_backlog: body.disable_backpressure == Some(true),
+        waits_for_backlog: allows_partial_delete || body.disable_backpressure == Some(true),
     })
 }
 

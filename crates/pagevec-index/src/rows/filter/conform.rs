@@ -106,7 +106,7 @@ impl Validator<'_> {
         ensure_input!(self.id_count <= MAX_FILTER_ID_COUNT, "more than {MAX_FILTER_ID_COUNT} ids");
         let mut ids = self.conform_ids(operand.get_elements().iter().cloned().map(RowId::try_from))?;
         Ok(match operator {
-            Operator::In => Filter::id_in(ids),
+            Operator::Eq | Operator::In => Filter::id_in(ids),
             Operator::NotIn => !Filter::id_in(ids),
             _ => Filter::compare(ID_FIELD, operator, ids.swap_remove(0)),
         })

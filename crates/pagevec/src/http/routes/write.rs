@@ -65,6 +65,9 @@ pub async fn write_rows(
     if outcome.deleted_count > 0 || has_delete_filter {
         body["rows_deleted"] = outcome.deleted_count.into();
     }
+    if has_delete_filter {
+        body["rows_remaining"] = outcome.has_remaining_rows.into();
+    }
     let id_count = listed_ids.map_or(0, |(upserted_ids, deleted_ids)| {
         add_affected_ids(&mut body, upserted_ids, deleted_ids, outcome.matched_ids)
     });

@@ -1,0 +1,197 @@
+//! Finds the segments that can match a filter, from the summaries in the top layer and from the key index.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use pagevec_cluster::{Cluster, Member};
+use pagevec_index::{Filter, ID_FIELD, IdProbe, KeyShard, RequiredKeys, SegmentPruner, SelectQuery};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::config::SegmentsConfig;
+use super::key_server::{KeyLookup, KeyLookupReply, ShardName};
+use super::locator::SegmentLocator;
+use super::run_set::{RunSet, SegmentAddress};
+
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
+/// A shard reports no more matches for attribute values than this, plus one per value.
+const MAX_ATTRIBUTE_MATCH_COUNT: usize = 8192;
+/// The runs whose key indexes decide which attribute of a filter is the most selective.
+const SAMPLE_RUN_COUNT: usize = 16;
+
+/// The segments that have a value which a filter requires, and a few others.
+pub struct KeyCandidates {
+    /// In the runs that are covered.
+    probes: BTreeMap<SegmentAddress, Vec<IdProbe>>,
+    /// For each run, whether any shard has not loaded it.
+    is_uncovered: Vec<bool>,
+    /// For each required value, whether it has a match.
+    has_match: Vec<bool>,
+}
+
+impl KeyCandidates {
+    pub fn may_match_segment(&self, address: SegmentAddress) -> bool {
+        self.is_uncovered[address.run_index] || self.probes.contains_key(&address)
+    }
+}
+
+pub struct KeyClient {
+    pub cluster: Arc<Cluster>,
+    pub locator: Arc<SegmentLocator>,
+    pub config: SegmentsConfig,
+}
+
+impl KeyClient {
+    /// Returns a task for each segment of the runs with `run_indexes` that may have a match of `query`. If the
+    /// filter is a set of ids, removes those from it that none of the runs has.
+    pub async fn plan_select(
+        &self,
+        run_set: &RunSet,
+        run_indexes: Range<usize>,
+        query: &mut SelectQuery,
+    ) -> Vec<(SegmentAddress, Vec<IdProbe>)> {
+        let (pruner, runs) = (SegmentPruner::new(query.filter.as_ref()), run_set.get_runs());
+        let list_tasks = |run_index: usize| {
+            let segment_indexes = pruner.list_segments(&runs[run_index].top);
+            segment_indexes
+                .map(move |segment_index| (SegmentAddress { run_index, segment_index }, Vec::new()))
+        };
+        let has_many_tasks =
+            run_indexes.clone().flat_map(list_tasks).nth(self.config.max_unindexed_task_count).is_some();
+        let candidates = match &query.filter {
+            Some(filter) if has_many_tasks => self.find_candidates(run_set, filter).await,
+            _ => None,
+        };
+        let Some(KeyCandidates { mut probes, is_uncovered, has_match }) = candidates else {
+            return run_indexes.flat_map(list_tasks).collect();
+        };
+        probes.retain(|&SegmentAddress { run_index, segment_index }, _| {
+            run_indexes.contains(&run_index)
+                && !is_uncovered[run_index]
+                && pruner.may_match_segment(&runs[run_index].top, segment_index)
+        });
+        let mut tasks: Vec<_> =
+            run_indexes.filter(|&run_index| is_uncovered[run_index]).flat_map(list_tasks).collect();
+        if let (true, Some(Filter::IdIn(set))) = (tasks.is_empty(), &query.filter) {
+            let matched_ids = set.get_ids().iter().zip(has_match).filter(|(_, has_match)| *has_match);
+            query.filter = Some(Filter::id_in(matched_ids.map(|(id, _)| id.clone()).collect()));
+        }
+        tasks.extend(probes);
+        tasks
+    }
+
+    /// Looks up the values that `filter` requires, with one call per shard that has any. Returns `None` if it
+    /// requires none, if they are in too many segments, or if a call fails.
+    pub async fn find_candidates(&self, run_set: &RunSet, filter: &Filter) -> Option<KeyCandidates> {
+        let runs = run_set.get_runs();
+        let count_entries = |field: &str| {
+            let sample = runs.iter().step_by(runs.len() / SAMPLE_RUN_COUNT + 1);
+            let pages =
+                sample.filter_map(|run| run.top.get_key_page(field, KeyShard { bit_count: 0, index: 0 }));
+            pages.map(|page| page.estimated_entry_count).sum()
+        };
+        let required = RequiredKeys::from_filter(filter, &count_entries)?;
+        let row_count = runs.iter().map(|run| u64::from(run.info.row_count)).sum();
+        let bit_count = KeyShard::choose_bit_count(row_count, self.config.min_key_shard_row_count);
+        let (hashes, mut key_indexes_by_shard) = (required.compute_hashes(), BTreeMap::<_, Vec<_>>::new());
+        for (key_index, &hash) in hashes.iter().enumerate() {
+            key_indexes_by_shard.entry(KeyShard::from_hash(hash, bit_count)).or_default().push(key_index);
+        }
+
+        let routes = self.locator.get_routes(run_set);
+        let (owners, namespace) = (&routes.serving.fleet.owners, &run_set.namespace.name);
+        let member_ids: Vec<u64> = owners.iter().map(|owner| owner.member.id.0).collect();
+        let seed = xxh3_64_with_seed(required.field.as_bytes(), xxh3_64(namespace.as_bytes()));
+        let owner_indexes = assign_shards(&member_ids, seed, 1 << bit_count);
+        let lookups = key_indexes_by_shard.iter().map(|(&shard, key_indexes)| {
+            let name = ShardName { namespace: namespace.clone(), field: required.field.to_owned(), shard };
+            let hashes = key_indexes.iter().map(|&key_index| hashes[key_index]).collect();
+            self.call_shard(run_set, &owners[owner_indexes[shard.index as usize]].member, name, hashes)
+        });
+        let replies = join_all(lookups).await;
+
+        let (is_uncovered, has_match) = (vec![false; runs.len()], vec![false; hashes.len()]);
+        let mut candidates = KeyCandidates { probes: BTreeMap::new(), is_uncovered, has_match };
+        for (reply, key_indexes) in replies.into_iter().zip(key_indexes_by_shard.values()) {
+            let KeyLookupReply::Found { matches, uncovered_run_indexes } = reply? else { return None };
+            uncovered_run_indexes
+                .iter()
+                .for_each(|&run_index| candidates.is_uncovered[run_index as usize] = true);
+            for found in matches {
+                let (run_index, key_index) =
+                    (found.run_index as usize, key_indexes[found.hash_index as usize]);
+                let (segment_index, block) = runs[run_index].top.locate_key_block(found.block)?;
+                let probes =
+                    candidates.probes.entry(SegmentAddress { run_index, segment_index }).or_default();
+                probes.extend(IdProbe::new(&required, key_index, block));
+                candidates.has_match[key_index] = true;
+            }
+        }
+        Some(candidates)
+    }
+
+    async fn call_shard(
+        &self,
+        run_set: &RunSet,
+        member: &Member,
+        name: ShardName,
+        hashes: Vec<u64>,
+    ) -> Option<KeyLookupReply> {
+        let max_match_count =
+            if name.field == ID_FIELD { usize::MAX } else { MAX_ATTRIBUTE_MATCH_COUNT + hashes.len() };
+        let send_lookup = |pages| {
+            metrics::counter!("pagevec_key_lookups_total").increment(1);
+            let (name, hashes) = (name.clone(), hashes.clone());
+            let request =
+                KeyLookup { name, run_list_hash: run_set.run_list_hash, pages, hashes, max_match_count };
+            self.cluster.call_if_responsive(member, request, LOOKUP_TIMEOUT)
+        };
+        let mut reply = send_lookup(None).await;
+        if matches!(reply, Ok(KeyLookupReply::UnknownRunList)) {
+            let pages =
+                run_set.get_runs().iter().map(|run| run.top.get_key_page(&name.field, name.shard)).collect();
+            reply = send_lookup(Some(pages)).await;
+        }
+        reply.inspect_err(|_| metrics::counter!("pagevec_key_lookup_failures_total").increment(1)).ok()
+    }
+}
+
+/// Returns the index in `member_ids` of each shard's node: rendezvous hashing, with at most the mean number of
+/// shards, rounded up, on one node.
+fn assign_shards(member_ids: &[u64], seed: u64, shard_count: usize) -> Vec<usize> {
+    let mut free_counts = vec![shard_count.div_ceil(member_ids.len()); member_ids.len()];
+    let assign_shard = |shard_index: u64| {
+        let compute_score = |&index: &usize| {
+            xxh3_64_with_seed(
+                &(u128::from(member_ids[index]) << 64 | u128::from(shard_index)).to_le_bytes(),
+                seed,
+            )
+        };
+        let candidates = (0..member_ids.len()).filter(|&index| free_counts[index] > 0);
+        let member_index =
+            candidates.max_by_key(compute_score).expect("free_counts sum to at least shard_count");
+        free_counts[member_index] -= 1;
+        member_index
+    };
+    (0..shard_count as u64).map(assign_shard).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn shards_are_balanced_and_few_move_when_a_node_leaves() {
+        let member_ids: Vec<u64> = (100..140).collect();
+        let mut moved_count = 0;
+        for seed in 0..100 {
+            let (before, after) =
+                (assign_shards(&member_ids, seed, 64), assign_shards(&member_ids[..39], seed, 64));
+            assert!((0..40).all(|index| before.iter().filter(|&&owner| owner == index).count() <= 2));
+            moved_count += before.iter().zip(&after).filter(|(before, after)| before != after).count();
+        }
+        assert!(moved_count <= 4 * 100, "{moved_count} shards moved in 100 trials");
+    }
+}
