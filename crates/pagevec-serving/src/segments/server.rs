@@ -112,6 +112,7 @@ impl SegmentServer {
         // The segments are looked up again per batch, so a waiting batch keeps no evicted page alive.
         let batches =
             pack_by_bytes(items.into_iter().map(|(item, _)| item), max_bytes, |item| item.page.memory_bytes);
+        self.environment.count_event_if(batches.len() > 1, "several subquery batches");
         let execute_batch = |batch: Vec<SubqueryItem<O::Task>>| async move {
             let _permit = self.batch_permits.acquire().await;
             let look_up = |item: SubqueryItem<O::Task>| {
