@@ -1,228 +1,480 @@
 #!/usr/bin/env bash
-# Runs one step of a test on separate machines. Run each step on every host; a host does what its roles need.
-# docs/scale.md lists the steps in order.
+# Runs one step of a test on separate machines. Run each step on every host at once; a host does what its roles need.
+# docs/scale.md lists the steps in order, and rehearse-scale.sh runs them on one machine.
 #
-# Usage: scripts/scale.sh HOSTS_FILE HOST STEP [ARGUMENT...]
-# HOSTS_FILE has one "HOST ROLE" per line. ROLE is store, query, indexer or client, and a host may have several.
-# Variables: ROWS, PAGEVEC_API_KEY, NAMESPACE (each has its own key prefix and so its own nodes), BYTES_PER_ROW,
-# QUERY_NODE_COUNT (use only the first query hosts), BINARY_DIRECTORY, DATA_DIRECTORY and OUTPUT_DIRECTORY.
+# Usage: scale.sh init HOSTS_FILE HOST ROWS=N PAGEVEC_API_KEY=KEY [NAME=VALUE...], then scale.sh STEP [ARGUMENT...]
+# HOSTS_FILE has one "HOST ROLE..." per line, with the roles store, indexer, query and client.
+# The settings, logs and objects are kept in SCALE_DIRECTORY.
 # The test store does not authenticate, so the hosts must be on a private network.
 set -euo pipefail
+shopt -s nullglob inherit_errexit
 
-hosts_file=$1 host=$2 step=$3
-shift 3
-: "${ROWS:?set ROWS to the number of generated rows}" "${PAGEVEC_API_KEY:?set a bearer key}"
-binaries=${BINARY_DIRECTORY:-target/release}
-data_directory=${DATA_DIRECTORY:-/var/tmp/pagevec}
-output_directory=${OUTPUT_DIRECTORY:-target/scale}
-bytes_per_row=${BYTES_PER_ROW:-640}
-namespace=${NAMESPACE:-bench}
-warm_up_seconds=5
-# Between two rates of a sweep: time for the warm-up, the last responses and the audit of the writes.
-sweep_gap_seconds=25
-mkdir -p "$data_directory" "$output_directory"
+directory=${SCALE_DIRECTORY:-/var/tmp/pagevec}
+step=${1:?usage: scale.sh STEP [ARGUMENT...]}
+shift
+mkdir -p "$directory"/{results,jobs,processes}
 ulimit -n "$(ulimit -Hn)"
 
-list_hosts() { awk -v pattern="^($1)\$" '$2 ~ pattern && !seen[$1]++ { print $1 }' "$hosts_file"; }
-find_index() { awk -v host="$host" '$1 == host { print NR - 1 }'; }
-format_addresses() { sed "s|.*|$1&:$2|" | paste -sd,; }
-list_query_hosts() { list_hosts query | awk -v count="${QUERY_NODE_COUNT:-0}" '!count || NR <= count'; }
+exit_with_error() {
+    echo "$*" >&2
+    exit 1
+}
+save_settings() { printf 'export %q\n' "$@" >>"$directory/settings"; }
 
-store_url=http://127.0.0.1:9000
+if [[ $step == init ]]; then
+    hash curl jq od setsid taskset
+    cat "$1" >"$directory/hosts"
+    save_settings "HOST=$2" "${@:3}"
+fi
+# shellcheck source=/dev/null
+source "$directory/settings"
+: "${ROWS:?set ROWS to the number of generated rows}" "${PAGEVEC_API_KEY:?set a bearer key}"
+: "${NAMESPACE:=bench}" "${BYTES_PER_ROW:=640}" "${TRUTH_QUERY_COUNT:=3000}" "${OUTPUT_DIRECTORY:=$directory/output}"
+: "${BINARY_DIRECTORY:=target/release}" "${NODE_BINARY:=$BINARY_DIRECTORY/pagevec}"
+: "${LISTEN_ADDRESS:=0.0.0.0}" "${BASE_PORT:=9000}" "${FIRST_CORE:=0}" "${QUERY_NODE_COUNT:=0}"
+# The clients read the earlier histories and group the queries by topic before a load starts.
+: "${START_DELAY_SECONDS:=10}"
+warm_up_seconds=5
+# Huge pages for the generator's table. pagevec has its own allocator, which ignores this.
+export GLIBC_TUNABLES=glibc.malloc.hugetlb=1
+mkdir -p "$OUTPUT_DIRECTORY"
+
+list_hosts() { awk -v role="$1" '{ for (field = 2; field <= NF; field++) if ($field == role && !seen[$1]++) print $1 }' "$directory/hosts"; }
+find_index() { list_hosts "$1" | awk -v host="$HOST" '$1 == host { print NR - 1 }'; }
+
+# Prints "INDEX HOST PORT SLOT" for each query node. The nodes are assigned to the query hosts round-robin.
+list_query_nodes() {
+    list_hosts query | awk -v count="$QUERY_NODE_COUNT" -v port=$((BASE_PORT + 10)) '{ hosts[NR - 1] = $1 }
+        END { for (node = 0; node < count; node++) print node, hosts[node % NR], port + 2 * int(node / NR), int(node / NR) }'
+}
+# Prints "INDEX PORT SLOT" for each query node of this host.
+list_local_query_nodes() { list_query_nodes | awk -v host="$HOST" '$2 == host { print $1, $3, $4 }'; }
+
+local_address=${LISTEN_ADDRESS/#0.0.0.0/127.0.0.1}
+indexer_port=$((BASE_PORT + 2))
+store_url=http://$local_address:$BASE_PORT
+indexer_url=http://$local_address:$indexer_port
 results_url=$store_url/pagevec/results
-store_index=$(list_hosts store | find_index)
-query_index=$(list_query_hosts | find_index)
-indexer_index=$(list_hosts indexer | find_index)
-client_index=$(list_hosts client | find_index)
+results=$directory/results
+store_index=$(find_index store)
+indexer_index=$(find_index indexer)
+client_index=$(find_index client)
+indexer_count=$(list_hosts indexer | wc -l)
 client_count=$(list_hosts client | wc -l)
-# Indexers and clients share the generation of rows and the exact search.
-worker_index=$(list_hosts 'indexer|client' | find_index)
-worker_count=$(list_hosts 'indexer|client' | wc -l)
 # The first client does all writing, and lists its histories that have writes in this file.
-writing_histories=$data_directory/$namespace.writing-histories
-target=(--rows "$ROWS" --namespace "$namespace" --urls "$(list_query_hosts | format_addresses http:// 7700)")
+writing_histories=$results/$NAMESPACE.writing-histories
+bench=$BINARY_DIRECTORY/pagevec-bench
+dataset=(--rows "$ROWS" --mark-rows)
+query_urls=$(list_query_nodes | awk '{ print "http://" $2 ":" $3 }' | paste -sd,)
+target=("${dataset[@]}" --namespace "$NAMESPACE" --urls "$query_urls")
+
+# Processes
+
+get_pid() { cat "$directory/processes/$1"; }
+is_running() { [[ -f $directory/processes/$1 ]] && grep -qs '^State:\s[^Z]' "/proc/$(get_pid "$1")/status"; }
 
 start_process() {
-    local name=$1
-    shift
-    "$@" >>"$output_directory/$name.log" 2>&1 &
-    echo $! >"$output_directory/$name.pid"
+    setsid "${@:2}" </dev/null >"$OUTPUT_DIRECTORY/$1.out" 2>>"$OUTPUT_DIRECTORY/$1.log" &
+    echo $! >"$directory/processes/$1"
 }
 
+kill_process() {
+    if is_running "$1"; then kill -KILL -- "-$(get_pid "$1")"; fi
+    while is_running "$1"; do sleep 0.1; done
+    rm -f "$directory"/{processes,jobs}/"$1"
+}
+
+# Starts the server NAME unless it runs, and waits until it listens.
+start_server() {
+    if is_running "$1"; then return; fi
+    rm -f "$OUTPUT_DIRECTORY/$1.out"
+    start_process "$@"
+    until grep -qs '^listening on' "$OUTPUT_DIRECTORY/$1.out"; do
+        is_running "$1" || exit_with_error "$1 exited: $(tail -n1 "$OUTPUT_DIRECTORY/$1.log")"
+        sleep 0.2
+    done
+}
+
+# Usage: start_node NAME ROLE PORT CPU_LIST [options of `pagevec serve`]. An empty CPU_LIST pins nothing.
 start_node() {
-    local role=$1 port=$2
-    shift 2
-    AWS_ACCESS_KEY_ID=$role AWS_SECRET_ACCESS_KEY=dummy start_process "$role" "$binaries/pagevec" serve \
-        --role "$role" --store "s3://pagevec/scale-$namespace" --endpoint $store_url --advertise-host "$host" \
-        --listen "0.0.0.0:$port" --rpc-listen "0.0.0.0:$((port + 100))" "$@"
+    AWS_ACCESS_KEY_ID=$2 AWS_SECRET_ACCESS_KEY=dummy start_server "$1" ${4:+taskset -c "$4"} "$NODE_BINARY" serve \
+        --role "$2" --store "s3://pagevec/scale-$NAMESPACE" --endpoint "$store_url" --advertise-host "$HOST" \
+        --listen "$LISTEN_ADDRESS:$3" --rpc-listen "$LISTEN_ADDRESS:$(($3 + 1))" "${@:5}"
 }
 
-stop_process() {
-    local pid_file=$output_directory/$1.pid
-    [[ -f $pid_file ]] && kill -KILL "$(cat "$pid_file")" 2>/dev/null
-    rm -f "$pid_file"
+# Usage: start_job NAME FUNCTION [ARGUMENT...]. The job's file in jobs/ remains unless the function succeeds.
+start_job() {
+    if is_running "$1"; then exit_with_error "job $1 is already running"; fi
+    touch "$directory/jobs/$1"
+    start_process "$1" "$0" run-job "$@"
 }
 
-upload_result() { curl -sSfL --retry 5 --upload-file "$data_directory/$1" "$results_url/$1"; }
+count_running_jobs() {
+    local path
+    for path in "$directory"/jobs/*; do if is_running "${path##*/}"; then echo; fi; done | wc -l
+}
 
-# Downloads the results PREFIX-0 to PREFIX-(COUNT - 1), and prints their paths.
+# Prints at most one line: failed jobs and servers, running jobs, and on the first client the store's traffic.
+print_status() {
+    local path name fields=() exit_code=0
+    for path in "$directory"/processes/*; do
+        name=${path##*/}
+        if is_running "$name"; then
+            if [[ -f $directory/jobs/$name ]]; then fields+=("$name"); fi
+        elif [[ -f $path ]]; then
+            fields+=("$name FAILED: $(grep . "$OUTPUT_DIRECTORY/$name.log" | tail -n1 | cut -c-100 || true);")
+            exit_code=1
+        fi
+    done
+    if [[ $client_index == 0 ]]; then
+        fields+=("$(fetch_url "$store_url/_admin/stats" |
+            jq -r '"store: \(.write_bytes / 1e8 | round / 10) GB written, \(.read_bytes / 1e8 | round / 10) GB read;"')")
+        if [[ -s $OUTPUT_DIRECTORY/import.out ]]; then fields+=("$(tail -n1 "$OUTPUT_DIRECTORY/import.out");"); fi
+        fields+=("$(df --output=avail -BG "$directory" | tail -n1 | tr -d ' ') free")
+    fi
+    if ((${#fields[@]})); then echo "${fields[*]}"; fi
+    return $exit_code
+}
+
+# Results, which the hosts exchange through the store
+
+fetch_url() { curl -sSfL --max-time 30 -H "Authorization: Bearer $PAGEVEC_API_KEY" "$@"; }
+upload_result() { fetch_url --retry 5 --upload-file "$results/$1" "$results_url/$1"; }
+publish_value() { fetch_url --retry 5 -X PUT --data "$2" "$results_url/$1"; }
+has_value() { fetch_url "$results_url/$1" &>/dev/null; }
+wait_for_value() { fetch_url --retry 300 --retry-delay 1 --retry-all-errors "$results_url/$1"; }
+
+# Downloads those of the results PREFIX-0 to PREFIX-(COUNT - 1) that this host lacks, and prints the paths of all.
 download_results() {
-    seq 0 $(($2 - 1)) | xargs -P16 -I{} curl -sSfL --retry 5 --output "$data_directory/$1-{}" "$results_url/$1-{}"
-    seq -f "$data_directory/$1-%.0f" 0 $(($2 - 1))
+    local name
+    for name in $(seq -f "$1-%.0f" 0 $(($2 - 1))); do [[ -f $results/$name ]] || echo "$name"; done |
+        xargs -P16 -I{} curl -sSfL --retry 5 --remove-on-error --output "$results/{}" "$results_url/{}" || true
+    seq -f "$results/$1-%.0f" 0 $(($2 - 1))
 }
+
+# Import
+
+import_rows() {
+    local import_id index
+    if [[ $client_index == 0 ]] && ! has_value "$NAMESPACE.import-id"; then
+        import_id=$("$bench" load-generated "${target[@]}" --step begin)
+        publish_value "$NAMESPACE.import-id" "$import_id"
+    fi
+    import_id=$(wait_for_value "$NAMESPACE.import-id")
+    if [[ -n $indexer_index ]] && ! has_value "$NAMESPACE.uploaded-$indexer_index"; then upload_rows "$import_id"; fi
+    if [[ $client_index == 0 ]]; then
+        for ((index = 0; index < indexer_count; index++)); do
+            until has_value "$NAMESPACE.uploaded-$index"; do sleep 1; done
+        done
+        publish_value "$NAMESPACE.uploaded" "$SECONDS"
+        echo "uploaded after $SECONDS s"
+        "$bench" load-generated "${target[@]}" --step commit --import-id "$import_id"
+        echo "published and warm after $SECONDS s"
+    fi
+}
+
+upload_rows() {
+    "$bench" load-generated "${dataset[@]}" --namespace "$NAMESPACE" --urls "$indexer_url" --step upload \
+        --import-id "$1" --share "$indexer_index/$indexer_count"
+    publish_value "$NAMESPACE.uploaded-$indexer_index" "$SECONDS"
+}
+
+compute_ground_truth() {
+    local name=truth-$ROWS-$indexer_index
+    if [[ ! -f $results/$name ]]; then
+        nice -n 10 "$bench" ground-truth "$results/$name" "${dataset[@]}" --share "$indexer_index/$indexer_count" \
+            --query-count "$TRUTH_QUERY_COUNT"
+    fi
+    upload_result "$name"
+    if [[ $indexer_index == 0 ]]; then publish_value "truth-$ROWS.count" "$indexer_count"; fi
+}
+
+is_import_building() {
+    has_value "$NAMESPACE.uploaded" &&
+        fetch_url "$indexer_url/v1/namespaces/$NAMESPACE/imports/$(wait_for_value "$NAMESPACE.import-id")" |
+        jq -e '.state == "building"' >/dev/null
+}
+
+# The head's maintenance job holds the leader's node id: big-endian in format 2, and as a varint in format 1.
+is_leader() {
+    local node_id value varint=''
+    node_id=$(fetch_url "$indexer_url/v1/status" | jq -er --arg address "$HOST:$indexer_port" \
+        'first(.members[] | select(.http_address | sub("^.*//"; "") == $address)).id') ||
+        exit_with_error "/v1/status has no member $HOST:$indexer_port"
+    for ((value = 16#$node_id; value >> 7; value = (value >> 7) & ((1 << 57) - 1))); do
+        varint+=$(printf %02x $((value & 127 | 128)))
+    done
+    varint+=$(printf %02x "$value")
+    [[ $(fetch_url "$store_url/pagevec/scale-$NAMESPACE/heads/$NAMESPACE!head" 2>/dev/null |
+        od -An -v -tx1 | tr -d ' \n') =~ $node_id|$varint ]]
+}
+
+# Load
 
 sleep_until() { sleep "$(awk -v time="$1" -v now="$(date +%s.%N)" 'BEGIN { print (time > now ? time - now : 0) }')"; }
 
-# Prints "NAME VALUE" for each cumulative counter of the host and of its process of the given role.
+# Usage: read_counters PROCESS [HTTP_PORT]. Prints "NAME VALUE" for each cumulative counter of the host and the process.
 read_counters() {
-    awk '/^cpu / { print "busy_ticks", $2 + $3 + $4 + $7 + $8; print "steal_ticks", $9 }' /proc/stat
-    awk '{ print "process_ticks", $14 + $15 }' "/proc/$(cat "$output_directory/$1.pid")/stat"
-    awk '/^Tcp: [0-9]/ { print "retransmissions", $13 }' /proc/net/snmp
-    if [[ $1 == query ]]; then
-        curl -sSf -H "Authorization: Bearer $PAGEVEC_API_KEY" http://127.0.0.1:7700/metrics | grep '^pagevec_'
-    fi
+    awk '/^cpu / { print "host_busy_ticks", $2 + $3 + $4 + $7 + $8; print "host_steal_ticks", $9 }' /proc/stat
+    awk '/^Tcp: [0-9]/ { print "host_retransmissions", $13 }' /proc/net/snmp
+    awk '{ print "process_ticks", $14 + $15 }' "/proc/$(get_pid "$1")/stat"
+    if [[ -n ${2:-} ]]; then fetch_url "http://$local_address:$2/metrics" | grep '^pagevec_'; fi
 }
 
-# Uploads the rates of the counters between two times as the result NAME. scale-usage.awk sums such results.
+# Usage: measure_usage RESULT START_TIME SECONDS PROCESS [HTTP_PORT]. Uploads the rates of the counters, unless
+# the process exits or restarts in that interval.
 measure_usage() {
-    local name=$1 role=$2 start_time=$3 seconds=$4 before
-    sleep_until "$start_time"
-    before=$(read_counters "$role")
-    sleep "$seconds"
+    local pid before after
+    sleep_until "$2"
+    pid=$(get_pid "$4")
+    before=$(read_counters "${@:4}")
+    sleep_until $(($2 + $3))
+    after=$(read_counters "${@:4}")
     {
-        echo "host $host"
-        echo "tick_capacity $(($(nproc) * $(getconf CLK_TCK)))"
-        echo "cores $(nproc)"
-        awk -v seconds="$seconds" 'NR == FNR { before[$1] = $2; next } { print $1, ($2 - before[$1]) / seconds }' \
-            <(echo "$before") <(read_counters "$role")
-        awk '/^VmRSS/ { print "resident_kilobytes", $2 }' "/proc/$(cat "$output_directory/$role.pid")/status"
-    } >"$data_directory/$name"
-    upload_result "$name"
+        echo "source $HOST $4"
+        echo "host_cores $(nproc)"
+        awk -v seconds="$3" 'NR == FNR { before[$1] = $2; next } { print $1, ($2 - before[$1]) / seconds }' \
+            <(echo "$before") <(echo "$after")
+        awk '/^VmRSS/ { print "resident_kilobytes", $2 }' "/proc/$pid/status"
+    } >"$results/$1.partial"
+    mv "$results/$1"{.partial,}
+    upload_result "$1"
 }
 
-# A host that failed during the run has no result.
+# Usage: apply_load NAME SECONDS QUERY_RATE WRITE_RATE [options of `pagevec-bench run`]
+apply_load() {
+    local name=$NAMESPACE-$1 seconds=$2 query_rate=$3 write_rate=$4 start_time index port earlier
+    shift 4
+    if [[ -f $results/$name.node-count ]]; then exit_with_error "load $name has already run; choose another NAME"; fi
+    echo "$QUERY_NODE_COUNT" >"$results/$name.node-count"
+    if [[ $client_index == 0 ]]; then
+        touch "$writing_histories"
+        cp "$writing_histories" "$results/$name.earlier"
+        mapfile -t earlier <"$writing_histories"
+        set -- "$@" --write-rate "$write_rate" --store-url "$store_url" ${earlier:+--earlier "${earlier[@]}"}
+        publish_value "$name.start-time" $((EPOCHSECONDS + START_DELAY_SECONDS))
+    fi
+    start_time=$(wait_for_value "$name.start-time")
+    local window=($((start_time + warm_up_seconds)) "$seconds")
+    while read -r index port _; do
+        measure_usage "$name.query-$index" "${window[@]}" "query-$index" "$port" &
+    done < <(list_local_query_nodes)
+    if [[ -n $store_index ]]; then measure_usage "$name.store-$store_index" "${window[@]}" store & fi
+    if [[ -n $client_index ]]; then
+        "$bench" run "$results/$name.history-$client_index" "${target[@]}" --restart-queries \
+            --rate $((query_rate / client_count)) --seconds "$seconds" --start-time "$start_time" \
+            --warm-up-seconds $warm_up_seconds --client-index "$client_index" --client-count "$client_count" "$@"
+        if [[ $client_index == 0 && $write_rate != 0 ]]; then echo "$results/$name.history-0" >>"$writing_histories"; fi
+        upload_result "$name.history-$client_index"
+    fi
+    wait
+}
+
+sweep_rates() {
+    local query_rate
+    for query_rate in ${3//,/ }; do apply_load "$1-$query_rate" "$2" "$query_rate" "${@:4}"; done
+}
+
+# Reports
+
+# Usage: print_usage LOAD ROLE PROCESS_COUNT. Sums the results of measure_usage, counting each host once.
 print_usage() {
     local path paths=()
-    for path in $(download_results "$1-$2" "$3" 2>/dev/null || true); do [[ -s $path ]] && paths+=("$path"); done
-    if ((${#paths[@]} < $3)); then echo "only ${#paths[@]} of $3 $2 hosts reported their usage"; fi
-    if ((${#paths[@]})); then awk -v role="$2" -f "$(dirname "$0")/scale-usage.awk" "${paths[@]}"; fi
+    for path in $(download_results "$1.$2" "$3" 2>/dev/null); do if [[ -s $path ]]; then paths+=("$path"); fi; done
+    if ((${#paths[@]} < $3)); then echo "only ${#paths[@]} of $3 $2 processes reported their usage"; fi
+    if ((${#paths[@]} == 0)); then return; fi
+    awk -v role="$2" -v ticks_per_core="$(getconf CLK_TCK)" '
+        function print_figure(name, value, suffix) { printf "%-34s %11.4g%s\n", name, value, suffix }
+        function update_maximum(name, value) {
+            if (value >= maximum[name]) { maximum[name] = value; maximum_source[name] = source }
+        }
+        function print_maximum(name) { print_figure(role "_" name, maximum[name], "  " maximum_source[name]) }
+
+        $1 == "source" { source = $2 " " $3; is_repeated_host = seen[$2]++; next }
+        $1 ~ /^host_/ && is_repeated_host { next }
+        $1 == "host_cores" { tick_capacity = $2 * ticks_per_core }
+        $1 == "host_busy_ticks" { update_maximum("highest_busy_percent", 100 * $2 / tick_capacity) }
+        $1 == "host_steal_ticks" { update_maximum("highest_steal_percent", 100 * $2 / tick_capacity) }
+        $1 == "process_ticks" { update_maximum("busiest_process_cores", $2 / ticks_per_core) }
+        # Successful queries, with the id lookups that follow each write.
+        $1 ~ /^pagevec_http_requests_total.*\/query".*code="ok"/ { query_rate += $2 }
+        { total[$1] += $2 }
+
+        END {
+            print_figure(role "_host_cores", total["host_cores"])
+            print_figure(role "_host_busy_cores", total["host_busy_ticks"] / ticks_per_core)
+            print_figure(role "_process_cores", total["process_ticks"] / ticks_per_core)
+            print_maximum("busiest_process_cores")
+            print_maximum("highest_busy_percent")
+            print_figure(role "_steal_percent", 100 * total["host_steal_ticks"] / ticks_per_core / total["host_cores"])
+            print_maximum("highest_steal_percent")
+            print_figure(role "_retransmissions_per_second", total["host_retransmissions"])
+            print_figure(role "_resident_gigabytes", total["resident_kilobytes"] / 1e6)
+            if (!query_rate) exit
+            print_figure("process_cpu_ms_per_query", 1000 * total["process_ticks"] / ticks_per_core / query_rate)
+            print_figure("calls_per_query", total["pagevec_subqueries_total"] / query_rate)
+            print_figure("segment_tasks_per_query", total["pagevec_segment_tasks_total"] / query_rate)
+            print_figure("hedged_calls_per_query", total["pagevec_subquery_hedges_total"] / query_rate)
+            print_figure("missed_calls_per_query", total["pagevec_subquery_misses_total"] / query_rate)
+            print_figure("hedged_reads_per_query", total["pagevec_store_hedges_total"] / query_rate)
+            print_figure("demand_loads_per_second", total["pagevec_segment_loads_total{cause=\"demand\"}"])
+            # Unlike the lateness at the store, these include the network and the queues of the node.
+            read_rate = total["pagevec_store_duration_seconds_count{operation=\"get\"}"]
+            bound_count = split("0.1 0.125 0.15 0.3", bounds)
+            for (bound = 1; read_rate && bound <= bound_count; bound++) {
+                faster_rate = total["pagevec_store_duration_seconds_bucket{operation=\"get\",le=\"" bounds[bound] "\"}"]
+                print_figure("node_reads_over_" 1000 * bounds[bound] "ms_percent", 100 * (1 - faster_rate / read_rate))
+            }
+        }' "${paths[@]}"
 }
 
-run_step() { "$0" "$hosts_file" "$host" "$@"; }
+# Usage: print_report NAME [options of `pagevec-bench report`]. Fails if the histories have a violation.
+print_report() {
+    local name=$NAMESPACE-$1 histories truths earlier
+    mapfile -t histories < <(download_results "$name.history" "$client_count")
+    mapfile -t truths < <(download_results "truth-$ROWS" "$(fetch_url "$results_url/truth-$ROWS.count")")
+    mapfile -t earlier <"$results/$name.earlier"
+    {
+        print_usage "$name" store "$(list_hosts store | wc -l)"
+        print_usage "$name" query "$(cat "$results/$name.node-count")"
+        "$bench" report "${histories[@]}" --ground-truth "${truths[@]}" ${earlier:+--earlier "${earlier[@]}"} \
+            --output-directory "$OUTPUT_DIRECTORY/$name" "${@:2}"
+    } | tee "$OUTPUT_DIRECTORY/$name.report"
+}
+
+# Usage: print_sweep_report NAME QUERY_RATE,... [MAX_P99_MS]
+print_sweep_report() {
+    local query_rate paths=()
+    for query_rate in ${2//,/ }; do
+        print_report "$1-$query_rate" >/dev/null
+        paths+=("$OUTPUT_DIRECTORY/$NAMESPACE-$1-$query_rate.report")
+    done
+    awk -v max_p99_ms="${3:-150}" '
+        FNR == 1 { report_count++ }
+        { value[report_count, $1] = $2 }
+        END {
+            name_count = split("offered_queries_per_second successful_queries_per_second failed_query_count " \
+                "failed_write_count p50_ms p99_ms recall reads_per_query calls_per_query segment_tasks_per_query " \
+                "head_reads_per_second membership_requests_per_second process_cpu_ms_per_query query_host_busy_cores " \
+                "query_busiest_process_cores query_highest_busy_percent send_delay_p99_ms store_50ms_late_percent " \
+                "node_reads_over_125ms_percent", names)
+            for (row = 1; row <= name_count; row++) {
+                printf "%-34s", names[row]
+                for (report = 1; report <= report_count; report++) printf " %9s", value[report, names[row]]
+                print ""
+            }
+            for (report = 1; report <= report_count; report++) {
+                # Failed queries make the p99 infinite, which is not printed as a number.
+                p99_ms = value[report, "p99_ms"]
+                rate = value[report, "successful_queries_per_second"] + 0
+                if (p99_ms ~ /^[0-9.]+$/ && p99_ms + 0 <= max_p99_ms && rate > highest_rate) highest_rate = rate
+            }
+            printf "highest rate with a p99 of at most %d ms: %d queries/s\n", max_p99_ms, highest_rate
+        }' "${paths[@]}"
+}
 
 case $step in
-start-store)
-    shard=(--listen 127.0.0.1:9000)
-    [[ -n $store_index ]] && shard=(--listen 0.0.0.0:9000 --shard-index "$store_index" --data-dir "$data_directory/store")
-    start_process store "$binaries/pagevec-store" --shards "$(list_hosts store | format_addresses "" 9000)" \
-        --colocate nodes/ --profile "${1:-instant}" "${shard[@]}"
+init) ;;
+set) # NAME=VALUE...
+    save_settings "$@"
     ;;
-set-profile)
-    if [[ $client_index == 0 ]]; then curl -sSf $store_url/_admin/config --data "{\"profile\": \"$1\"}"; fi
-    ;;
-start-queries)
-    memory=$((ROWS * bytes_per_row / $(list_query_hosts | wc -l)))
-    if [[ -n $query_index ]]; then start_node query 7700 --memory "$memory" "$@"; fi
-    ;;
-start-indexers)
-    if [[ -n $indexer_index ]]; then start_node indexer 7701 "$@"; fi
-    ;;
-stop)
-    for name in "$@"; do stop_process "$name"; done
-    ;;
-begin-import)
-    if [[ $client_index == 0 ]]; then "$binaries/pagevec-bench" load-generated "${target[@]}" --step begin; fi
-    ;;
-upload)
-    if [[ -n $worker_index ]]; then
-        "$binaries/pagevec-bench" load-generated "${target[@]}" --step upload --import-id "$1" \
-            --share "$worker_index/$worker_count"
+start-store) # [options of `pagevec-bench store`]; a host without the role runs a gateway
+    shard=(--listen "$local_address:$BASE_PORT")
+    if [[ -n $store_index ]]; then
+        shard=(--listen "$LISTEN_ADDRESS:$BASE_PORT" --shard-index "$store_index" --data-dir "$directory/store")
     fi
+    start_server store "$bench" store --mark-rows --colocate nodes/ --profile instant "${shard[@]}" \
+        --shards "$(list_hosts store | sed "s/\$/:$BASE_PORT/" | paste -sd,)" "$@"
     ;;
-commit-import)
-    if [[ $client_index == 0 ]]; then
-        "$binaries/pagevec-bench" load-generated "${target[@]}" --step commit --import-id "$1"
-    fi
+set-profile) # PROFILE
+    if [[ $client_index == 0 ]]; then fetch_url "$store_url/_admin/config" --data "{\"profile\": \"$1\"}" >/dev/null; fi
     ;;
-ground-truth) # [options of `pagevec-bench ground-truth`]; serves every namespace of $ROWS rows
-    if [[ -n $worker_index ]]; then
-        "$binaries/pagevec-bench" ground-truth "$data_directory/truth-$ROWS-$worker_index" --rows "$ROWS" \
-            --share "$worker_index/$worker_count" "$@"
-        upload_result "truth-$ROWS-$worker_index"
-        echo "$worker_count" >"$data_directory/truth-$ROWS-count"
-        upload_result "truth-$ROWS-count"
-    fi
+start-indexers) # [options of `pagevec serve`]
+    if [[ -n $indexer_index ]]; then start_node indexer indexer $indexer_port '' "$@"; fi
+    ;;
+start-queries) # NODE_COUNT CORES_PER_NODE [options of `pagevec serve`]; starts those that are not running
+    QUERY_NODE_COUNT=$1
+    save_settings "QUERY_NODE_COUNT=$1"
+    while read -r index port slot; do
+        first_core=$((FIRST_CORE + slot * $2))
+        start_node "query-$index" query "$port" "$first_core-$((first_core + $2 - 1))" \
+            --memory $((ROWS * BYTES_PER_ROW / $1)) "${@:3}"
+    done < <(list_local_query_nodes)
     ;;
 wait-ready)
-    if [[ -n $query_index ]]; then
-        until curl -sf --output /dev/null http://127.0.0.1:7700/readyz; do
-            kill -0 "$(cat "$output_directory/query.pid")"
+    while read -r index port _; do
+        until fetch_url "http://$local_address:$port/readyz" &>/dev/null; do
+            is_running "query-$index" || exit_with_error "query-$index is not running"
             sleep 0.5
         done
-    fi
+    done < <(list_local_query_nodes)
     ;;
-load) # NAME START_TIME SECONDS QUERY_RATE WRITE_RATE [options of `pagevec-bench run`]
-    name=$namespace-$1 start_time=$2 seconds=$3 query_rate=$4 write_rate=$5
-    shift 5
-    if [[ -n $client_index ]]; then
-        history=$data_directory/$name-$client_index
-        if [[ $client_index == 0 ]]; then
-            touch "$writing_histories"
-            if grep -qxF "$history" "$writing_histories"; then
-                echo "$history has writes that later runs need; choose another NAME" >&2
-                exit 2
-            fi
-            cp "$writing_histories" "$data_directory/$name.earlier"
-            mapfile -t earlier <"$writing_histories"
-            set -- "$@" --write-rate "$write_rate" --store-url $store_url ${earlier:+--earlier "${earlier[@]}"}
+import)
+    if [[ -n $indexer_index || $client_index == 0 ]]; then start_job import import_rows; fi
+    if [[ -n $indexer_index ]]; then is_running ground-truth || start_job ground-truth compute_ground_truth; fi
+    ;;
+load) # NAME SECONDS QUERY_RATE WRITE_RATE [options of `pagevec-bench run`]
+    start_job load apply_load "$@"
+    ;;
+sweep) # NAME SECONDS QUERY_RATE,... WRITE_RATE [options of `pagevec-bench run`]
+    start_job load sweep_rates "$@"
+    ;;
+run-job) # internal: NAME FUNCTION [ARGUMENT...]
+    "${@:2}"
+    rm -f "$directory"/{processes,jobs}/"$1"
+    ;;
+status)
+    print_status
+    ;;
+wait) # [TIMEOUT_SECONDS]; waits for this host's jobs, and prints the status
+    while ((SECONDS < ${1:-86400} && $(count_running_jobs))); do sleep 0.5; done
+    print_status
+    ;;
+kill-leader) # [TIMEOUT_SECONDS]; waits until an indexer leads the import, and kills it. start-indexers restarts it
+    while [[ -n $indexer_index ]] && ! has_value "$NAMESPACE.killed-leader"; do
+        if is_import_building && is_leader; then
+            kill_process indexer
+            publish_value "$NAMESPACE.killed-leader" "$HOST"
+            echo "killed the leader on $HOST"
+        elif ((SECONDS >= ${1:-540})); then
+            exit_with_error "no leader within ${1:-540} s"
         fi
-        "$binaries/pagevec-bench" run "$history" "${target[@]}" --restart-queries \
-            --rate $((query_rate / client_count)) --seconds "$seconds" --start-time "$start_time" \
-            --warm-up-seconds $warm_up_seconds --client-index "$client_index" --client-count "$client_count" \
-            "$@" >"$output_directory/$name.client"
-        if [[ $client_index == 0 && $write_rate != 0 ]]; then echo "$history" >>"$writing_histories"; fi
-        upload_result "$name-$client_index"
-    elif [[ -n $query_index ]]; then
-        measure_usage "$name-query-$query_index" query $((start_time + warm_up_seconds)) "$seconds"
-    elif [[ -n $store_index ]]; then
-        measure_usage "$name-store-$store_index" store $((start_time + warm_up_seconds)) "$seconds"
-    fi
-    ;;
-report) # NAME [options of `pagevec-bench report`]
-    name=$namespace-$1
-    shift
-    if [[ $client_index == 0 ]]; then
-        mapfile -t histories < <(download_results "$name" "$client_count")
-        mapfile -t truths < <(download_results "truth-$ROWS" "$(curl -sSfL "$results_url/truth-$ROWS-count")")
-        mapfile -t earlier <"$data_directory/$name.earlier"
-        {
-            "$binaries/pagevec-bench" report "${histories[@]}" --ground-truth "${truths[@]}" \
-                ${earlier:+--earlier "${earlier[@]}"} --output-directory "$output_directory/$name" "$@"
-            print_usage "$name" query "$(list_query_hosts | wc -l)"
-            print_usage "$name" store "$(list_hosts store | wc -l)"
-        } | tee "$output_directory/$name.report"
-    fi
-    ;;
-audit)
-    if [[ $client_index == 0 ]]; then xargs "$binaries/pagevec-bench" audit "${target[@]}" -- <"$writing_histories"; fi
-    ;;
-sweep) # NAME START_TIME SECONDS QUERY_RATE,... WRITE_RATE [options of `pagevec-bench run`]
-    start_time=$2
-    for query_rate in ${4//,/ }; do
-        run_step load "$1-$query_rate" "$start_time" "$3" "$query_rate" "${@:5}"
-        start_time=$((start_time + $3 + sweep_gap_seconds))
+        sleep 1
     done
     ;;
-report-sweep) # NAME QUERY_RATE,... [MAX_P99_MS]
-    if [[ $client_index == 0 ]]; then
-        for query_rate in ${2//,/ }; do
-            run_step report "$1-$query_rate" >/dev/null
-            echo "$output_directory/$namespace-$1-$query_rate.report"
-        done | xargs awk -v max_p99_ms="${3:-150}" -f "$(dirname "$0")/scale-sweep.awk"
+kill-committer) # start-queries restarts it
+    while read -r index port _; do
+        is_running "query-$index" || continue
+        committer=$(fetch_url "http://$local_address:$port/v1/status" | jq -r '.namespaces[0].committer')
+        if [[ ${committer##*/} == "$HOST:$port" ]]; then committer_index=$index; fi
+    done < <(list_local_query_nodes)
+    if [[ -n ${committer_index:-} ]]; then
+        # The other hosts must read their status before a successor is elected.
+        sleep 3
+        kill_process "query-$committer_index"
+        echo "killed the committer, query-$committer_index"
     fi
     ;;
+kill-queries) # FIRST_INDEX LAST_INDEX; start-queries restarts them
+    while read -r index _; do
+        if (($1 <= index && index <= $2)); then kill_process "query-$index"; fi
+    done < <(list_local_query_nodes)
+    ;;
+stop) # [NAME_PREFIX...]; by default, all jobs and servers
+    for prefix in "${@:-}"; do
+        for path in "$directory/processes/$prefix"*; do kill_process "${path##*/}"; done
+    done
+    ;;
+report) # NAME [options of `pagevec-bench report`]
+    if [[ $client_index == 0 ]]; then print_report "$@"; fi
+    ;;
+report-sweep) # NAME QUERY_RATE,... [MAX_P99_MS]
+    if [[ $client_index == 0 ]]; then print_sweep_report "$@"; fi
+    ;;
+audit)
+    if [[ $client_index == 0 ]]; then xargs "$bench" audit "${target[@]}" -- <"$writing_histories"; fi
+    ;;
 *)
-    echo "unknown step: $step" >&2
-    exit 2
+    exit_with_error "unknown step: $step"
     ;;
 esac

@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use pagevec_dataset::npy::NpyFile;
-use pagevec_dataset::{ExactSearch, Generator, GeneratorOptions, Metric};
+use pagevec_dataset::{ExactSearch, Generator, GeneratorOptions, MARK_DIMENSION, Metric};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,29 @@ pub struct DatasetOptions {
     /// From this row on, a fifth of the generated rows and queries have a new topic
     #[arg(long)]
     pub late_topic_row: Option<u64>,
+    /// Writes each generated row's index into low mantissa bits, for the codec of the store command
+    #[arg(long, conflicts_with = "dataset")]
+    pub mark_rows: bool,
+}
+
+impl DatasetOptions {
+    /// Builds the generator that these options describe.
+    pub fn create_generator(&self) -> Result<Generator> {
+        let dimension = usize::from(self.dimension);
+        ensure!(
+            !self.mark_rows || dimension >= MARK_DIMENSION,
+            "--mark-rows needs a --dimension of at least {MARK_DIMENSION}, got {dimension}"
+        );
+        Ok(Generator::with_options(GeneratorOptions {
+            seed: self.seed,
+            dimension,
+            duplicate_fraction: self.duplicate_fraction,
+            drift_row_count: self.drift_rows,
+            late_topic_first_row: self.late_topic_row,
+            marks_rows: self.mark_rows,
+            ..GeneratorOptions::default()
+        }))
+    }
 }
 
 /// Identifies a query vector.
@@ -98,14 +121,7 @@ impl Dataset {
     /// Opens the files, or builds the generator.
     pub fn open(options: &DatasetOptions) -> Result<Self> {
         let Some(directory) = &options.dataset else {
-            let generator = Generator::with_options(GeneratorOptions {
-                seed: options.seed,
-                dimension: options.dimension.into(),
-                duplicate_fraction: options.duplicate_fraction,
-                drift_row_count: options.drift_rows,
-                late_topic_first_row: options.late_topic_row,
-                ..GeneratorOptions::default()
-            });
+            let generator = options.create_generator()?;
             let initial_row_count = options.rows.unwrap_or(DEFAULT_GENERATED_ROW_COUNT);
             return Ok(Self {
                 options: options.clone(),

@@ -19,6 +19,7 @@ pub mod remote;
 mod report;
 mod retry;
 pub mod scenario;
+pub mod store;
 mod target;
 mod testbed;
 mod upload;

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail};
 use clap::Parser;
-use pagevec_bench::{benchmark, filter_sweep, generate, remote, scenario};
+use pagevec_bench::{benchmark, filter_sweep, generate, remote, scenario, store};
 use tokio::signal::unix::{SignalKind, signal};
 
 /// Benchmarks and fault scenarios for pagevec
@@ -22,6 +22,8 @@ enum Command {
     Filters(Box<filter_sweep::FilterSweepOptions>),
     /// Writes generated rows and queries as .npy files
     Generate(generate::GenerateOptions),
+    /// Runs the test store with a lossless codec for generated rows
+    Store(Box<store::CodecStoreOptions>),
     /// Imports a dataset into a running cluster, from one machine or many
     LoadGenerated(remote::ImportOptions),
     /// Computes exact neighbors among a share of the rows, for `report --ground-truth`
@@ -42,6 +44,7 @@ async fn run_command(command: Command) -> Result<()> {
         Command::Generate(options) => {
             tokio::task::spawn_blocking(move || generate::run_generate(&options)).await?
         }
+        Command::Store(options) => store::run_store(*options).await,
         Command::LoadGenerated(options) => remote::run_import(&options).await,
         Command::GroundTruth(options) => {
             tokio::task::spawn_blocking(move || remote::run_ground_truth(&options)).await?

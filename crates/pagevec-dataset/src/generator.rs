@@ -18,10 +18,16 @@ use faer::{Accum, Mat, Par};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use crate::mark::{MARK_DIMENSION, write_mark};
+
 const TABLE_DIMENSION: usize = 768;
 const TABLE_ROW_COUNT: usize = 65536;
 const TABLE_CHUNK_ROW_COUNT: usize = 512;
 const TERM_COUNT: usize = 41;
+/// Coordinates whose sums stay in registers while all terms are added.
+const TILE_LENGTH: usize = 64;
+const CACHE_LINE_BYTES: usize = 64;
+const UNIFORM_BITS: u32 = 24;
 const DOMAIN_COUNT: u64 = 10;
 const TOPICS_PER_DOMAIN: u64 = 16;
 const FIRST_QUERY_INDEX: u64 = 1 << 62;
@@ -45,6 +51,9 @@ pub struct GeneratorOptions {
     pub late_topic_first_row: Option<u64>,
     /// Fraction of the rows from `late_topic_first_row` on that have [`LATE_TOPIC`].
     pub late_topic_fraction: f64,
+    /// Writes each row's index into low mantissa bits, by which a [`crate::RowEncoder`] finds it.
+    #[serde(default)]
+    pub marks_rows: bool,
 }
 
 impl Default for GeneratorOptions {
@@ -56,6 +65,7 @@ impl Default for GeneratorOptions {
             drift_row_count: None,
             late_topic_first_row: None,
             late_topic_fraction: 0.2,
+            marks_rows: false,
         }
     }
 }
@@ -65,6 +75,32 @@ pub struct Generator {
     options: GeneratorOptions,
     root_key: u64,
     table: Vec<i8>,
+    root_edges: ZipfTable<15>,
+    inner_edges: ZipfTable<4>,
+}
+
+/// Computes `draw_zipf(key, counter, 1, RANK_COUNT + 1)` without `powf`. Holds for each rank the
+/// lowest uniform sample that gives a higher one.
+struct ZipfTable<const RANK_COUNT: usize>([u32; RANK_COUNT]);
+
+impl<const RANK_COUNT: usize> ZipfTable<RANK_COUNT> {
+    fn new() -> Self {
+        Self(std::array::from_fn(|rank| {
+            let last_sample = (0..UNIFORM_BITS).rev().fold(0, |sample, bit| {
+                let candidate = sample | 1 << bit;
+                if compute_zipf_rank(candidate, 1, RANK_COUNT as u32 + 1) <= rank as u64 {
+                    candidate
+                } else {
+                    sample
+                }
+            });
+            last_sample + 1
+        }))
+    }
+
+    fn get_rank(&self, sample: u32) -> u64 {
+        self.0.iter().filter(|&&threshold| sample >= threshold).count() as u64
+    }
 }
 
 /// The discrete choices that determine one vector.
@@ -90,12 +126,22 @@ impl Generator {
     /// Creates a generator.
     ///
     /// # Panics
-    /// If `options.dimension` is not in 1..=768.
+    /// If `options.dimension` is not in 1..=768, or is below [`MARK_DIMENSION`] with `options.marks_rows`.
     pub fn with_options(options: GeneratorOptions) -> Self {
         let dimension = options.dimension;
         assert!((1..=TABLE_DIMENSION).contains(&dimension), "dimension {dimension} is not in 1..=768");
+        assert!(
+            !options.marks_rows || dimension >= MARK_DIMENSION,
+            "marks_rows needs dimension {MARK_DIMENSION}, got {dimension}"
+        );
         let root_key = hash_counter(options.seed, 0);
-        Self { table: build_table(root_key, dimension), root_key, options }
+        Self {
+            table: build_table(root_key, dimension),
+            root_key,
+            options,
+            root_edges: ZipfTable::new(),
+            inner_edges: ZipfTable::new(),
+        }
     }
 
     /// Number of coordinates per vector.
@@ -105,27 +151,34 @@ impl Generator {
 
     /// Returns the rows in `indices`, row-major. Uses the ambient rayon pool.
     pub fn generate_rows(&self, indices: Range<u64>) -> Vec<f32> {
-        self.generate_range(indices, |index| self.draw_row_identity(index))
+        self.generate_range(indices, |index, row| self.write_row(index, row))
     }
 
     /// Returns the held-out queries in `indices`, row-major, distributed like row 0.
     pub fn generate_queries(&self, indices: Range<u64>) -> Vec<f32> {
-        self.generate_range(indices, |index| self.draw_query_identity(index, 0))
+        self.generate_range(indices, |index, query| {
+            self.sum_terms(&self.draw_query_identity(index, 0), query)
+        })
     }
 
     /// Returns one row.
     pub fn generate_row(&self, index: u64) -> Vec<f32> {
-        self.generate_vector(&self.draw_row_identity(index))
+        let mut row = vec![0.0; self.get_dimension()];
+        self.write_row(index, &mut row);
+        row
     }
 
     /// Returns one held-out query with the topic distribution of row `row_index`.
     pub fn generate_query(&self, index: u64, row_index: u64) -> Vec<f32> {
-        self.generate_vector(&self.draw_query_identity(index, row_index))
+        let mut query = vec![0.0; self.get_dimension()];
+        self.sum_terms(&self.draw_query_identity(index, row_index), &mut query);
+        query
     }
 
     /// Returns the topic of a row without generating its vector.
     pub fn get_row_topic(&self, index: u64) -> u16 {
-        self.draw_row_identity(index).get_topic()
+        let index = self.resolve_duplicate(index);
+        self.draw_identity(index, index).get_topic()
     }
 
     /// Returns the topic of `generate_query(index, row_index)` without generating its vector.
@@ -133,29 +186,31 @@ impl Generator {
         self.draw_query_identity(index, row_index).get_topic()
     }
 
-    fn generate_range(&self, indices: Range<u64>, draw: impl Fn(u64) -> Identity + Sync) -> Vec<f32> {
+    fn generate_range(&self, indices: Range<u64>, write_vector: impl Fn(u64, &mut [f32]) + Sync) -> Vec<f32> {
         let mut vectors =
             vec![0.0; indices.end.saturating_sub(indices.start) as usize * self.get_dimension()];
         vectors.par_chunks_mut(self.get_dimension()).enumerate().with_min_len(64).for_each(
             |(offset, vector)| {
-                self.sum_terms(&draw(indices.start + offset as u64), vector);
+                write_vector(indices.start + offset as u64, vector);
             },
         );
         vectors
     }
 
-    fn generate_vector(&self, identity: &Identity) -> Vec<f32> {
-        let mut vector = vec![0.0; self.get_dimension()];
-        self.sum_terms(identity, &mut vector);
-        vector
+    fn write_row(&self, index: u64, row: &mut [f32]) {
+        let index = self.resolve_duplicate(index);
+        self.sum_terms(&self.draw_identity(index, index), row);
+        if self.options.marks_rows {
+            write_mark(row, index);
+        }
     }
 
-    fn draw_row_identity(&self, index: u64) -> Identity {
+    /// Returns the index of the row that row `index` copies, or `index` if it is no duplicate.
+    fn resolve_duplicate(&self, index: u64) -> u64 {
         let key = hash_counter(hash_counter(self.root_key, 7), index);
         let is_duplicate = index >= u64::from(DUPLICATE_SOURCE_COUNT)
             && draw_uniform(key, 0) < self.options.duplicate_fraction;
-        let index = if is_duplicate { draw_zipf(key, 1, 1, DUPLICATE_SOURCE_COUNT + 1) } else { index };
-        self.draw_identity(index, index)
+        if is_duplicate { draw_zipf(key, 1, 1, DUPLICATE_SOURCE_COUNT + 1) } else { index }
     }
 
     fn draw_query_identity(&self, index: u64, row_index: u64) -> Identity {
@@ -200,7 +255,13 @@ impl Generator {
             let mut node = hash_counter(tree, 6);
             let mut weight = 0.8f64.powi(path_index as i32) * (0.8 * draw_jitter(path, 1)).exp();
             for depth in 0..4 {
-                node = hash_counter(node, draw_zipf(path, 2 + depth, 1, if depth == 0 { 16 } else { 5 }));
+                let sample = draw_sample(path, 2 + depth);
+                let edge = if depth == 0 {
+                    self.root_edges.get_rank(sample)
+                } else {
+                    self.inner_edges.get_rank(sample)
+                };
+                node = hash_counter(node, edge);
                 terms.push((node, weight * (1.0 + 0.4 * draw_jitter(row, 30 + 4 * path_index + depth))));
                 weight *= 0.7;
             }
@@ -224,21 +285,75 @@ impl Generator {
     /// fixed, so every instruction set gives the same bits.
     fn sum_terms(&self, identity: &Identity, vector: &mut [f32]) {
         let terms = self.draw_terms(identity);
-        pulp::Arch::new().dispatch(
-            #[inline(always)]
-            || {
-                for &(key, weight) in &terms {
-                    let table_row =
-                        &self.table[key as usize % TABLE_ROW_COUNT * vector.len()..][..vector.len()];
-                    for (sum, &value) in vector.iter_mut().zip(table_row) {
-                        *sum += weight as f32 * f32::from(value);
-                    }
-                }
-                let norm = vector.iter().map(|&value| f64::from(value).powi(2)).sum::<f64>().sqrt() as f32;
-                vector.iter_mut().for_each(|value| *value /= norm);
-            },
-        );
+        let dimension = vector.len();
+        let terms: [(&[i8], f32); TERM_COUNT] = std::array::from_fn(|index| {
+            let (key, weight) = terms[index];
+            (&self.table[key as usize % TABLE_ROW_COUNT * dimension..][..dimension], weight as f32)
+        });
+        pulp::Arch::new().dispatch(NormalizedSum {
+            terms: &terms,
+            vector,
+            uses_parallel_norm: self.options.marks_rows,
+        });
     }
+}
+
+/// A struct because a closure of this size is not inlined into the dispatched function, and so gets no AVX2.
+struct NormalizedSum<'a> {
+    terms: &'a [(&'a [i8], f32)],
+    vector: &'a mut [f32],
+    uses_parallel_norm: bool,
+}
+
+impl pulp::WithSimd for NormalizedSum<'_> {
+    type Output = ();
+
+    #[inline(always)]
+    fn with_simd<S: pulp::Simd>(self, _: S) {
+        let Self { terms, vector, uses_parallel_norm } = self;
+        let dimension = vector.len();
+        // Independent loads overlap their cache misses, which the tile loop would take a few at a time.
+        let cache_lines = terms.iter().flat_map(|(table_row, _)| table_row.iter().step_by(CACHE_LINE_BYTES));
+        std::hint::black_box(cache_lines.fold(0, |checksum, &value| checksum ^ value));
+        let (tiles, remainder) = vector.as_chunks_mut::<TILE_LENGTH>();
+        for (tile_index, tile) in tiles.iter_mut().enumerate() {
+            let mut sums = [0.0; TILE_LENGTH];
+            add_terms(terms, tile_index * TILE_LENGTH, &mut sums);
+            *tile = sums;
+        }
+        add_terms(terms, dimension - remainder.len(), remainder);
+        // The parallel sum is faster but rounds differently, and unmarked rows must keep their bits.
+        let square = if uses_parallel_norm {
+            sum_squares_in_lanes(vector)
+        } else {
+            vector.iter().map(|&value| f64::from(value).powi(2)).sum()
+        };
+        let norm = square.sqrt() as f32;
+        vector.iter_mut().for_each(|value| *value /= norm);
+    }
+}
+
+/// Adds the weighted table rows of `terms`, from `first_coordinate` on, to `sums`.
+#[inline(always)]
+fn add_terms(terms: &[(&[i8], f32)], first_coordinate: usize, sums: &mut [f32]) {
+    for &(table_row, weight) in terms {
+        let values = &table_row[first_coordinate..][..sums.len()];
+        for (sum, &value) in sums.iter_mut().zip(values) {
+            *sum += weight * f32::from(value);
+        }
+    }
+}
+
+#[inline(always)]
+fn sum_squares_in_lanes(vector: &[f32]) -> f64 {
+    let (chunks, remainder) = vector.as_chunks::<16>();
+    let mut sums = [0.0; 16];
+    for chunk in chunks {
+        for (sum, &value) in sums.iter_mut().zip(chunk) {
+            *sum += f64::from(value).powi(2);
+        }
+    }
+    sums.into_iter().chain(remainder.iter().map(|&value| f64::from(value).powi(2))).sum()
 }
 
 /// Returns the first SplitMix64 output from state `key + counter`.
@@ -249,9 +364,14 @@ fn hash_counter(key: u64, counter: u64) -> u64 {
     state ^ (state >> 31)
 }
 
+/// Uniform in `0..1 << UNIFORM_BITS`.
+fn draw_sample(key: u64, counter: u64) -> u32 {
+    (hash_counter(key, counter) >> (64 - UNIFORM_BITS)) as u32
+}
+
 /// Uniform in [0, 1).
 fn draw_uniform(key: u64, counter: u64) -> f64 {
-    (hash_counter(key, counter) >> 40) as f64 / f64::from(1 << 24)
+    f64::from(draw_sample(key, counter)) / f64::from(1 << UNIFORM_BITS)
 }
 
 /// Uniform in [-1, 1).
@@ -261,8 +381,12 @@ fn draw_jitter(key: u64, counter: u64) -> f64 {
 
 /// A rank in `0..high - low`, with probability about proportional to `1 / (low + rank)`.
 fn draw_zipf(key: u64, counter: u64, low: u32, high: u32) -> u64 {
+    compute_zipf_rank(draw_sample(key, counter), low, high)
+}
+
+fn compute_zipf_rank(sample: u32, low: u32, high: u32) -> u64 {
     let (low, high) = (f64::from(low), f64::from(high));
-    ((low * (high / low).powf(draw_uniform(key, counter))).floor() - low) as u64
+    ((low * (high / low).powf(f64::from(sample) / f64::from(1 << UNIFORM_BITS))).floor() - low) as u64
 }
 
 /// Multiplies random signs by a permuted DCT-IV basis with a decaying spectrum. All sums are
@@ -317,6 +441,29 @@ mod tests {
             }
         }
         assert_eq!(generator.get_row_topic(0), 0);
+    }
+
+    #[test]
+    fn zipf_tables_equal_the_formula_for_every_sample() {
+        let (root_edges, inner_edges) = (ZipfTable::<15>::new(), ZipfTable::<4>::new());
+        for sample in 0..1 << UNIFORM_BITS {
+            assert_eq!(root_edges.get_rank(sample), compute_zipf_rank(sample, 1, 16));
+            assert_eq!(inner_edges.get_rank(sample), compute_zipf_rank(sample, 1, 5));
+        }
+    }
+
+    #[test]
+    fn marks_change_only_low_mantissa_bits() {
+        let [marked, unmarked] = [true, false].map(|marks_rows| {
+            create_generator(GeneratorOptions { marks_rows, ..Default::default() }).generate_rows(0..500)
+        });
+        assert_ne!(marked, unmarked);
+        for (marked, unmarked) in marked.iter().zip(unmarked) {
+            assert!(
+                (marked - unmarked).abs() <= unmarked.abs() / 32768.0,
+                "{marked} differs from {unmarked}"
+            );
+        }
     }
 
     #[test]

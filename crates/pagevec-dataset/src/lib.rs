@@ -13,9 +13,13 @@
 //! assert_eq!(search.into_neighbors()[4].len(), 10);
 //! ```
 
+mod codec;
 mod exact;
 mod generator;
+mod mark;
 pub mod npy;
 
+pub use codec::{RowEncoder, decode_range};
 pub use exact::{ExactSearch, Metric, Neighbor, compute_recall};
 pub use generator::{Generator, GeneratorOptions, LATE_TOPIC};
+pub use mark::MARK_DIMENSION;

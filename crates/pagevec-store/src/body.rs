@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyExt, Full, Limited};
-use hyper::body::Incoming;
+use hyper::body::{Body as _, Incoming};
 use hyper::header::CONTENT_TYPE;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -12,6 +12,8 @@ use crate::error::{ErrorCode, Result};
 
 /// Covers a batch delete of 1,000 keys of 1,024 bytes and a completion of 10,000 parts.
 const MAX_DOCUMENT_BYTES: usize = 8 << 20;
+/// Received bytes per hand-off to the blocking pool; also the memory bound of an upload without a codec.
+const WRITE_BATCH_BYTES: usize = 1 << 20;
 
 pub(crate) type Body = UnsyncBoxBody<Bytes, std::io::Error>;
 pub(crate) type Request = hyper::Request<Incoming>;
@@ -51,6 +53,19 @@ pub(crate) async fn read_xml<T: DeserializeOwned>(body: &mut Incoming) -> Result
 pub(crate) async fn read_json<T: DeserializeOwned>(body: &mut Incoming) -> Result<T> {
     serde_json::from_slice(&read_document(body).await?)
         .map_err(|error| ErrorCode::InvalidArgument.with_message(format!("invalid JSON: {error}")))
+}
+
+/// Returns the next frames of `body`, and whether it has ended.
+pub(crate) async fn receive_batch(body: &mut Incoming) -> Result<(Vec<Bytes>, bool)> {
+    let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+    while batch_bytes < WRITE_BATCH_BYTES {
+        let Some(frame) = body.frame().await else { return Ok((batch, true)) };
+        if let Ok(bytes) = frame.map_err(|error| ErrorCode::IncompleteBody.with_message(error))?.into_data() {
+            batch_bytes += bytes.len();
+            batch.push(bytes);
+        }
+    }
+    Ok((batch, body.is_end_stream()))
 }
 
 /// Discards the rest of a request body. Closing with unread data would reset the connection before the

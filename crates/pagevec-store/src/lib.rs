@@ -14,6 +14,7 @@
 mod admin;
 mod admission;
 mod body;
+mod codec;
 mod disk;
 mod error;
 mod limits;
@@ -28,6 +29,7 @@ mod settings;
 mod shards;
 mod stats;
 
+pub use codec::{Codec, Encoder};
 pub use options::{ShardOptions, StoreOptions};
 pub use server::{TestStore, reserve_descriptors, run};
 pub use settings::{Outage, Profile, Settings};

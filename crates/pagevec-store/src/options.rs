@@ -3,10 +3,11 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use hyper::http::uri::Authority;
 
-use crate::Profile;
+use crate::{Codec, Profile};
 
 const DEFAULT_BUCKET: &str = "pagevec";
 
@@ -36,6 +37,10 @@ pub struct StoreOptions {
     /// Distribution over several processes.
     #[command(flatten)]
     pub sharding: ShardOptions,
+
+    /// Compresses the bodies of large PutObject requests.
+    #[arg(skip)]
+    pub codec: Option<Arc<dyn Codec>>,
 }
 
 impl Default for StoreOptions {
@@ -47,6 +52,7 @@ impl Default for StoreOptions {
             bucket: DEFAULT_BUCKET.to_owned(),
             thread_count: None,
             sharding: ShardOptions::default(),
+            codec: None,
         }
     }
 }

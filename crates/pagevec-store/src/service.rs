@@ -12,11 +12,12 @@ use crate::limits::Limiter;
 use crate::partitions::{DemandReport, Partitioner, compute_report_interval};
 use crate::s3::MultipartUploads;
 use crate::shards::Shards;
-use crate::{Settings, Stats, StoreOptions};
+use crate::{Codec, Settings, Stats, StoreOptions};
 
 pub(crate) struct Service {
     pub bucket: String,
     pub disk: Disk,
+    pub codec: Option<Arc<dyn Codec>>,
     pub shards: Shards,
     pub uploads: MultipartUploads,
     /// Used on the first shard only.
@@ -30,6 +31,7 @@ impl Service {
     pub(crate) fn open(options: StoreOptions) -> anyhow::Result<Self> {
         Ok(Self {
             bucket: options.bucket,
+            codec: options.codec,
             shards: Shards::new(options.sharding)?,
             disk: Disk::open(options.data_directory.as_deref())?,
             uploads: MultipartUploads::default(),

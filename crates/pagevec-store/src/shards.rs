@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use http_body_util::BodyExt;
-use hyper::header::{HeaderValue, LOCATION};
+use hyper::header::{CONTENT_LENGTH, HeaderValue, LOCATION};
 use hyper::{StatusCode, Uri};
 use hyper_util::client::legacy::Client;
 use hyper_util::client::legacy::connect::HttpConnector;
@@ -14,7 +14,8 @@ use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::ShardOptions;
-use crate::body::{Body, Request, Response, encode_json};
+use crate::body::{Body, Request, Response, create_body, encode_json};
+use crate::codec::{Codec, ENCODED_HEADER, encode_body};
 use crate::error::{ErrorCode, Result, S3Error};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -103,15 +104,27 @@ impl Shards {
         Ok(response.header(LOCATION, location).body(Body::default())?)
     }
 
-    /// Streams `request` to a shard and its response back.
-    pub(crate) async fn proxy_request(&self, shard_index: usize, mut request: Request) -> Result<Response> {
+    /// Streams `request` to a shard and its response back. With `codec`, a large body is encoded first.
+    pub(crate) async fn proxy_request(
+        &self,
+        shard_index: usize,
+        mut request: Request,
+        codec: Option<&dyn Codec>,
+    ) -> Result<Response> {
+        let encoded_body = encode_body(codec, request.body_mut()).await?;
         let exchange = async {
             let previous_mark = request.headers_mut().insert(PROXIED_HEADER, HeaderValue::from_static("1"));
             ensure!(previous_mark.is_none(), "--shards or --colocate differs between processes");
             *request.uri_mut() = self.rewrite_uri(shard_index, request.uri()).parse()?;
             let convert_body =
                 |body: hyper::body::Incoming| body.map_err(std::io::Error::other).boxed_unsync();
-            Ok(self.client.request(request.map(convert_body)).await?.map(convert_body))
+            let mut request = request.map(convert_body);
+            if let Some((encoding, digest)) = encoded_body {
+                request.headers_mut().insert(ENCODED_HEADER, serde_json::to_string(&digest)?.parse()?);
+                request.headers_mut().insert(CONTENT_LENGTH, encoding.len().into());
+                *request.body_mut() = create_body(encoding);
+            }
+            Ok(self.client.request(request).await?.map(convert_body))
         };
         exchange.await.map_err(|error| self.create_error(shard_index, error))
     }

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tempfile::{NamedTempFile, TempPath};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
+use crate::codec::ContentDigest;
 use crate::error::{ErrorCode, Result};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"pvstore1");
@@ -24,6 +25,9 @@ pub(crate) struct Metadata {
     /// A quoted hash of the content. As on S3, rewriting the same bytes gives the same ETag.
     pub etag: String,
     pub modified_unix_ms: i64,
+    /// The file holds a codec's output. `size` and `etag` still describe the content.
+    #[serde(default)]
+    pub is_encoded: bool,
 }
 
 impl Metadata {
@@ -63,6 +67,8 @@ pub(crate) struct StagingFile {
     file: NamedTempFile,
     hasher: Box<Xxh3Default>,
     size: u64,
+    /// Set if the appended bytes are the encoding of the content.
+    pub content_digest: Option<ContentDigest>,
 }
 
 /// A complete object file that is not yet visible. Dropping it removes the file.
@@ -73,15 +79,20 @@ pub(crate) struct StagedObject {
 
 impl StagingFile {
     pub(super) fn create(directory: &Path) -> io::Result<Self> {
-        Ok(Self { file: NamedTempFile::new_in(directory)?, hasher: Box::default(), size: 0 })
+        Ok(Self {
+            file: NamedTempFile::new_in(directory)?,
+            hasher: Box::default(),
+            size: 0,
+            content_digest: None,
+        })
     }
 
     pub(crate) fn get_size(&self) -> u64 {
-        self.size
+        self.content_digest.map_or(self.size, |digest| digest.size)
     }
 
     pub(crate) fn compute_etag(&self) -> String {
-        format!("\"{:016x}\"", self.hasher.digest())
+        format!("\"{:016x}\"", self.content_digest.map_or_else(|| self.hasher.digest(), |digest| digest.hash))
     }
 
     pub(crate) fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
@@ -104,7 +115,13 @@ impl StagingFile {
 
     pub(super) fn append_metadata(mut self, key: String) -> io::Result<StagedObject> {
         let modified_unix_ms = chrono::Utc::now().timestamp_millis();
-        let metadata = Metadata { key, size: self.size, etag: self.compute_etag(), modified_unix_ms };
+        let metadata = Metadata {
+            key,
+            size: self.get_size(),
+            etag: self.compute_etag(),
+            modified_unix_ms,
+            is_encoded: self.content_digest.is_some(),
+        };
         let mut trailer = serde_json::to_vec(&metadata)?;
         for field in [trailer.len() as u64, xxh3_64(&trailer), MAGIC] {
             trailer.put_u64_le(field);

@@ -14,11 +14,11 @@ use hyper::{Method, StatusCode};
 use tokio::time::Instant;
 
 use super::{Exchange, wait_until};
-use crate::Profile;
 use crate::body::{Body, Response};
 use crate::error::{ErrorCode, Result};
 use crate::sendfile::{CHUNK_BYTES, FileQueue, load_range, read_chunk};
 use crate::settings::Access;
+use crate::{Codec, Profile};
 
 /// The length of one read from the disk. The first read overlaps the simulated latency.
 const LOAD_BYTES: u64 = 8 * CHUNK_BYTES as u64;
@@ -68,10 +68,17 @@ impl Exchange<'_> {
             return Ok(response.body(Body::default())?);
         }
 
+        let codec = self.service.codec.clone().filter(|_| metadata.is_encoded);
+        if metadata.is_encoded && codec.is_none() {
+            let message = format!("key {} is encoded, but this store has no codec", self.key);
+            return Err(ErrorCode::InternalError.with_message(message));
+        }
         self.admission.record_event(&self.key, |counters| counters.read_bytes += length);
         let draw_offset = |rate| self.inject_fault(rate).then(|| rand::random_range(range.clone()));
         let mut transfer = Transfer {
             file,
+            codec,
+            decoded_chunk: None,
             file_queue: self.file_queue.clone(),
             cut_offset: draw_offset(self.admission.settings.cut_body_rate),
             corrupt_offset: draw_offset(self.admission.settings.corrupt_rate),
@@ -92,6 +99,10 @@ impl Exchange<'_> {
 /// A response body that is paced at the profile's transfer rate.
 struct Transfer {
     file: Arc<File>,
+    /// Set if `file` is encoded.
+    codec: Option<Arc<dyn Codec>>,
+    /// The first chunk of `remaining`, once `codec` has decoded it.
+    decoded_chunk: Option<Vec<u8>>,
     file_queue: FileQueue,
     remaining: Range<u64>,
     /// The bytes of `remaining` before this offset are in the page cache.
@@ -104,8 +115,18 @@ struct Transfer {
 }
 
 impl Transfer {
+    fn compute_chunk_end(&self) -> u64 {
+        self.cut_offset.unwrap_or(self.remaining.end).min(self.remaining.start + CHUNK_BYTES as u64)
+    }
+
     async fn load_next_chunk(&mut self) -> io::Result<()> {
-        if self.loaded_end <= self.remaining.start {
+        if let Some(codec) = self.codec.clone() {
+            if self.decoded_chunk.is_none() {
+                let (file, range) = (self.file.clone(), self.remaining.start..self.compute_chunk_end());
+                self.decoded_chunk =
+                    Some(tokio::task::spawn_blocking(move || codec.decode_range(&file, range)).await??);
+            }
+        } else if self.loaded_end <= self.remaining.start {
             self.loaded_end = self.remaining.end.min(self.remaining.start + LOAD_BYTES);
             load_range(self.file.clone(), self.remaining.start..self.loaded_end).await?;
         }
@@ -123,18 +144,23 @@ impl Transfer {
             return Ok(None);
         }
         self.load_next_chunk().await?;
-        let end = self.cut_offset.unwrap_or(self.remaining.end).min(start + CHUNK_BYTES as u64);
+        let end = self.compute_chunk_end();
         self.remaining.start = end;
         self.send_time += self.profile.compute_transfer_time(end - start);
         wait_until(self.send_time).await;
         let length = (end - start) as usize;
-        let chunk = match self.corrupt_offset.filter(|offset| (start..end).contains(offset)) {
-            Some(offset) => {
-                let mut bytes = read_chunk(self.file.clone(), start, length).await?;
+        let corrupt_offset = self.corrupt_offset.filter(|offset| (start..end).contains(offset));
+        let chunk = match (corrupt_offset, self.decoded_chunk.take()) {
+            (Some(offset), decoded_chunk) => {
+                let mut bytes = match decoded_chunk {
+                    Some(bytes) => bytes,
+                    None => read_chunk(self.file.clone(), start, length).await?,
+                };
                 bytes[(offset - start) as usize] ^= 1 << rand::random_range(0..8);
                 bytes.into()
             }
-            None => self.file_queue.create_chunk(&self.file, start, length).await?,
+            (None, Some(bytes)) => bytes.into(),
+            (None, None) => self.file_queue.create_chunk(&self.file, start, length).await?,
         };
         Ok(Some((Frame::data(chunk), self)))
     }

@@ -21,7 +21,7 @@ use crate::body::{Request, Response, drain_body};
 use crate::error::{ErrorCode, Result};
 use crate::sendfile::FileQueue;
 use crate::service::Service;
-use crate::settings::Access;
+use crate::settings::{Access, Profile};
 
 const MAX_KEY_BYTES: usize = 1_024;
 const CREDENTIAL_PARAMETER: &str = "X-Amz-Credential";
@@ -69,7 +69,13 @@ pub(crate) async fn handle_request(
                 format!("{CREDENTIAL_PARAMETER}={}", utf8_percent_encode(&client, NON_ALPHANUMERIC));
             shards.redirect_request(owner, &request, &parameter)
         } else {
-            shards.proxy_request(owner, request).await
+            // Under the other profiles, which are for measurements, the whole content crosses the network.
+            // A gateway does not learn of profile changes, so it never encodes.
+            let sends_encoding = request.method() == Method::PUT
+                && parameters.is_empty()
+                && shards.get_local_index().is_some()
+                && service.get_settings().profile == Profile::Instant;
+            shards.proxy_request(owner, request, service.codec.as_deref().filter(|_| sends_encoding)).await
         };
     }
 

@@ -3,20 +3,15 @@
 use std::io;
 use std::time::Duration;
 
-use bytes::Bytes;
-use http_body_util::BodyExt;
-use hyper::body::Body as _;
 use hyper::header;
 use tokio::task::spawn_blocking;
 
 use super::{Exchange, wait_until};
-use crate::body::{Body, Response};
+use crate::body::{Body, Response, receive_batch};
+use crate::codec::{ENCODED_HEADER, encode_body};
 use crate::disk::{Condition, StagingFile};
 use crate::error::{ErrorCode, Result};
 use crate::settings::Access;
-
-/// Received bytes per hand-off to the blocking pool; also the memory bound of one upload.
-const WRITE_BATCH_BYTES: usize = 1 << 20;
 
 impl Exchange<'_> {
     pub(super) async fn put_object(&mut self) -> Result<Response> {
@@ -44,9 +39,22 @@ impl Exchange<'_> {
         if self.get_header("x-amz-content-sha256").is_some_and(|value| value.starts_with("STREAMING-")) {
             return Err(ErrorCode::NotImplemented.with_message("aws-chunked encoding is not supported"));
         }
+        let mut digest =
+            self.get_header(ENCODED_HEADER).map(serde_json::from_str).transpose().map_err(|error| {
+                ErrorCode::InvalidArgument.with_message(format!("invalid {ENCODED_HEADER}: {error}"))
+            })?;
+        // The parts of a multipart upload, which have parameters, are concatenated and must stay unencoded.
+        let codec = self.service.codec.as_deref().filter(|_| digest.is_none() && self.parameters.is_empty());
+        let mut encoded_body = encode_body(codec, self.request.body_mut()).await?;
         let mut file = None;
-        let file = loop {
-            let (batch, is_last) = self.receive_batch().await?;
+        let mut file = loop {
+            let (batch, is_last) = match encoded_body.take() {
+                Some((encoding, content_digest)) => {
+                    digest = Some(content_digest);
+                    (vec![encoding.into()], true)
+                }
+                None => receive_batch(self.request.body_mut()).await?,
+            };
             let service = self.service.clone();
             let extended_file = spawn_blocking(move || {
                 let mut file = file.map_or_else(|| service.disk.create_staging_file(), Ok)?;
@@ -59,26 +67,11 @@ impl Exchange<'_> {
             }
             file = Some(extended_file);
         };
+        file.content_digest = digest;
         self.admission.record_event(&self.key, |counters| counters.write_bytes += file.get_size());
         let transfer_time = self.admission.settings.profile.compute_transfer_time(file.get_size());
         self.response_time += transfer_time;
         Ok(file)
-    }
-
-    /// Returns the next frames of the body, and whether it has ended.
-    async fn receive_batch(&mut self) -> Result<(Vec<Bytes>, bool)> {
-        let body = self.request.body_mut();
-        let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-        while batch_bytes < WRITE_BATCH_BYTES {
-            let Some(frame) = body.frame().await else { return Ok((batch, true)) };
-            if let Ok(bytes) =
-                frame.map_err(|error| ErrorCode::IncompleteBody.with_message(error))?.into_data()
-            {
-                batch_bytes += bytes.len();
-                batch.push(bytes);
-            }
-        }
-        Ok((batch, body.is_end_stream()))
     }
 
     /// Publishes `file` under the request's key, subject to the write faults, and returns its ETag.

@@ -1,0 +1,48 @@
+#!/usr/bin/env bash
+# Runs every step of scale.sh at a small size, with four loopback addresses as hosts. Needs Linux and 8 cores.
+#
+# Usage: scripts/rehearse-scale.sh [NAME=VALUE...], with settings of scale.sh such as ROWS or NODE_BINARY.
+set -euo pipefail
+
+script=$(dirname "$0")/scale.sh
+directory=$(mktemp -d)
+hosts=(127.0.0.{2..5})
+
+run_step() {
+    echo "== $* (at $SECONDS s)"
+    printf '%s\n' "${hosts[@]}" | xargs -P0 -I{} env SCALE_DIRECTORY="$directory/{}" "$script" "$@"
+}
+trap 'run_step stop; rm -r "$directory"' EXIT
+
+printf '%s store indexer query client\n' "${hosts[@]:0:2}" >"$directory/hosts"
+printf '%s store indexer query\n%s query\n' "${hosts[@]:2}" >>"$directory/hosts"
+run_step init "$directory/hosts" {} LISTEN_ADDRESS={} BASE_PORT=13900 OUTPUT_DIRECTORY=target/scale/{} \
+    ROWS=200000 BYTES_PER_ROW=4000 TRUTH_QUERY_COUNT=1000 START_DELAY_SECONDS=4 \
+    PAGEVEC_API_KEY=rehearsal-key-0123456789 "$@"
+run_step start-store
+run_step start-indexers --memory 1GiB --max-run-rows 50000
+run_step start-queries 8 2
+run_step wait-ready
+run_step import
+run_step status
+run_step kill-leader
+run_step start-indexers --memory 1GiB --max-run-rows 50000
+run_step wait
+echo "the shards hold $(du -smc "$directory"/*/store | tail -n1 | cut -f1) MiB"
+run_step set-profile brief
+for traffic in zipf hot-topic; do
+    run_step load $traffic 5 100 350 --traffic $traffic
+    run_step wait
+    run_step report $traffic
+done
+run_step kill-committer
+run_step kill-queries 0 0
+run_step start-queries 8 2
+run_step wait-ready
+run_step audit
+run_step stop query
+run_step start-queries 3 8
+run_step wait-ready
+run_step sweep rates 3 50,100 0
+run_step wait
+run_step report-sweep rates 50,100 300
