@@ -334,7 +334,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Succeed once the node has loaded its share of the index, until it starts to stop
+      summary: Succeed once the node has loaded its share of the index, unless it is stopping or has lost store access that other nodes have
       x-access: public
       security: []
       responses:

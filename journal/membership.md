@@ -68,6 +68,9 @@ because the simulated disconnection fails requests at once. It now lets them han
 
 ## What went wrong
 
+- **The probe only read.** A node without write permission passed it, and kept electing itself: 14 of 30 namespaces could not be written through it
+  after 90 s. The probe now also writes the heartbeat, and a node that withdraws fails `/readyz`. Failing `/readyz` after any failed heartbeat was
+  rejected: a bucket that is read-only for all nodes would then take every node out of the load balancer, although queries still work.
 - **A crashed node came back.** Its last heartbeat was usually written after the observer's last listing, so the next listing
   looked like a sign of life, and its segments moved twice. The first listing after a refused connection is now ignored for that node.
 - **One silence limit does not fit all calls.** 600 ms suits a query, but would abort a build task of several minutes after one

@@ -1,8 +1,8 @@
-//! Detecting that the local node cannot reach the store while its peers can.
+//! Detecting that the local node cannot read or write the store while its peers can.
 //!
 //! Such a node answers pings, so it would stay elected until its heartbeat expires. It reports itself as
 //! *disconnected* instead, and ranks last until its next heartbeat succeeds. In an outage of the whole store no
-//! peer's read succeeds, so nobody reports and no election changes.
+//! peer's probe succeeds, so nobody reports and no election changes.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,7 @@ const PEER_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const LOCAL_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Asks a peer to read from the store. The reply says whether the read succeeded.
+/// Asks a peer to read and write its heartbeat. The reply says whether both succeeded.
 #[derive(Clone, Serialize, Deserialize)]
 struct ProbeStore;
 
@@ -38,7 +38,7 @@ impl Rpc for ReportDisconnection {
 }
 
 impl Cluster {
-    /// Whether `member` has reported that it cannot reach the store while its peers can.
+    /// Whether `member` has reported that it cannot read or write the store while its peers can.
     pub fn is_disconnected(&self, member: &Member) -> bool {
         self.view.is_disconnected(member.id)
     }
@@ -56,7 +56,7 @@ impl Cluster {
         });
     }
 
-    /// Reports the local node as disconnected if a peer's read succeeds and a later local read fails. That order
+    /// Reports the local node as disconnected if a peer's probe succeeds and a later local probe fails. That order
     /// keeps the end of a store outage from causing a report.
     pub(crate) async fn check_store_access(self: &Arc<Self>) {
         let ranked_members = self.rank(&self.local_id.to_string(), Role::Query).into_iter();
@@ -64,7 +64,7 @@ impl Cluster {
         let replies = self.broadcast(peers, ProbeStore, PEER_PROBE_TIMEOUT).await;
         if replies.contains(&true) && !self.probe_store(LOCAL_PROBE_TIMEOUT).await {
             tracing::warn!(
-                "this node cannot reach the store, but its peers can; it withdraws from elections"
+                "this node cannot read or write the store, but its peers can; it withdraws from elections"
             );
             self.broadcast(self.get_members().to_vec(), ReportDisconnection(self.local_id), REPORT_TIMEOUT)
                 .await;
@@ -73,6 +73,9 @@ impl Cluster {
 
     async fn probe_store(&self, timeout: Duration) -> bool {
         let key = format_heartbeat_key(&self.get_local_member());
-        matches!(tokio::time::timeout(timeout, self.store.get(&key, Priority::Head)).await, Ok(Ok(_)))
+        let probe = async {
+            self.store.get(&key, Priority::Head).await.is_ok() && self.view.write_heartbeat().await.is_ok()
+        };
+        tokio::time::timeout(timeout, probe).await.unwrap_or(false)
     }
 }

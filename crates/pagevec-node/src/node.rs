@@ -52,9 +52,14 @@ impl Node {
         self.cluster.stop();
     }
 
-    /// Returns whether the node has loaded its assigned segments and is not leaving.
+    /// Returns whether the node has loaded its assigned segments, has store access, and is not leaving.
     pub fn is_ready(&self) -> bool {
-        self.serving.handover.is_warm()
+        self.serving.handover.is_warm() && self.has_store_access()
+    }
+
+    /// Returns false while this node cannot read or cannot write the store, although a peer can.
+    pub fn has_store_access(&self) -> bool {
+        !self.cluster.is_disconnected(&self.cluster.get_local_member())
     }
 
     /// Returns the live nodes.

@@ -55,6 +55,8 @@ pub struct StoreFaults {
     pub disconnected_node: Option<usize>,
     /// The requests that fail without an effect, and the time after which they do.
     pub failing_requests: Option<(RequestFilter, Duration)>,
+    /// The nodes whose writes and deletes fail.
+    pub read_only_nodes: Vec<usize>,
 }
 
 /// A request that a scenario has stopped before it takes effect. Dropping it lets the request continue.
@@ -160,7 +162,9 @@ impl Bucket {
             || self.random.draw_duration(if draw(faults.delay_rate) { 100..=8000 } else { 5..=40 });
         let (mut request_latency, response_latency) = (draw_latency(), draw_latency());
         let is_throttled = draw(faults.throttle_rate);
-        if is_throttled || faults.disconnected_node == Some(node) || draw(faults.error_rate) {
+        let is_denied =
+            faults.read_only_nodes.contains(&node) && !matches!(access, Access::Get | Access::List);
+        if is_throttled || is_denied || faults.disconnected_node == Some(node) || draw(faults.error_rate) {
             sleep(request_latency).await;
             let throttled = StoreError::Throttled { message: "injected 503".to_owned() };
             return Err(if is_throttled { throttled } else { create_server_error() });

@@ -120,6 +120,7 @@ impl Simulation {
             corruption_rate: draw_rate() / 2.0,
             failing_requests: None,
             disconnected_node: None,
+            read_only_nodes: Vec::new(),
         }
     }
 }

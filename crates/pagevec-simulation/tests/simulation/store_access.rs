@@ -1,4 +1,4 @@
-//! A node that reaches its peers but not the store.
+//! A node that reaches its peers but cannot read or cannot write the store.
 
 use std::time::Duration;
 
@@ -44,5 +44,53 @@ fn publication_does_not_wait_for_a_query_node_without_the_store() {
         upsert_rows(&simulation, committer, 20..40).await;
         simulation.wait_until("the log is indexed", || simulation.get_head(NAME).log.is_empty()).await;
         assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    });
+}
+
+async fn list_unready_nodes(simulation: &Simulation) -> Vec<usize> {
+    let mut indexes = Vec::new();
+    for index in QUERY_NODES {
+        if !simulation.call_node(index, async |node| Ok(node.is_ready())).await.unwrap() {
+            indexes.push(index);
+        }
+    }
+    indexes
+}
+
+#[test]
+fn read_only_committer_is_replaced_and_unready_until_it_can_write() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        simulation
+            .set_store_faults(StoreFaults { read_only_nodes: vec![committer], ..StoreFaults::default() });
+        sleep(DETECTION_DELAY).await;
+        for id in 1..45 {
+            assert_eq!(list_unready_nodes(&simulation).await, [committer]);
+            upsert_rows(&simulation, id as usize % QUERY_NODES.end, id..id + 1).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        simulation.set_store_faults(StoreFaults::default());
+        simulation.wait_until_settled(NAME).await;
+        sleep(DETECTION_DELAY).await;
+        assert!(list_unready_nodes(&simulation).await.is_empty());
+        assert_eq!(find_committer(&simulation).await, committer);
+        assert_eq!(simulation.count_rows(committer, NAME, None).await, Ok(45));
+    });
+}
+
+#[test]
+fn store_that_is_read_only_for_all_nodes_leaves_them_ready_for_queries() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        index_rows(&simulation, committer, 0..12).await;
+        simulation.set_store_faults(StoreFaults {
+            read_only_nodes: QUERY_NODES.collect(),
+            ..StoreFaults::default()
+        });
+        for _ in 0..5 {
+            sleep(DETECTION_DELAY).await;
+            assert!(list_unready_nodes(&simulation).await.is_empty());
+            assert_eq!(simulation.count_rows(committer, NAME, None).await, Ok(12));
+        }
     });
 }
