@@ -222,7 +222,7 @@ fn add_client_job(head: &mut Head, kind: JobKind, expires_at_ms: Option<u64>) ->
 }
 
 fn check_job_bytes(head: &Head) -> Result<()> {
-    let byte_count = postcard::to_stdvec(&head.jobs).expect("stored types are postcard-compatible").len();
+    let byte_count = pagevec_storage::seal("", &head.jobs).len();
     if byte_count > MAX_JOB_BYTES {
         let message = format!(
             "the schemas of the open imports would take {byte_count} bytes, and the limit is {MAX_JOB_BYTES}"
@@ -248,14 +248,14 @@ fn merge_schemas(current: Option<&Schema>, addition: &Schema) -> Result<Schema> 
 
 #[cfg(test)]
 mod tests {
-    use pagevec_catalog::{LogEntry, PublicationKind, Receipt, Receipts};
+    use pagevec_catalog::{IdempotencyArchive, LogEntry, PublicationKind, Receipt, Receipts, WriteIdentity};
     use pagevec_index::limits::{MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_NAME_BYTES};
     use pagevec_index::{IdType, Metric, ScalarType};
 
     use super::*;
 
     #[test]
-    fn the_largest_head_is_within_128_kib() {
+    fn the_largest_head_is_within_256_kib() {
         let (limits, version, time_ms) = (Limits::default(), 1 << 40, 1 << 42);
         let attributes = (0..MAX_ATTRIBUTE_COUNT)
             .map(|index| (format!("{index:a<MAX_ATTRIBUTE_NAME_BYTES$}"), ScalarType::Int.into()));
@@ -301,7 +301,20 @@ mod tests {
         let error = begin_import.apply("name", &mut head.clone(), time_ms, &limits).unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
         head.jobs.clear();
-        let byte_count = postcard::to_stdvec(&(head, receipts)).unwrap().len();
-        assert!(byte_count + MAX_JOB_BYTES <= 128 << 10, "the head has {byte_count} bytes without jobs");
+        let identity = WriteIdentity {
+            key_hash: Some(u64::MAX),
+            fingerprint: u64::MAX,
+            is_retry: true,
+            arrival_time_ms: time_ms,
+        };
+        // One swap can add as many records again before they are archived.
+        receipts.idempotency.records = vec![
+            identity.create_record(version, time_ms, 1 << 19);
+            2 * limits.idempotency.max_inline_record_count
+        ];
+        head.idempotency_archives =
+            vec![IdempotencyArchive { id, time_ms }; limits.idempotency.max_archive_count];
+        let byte_count = pagevec_storage::seal("", &(head, receipts)).len();
+        assert!(byte_count + MAX_JOB_BYTES <= 256 << 10, "the head has {byte_count} bytes without jobs");
     }
 }
