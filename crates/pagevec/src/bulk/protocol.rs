@@ -1,6 +1,6 @@
 //! The JSON bodies of the import and export routes, shared by the server and the commands.
 
-use pagevec_index::{InvalidInput, Schema, SchemaUpdate, format_metric, parse_metric};
+use pagevec_index::{InvalidInput, Schema, SchemaUpdate, WriteRequest, format_metric, parse_metric};
 use pagevec_node::{BuildProgress, ConflictPolicy};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
@@ -45,6 +45,17 @@ impl WireSchema {
             _ => Err(InvalidInput::new("the schema lacks the metric, the vector type or the id type")),
         }
     }
+}
+
+/// Returns the attributes that `schema` declares with an explicit `filterable: true`.
+pub fn list_filterable_names(schema: &Json) -> Vec<String> {
+    let entries = schema.as_object().into_iter().flatten();
+    entries.filter(|(_, entry)| entry["filterable"] == true).map(|(name, _)| name.clone()).collect()
+}
+
+/// Fails if `current` has one of `filterable_names` as an unfilterable attribute.
+pub fn check_filterable_names(filterable_names: Vec<String>, current: &Schema) -> Result<(), InvalidInput> {
+    WriteRequest { filterable_names, ..WriteRequest::default() }.conform(Some(current)).map(drop)
 }
 
 #[derive(Debug, Default, Serialize, Deserialize)]

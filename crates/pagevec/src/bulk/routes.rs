@@ -6,7 +6,7 @@ use axum::routing::{get, post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
 use pagevec_index::RowBatch;
-use pagevec_node::{ExportDescription, ImportStatus};
+use pagevec_node::{ErrorCode, ExportDescription, ImportStatus};
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
@@ -47,6 +47,12 @@ async fn begin_import(
 ) -> Result<Json<BeginImportResponse>, ApiError> {
     let (BeginImportRequest { distance_metric, schema, resume_key }, _) =
         state.read_body(request).await?.parse(parse_json).await?;
+    if let Some(names) = schema.as_ref().map(list_filterable_names).filter(|names| !names.is_empty()) {
+        match state.node.describe_namespace(&namespace).await {
+            Err(error) if error.code == ErrorCode::NamespaceNotFound => {}
+            description => check_filterable_names(names, &description?.schema)?,
+        }
+    }
     let update = WireSchema { distance_metric, schema }.parse_update()?;
     let resume_key = resume_key.map(|key| xxhash_rust::xxh3::xxh3_128(key.as_bytes()));
     Ok(Json(BeginImportResponse {
@@ -160,11 +166,19 @@ fn describe_export(export: ExportDescription) -> Json<ExportResponse> {
     })
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct BeginExportRequest {}
+
 /// Needs write access, because an export delays erasure and takes one of the namespace's job slots.
 async fn begin_export(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    request: Request,
 ) -> Result<Json<ExportResponse>, ApiError> {
+    let parse_body =
+        |bytes: &[u8]| parse_json::<BeginExportRequest>(if bytes.is_empty() { b"{}" } else { bytes });
+    state.read_body(request).await?.parse(parse_body).await.map(drop)?;
     Ok(describe_export(state.node.begin_export(&namespace).await?))
 }
 

@@ -267,7 +267,10 @@ async fn a_resumed_export_rewrites_bad_files_at_its_original_version() {
     std::fs::write(&paths[2], "").unwrap();
     flip_data_bit(&paths[1]);
 
+    let get_modification_time = || paths[0].metadata().unwrap().modified().unwrap();
+    let modification_time = get_modification_time();
     let stderr = expect_success(&mut command).await;
+    assert_eq!(get_modification_time(), modification_time, "the valid file was written again");
     let is_rewritten =
         paths.map(|path| stderr.contains(&format!("rewriting {}", path.file_name().unwrap().display())));
     assert_eq!(is_rewritten, [false, true, true], "{stderr}");
@@ -455,4 +458,28 @@ async fn metadata_lists_open_jobs_so_that_they_can_be_released() {
             .expect_success();
         assert_eq!(list_open_ids().await, json!([]));
     }
+}
+
+#[tokio::test]
+async fn options_that_an_import_or_an_export_would_ignore_are_refused() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let create_schema = |filterable| json!({"note": {"type": "string", "filterable": filterable}});
+    let row = json!({"id": 3, "vector": [1, 2], "note": "text"});
+    node.api
+        .post_body("docs", json!({"upsert_rows": [row], "schema": create_schema(false)}))
+        .await
+        .expect_success();
+    for (route, body, code, cause) in [
+        ("imports", json!({"schema": create_schema(true)}), "invalid_input", "cannot change to filterable: true"),
+        ("exports", json!({"filters": ["id", "Eq", 3]}), "unsupported", "filters"),
+    ] {
+        let request = node.api.create_request(Method::POST, &format!("/v1/namespaces/docs/{route}"));
+        Reply::receive(request.body(body.to_string())).await.expect_error(400, code, cause);
+    }
+    let path = directory.path().join("rows.jsonl");
+    std::fs::write(&path, row.to_string()).unwrap();
+    let mut command = create_bulk_command("import", &node.api, "docs", path);
+    let message = expect_failure(command.args(["--schema", &create_schema(true).to_string()])).await;
+    assert!(message.contains("cannot change to filterable: true"), "{message}");
 }

@@ -11,7 +11,7 @@ use super::types::TypeOptions;
 use crate::bulk::formats::{Chunk, ColumnNames, FileHeader, ReadOptions};
 use crate::bulk::input::InputFile;
 use crate::bulk::manifest::check_export_is_complete;
-use crate::bulk::protocol::MAX_PART_BYTES;
+use crate::bulk::protocol::{MAX_PART_BYTES, check_filterable_names};
 
 /// Validated rows with distinct ids.
 pub struct Part {
@@ -51,6 +51,9 @@ impl PartBuilder {
             check_export_is_complete(&Vec::from_iter(
                 headers.iter().flat_map(|header| &header.export_file_name),
             ))?;
+        }
+        if let Some(current) = &schema {
+            check_filterable_names(types.schema.filterable_names.clone(), current)?;
         }
         let mut partitions = Partitions::default();
         // An export is restored as it was, wherever it is kept.

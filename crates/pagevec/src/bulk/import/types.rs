@@ -10,6 +10,7 @@ use pagevec_index::{
 use serde_json::Value as Json;
 
 use crate::bulk::formats::{ColumnNames, is_similar_name};
+use crate::bulk::protocol::list_filterable_names;
 
 #[derive(Clone, Debug, Default, clap::Args)]
 pub struct TypeOptions {
@@ -30,6 +31,7 @@ pub struct DeclaredSchema {
     typed: SchemaUpdate,
     /// Whether each attribute that is declared without a type is filterable.
     untyped: BTreeMap<String, bool>,
+    pub filterable_names: Vec<String>,
 }
 
 pub fn parse_schema_flag(text: &str) -> anyhow::Result<DeclaredSchema> {
@@ -44,7 +46,7 @@ pub fn parse_schema_flag(text: &str) -> anyhow::Result<DeclaredSchema> {
     let mut typed = SchemaUpdate::from_json(&json)?;
     let untyped = untyped_names.iter().filter_map(|name| typed.attributes.remove_entry(name));
     let untyped = untyped.map(|(name, attribute)| (name, attribute.filterable)).collect();
-    Ok(DeclaredSchema { typed, untyped })
+    Ok(DeclaredSchema { typed, untyped, filterable_names: list_filterable_names(&json) })
 }
 
 /// The discriminant is the length in nanoseconds.
@@ -84,7 +86,7 @@ impl TypeOptions {
         mut stored: SchemaUpdate,
         rows: &[Attributes],
     ) -> SchemaUpdate {
-        let DeclaredSchema { typed, untyped } = &self.schema;
+        let DeclaredSchema { typed, untyped, .. } = &self.schema;
         if let Some(schema) = current {
             stored.id_type = None;
             stored.attributes.extend(schema.attributes.clone());
