@@ -24,7 +24,8 @@ async fn only_the_leader_reads_a_new_manifest() {
     let store = Store::new(bucket.clone(), Environment::simulated(0));
     // The manifest outweighs all other objects, and collection passes run during the flush.
     let config = IndexerConfig {
-        max_probe_count: 2,
+        // Two stored rows, and no derived query.
+        max_probe_count: 3,
         max_pending_delete_count: 1024,
         gc_grace: Duration::from_secs(2),
         ..IndexerConfig::default()

@@ -471,7 +471,12 @@ async fn options_that_an_import_or_an_export_would_ignore_are_refused() {
         .await
         .expect_success();
     for (route, body, code, cause) in [
-        ("imports", json!({"schema": create_schema(true)}), "invalid_input", "cannot change to filterable: true"),
+        (
+            "imports",
+            json!({"schema": create_schema(true)}),
+            "invalid_input",
+            "cannot change to filterable: true",
+        ),
         ("exports", json!({"filters": ["id", "Eq", 3]}), "unsupported", "filters"),
     ] {
         let request = node.api.create_request(Method::POST, &format!("/v1/namespaces/docs/{route}"));

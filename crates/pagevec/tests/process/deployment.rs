@@ -58,8 +58,9 @@ async fn every_documented_metric_is_served() {
 
 #[test]
 fn every_preregistered_counter_has_a_source() {
-    let sources =
-        ["cluster", "node", "storage"].map(|name| read_files(format!("crates/pagevec-{name}/src"))).concat();
+    let sources = ["cluster", "indexer", "node", "serving", "storage"]
+        .map(|name| read_files(format!("crates/pagevec-{name}/src")))
+        .concat();
     assert_names_exist(&read_files("crates/pagevec/src/http/event_counters.rs"), &sources, "pagevec_");
 }
 
