@@ -20,7 +20,7 @@ pub use log::{LogIndex, write_log};
 pub use log_view::{LogEntry, LogView};
 pub(crate) use record::{RecordFields, read_records};
 pub use record::{decode_primary_rows, decode_rows};
-pub use run_writer::{RunInfo, RunOptions, write_run};
+pub use run_writer::{RunInfo, RunOptions, RunParts, stream_run, write_run};
 pub use segment::{Segment, SegmentData};
 pub use top::{RunTop, SegmentInfo};
 

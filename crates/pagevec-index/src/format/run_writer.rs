@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use futures::FutureExt;
 use pagevec_vector::{CellSummary, CentroidTable, Metric, PodVec};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -79,7 +80,7 @@ pub struct RunInfo {
 
 /// Builds a run from `rows`, of which there is at least one, on the ambient thread pool.
 ///
-/// Passes each part to `emit` with its index as soon as it is encoded, in any order. `emit` may block.
+/// Passes each part to `emit` with its index soon after it is encoded.
 pub fn write_run(
     id: u128,
     rows: &RowBatch,
@@ -87,28 +88,47 @@ pub fn write_run(
     options: &RunOptions,
     emit: &(dyn Fn(u32, Vec<u8>) + Sync),
 ) -> RunInfo {
+    let emit_parts = |parts: RunParts| {
+        parts.into_iter().for_each(|(part, bytes)| emit(part, bytes));
+        std::future::ready(())
+    };
+    stream_run(id, rows, metric, options, &emit_parts).now_or_never().expect("only `emit_parts` can suspend")
+}
+
+/// Encoded parts of a run, with their indexes.
+pub type RunParts = Vec<(u32, Vec<u8>)>;
+
+/// Like [`write_run`], but suspends until `emit` has accepted each batch of parts. A batch has about half of
+/// `buffer_bytes`. Polling the future does the computation.
+pub async fn stream_run<F: Future<Output = ()>>(
+    id: u128,
+    rows: &RowBatch,
+    metric: Metric,
+    options: &RunOptions,
+    emit: &impl Fn(RunParts) -> F,
+) -> RunInfo {
     let layout = &build_layout(&rows.vectors, rows.dimension, metric, &options.layout);
     let part_bytes = options.get_part_bytes();
     let writer = RunWriter::new(id, rows, layout, part_bytes);
     let last_part = writer.parts.len() - 1;
-    let task_count = (options.buffer_bytes / part_bytes).max(1).min(last_part);
-    (0..task_count).into_par_iter().for_each(|first_part| {
-        for part in (first_part..last_part).step_by(task_count) {
-            emit(part as u32, writer.encode_record_part(part));
-        }
-    });
+    let batch_size = (options.buffer_bytes / part_bytes / 2).max(1);
+    for first_part in (0..last_part).step_by(batch_size) {
+        let parts = (first_part..last_part.min(first_part + batch_size)).into_par_iter();
+        emit(parts.map(|part| (part as u32, writer.encode_record_part(part))).collect()).await;
+    }
     let mut pages = PageWriter {
         id,
         part: last_part as u32,
         part_bytes,
         bytes: writer.encode_record_part(last_part),
-        emit,
+        batch_size,
+        finished_parts: Vec::new(),
         emitted_bytes: 0,
     };
     let record_part_lengths: PodVec<u64> = (0..=last_part).map(|part| writer.measure_part(part)).collect();
     let has_copies = layout.records.len() > rows.len();
     let sequential_copy =
-        if has_copies { pages.append_sequential_copy(rows, &layout.order) } else { Vec::new() };
+        if has_copies { pages.append_sequential_copy(rows, &layout.order, emit).await } else { Vec::new() };
 
     let (mut segments, mut groups) = (Vec::new(), Vec::new());
     let segment_indexes: Vec<usize> = (0..layout.segment_offsets.len() - 1).collect();
@@ -120,6 +140,7 @@ pub fn write_run(
                 |column: &mut AttributeColumn| column.get_memory_bytes() > options.max_inline_column_bytes;
             encoded.large_columns.extend(encoded.segment.columns.extract_if(.., is_large));
             segments.push(pages.append_segment(encoded));
+            pages.emit_full_batch(emit).await;
         }
     }
 
@@ -153,7 +174,8 @@ pub fn write_run(
         encode_page(FrameKind::SequentialCopy, &top.sequential_copy, 0),
     ]);
     let top_page = Extent { length: top_frames.iter().map(|frame| frame.length).sum(), ..top_frames[0] };
-    pages.emit_part();
+    pages.finish_part();
+    emit(pages.finished_parts).await;
     RunInfo {
         id,
         row_count: rows.len() as u32,
@@ -165,24 +187,37 @@ pub fn write_run(
 }
 
 /// Packs pages into parts, starting in the last record part so that a small run is one object.
-struct PageWriter<'a> {
+struct PageWriter {
     id: u128,
     part: u32,
     part_bytes: usize,
     bytes: Vec<u8>,
-    emit: &'a (dyn Fn(u32, Vec<u8>) + Sync),
+    batch_size: usize,
+    finished_parts: RunParts,
     emitted_bytes: u64,
 }
 
-impl PageWriter<'_> {
+impl PageWriter {
+    async fn emit_full_batch<F: Future<Output = ()>>(&mut self, emit: &impl Fn(RunParts) -> F) {
+        if self.finished_parts.len() >= self.batch_size {
+            emit(std::mem::take(&mut self.finished_parts)).await;
+        }
+    }
+
     /// Appends one record without edges for each position of `order`. Returns their range in each part.
-    fn append_sequential_copy(&mut self, rows: &RowBatch, order: &[u32]) -> Vec<Extent> {
+    async fn append_sequential_copy<F: Future<Output = ()>>(
+        &mut self,
+        rows: &RowBatch,
+        order: &[u32],
+        emit: &impl Fn(RunParts) -> F,
+    ) -> Vec<Extent> {
         let mut ranges = Vec::<Extent>::new();
         for (position, &row_index) in (0..).zip(order) {
             let content = RecordContent { rows, row_index: row_index as usize, position, edges: &[] };
             let length = content.measure_bytes();
             if !self.bytes.is_empty() && self.bytes.len() + length > self.part_bytes {
-                self.emit_part();
+                self.finish_part();
+                self.emit_full_batch(emit).await;
                 self.bytes.reserve_exact(self.part_bytes);
             }
             let (offset, length) = (self.bytes.len() as u64, length as u64);
@@ -222,7 +257,7 @@ impl PageWriter<'_> {
     fn append_frames(&mut self, frames: Vec<Vec<u8>>) -> Vec<Extent> {
         let total_bytes: usize = frames.iter().map(Vec::len).sum();
         if !self.bytes.is_empty() && self.bytes.len() + total_bytes > self.part_bytes {
-            self.emit_part();
+            self.finish_part();
         }
         let append_frame = |mut frame: Vec<u8>| {
             let (offset, length) = (self.bytes.len() as u64, frame.len() as u64);
@@ -234,9 +269,9 @@ impl PageWriter<'_> {
         frames.into_iter().map(append_frame).collect()
     }
 
-    fn emit_part(&mut self) {
+    fn finish_part(&mut self) {
         self.emitted_bytes += self.bytes.len() as u64;
-        (self.emit)(self.part, std::mem::take(&mut self.bytes));
+        self.finished_parts.push((self.part, std::mem::take(&mut self.bytes)));
         self.part += 1;
     }
 }

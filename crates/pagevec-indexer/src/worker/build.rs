@@ -2,10 +2,12 @@
 
 use std::sync::Arc;
 
-use futures::stream;
+use futures::{StreamExt, stream};
 use pagevec_cluster::Rpc;
 use pagevec_error::Result;
-use pagevec_index::{ExactQuery, Metric, NeighborList, RunInfo, RunOptions, find_exact_neighbors, write_run};
+use pagevec_index::{
+    ExactQuery, Metric, NeighborList, RunInfo, RunOptions, find_exact_neighbors, stream_run,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -50,20 +52,16 @@ pub async fn build_run(worker: Arc<Worker>, request: BuildRun) -> Result<Option<
     if rows.is_empty() {
         return Ok(None);
     }
-    // Under simulation the build runs inline, and must not wait for the uploads.
-    let (sender, mut receiver) =
-        mpsc::channel(if worker.store.get_environment().is_simulated() { 1 << 20 } else { 1 });
-    let run_id = header.output_id;
-    let build = move || {
-        // The build outlives a cancelled step, and so does its memory.
-        let _memory = memory;
-        let emit = |part: u32, bytes: Vec<u8>| {
-            if let Err(mpsc::error::TrySendError::Full(message)) = sender.try_send((part, bytes)) {
-                // The receiver is gone only if the step has already failed.
-                sender.blocking_send(message).ok();
-            }
+    let ((sender, mut receiver), run_id) = (mpsc::channel(1), header.output_id);
+    let build = async move {
+        // A running computation outlives a cancelled step, and so does its memory.
+        let (_memory, sender) = (memory, &sender);
+        // The next batch is encoded once the upload of this one begins. Both calls fail only if the step has.
+        let emit = |parts| async move {
+            sender.send(parts).await.ok();
+            sender.reserve().await.ok();
         };
-        let info = write_run(run_id, &rows, metric, &options, &emit);
+        let info = stream_run(run_id, &rows, metric, &options, &emit).await;
         metrics::counter!("pagevec_built_rows_total").increment(rows.len() as u64);
         BuiltRun {
             info,
@@ -71,9 +69,9 @@ pub async fn build_run(worker: Arc<Worker>, request: BuildRun) -> Result<Option<
             neighbors: find_exact_neighbors(metric, &validation_queries, &rows),
         }
     };
-    let parts = stream::poll_fn(move |context| receiver.poll_recv(context));
+    let parts = stream::poll_fn(move |context| receiver.poll_recv(context)).flat_map(stream::iter);
     let (built, ()) = futures::try_join!(
-        async { Ok(worker.run_computation(&header, build).await) },
+        async { Ok(worker.drive_computation(&header, build).await) },
         worker.upload_parts(&header, part_bytes, parts)
     )?;
     Ok(Some(built))

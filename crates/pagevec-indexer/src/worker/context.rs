@@ -1,15 +1,17 @@
 //! What all steps share: their header, and the resources of the worker.
 
 use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker};
 
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_error::Result;
 use pagevec_index::{Extent, RowId};
 use pagevec_serving::Artifacts;
 use pagevec_storage::{Priority, Store};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::memory_budget::MemoryBudget;
@@ -48,6 +50,24 @@ impl Worker {
         }
     }
 
+    /// Polls `computation` on the compute threads. It occupies none of them while it is suspended.
+    pub async fn drive_computation<T: Send + 'static>(
+        &self,
+        header: &StepHeader,
+        computation: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let (mut computation, wakeup) = (computation.boxed(), Arc::new(Wakeup(Notify::new())));
+        loop {
+            let waker = Waker::from(wakeup.clone());
+            let resume = move || (computation.poll_unpin(&mut Context::from_waker(&waker)), computation);
+            match self.run_computation(header, resume).await {
+                (Poll::Ready(output), _) => return output,
+                (Poll::Pending, suspended) => computation = suspended,
+            }
+            wakeup.0.notified().await;
+        }
+    }
+
     /// Stores `parts`, of about `part_bytes` each, as the output of the step.
     pub async fn upload_parts(
         &self,
@@ -75,6 +95,14 @@ impl Worker {
 
     pub async fn upload_sections(&self, writer: SectionWriter) -> Result<()> {
         self.upload_parts(&writer.header, writer.part_bytes, stream::iter((0..).zip(writer.parts))).await
+    }
+}
+
+struct Wakeup(Notify);
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
     }
 }
 
