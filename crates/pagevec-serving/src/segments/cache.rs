@@ -133,13 +133,25 @@ impl SegmentCache {
         }
     }
 
-    /// Loads the local page set of a manifest at a paced rate, usually before it is published. Its first
-    /// replicas may displace second replicas of the current manifest, but no first replica.
+    /// Loads the pages that a candidate manifest adds to the local page set. It does not wait for the others.
     pub async fn prepare(self: &Arc<Self>, run_set: &RunSet) -> Result<()> {
+        self.load_assigned_pages(run_set, false).await
+    }
+
+    /// Loads the local page set of a manifest at a paced rate, with or without the pages of the current one. Its
+    /// first replicas may displace second replicas of the current manifest, but no first replica.
+    pub(super) async fn load_assigned_pages(
+        self: &Arc<Self>,
+        run_set: &RunSet,
+        includes_current: bool,
+    ) -> Result<()> {
         let (name, cache) = (&run_set.namespace.name, &self.loader.cache);
         loop {
             let members = self.cluster.get_members();
-            let page_set = self.compute_page_set(run_set);
+            let mut page_set = self.compute_page_set(run_set);
+            page_set.retain(|key, _| {
+                includes_current || self.residency.read().get_retention(name, key).is_none()
+            });
             let mut protected_keys =
                 scopeguard::guard(Vec::new(), |keys| self.demote_later(name, keys, CANDIDATE_LIFETIME));
             for (key, (_, retention)) in &page_set {
