@@ -3,6 +3,9 @@
 //! Workers partition the ids by hash until one step can hold a partition, and then search each partition for
 //! duplicates. Parts with disjoint id ranges need neither.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 
 use futures::FutureExt;

@@ -153,7 +153,14 @@ fn estimate_memory_bytes(blocks: &[IdBlock]) -> u64 {
 }
 
 fn read_blocks(artifacts: &Artifacts, blocks: Vec<IdBlock>) -> BoxStream<'_, Result<Vec<IdEntry>>> {
-    stream::iter(blocks).map(|block| read_block(artifacts, block.location)).buffered(READ_CONCURRENCY).boxed()
+    let environment = artifacts.store.get_environment();
+    let reads =
+        stream::iter(blocks).map(|block| read_block(artifacts, block.location)).buffered(READ_CONCURRENCY);
+    reads
+        .inspect_ok(|entries| {
+            entries.iter().for_each(|_| environment.count_event_if(true, "deduplicated id"))
+        })
+        .boxed()
 }
 
 async fn read_block(artifacts: &Artifacts, location: IdLocation) -> Result<Vec<IdEntry>> {
