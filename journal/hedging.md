@@ -70,3 +70,11 @@ like a walk. One seed; without stalls, p99 is 86 ms.
   in 35 s. They now load at most one per second.
 - **The `hot-topic` scenario does not need extra replicas.** It passed with none loaded: at 1M rows, one topic still spreads over many segments
   and their two replicas. Only a unit test covers them.
+
+## One implementation
+
+Commit `8e299ad` has `--disable-hedging`, which has been removed. There, store requests, head calls and subqueries each had their own race, and subqueries their own
+estimator. All now use `send_hedged` and `LatencyTracker`. They differ in the trigger, in which results are final, and in a `HedgePolicy`.
+
+The delay of subqueries changed from 4 times the mean latency to 2.5 times the 90th percentile. The two are equal if that percentile is 1.6 times the mean.
+The table above was not measured again.

@@ -9,19 +9,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Either, select, try_join_all};
+use futures::future::{BoxFuture, Either, try_join_all};
 use pagevec_cluster::{Cluster, Health};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
     AttributeColumn, Extent, Filter, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask, SelectQuery,
     SelectReply,
 };
-use pagevec_storage::Budget;
+use pagevec_storage::{Budget, HedgePolicy, LatencyTracker, send_hedged};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::config::SegmentsConfig;
-use super::fleet::{LatencyAverage, Owner};
+use super::fleet::Owner;
 use super::key_client::KeyClient;
 use super::locator::SegmentLocator;
 use super::pages::{NamespaceKey, PageLoader, SegmentPage, list_large_columns};
@@ -33,19 +33,25 @@ const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// The nodes that may fail for one segment before the operation fails.
 const MAX_FAILED_NODE_COUNT: usize = 6;
+const HEDGE_POLICY: HedgePolicy = HedgePolicy {
+    initial_delay: Duration::from_millis(15),
+    min_delay: Duration::from_millis(15),
+    // The work per subquery varies more than the latency of a store request.
+    latency_multiplier: 2.5,
+};
 const HEDGES_PER_CALL: f64 = 0.05;
 const HEDGE_BURST_COUNT: f64 = 64.0;
 const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(15);
 
 /// The state of hedging that all operations of a coordinator share.
 struct HedgeControl {
-    latency: LatencyAverage,
+    latency: LatencyTracker,
     budget: Budget,
 }
 
 impl Default for HedgeControl {
     fn default() -> Self {
-        Self { latency: LatencyAverage::default(), budget: Budget::new(HEDGES_PER_CALL, HEDGE_BURST_COUNT) }
+        Self { latency: LatencyTracker::default(), budget: Budget::new(HEDGES_PER_CALL, HEDGE_BURST_COUNT) }
     }
 }
 
@@ -223,19 +229,19 @@ impl<O: Operation> Scatter<'_, O> {
         };
         let repeat_elsewhere =
             || self.dispatch(group.iter().map(|&(item, _)| item).collect(), exclude_owner());
-        let mut call = pin!(self.call(owner, &group));
-        let first_result = tokio::select! {
-            biased;
-            result = &mut call => result,
-            () = self.wait_until_hedge(owner, &group, exclude_owner) => {
-                metrics::counter!("pagevec_subquery_hedges_total").increment(1);
-                match select(call, repeat_elsewhere()).await {
-                    Either::Left((Ok((outputs, missed)), _)) if missed.is_empty() => return Ok(outputs),
-                    Either::Left((_, hedge)) => return hedge.await,
-                    Either::Right((Ok(outputs), _)) => return Ok(outputs),
-                    Either::Right((Err(_), call)) => call.await,
-                }
-            }
+        let call = pin!(self.call(owner, &group).map(Either::Left));
+        let trigger = self.wait_until_hedge(owner, &group, exclude_owner);
+        let start_hedge = || {
+            metrics::counter!("pagevec_subquery_hedges_total").increment(1);
+            repeat_elsewhere().map(Either::Right)
+        };
+        let result = send_hedged(call, trigger, start_hedge, |result| match result {
+            Either::Left(call_result) => call_result.as_ref().is_ok_and(|(_, missed)| missed.is_empty()),
+            Either::Right(hedge_result) => hedge_result.is_ok(),
+        });
+        let first_result = match result.await {
+            Either::Left(call_result) => call_result,
+            Either::Right(hedge_result) => return hedge_result,
         };
         match first_result {
             Ok((outputs, missed)) if missed.is_empty() => Ok(outputs),
@@ -264,7 +270,7 @@ impl<O: Operation> Scatter<'_, O> {
         exclude_owner: impl Fn() -> Exclusions,
     ) {
         let hedging = &self.client.hedging;
-        let delay = hedging.lock().latency.get_stall_latency(Instant::now());
+        let delay = hedging.lock().latency.compute_hedge_delay(&HEDGE_POLICY);
         sleep(delay).await;
         let has_replicas = || {
             let exclusions = exclude_owner();
@@ -315,7 +321,9 @@ impl<O: Operation> Scatter<'_, O> {
         *is_sample &= !reply.has_loaded;
         if *is_sample {
             let mut hedging = self.client.hedging.lock();
-            hedging.latency.record(now - start, now);
+            // A pause of this node delays all of its calls, and must not postpone later hedges by that time.
+            let latency = (now - start).min(hedging.latency.compute_hedge_delay(&HEDGE_POLICY));
+            hedging.latency.record_latency(latency);
             hedging.budget.record_success();
         }
         let missed: Vec<usize> = reply.missed_indexes.iter().map(|&index| group[index].0).collect();
