@@ -15,7 +15,7 @@ run_step() {
 trap 'run_step stop; rm -r "$directory"' EXIT
 
 printf '%s store indexer query client\n' "${hosts[@]:0:2}" >"$directory/hosts"
-printf '%s store indexer query\n%s query\n' "${hosts[@]:2}" >>"$directory/hosts"
+printf '%s store indexer query\n%s indexer query\n' "${hosts[@]:2}" >>"$directory/hosts"
 run_step init "$directory/hosts" {} LISTEN_ADDRESS={} BASE_PORT=13900 OUTPUT_DIRECTORY=target/scale/{} \
     ROWS=200000 BYTES_PER_ROW=4000 TRUTH_QUERY_COUNT=1000 START_DELAY_SECONDS=4 \
     PAGEVEC_API_KEY=rehearsal-key-0123456789 "$@"

@@ -383,11 +383,14 @@ start-store) # [options of `pagevec-bench store`]; a host without the role runs 
     if [[ -n $store_index ]]; then
         shard=(--listen "$LISTEN_ADDRESS:$BASE_PORT" --shard-index "$store_index" --data-dir "$directory/store")
     fi
-    start_server store "$bench" store --mark-rows --colocate nodes/ --profile instant "${shard[@]}" \
+    start_server store "$bench" store --mark-rows --colocate nodes/ --profile "${PROFILE:-instant}" "${shard[@]}" \
         --shards "$(list_hosts store | sed "s/\$/:$BASE_PORT/" | paste -sd,)" "$@"
     ;;
 set-profile) # PROFILE
-    if [[ $client_index == 0 ]]; then fetch_url "$store_url/_admin/config" --data "{\"profile\": \"$1\"}" >/dev/null; fi
+    save_settings "PROFILE=$1"
+    if [[ $store_index == 0 || -z $store_index ]]; then
+        fetch_url "$store_url/_admin/config" --data "{\"profile\": \"$1\"}" >/dev/null
+    fi
     ;;
 start-indexers) # [options of `pagevec serve`]
     if [[ -n $indexer_index ]]; then start_node indexer indexer $indexer_port '' "$@"; fi

@@ -107,6 +107,10 @@ pub(crate) async fn handle_request(service: &Arc<Service>, mut request: Request)
         (&Method::POST, "/_admin/config") => {
             let patch: PatchSettings = read_json(request.body_mut()).await?;
             patch.apply(&service.get_settings())?;
+            if service.shards.get_local_index().is_none() {
+                // The broadcast omits a gateway, whose profile decides whether it forwards encodings.
+                patch.clone().execute(service).await?;
+            }
             let replies = patch.broadcast(service).await.into_iter().collect::<Result<Vec<_>>>()?;
             create_json_response(&replies[0])
         }

@@ -70,10 +70,8 @@ pub(crate) async fn handle_request(
             shards.redirect_request(owner, &request, &parameter)
         } else {
             // Under the other profiles, which are for measurements, the whole content crosses the network.
-            // A gateway does not learn of profile changes, so it never encodes.
             let sends_encoding = request.method() == Method::PUT
                 && parameters.is_empty()
-                && shards.get_local_index().is_some()
                 && service.get_settings().profile == Profile::Instant;
             shards.proxy_request(owner, request, service.codec.as_deref().filter(|_| sends_encoding)).await
         };
