@@ -498,6 +498,7 @@ components:
         rows_affected: {type: integer}
         rows_upserted: {type: integer}
         rows_deleted: {type: integer}
+        rows_remaining: {type: boolean, description: Whether delete_by_filter has left matching rows.}
         upserted_ids: {$ref: "#/components/schemas/Ids"}
         deleted_ids:
           $ref: "#/components/schemas/Ids"

@@ -94,6 +94,8 @@ def test_delete_by_filter_applies_before_the_upserts(namespace):
     assert (result.rows_deleted, result.deleted_ids, result.upserted_ids) == (3, [1, 3, 5], [9])
     assert [row["id"] for row in list_rows(namespace)] == [0, 2, 4, 9]
     assert namespace.write(delete_by_filter=("matter", "Eq", "m7")).rows_affected == 0
+    result = namespace.write(delete_by_filter=("matter", "Eq", "m0"), delete_by_filter_allow_partial=True)
+    assert (result.rows_deleted, result.rows_remaining) == (3, False)
 
 
 def test_schema_updates(namespace):

@@ -5,10 +5,8 @@ use std::collections::BTreeMap;
 use pagevec_vector::PodVec;
 use rayon::prelude::*;
 
-use super::key_index::{KeyDirectory, count_key_blocks, create_entry, split_into_slices};
-use super::{
-    FieldSummary, KEY_BLOCK_ROW_COUNT, RunSummary, ValueBounds, bloom, compute_hash, compute_prefix,
-};
+use super::key_index::{KeyDirectory, compute_hash, count_key_blocks, create_entry, split_into_slices};
+use super::{FieldSummary, KEY_BLOCK_ROW_COUNT, RunSummary, ValueBounds, bloom, compute_prefix};
 use crate::rows::Key;
 use crate::{Extent, ID_FIELD, RowBatch, SegmentInfo, Value};
 

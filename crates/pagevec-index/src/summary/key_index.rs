@@ -8,7 +8,6 @@ use pagevec_vector::PodVec;
 use rayon::slice::ParallelSliceMut;
 use serde::{Deserialize, Serialize};
 
-use super::compute_hash;
 use crate::format::{FrameKind, decode_pages};
 use crate::rows::{Key, Test};
 use crate::{Extent, Filter, FormatError, ID_FIELD, RunTop, SegmentInfo};
@@ -19,6 +18,13 @@ pub(super) const BLOCK_MASK: u64 = KeyDirectory::MAX_BLOCK_COUNT as u64 - 1;
 /// A key index has up to 2 to this power slices, and a namespace as many shards.
 const MAX_SHARD_BITS: u32 = 6;
 const MIN_SLICE_ENTRY_COUNT: u64 = 256;
+
+pub(super) fn compute_hash(key: Key<'_>) -> u64 {
+    match key {
+        Key::Number(number) => xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()),
+        Key::Bytes(bytes) => xxhash_rust::xxh3::xxh3_64(bytes),
+    }
+}
 
 pub(super) fn create_entry(hash: u64, block: u32) -> u64 {
     hash & !BLOCK_MASK | u64::from(block)

@@ -103,10 +103,3 @@ fn compute_prefix(key: Key<'_>) -> u64 {
         Key::Bytes(bytes) => u64::from_be_bytes(std::array::from_fn(|index| *bytes.get(index).unwrap_or(&0))),
     }
 }
-
-fn compute_hash(key: Key<'_>) -> u64 {
-    match key {
-        Key::Number(number) => xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()),
-        Key::Bytes(bytes) => xxhash_rust::xxh3::xxh3_64(bytes),
-    }
-}

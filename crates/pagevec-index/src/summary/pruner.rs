@@ -1,6 +1,7 @@
 //! Evaluation of a filter on the summaries in the top layer.
 
-use super::{FieldSummary, RunSummary, ValueBounds, bloom, compute_hash, compute_prefix};
+use super::key_index::compute_hash;
+use super::{FieldSummary, RunSummary, ValueBounds, bloom, compute_prefix};
 use crate::format::get_offset_range;
 use crate::rows::{Key, Test};
 use crate::{Filter, ID_FIELD, RunTop};
