@@ -217,6 +217,14 @@ paths:
                 properties:
                   state: {enum: [uploading, building, done]}
                   parts: {type: array, items: {type: integer}}
+                  progress:
+                    type: object
+                    description: Absent until the rows are counted, and while no indexer leads the namespace.
+                    required: [row_count, partitioned_row_count, built_row_count]
+                    properties:
+                      row_count: {type: integer}
+                      partitioned_row_count: {type: integer}
+                      built_row_count: {type: integer}
                   index_version: {type: integer}
         default: {$ref: "#/components/responses/Error"}
     delete:
