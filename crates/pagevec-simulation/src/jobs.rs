@@ -3,8 +3,7 @@
 use pagevec_node::{ErrorCode, ExportDescription, Result};
 
 use crate::Simulation;
-use crate::reads::check_row;
-use crate::table::{Shape, Table, create_batch};
+use crate::table::{Shape, Table, check_row, create_batch};
 
 impl Simulation {
     /// Opens an import through node `index`, and returns its job id.

@@ -15,13 +15,14 @@ mod reads;
 mod runner;
 mod simulation;
 mod table;
+mod topology;
 mod workload;
 mod writes;
 
 pub use bucket::{Access, Interception, StoreFaults};
-pub use fleet::Topology;
 pub use reads::Query;
 pub use runner::{Report, run_scenario};
 pub use simulation::Simulation;
 pub use table::{Row, Shape, Write};
+pub use topology::Topology;
 pub use workload::run_seed;

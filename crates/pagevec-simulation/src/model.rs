@@ -4,20 +4,21 @@
 //! version committed, and in which order. It computes the rows from the requests as the clients sent them.
 
 mod import;
+mod objects;
 mod stored_index;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_catalog::{
-    ArtifactId, LogEntry, Receipts, format_part_key, get_epoch, parse_artifact_id, parse_head_key,
-};
+use pagevec_catalog::{ArtifactId, LogEntry, Receipts, get_epoch, parse_head_key};
 use pagevec_index::LogIndex;
 use pagevec_serving::state::{Head, Manifest, find_import, get_log_index_extent};
 use pagevec_storage::unseal;
 
 use self::import::PendingImport;
+use self::objects::read_artifact;
+pub use self::objects::{Objects, parse_part_key};
 use self::stored_index::check_stored_index;
 use crate::table::{Shape, Table, Write, get_integer_id};
 
@@ -93,19 +94,6 @@ pub struct Model {
     writes: Vec<(Write, WriteStatus)>,
     /// How often each kind of event has happened.
     pub event_counts: BTreeMap<String, u64>,
-}
-
-pub type Objects = BTreeMap<String, Bytes>;
-
-/// Returns the namespace and the artifact of a data object.
-pub fn parse_part_key(key: &str) -> Option<(&str, ArtifactId)> {
-    Some((key.split('/').nth(1)?.strip_prefix("n-")?, parse_artifact_id(key)?))
-}
-
-fn read_artifact<'a>(objects: &'a Objects, name: &str, id: ArtifactId) -> (String, &'a Bytes) {
-    let key = format_part_key(name, id, 0);
-    let bytes = objects.get(&key).unwrap_or_else(|| panic!("a new head references the missing object {key}"));
-    (key, bytes)
 }
 
 fn read_manifest(objects: &Objects, name: &str, id: ArtifactId) -> Manifest {
@@ -236,7 +224,8 @@ impl Model {
         if let Some(index) = namespace.head.index.filter(|index| Some(*index) != previous_head.index) {
             let (manifest, table) =
                 (read_manifest(objects, name, index.manifest_id), namespace.get_version(version).table);
-            for event in check_stored_index(objects, name, &namespace, &manifest, &table) {
+            let logged_ids = namespace.list_logged_ids();
+            for event in check_stored_index(objects, name, &namespace.head, &logged_ids, &manifest, &table) {
                 self.count_event(event);
             }
         }

@@ -1,11 +1,11 @@
 //! Checked reads: each answer must equal the model at the version that it reports.
 
-use pagevec_index::{Attributes, Hit, Metric, RowId, SearchRequest, Strategy};
+use pagevec_index::{Hit, Metric, SearchRequest, Strategy};
 use pagevec_node::{LookupRequest, QueryOutcome, Result};
 
 use crate::Simulation;
 use crate::model::Version;
-use crate::table::{Shape, Table, create_group_filter, get_integer_id};
+use crate::table::{Shape, check_row, create_group_filter};
 
 const DISTANCE_TOLERANCE: f64 = 1e-5;
 
@@ -34,15 +34,6 @@ impl Query {
             .map(|axis| [1.0, -3.0, 5.0, 2.0, -6.0][(axis + 2 * self.vector_index) % 5])
             .collect()
     }
-}
-
-/// Panics unless the row is live in `table` with exactly this content, and returns its id.
-pub fn check_row(table: &Table, id: &RowId, vector: Option<&[f32]>, attributes: Option<&Attributes>) -> u64 {
-    let id = get_integer_id(id);
-    let row = table.get(&id).unwrap_or_else(|| panic!("row {id} was returned, but is not live"));
-    assert_eq!(attributes, Some(&row.create_attributes()), "row {id} has stale attributes");
-    assert_eq!(vector, Some(&*row.vector), "row {id} has a stale vector");
-    id
 }
 
 fn check_hits(version: &Version, query: &Query, hits: &[Hit]) {

@@ -13,10 +13,10 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::{Access, Bucket, Interception, StoreFaults};
-use crate::fleet::{Process, Topology};
 use crate::model::{Model, NamespaceModel, parse_part_key};
 use crate::random::Random;
 use crate::table::{Row, Shape, Write};
+use crate::topology::{Process, Topology};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);

@@ -119,3 +119,12 @@ impl Write {
         matched_ids
     }
 }
+
+/// Panics unless the row is live in `table` with exactly this content, and returns its id.
+pub fn check_row(table: &Table, id: &RowId, vector: Option<&[f32]>, attributes: Option<&Attributes>) -> u64 {
+    let id = get_integer_id(id);
+    let row = table.get(&id).unwrap_or_else(|| panic!("row {id} was returned, but is not live"));
+    assert_eq!(attributes, Some(&row.create_attributes()), "row {id} has stale attributes");
+    assert_eq!(vector, Some(&*row.vector), "row {id} has a stale vector");
+    id
+}

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use futures::future::join_all;
 use hyper::Method;
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -11,33 +10,10 @@ use serde_json::{Map, Value};
 use crate::body::{Request, Response, create_json_response, read_json};
 use crate::error::{ErrorCode, Result};
 use crate::listing::{Listing, ListingQuery};
-use crate::partitions::{DemandReport, PartitionPlan};
+use crate::partitions::{DemandReport, PartitionPlan, compute_report_interval};
 use crate::service::Service;
+use crate::shard_call::ShardCall;
 use crate::{Settings, Stats, s3};
-
-/// An operation on one shard, local or remote.
-pub(crate) trait ShardCall: Serialize + for<'a> Deserialize<'a> {
-    const PATH: &str;
-    type Reply: Serialize + for<'a> Deserialize<'a>;
-
-    async fn execute(self, service: &Arc<Service>) -> Result<Self::Reply>;
-
-    async fn send(self, service: &Arc<Service>, shard_index: usize) -> Result<Self::Reply> {
-        if service.shards.is_local(shard_index) {
-            self.execute(service).await
-        } else {
-            service.shards.call_shard(shard_index, Self::PATH, &self).await
-        }
-    }
-
-    /// Returns the replies in shard order.
-    async fn broadcast(self, service: &Arc<Service>) -> Vec<Result<Self::Reply>>
-    where
-        Self: Clone,
-    {
-        join_all((0..service.shards.get_shard_count()).map(|index| self.clone().send(service, index))).await
-    }
-}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct GetStats;
@@ -93,6 +69,19 @@ impl ShardCall for DemandReport {
             &settings,
             Instant::now(),
         ))
+    }
+}
+
+/// Reports this shard's demand to the first shard forever, and applies the returned plans. While the
+/// first shard is unreachable, the last plan stays in force.
+pub(crate) async fn exchange_demand(service: Arc<Service>) {
+    let Some(shard_index) = service.shards.get_local_index() else { return };
+    loop {
+        tokio::time::sleep(compute_report_interval(service.shards.get_shard_count())).await;
+        let prefix_demand = service.limiter.lock().take_demand(Instant::now());
+        if let Ok(plan) = (DemandReport { shard_index, prefix_demand }).send(&service, 0).await {
+            service.limiter.lock().plan = plan;
+        }
     }
 }
 

@@ -26,8 +26,10 @@ mod sendfile;
 mod server;
 mod service;
 mod settings;
+mod shard_call;
 mod shards;
 mod stats;
+mod uploads;
 
 pub use codec::{Codec, Encoder};
 pub use options::{ShardOptions, StoreOptions};

@@ -71,7 +71,7 @@ impl TestStore {
             TcpListener::from_std(listener)?
         };
         runtime.spawn(accept_connections(listener, service.clone()));
-        runtime.spawn(service.clone().exchange_demand());
+        runtime.spawn(admin::exchange_demand(service.clone()));
 
         // A runtime cannot be dropped inside another runtime, so a plain thread owns it.
         let (stop_sender, stop_receiver) = oneshot::channel();

@@ -6,12 +6,11 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::admin::ShardCall;
 use crate::disk::Disk;
 use crate::limits::Limiter;
-use crate::partitions::{DemandReport, Partitioner, compute_report_interval};
-use crate::s3::MultipartUploads;
+use crate::partitions::Partitioner;
 use crate::shards::Shards;
+use crate::uploads::MultipartUploads;
 use crate::{Codec, Settings, Stats, StoreOptions};
 
 pub(crate) struct Service {
@@ -63,18 +62,5 @@ impl Service {
 
     pub(crate) fn get_stats(&self) -> Stats {
         self.stats.lock().clone()
-    }
-
-    /// Reports this shard's demand to the first shard forever, and applies the returned plans. While the
-    /// first shard is unreachable, the last plan stays in force.
-    pub(crate) async fn exchange_demand(self: Arc<Self>) {
-        let Some(shard_index) = self.shards.get_local_index() else { return };
-        loop {
-            tokio::time::sleep(compute_report_interval(self.shards.get_shard_count())).await;
-            let prefix_demand = self.limiter.lock().take_demand(Instant::now());
-            if let Ok(plan) = (DemandReport { shard_index, prefix_demand }).send(&self, 0).await {
-                self.limiter.lock().plan = plan;
-            }
-        }
     }
 }

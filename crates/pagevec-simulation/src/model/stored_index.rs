@@ -1,29 +1,28 @@
 //! Decodes the runs of a manifest from the bucket, without any node, and checks their invariants.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_index::{Extent, RunTop, decode_primary_rows};
-use pagevec_serving::state::{Manifest, Run};
+use pagevec_serving::state::{Head, Manifest, Run};
 use pagevec_storage::unseal;
 use roaring::RoaringBitmap;
 
-use super::{NamespaceModel, Objects, read_artifact};
-use crate::reads::check_row;
-use crate::table::{Table, get_integer_id};
+use super::objects::{Objects, read_artifact};
+use crate::table::{Table, check_row, get_integer_id};
 
-/// Panics unless the runs of `manifest` hold exactly the rows of `table`, apart from the ids in the log of
-/// `namespace`. Returns the events that the runs show.
+/// Panics unless the runs of `manifest` hold exactly the rows of `table`, apart from `logged_ids`.
+/// Returns the events that the runs show.
 pub fn check_stored_index(
     objects: &Objects,
     name: &str,
-    namespace: &NamespaceModel,
+    head: &Head,
+    logged_ids: &BTreeSet<u64>,
     manifest: &Manifest,
     table: &Table,
 ) -> Vec<&'static str> {
-    let context = format!("version {} of {name}", namespace.head.version);
-    let dimension = namespace.head.schema.as_ref().expect("a namespace with an index exists").dimension;
-    let logged_ids = namespace.list_logged_ids();
+    let context = format!("version {} of {name}", head.version);
+    let dimension = head.schema.as_ref().expect("a namespace with an index exists").dimension;
     let (mut live_runs, mut events) = (BTreeMap::<u64, ArtifactId>::new(), Vec::new());
     let read_extent = |extent: &Extent| {
         let key = format_part_key(name, extent.artifact_id, extent.part);

@@ -128,6 +128,34 @@ impl Environment {
     }
 }
 
+#[cfg(feature = "test-support")]
+impl Environment {
+    /// Derives randomness from `seed` and the wall clock from tokio's clock, and computes on the calling thread.
+    pub fn simulated(seed: u64) -> Self {
+        Self(Arc::new(Kind::Simulated(simulated::Simulated::new(seed))))
+    }
+
+    /// Returns and resets the counts of [`Self::count_event_if`]. Panics unless the environment is simulated.
+    pub fn take_event_counts(&self) -> std::collections::BTreeMap<&'static str, u64> {
+        self.get_simulated().take_event_counts()
+    }
+
+    /// Sets the offset of the wall clock. Panics unless the environment is simulated.
+    pub fn set_clock_offset_ms(&self, offset_ms: i64) {
+        self.get_simulated().set_clock_offset_ms(offset_ms);
+    }
+
+    /// Pauses, resumes or kills every task of [`Self::bind_task`]. Panics unless the environment is simulated.
+    pub fn set_process_state(&self, state: ProcessState) {
+        self.get_simulated().set_process_state(state);
+    }
+
+    fn get_simulated(&self) -> &simulated::Simulated {
+        let Kind::Simulated(simulated) = &*self.0 else { panic!("the environment is not simulated") };
+        simulated
+    }
+}
+
 /// Runs `work` on `pool`. A panic continues in the calling task, because rayon would abort the process.
 async fn run_on_pool<T: Send + 'static>(pool: &ThreadPool, work: impl FnOnce() -> T + Send + 'static) -> T {
     let (sender, receiver) = tokio::sync::oneshot::channel();

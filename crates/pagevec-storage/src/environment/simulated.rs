@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
 use std::task::{Poll, Waker};
 
@@ -10,8 +9,6 @@ use parking_lot::Mutex;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 use tokio::time::Instant;
-
-use super::{Environment, Kind};
 
 /// The wall clock of a simulated environment at its creation: 2030-01-01.
 const SIMULATED_START_UNIX_MS: u64 = 1_893_456_000_000;
@@ -42,41 +39,30 @@ struct Process {
     event_counts: BTreeMap<&'static str, u64>,
 }
 
-impl Environment {
-    /// Derives randomness from `seed` and the wall clock from tokio's clock, and computes on the calling thread.
-    pub fn simulated(seed: u64) -> Self {
-        Self(Arc::new(Kind::Simulated(Simulated {
+impl Simulated {
+    pub fn new(seed: u64) -> Self {
+        Self {
             generator: Mutex::new(Xoshiro256PlusPlus::seed_from_u64(seed)),
             start: Instant::now(),
             clock_offset_ms: AtomicI64::new(0),
             process: Mutex::default(),
-        })))
+        }
     }
 
-    /// Returns and resets the counts of [`Self::count_event_if`]. Panics unless the environment is simulated.
     pub fn take_event_counts(&self) -> BTreeMap<&'static str, u64> {
-        std::mem::take(&mut self.get_simulated().process.lock().event_counts)
+        std::mem::take(&mut self.process.lock().event_counts)
     }
 
-    /// Sets the offset of the wall clock. Panics unless the environment is simulated.
     pub fn set_clock_offset_ms(&self, offset_ms: i64) {
-        self.get_simulated().clock_offset_ms.store(offset_ms, Ordering::Relaxed);
+        self.clock_offset_ms.store(offset_ms, Ordering::Relaxed);
     }
 
-    /// Pauses, resumes or kills every task of [`Self::bind_task`]. Panics unless the environment is simulated.
     pub fn set_process_state(&self, state: ProcessState) {
-        let mut process = self.get_simulated().process.lock();
+        let mut process = self.process.lock();
         process.state = state;
         process.tasks.iter().for_each(Waker::wake_by_ref);
     }
 
-    fn get_simulated(&self) -> &Simulated {
-        let Kind::Simulated(simulated) = &*self.0 else { panic!("the environment is not simulated") };
-        simulated
-    }
-}
-
-impl Simulated {
     pub fn count_event(&self, event: &'static str) {
         *self.process.lock().event_counts.entry(event).or_default() += 1;
     }
@@ -113,6 +99,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
+    use crate::Environment;
 
     #[tokio::test(start_paused = true)]
     async fn simulated_environment_follows_the_seed_and_the_paused_clock() {

@@ -8,12 +8,12 @@ use hyper::StatusCode;
 use serde::{Deserialize, Serialize};
 
 use super::{Exchange, wait_until};
-use crate::admin::ShardCall;
 use crate::admission::Admission;
 use crate::body::{Body, Response, create_xml_response, read_xml};
 use crate::error::{ErrorCode, Result};
 use crate::service::Service;
 use crate::settings::Access;
+use crate::shard_call::ShardCall;
 
 const MAX_BATCH_KEY_COUNT: usize = 1_000;
 

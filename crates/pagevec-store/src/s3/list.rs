@@ -7,11 +7,11 @@ use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::Serialize;
 
 use super::Exchange;
-use crate::admin::ShardCall;
 use crate::body::{Response, create_xml_response};
 use crate::error::{ErrorCode, Result};
 use crate::listing::{Listing, ListingQuery};
 use crate::settings::Access;
+use crate::shard_call::ShardCall;
 
 const MAX_PAGE_SIZE: usize = 1_000;
 

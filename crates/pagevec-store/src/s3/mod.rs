@@ -15,7 +15,6 @@ use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode
 use tokio::time::Instant;
 
 pub(crate) use self::delete::DeleteKeys;
-pub(crate) use self::multipart::MultipartUploads;
 use crate::admission::Admission;
 use crate::body::{Request, Response, drain_body};
 use crate::error::{ErrorCode, Result};

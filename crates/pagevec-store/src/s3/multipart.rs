@@ -1,35 +1,21 @@
 //! Multipart uploads. An upload that is not complete does not survive a restart.
 
-use std::collections::{BTreeMap, HashMap};
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use hyper::{StatusCode, header};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tempfile::TempPath;
 
 use super::Exchange;
 use crate::body::{Body, Response, create_xml_response, read_xml};
 use crate::error::{ErrorCode, Result};
 use crate::settings::Access;
+use crate::uploads::{Part, Parts};
 
 const PART_NUMBERS: RangeInclusive<u32> = 1..=10_000;
 /// Applies to every part except the last.
 const MIN_PART_BYTES: u64 = 5 << 20;
-
-struct Part {
-    path: TempPath,
-    etag: String,
-    size: u64,
-}
-
-type Parts = BTreeMap<u32, Arc<Part>>;
-
-/// Uploads in progress, by key and upload id.
-#[derive(Default)]
-pub(crate) struct MultipartUploads(Mutex<HashMap<(String, String), Parts>>);
 
 #[derive(Serialize)]
 #[serde(rename_all = "PascalCase")]
