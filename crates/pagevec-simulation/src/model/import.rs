@@ -10,8 +10,8 @@ pub struct PendingImport {
     /// Ids whose imported rows replace the current ones, and match a later delete filter.
     deleted_ids: BTreeSet<u64>,
     has_repeated_ids: bool,
-    /// The version of the first write that superseded an imported row.
-    first_superseding_version: Option<u64>,
+    /// The versions of the writes that superseded an imported row.
+    superseding_versions: Vec<u64>,
 }
 
 impl PendingImport {
@@ -32,7 +32,7 @@ impl PendingImport {
             self.deleted_ids.remove(id);
         }
         if self.rows.len() < row_count {
-            self.first_superseding_version.get_or_insert(version);
+            self.superseding_versions.push(version);
         }
     }
 
@@ -40,14 +40,13 @@ impl PendingImport {
     pub fn publish(self, table: &mut Table, first_logged_version: u64) -> impl Iterator<Item = &'static str> {
         table.retain(|id, _| !self.deleted_ids.contains(id));
         table.extend(self.rows);
-        let describe_write = |version| match version < first_logged_version {
-            true => "import superseded by an indexed write",
-            false => "import superseded by a logged write",
-        };
+        let is_logged = |version: &u64| *version >= first_logged_version;
         let events = [
             self.has_repeated_ids.then_some("import with repeated ids"),
             (!self.deleted_ids.is_empty()).then_some("import superseded by a delete filter"),
-            self.first_superseding_version.map(describe_write),
+            (!self.superseding_versions.iter().all(is_logged))
+                .then_some("import superseded by an indexed write"),
+            self.superseding_versions.iter().any(is_logged).then_some("import superseded by a logged write"),
         ];
         events.into_iter().flatten()
     }

@@ -37,6 +37,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "import superseded by an indexed write",
         "import with repeated ids",
         "namespace deletion",
+        "rebased import",
         "relay election",
         "repeated answer",
         "run with several record parts",

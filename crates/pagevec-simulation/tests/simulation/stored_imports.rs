@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_catalog::{get_nonce, parse_artifact_id};
-use pagevec_node::{BuildProgress, ImportStatus};
+use pagevec_node::{BuildProgress, ImportStatus, Role};
 use pagevec_simulation::{Access, Simulation, StoreFaults, Topology, run_scenario};
 use tokio::time::sleep;
 
-use crate::{INDEXERS, NAME, SHAPE, upsert_rows};
+use crate::{INDEXERS, NAME, QUERY_NODES, SHAPE, upsert_rows};
 
 const PART_COUNT: u64 = 12;
 /// Each part also repeats the first ten ids of the next one.
@@ -57,7 +57,7 @@ async fn wait_until_built(simulation: &Simulation, job_id: u64, min_row_count: u
 /// Makes the uploads of import steps fail. Their artifacts have the highest bit of the nonce set.
 fn fail_step_uploads(simulation: &Simulation, delay: Duration) {
     let is_step_upload = |node, access, key: &str| {
-        INDEXERS.contains(&node)
+        !QUERY_NODES.contains(&node)
             && access == Access::Put
             && parse_artifact_id(key).is_some_and(|id| get_nonce(id) >> 63 == 1)
     };
@@ -91,6 +91,23 @@ fn leader_killed_at_90_percent_repeats_only_running_builds() {
         INDEXERS.for_each(|index| simulation.restart_node(index));
         assert!(count_repeated_builds(&simulation, 0).await <= MAX_RUNNING_STEP_COUNT);
         assert_eq!(EARLIER_METHODS.map(|method| simulation.get_event_count(method)), step_counts);
+    });
+}
+
+#[test]
+fn builds_run_on_all_indexers_at_once() {
+    let mut topology = create_topology();
+    topology.roles.extend([Role::Indexer; 14]);
+    run_scenario(topology, async |simulation| {
+        commit_import(&simulation).await;
+        while simulation.get_event_count(BUILD_METHOD) == 0 {
+            sleep(Duration::from_millis(1)).await;
+        }
+        fail_step_uploads(&simulation, Duration::from_secs(3600));
+        sleep(Duration::from_secs(1)).await;
+        // A child that is too large for one run takes a slot to train its partitioner, as the root did.
+        let training_count = simulation.get_event_count("indexer.train_partitioner") - 1;
+        assert_eq!(simulation.get_event_count(BUILD_METHOD) + training_count, 2 * 16);
     });
 }
 
