@@ -11,6 +11,8 @@ use crate::source::Size;
 
 /// New children start at this fraction of the capacity, which leaves room for imbalance and growth.
 pub const CHILD_LOAD: f64 = 0.6;
+/// Fewer children make the tree deep, and a large fraction of the rows then waits in inner regions.
+const MIN_CHILD_COUNT: u16 = 4;
 /// However full the query nodes are, a run may take this share of their memory, or this many rows.
 const MIN_FLEET_SHARE: f64 = 1.0 / 16.0;
 const MIN_FLEET_ROW_COUNT: u64 = 16_384;
@@ -42,6 +44,21 @@ impl Capacity {
 
     pub fn fits(&self, size: Size) -> bool {
         size.row_count <= 1 || self.measure_load(size) <= 1.0
+    }
+}
+
+/// Returns the number of children for a region whose rows amount to `load` runs of full capacity.
+pub fn choose_child_count(load: f64, max_child_count: u16) -> u16 {
+    ((load / CHILD_LOAD).ceil() as u16).min(max_child_count).max(MIN_CHILD_COUNT)
+}
+
+/// Returns the copies per row of a run of `row_count` rows, in a region with `region_row_count` published rows.
+/// Copies save reads only where a query finds several of its neighbors in the same run.
+pub fn choose_copy_count(row_count: u64, region_row_count: u64, max_copy_count: usize) -> usize {
+    match region_row_count / row_count.max(1) {
+        0..4 => max_copy_count,
+        4..12 => max_copy_count.min(1),
+        _ => 0,
     }
 }
 

@@ -50,12 +50,22 @@ pub struct IndexerConfig {
     pub prefetch_timeout: Duration,
     /// A compaction with more segment bytes has them loaded before it enters the publisher.
     pub max_serial_prefetch_bytes: u64,
+    /// Fraction of a base run's rows that the other runs of its region reach before they are merged into it.
+    pub merge_threshold: f64,
     /// Age of the oldest log entry at which the log is indexed.
     pub flush_interval: Duration,
     /// Time between the retirement of an object and its deletion.
     pub gc_grace: Duration,
     /// Time within which the bytes of a deleted row leave the bucket.
     pub erasure_deadline: Duration,
+}
+
+impl IndexerConfig {
+    /// Returns the age of a delete by which the rewrite of its run is due. The other half of the deadline is for
+    /// the rewrite and the collection.
+    pub(crate) fn get_erasure_delay_ms(&self) -> u64 {
+        self.erasure_deadline.as_millis() as u64 / 2
+    }
 }
 
 impl Default for IndexerConfig {
@@ -82,6 +92,7 @@ impl Default for IndexerConfig {
             max_region_child_count: 256,
             prefetch_timeout: Duration::from_secs(3),
             max_serial_prefetch_bytes: 64 << 20,
+            merge_threshold: 0.08,
             flush_interval: Duration::from_secs(15),
             gc_grace: Duration::from_secs(30),
             erasure_deadline: Duration::from_secs(30 * 24 * 3600),

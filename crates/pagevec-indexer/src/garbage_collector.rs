@@ -28,12 +28,6 @@ const LISTING_INTERVAL_PER_OBJECT: Duration = Duration::from_millis(1);
 /// An export is revoked if its pinned head is still missing after this time, because nobody can read it.
 const PINNED_HEAD_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// Returns the age of a delete at which its run is rewritten. The other half of the deadline is for the rewrite
-/// and the collection.
-pub fn get_erasure_delay_ms(config: &IndexerConfig) -> u64 {
-    config.erasure_deadline.as_millis() as u64 / 2
-}
-
 /// An ended pass.
 pub struct GcPass {
     state: PassState,

@@ -37,9 +37,12 @@ mod validator;
 mod worker;
 mod worker_pool;
 
+pub use capacity::{Capacity, choose_child_count, choose_copy_count};
 pub use config::IndexerConfig;
 pub use export_service::{ExportDescription, ExportService};
 pub use import_service::{ImportService, ImportStatus};
 pub use indexer::Indexer;
+pub use planner::{Compaction, CompactionPolicy};
 pub use progress::BuildProgress;
 pub use recall_service::{RecallSample, RecallService};
+pub use source::Size;

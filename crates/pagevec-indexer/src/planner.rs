@@ -1,28 +1,29 @@
-//! The compaction policy. It is a pure function of the manifest.
+//! The compaction policy. It is a pure function of the manifest and the time. See `journal/compaction-policy.md`.
 //!
 //! The regions form a buffer tree. New rows enter at the root. Within a region, runs of similar size are
-//! merged. When the result would be too large, or a divided region holds too large a share of the rows
-//! below it, the rows move to its children. So any point of the vector space is covered by one large run
-//! and a few much smaller ones.
+//! merged. When the result would be too large, or an inner region holds too large a fraction of the rows
+//! below it, the rows move to its children. So any point of the vector space is covered by one large run,
+//! the *base run* of a leaf, and a few much smaller ones.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use pagevec_catalog::{ArtifactId, RegionPath};
+use pagevec_index::FORMAT_VERSION;
 use pagevec_serving::state::{Manifest, Run};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::capacity::{CHILD_LOAD, Capacity};
+use crate::config::IndexerConfig;
 use crate::source::Size;
 
-/// The largest run of a leaf is rebuilt when the others hold this share of its rows. A neighbor outside
-/// that run costs about one read, so the share bounds the extra reads per query.
-const BASE_MERGE_SHARE: f64 = 0.2;
-/// A smaller run is merged when at least two runs below it hold this share of its rows.
-const TIER_MERGE_SHARE: f64 = 0.5;
-/// A divided region passes its rows on when they reach this share of the rows below it.
-const PUSH_DOWN_SHARE: f64 = 0.15;
-/// A run with this share of deleted rows is rebuilt.
-const MAX_DELETED_SHARE: f64 = 0.2;
+/// A run other than a base run is merged when at least two smaller runs hold this fraction of its rows.
+const TIER_MERGE_THRESHOLD: f64 = 0.5;
+/// A run is rebuilt at the latest when this fraction of its rows is deleted.
+const MAX_DELETED_FRACTION: f64 = 0.2;
+/// With more runs per region below it, compaction is lagging, and an inner region pushes down only full runs.
+const MAX_MEAN_REGION_RUN_COUNT: usize = 4;
 /// A region that is divided by id hash is rebuilt when it has this many times the children that its rows need.
 /// Every query in such a region searches all children.
 const MAX_HASH_CHILD_RATIO: f64 = 8.0;
@@ -39,72 +40,189 @@ pub struct Compaction {
     pub removes_children: bool,
 }
 
-/// Returns the compactions that are due among the runs outside `busy_ids`. Runs with a delete at or before
-/// `erasure_cutoff_ms` are rewritten.
-pub fn plan_compactions(
-    manifest: &Manifest,
-    busy_ids: &FxHashSet<ArtifactId>,
-    capacity: &Capacity,
-    erasure_cutoff_ms: u64,
-) -> Vec<Compaction> {
-    let mut run_indexes_by_region = BTreeMap::<&[u16], Vec<usize>>::new();
-    let mut descendant_row_counts = BTreeMap::<&[u16], u64>::new();
-    for (index, run) in manifest.runs.iter().enumerate() {
-        run_indexes_by_region.entry(&run.region).or_default().push(index);
-        for depth in 0..run.region.len() {
-            *descendant_row_counts.entry(&run.region[..depth]).or_default() += run.get_live_count();
+/// The thresholds at which the runs of one namespace are rewritten.
+#[derive(Clone, Copy, Debug)]
+pub struct CompactionPolicy {
+    /// A base run is rebuilt at the latest when the other runs of its leaf hold this fraction of its rows.
+    pub merge_threshold: f64,
+    /// An inner region pushes its rows down at the latest when they reach this fraction of the rows below it.
+    pub push_down_threshold: f64,
+    /// A run is rewritten at the latest when its oldest delete has this age.
+    pub erasure_delay_ms: u64,
+    /// Distinguishes the jitter of namespaces. With `None`, regions that grow at the same rate are all due at
+    /// once; only the `compaction_model` example uses that, for comparison.
+    pub jitter_seed: Option<u64>,
+}
+
+/// Totals over the descendants of a region.
+#[derive(Default)]
+struct Descendants {
+    row_count: u64,
+    run_count: usize,
+    /// Regions that have runs.
+    region_count: usize,
+}
+
+impl CompactionPolicy {
+    pub fn new(config: &IndexerConfig, namespace_name: &str) -> Self {
+        Self {
+            merge_threshold: config.merge_threshold,
+            push_down_threshold: config.merge_threshold / 4.0,
+            erasure_delay_ms: config.get_erasure_delay_ms(),
+            jitter_seed: Some(xxh3_64(namespace_name.as_bytes())),
         }
     }
-    let measure =
-        |indexes: &[usize]| indexes.iter().map(|&index| Size::from_run(&manifest.runs[index])).sum::<Size>();
-    let plan_region = |(region, mut indexes): (&[u16], Vec<usize>)| {
-        indexes.sort_by_key(|&index| std::cmp::Reverse(manifest.runs[index].get_live_count()));
-        let descendant_row_count = descendant_row_counts.get(region);
-        let base_index = descendant_row_count.is_none().then_some(indexes[0]);
-        indexes.retain(|&index| !busy_ids.contains(&manifest.runs[index].id));
-        let row_count = measure(&indexes).row_count as f64;
-        if descendant_row_count.is_some_and(|&count| row_count > count as f64 * PUSH_DOWN_SHARE) {
-            return Some(Compaction {
-                region: region.to_vec(),
-                run_indexes: indexes,
-                is_push_down: true,
-                removes_children: false,
-            });
+
+    /// Returns the compactions that are due at `now_ms` among the runs outside `busy_ids`, most urgent first.
+    pub fn plan_compactions(
+        &self,
+        manifest: &Manifest,
+        busy_ids: &FxHashSet<ArtifactId>,
+        capacity: &Capacity,
+        now_ms: u64,
+    ) -> Vec<Compaction> {
+        let mut run_indexes_by_region = BTreeMap::<&[u16], Vec<usize>>::new();
+        for (index, run) in manifest.runs.iter().enumerate() {
+            run_indexes_by_region.entry(&run.region).or_default().push(index);
         }
-        let first = (0..indexes.len()).find(|&rank| {
-            let (run, smaller) = (&manifest.runs[indexes[rank]], &indexes[rank + 1..]);
-            let share = measure(smaller).row_count as f64 / run.get_live_count() as f64;
-            let is_merge_due = match base_index == Some(indexes[rank]) {
-                true => share >= BASE_MERGE_SHARE,
-                false => share >= TIER_MERGE_SHARE && smaller.len() >= 2,
-            };
-            is_merge_due || needs_rewrite(run, erasure_cutoff_ms)
-        })?;
-        let is_push_down = !capacity.fits(measure(&indexes[first..]));
-        indexes.drain(..if is_push_down { 0 } else { first });
+        let planner = Planner { policy: self, runs: &manifest.runs, busy_ids, capacity, now_ms };
+        let mut descendants = FxHashMap::<&[u16], Descendants>::default();
+        for (region, indexes) in &run_indexes_by_region {
+            let row_count = planner.measure_runs(indexes).row_count;
+            for depth in 0..region.len() {
+                let totals = descendants.entry(&region[..depth]).or_default();
+                totals.row_count += row_count;
+                totals.run_count += indexes.len();
+                totals.region_count += 1;
+            }
+        }
+        let mut compactions: Vec<_> = (run_indexes_by_region.into_iter())
+            .filter_map(|(region, indexes)| planner.plan_region(region, indexes, descendants.get(region)))
+            .collect();
+        compactions.extend(planner.plan_conversion(&compactions));
+        if let Some(merge) = plan_hash_region_merge(manifest, capacity) {
+            // No other compaction reads or writes the descendants, so that all of their runs become available.
+            compactions.retain(|other| {
+                !other.region.starts_with(&merge.region)
+                    || (other.region == merge.region && !other.is_push_down)
+            });
+            if !merge.run_indexes.iter().any(|&index| planner.is_busy(index)) {
+                compactions.push(merge);
+            }
+        }
+        // Only the first few may start. Every query searches the root's runs, and erasure has a deadline.
+        // A region that waits accumulates runs, so the others cannot starve it.
+        compactions.sort_by_cached_key(|Compaction { region, run_indexes, .. }| {
+            let erasure_ms = self.find_erasure_time(run_indexes.iter().map(|&index| &manifest.runs[index]));
+            (
+                !region.is_empty(),
+                erasure_ms.filter(|&time_ms| time_ms <= now_ms).unwrap_or(u64::MAX),
+                Reverse(run_indexes.len()),
+                run_indexes.iter().min().copied(),
+            )
+        });
+        compactions
+    }
+
+    /// Returns the earliest wall-clock time at which one of `runs` is rewritten to erase its deleted rows.
+    pub fn find_erasure_time<'a>(&self, runs: impl IntoIterator<Item = &'a Run>) -> Option<u64> {
+        runs.into_iter().filter_map(|run| self.compute_erasure_time(run)).min()
+    }
+
+    /// Each region has a periodic schedule with a pseudorandom phase, and a run takes the last scheduled time
+    /// within the delay. The period is a little shorter than the delay, so that a delete during a rewrite does
+    /// not cause another one at once.
+    fn compute_erasure_time(&self, run: &Run) -> Option<u64> {
+        let latest_ms = run.deletes.get_oldest_ms()?.saturating_add(self.erasure_delay_ms);
+        let Some(seed) = self.jitter_seed else { return Some(latest_ms) };
+        let period_ms = (self.erasure_delay_ms / 8 * 7).max(1);
+        let phase = run.region.iter().fold(seed, |hash, child| xxh3_64_with_seed(&child.to_le_bytes(), hash));
+        Some(latest_ms - (latest_ms % period_ms + phase % period_ms) % period_ms)
+    }
+
+    /// Returns between half and all of `threshold`, as a fixed function of the id of `run`.
+    fn add_jitter(&self, threshold: f64, run: &Run) -> f64 {
+        let hash = self.jitter_seed.map_or(0, |seed| xxh3_64_with_seed(&run.id.to_le_bytes(), seed));
+        threshold * (1.0 - 0.5 * hash as f64 / u64::MAX as f64)
+    }
+}
+
+/// One call of [`CompactionPolicy::plan_compactions`].
+struct Planner<'a> {
+    policy: &'a CompactionPolicy,
+    runs: &'a [Run],
+    busy_ids: &'a FxHashSet<ArtifactId>,
+    capacity: &'a Capacity,
+    now_ms: u64,
+}
+
+impl Planner<'_> {
+    fn is_busy(&self, index: usize) -> bool {
+        self.busy_ids.contains(&self.runs[index].id)
+    }
+
+    fn measure_runs(&self, indexes: &[usize]) -> Size {
+        indexes.iter().map(|&index| Size::from_run(&self.runs[index])).sum()
+    }
+
+    /// Returns the compaction that is due among the runs `indexes` of `region`. A leaf has no `descendants`.
+    fn plan_region(
+        &self,
+        region: &[u16],
+        mut indexes: Vec<usize>,
+        descendants: Option<&Descendants>,
+    ) -> Option<Compaction> {
+        indexes.sort_by_key(|&index| Reverse(self.runs[index].get_live_count()));
+        let largest_index = indexes[0];
+        indexes.retain(|&index| !self.is_busy(index));
+        let mut is_push_down = descendants.is_some_and(|descendants| {
+            let threshold =
+                self.policy.add_jitter(self.policy.push_down_threshold, &self.runs[largest_index]);
+            self.measure_runs(&indexes).row_count as f64 > descendants.row_count as f64 * threshold
+                && descendants.run_count <= descendants.region_count * MAX_MEAN_REGION_RUN_COUNT
+        });
+        if !is_push_down {
+            let first = (0..indexes.len()).find(|&rank| {
+                let (run, smaller) = (&self.runs[indexes[rank]], &indexes[rank + 1..]);
+                let fraction = self.measure_runs(smaller).row_count as f64 / run.get_live_count() as f64;
+                let is_merge_due = match descendants.is_none() && indexes[rank] == largest_index {
+                    true => fraction >= self.policy.add_jitter(self.policy.merge_threshold, run),
+                    false => fraction >= TIER_MERGE_THRESHOLD && smaller.len() >= 2,
+                };
+                is_merge_due || self.is_due_for_deletes(run)
+            })?;
+            is_push_down = !self.capacity.fits(self.measure_runs(&indexes[first..]));
+            indexes.drain(..if is_push_down { 0 } else { first });
+        }
         Some(Compaction {
             region: region.to_vec(),
             run_indexes: indexes,
             is_push_down,
             removes_children: false,
         })
-    };
-    let mut compactions: Vec<_> = run_indexes_by_region.into_iter().filter_map(plan_region).collect();
-    if let Some(merge) = plan_hash_region_merge(manifest, capacity) {
-        // No other compaction reads or writes the descendants, so that all of their runs become available.
-        compactions.retain(|other| {
-            !other.region.starts_with(&merge.region) || (other.region == merge.region && !other.is_push_down)
-        });
-        if merge.run_indexes.iter().all(|&index| !busy_ids.contains(&manifest.runs[index].id)) {
-            compactions.push(merge);
-        }
     }
-    // Only the first few may start. Every query searches the root's runs. Among the other regions the oldest run
-    // goes first, or else regions that keep falling due would starve the rest past the erasure deadline.
-    compactions.sort_by_key(|compaction| {
-        (!compaction.region.is_empty(), compaction.run_indexes.iter().min().copied())
-    });
-    compactions
+
+    fn is_due_for_deletes(&self, run: &Run) -> bool {
+        let max_count = f64::from(run.row_count) * self.policy.add_jitter(MAX_DELETED_FRACTION, run);
+        run.deletes.get_count() as f64 >= max_count
+            || self.policy.compute_erasure_time(run).is_some_and(|time_ms| time_ms <= self.now_ms)
+    }
+
+    /// Returns the rewrite of the oldest run with an older frame version, unless such a run is already the input
+    /// of a job or of one of `planned`. So conversion takes one build at a time.
+    fn plan_conversion(&self, planned: &[Compaction]) -> Option<Compaction> {
+        let is_outdated = |index: &usize| self.runs[*index].info.frame_version < FORMAT_VERSION;
+        let mut outdated_indexes = (0..self.runs.len()).filter(is_outdated);
+        let is_converting = outdated_indexes.clone().any(|index| self.is_busy(index))
+            || planned.iter().flat_map(|compaction| &compaction.run_indexes).any(is_outdated);
+        let index = outdated_indexes.next().filter(|_| !is_converting)?;
+        Some(Compaction {
+            region: self.runs[index].region.clone(),
+            run_indexes: vec![index],
+            is_push_down: !self.capacity.fits(self.measure_runs(&[index])),
+            removes_children: false,
+        })
+    }
 }
 
 /// Returns the merge of the first region that is divided by id hash among far too many children.
@@ -127,88 +245,5 @@ fn plan_hash_region_merge(manifest: &Manifest, capacity: &Capacity) -> Option<Co
     })
 }
 
-fn needs_rewrite(run: &Run, erasure_cutoff_ms: u64) -> bool {
-    run.deletes.get_count() as f64 >= f64::from(run.row_count) * MAX_DELETED_SHARE
-        || run.deletes.get_oldest_ms().is_some_and(|oldest_ms| oldest_ms <= erasure_cutoff_ms)
-}
-
 #[cfg(test)]
-mod tests {
-    use pagevec_catalog::{DeleteSet, Region};
-    use pagevec_index::{Extent, RunInfo};
-
-    use super::*;
-
-    const CAPACITY: Capacity =
-        Capacity { dimension: 1, row_count: 1500, build_bytes: u64::MAX, segment_row_count: 1 };
-
-    fn create_manifest(runs: &[(&[u16], u32)]) -> Manifest {
-        let runs = (0..).zip(runs).map(|(id, &(region, row_count))| {
-            let top = Extent { artifact_id: id, part: 0, offset: 0, length: 0 };
-            let info = RunInfo { id, row_count, top, ..RunInfo::default() };
-            Run {
-                id,
-                info,
-                row_count,
-                logical_bytes: 0,
-                region: region.to_vec(),
-                deletes: DeleteSet::default(),
-            }
-        });
-        Manifest { runs: runs.collect(), ..Manifest::default() }
-    }
-
-    fn plan(manifest: &Manifest, busy_ids: &[ArtifactId]) -> Vec<(Vec<usize>, bool)> {
-        let compactions = plan_compactions(manifest, &busy_ids.iter().copied().collect(), &CAPACITY, 100);
-        compactions.into_iter().map(|compaction| (compaction.run_indexes, compaction.is_push_down)).collect()
-    }
-
-    fn plan_leaf(row_counts: &[u32], busy_ids: &[ArtifactId]) -> Vec<(Vec<usize>, bool)> {
-        plan(
-            &create_manifest(&row_counts.iter().map(|&count| (&[][..], count)).collect::<Vec<_>>()),
-            busy_ids,
-        )
-    }
-
-    #[test]
-    fn merges_small_runs_before_the_base() {
-        assert_eq!(plan_leaf(&[1000, 10, 10], &[]), []);
-        assert_eq!(plan_leaf(&[1000, 100, 10, 10, 10], &[]), [(vec![2, 3, 4], false)]);
-        assert_eq!(plan_leaf(&[1000, 190, 10], &[]), [(vec![0, 1, 2], false)]);
-        assert_eq!(plan_leaf(&[1000, 190, 10], &[0]), []);
-    }
-
-    #[test]
-    fn pushes_down_what_is_too_large() {
-        assert_eq!(plan_leaf(&[1400, 300], &[]), [(vec![0, 1], true)]);
-        assert_eq!(plan(&create_manifest(&[(&[0], 500), (&[1], 500), (&[], 150)]), &[]), []);
-        assert_eq!(plan(&create_manifest(&[(&[0], 500), (&[1], 500), (&[], 151)]), &[]), [(vec![2], true)]);
-    }
-
-    #[test]
-    fn orders_the_root_first_and_then_the_oldest_run() {
-        let mut manifest = create_manifest(&[(&[1], 500), (&[0], 500), (&[], 10)]);
-        manifest.runs.iter_mut().for_each(|run| run.deletes.insert_positions(&[0].into(), 0));
-        assert_eq!(plan(&manifest, &[]), [(vec![2], false), (vec![0], false), (vec![1], false)]);
-    }
-
-    #[test]
-    fn merges_the_children_of_a_hash_region_with_few_rows() {
-        let mut manifest = create_manifest(&[(&[0], 500), (&[200], 500), (&[], 10)]);
-        for (splitter_id, child_count, is_due) in [(Some(9), 256, false), (None, 4, false), (None, 256, true)]
-        {
-            manifest.regions.insert(Vec::new(), Region { splitter_id, child_count });
-            assert_eq!(plan(&manifest, &[]), Vec::from_iter(is_due.then(|| (vec![0, 1], false))));
-        }
-        assert_eq!(plan(&manifest, &[1]), []);
-    }
-
-    #[test]
-    fn rewrites_runs_for_their_deletes() {
-        for (count, oldest_ms, expected_count) in [(1, 101, 0), (1, 100, 1), (200, 101, 1), (1000, 101, 1)] {
-            let mut manifest = create_manifest(&[(&[], 1000)]);
-            manifest.runs[0].deletes.insert_positions(&(0..count).collect(), oldest_ms);
-            assert_eq!(plan(&manifest, &[]).len(), expected_count);
-        }
-    }
-}
+mod tests;

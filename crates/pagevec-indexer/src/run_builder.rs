@@ -15,7 +15,7 @@ use pagevec_serving::{LoadedIndex, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::capacity::{CHILD_LOAD, Capacity, compute_capacity};
+use crate::capacity::{Capacity, choose_child_count, choose_copy_count, compute_capacity};
 use crate::config::IndexerConfig;
 use crate::progress::BuildProgress;
 use crate::source::{Size, Source, group_sources};
@@ -23,9 +23,6 @@ use crate::step_runner::{StepMode, StepRunner, join_steps};
 use crate::validation::{TaskGroundTruth, ValidationSet};
 use crate::validator::Validator;
 use crate::worker::{BuildRun, PartitionRows, TrainPartitioner};
-
-/// Fewer children make the tree deep, and a large fraction of the rows then waits in inner regions.
-const MIN_CHILD_COUNT: u16 = 4;
 
 /// What a job builds, apart from the rows.
 pub struct BuildInput {
@@ -115,7 +112,7 @@ impl RunBuilder {
         };
         let build = Build {
             steps,
-            max_child_count: self.config.max_region_child_count.max(MIN_CHILD_COUNT),
+            max_child_count: self.config.max_region_child_count,
             validation_queries: plan.ground_truth.list_exact_queries(),
             output: Mutex::new(output),
             input,
@@ -281,7 +278,7 @@ impl Build<'_> {
             sources: sources.to_vec(),
             dimension: self.input.schema.dimension,
             metric: self.input.schema.metric,
-            child_count: ((load / CHILD_LOAD).ceil() as u16).clamp(MIN_CHILD_COUNT, self.max_child_count),
+            child_count: choose_child_count(load, self.max_child_count),
             max_chunk_bytes: self.plan.chunk_bytes,
         };
         self.steps.call_worker(create_request).await
@@ -289,13 +286,11 @@ impl Build<'_> {
 
     async fn build_run(&self, sources: Vec<Source>, region: RegionPath) -> Result<()> {
         let mut options = self.plan.options.clone();
-        // Copies save reads only where a query finds several of its neighbors in the same run.
-        let row_count = Size::from_sources(&sources).row_count.max(1);
-        options.layout.copy_count = match self.input.index.manifest.count_live_rows(&region) / row_count {
-            0..4 => options.layout.copy_count,
-            4..12 => options.layout.copy_count.min(1),
-            _ => 0,
-        };
+        options.layout.copy_count = choose_copy_count(
+            Size::from_sources(&sources).row_count,
+            self.input.index.manifest.count_live_rows(&region),
+            options.layout.copy_count,
+        );
         let call = self.steps.call_worker(|header| BuildRun {
             header,
             sources: sources.clone(),

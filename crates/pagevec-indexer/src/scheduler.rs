@@ -19,9 +19,9 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::artifact_ids::get_job_number;
-use crate::garbage_collector::{GcPass, GcSchedule, get_erasure_delay_ms};
+use crate::garbage_collector::{GcPass, GcSchedule};
 use crate::jobs::{Job, JobFactory, JobKind, JobServices, run_compaction, run_flush, run_import};
-use crate::planner::plan_compactions;
+use crate::planner::CompactionPolicy;
 use crate::publisher::Publisher;
 use crate::run_builder::BuildInput;
 use crate::run_locks::RunLocks;
@@ -43,6 +43,7 @@ enum Event {
 
 pub struct Scheduler {
     services: Arc<JobServices>,
+    policy: CompactionPolicy,
     limits: Limits,
     environment: Environment,
     term: Arc<Term>,
@@ -79,6 +80,7 @@ impl Scheduler {
         let (term, locks) = (Arc::new(term), watch::Sender::new(RunLocks::new(head.get_manifest_id())));
         let publisher = Arc::new(Publisher::new(term.clone(), locks.clone(), validation_set));
         Ok(Self {
+            policy: CompactionPolicy::new(&services.config, &term.namespace.name),
             limits,
             environment: term.catalog.store.get_environment().clone(),
             job_factory: JobFactory { services: services.clone(), term: term.clone(), locks, publisher },
@@ -161,10 +163,10 @@ impl Scheduler {
     }
 
     fn create_settle_control(&self, head: &Head, manifest: &Manifest, now_ms: u64) -> Control {
-        let delay_ms = get_erasure_delay_ms(&self.services.config);
+        let delay_ms = self.policy.erasure_delay_ms;
         let discarded_at_ms = head.discarded_at_ms.filter(|time_ms| now_ms < time_ms + delay_ms);
-        let delete_times = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_ms());
-        let erasure_times = delete_times.chain(discarded_at_ms).map(|time_ms| time_ms + delay_ms);
+        let listing_ms = discarded_at_ms.map(|time_ms| time_ms + delay_ms);
+        let erasure_times = self.policy.find_erasure_time(&manifest.runs).into_iter().chain(listing_ms);
         let due_ms = erasure_times.chain(head.jobs.iter().filter_map(|job| job.expires_at_ms)).min();
         Control::Settle { expected_version: head.version, due_ms, discarded_at_ms }
     }
@@ -229,10 +231,9 @@ impl Scheduler {
     fn start_compactions(&mut self, snapshot: &Arc<Snapshot>, now_ms: u64) {
         let (index, locks) = (&snapshot.index, self.job_factory.locks.clone());
         let capacity = self.services.run_builder.compute_capacity(index, 0);
-        let erasure_cutoff_ms = now_ms.saturating_sub(get_erasure_delay_ms(&self.services.config));
         let busy_ids =
             index.manifest.runs.iter().map(|run| run.id).filter(|&id| locks.borrow().is_locked(id)).collect();
-        let compactions = plan_compactions(&index.manifest, &busy_ids, &capacity, erasure_cutoff_ms);
+        let compactions = self.policy.plan_compactions(&index.manifest, &busy_ids, &capacity, now_ms);
         let indexer_count = self.services.cluster.list_members_with_role(Role::Indexer).len().max(1);
         let free_count = (COMPACTIONS_PER_INDEXER * indexer_count).saturating_sub(self.running_jobs.len());
         for compaction in compactions.into_iter().take(free_count) {

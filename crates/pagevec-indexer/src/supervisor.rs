@@ -23,8 +23,8 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::garbage_collector::get_erasure_delay_ms;
 use crate::jobs::JobServices;
+use crate::planner::CompactionPolicy;
 use crate::scheduler::Scheduler;
 use crate::term::{CatalogClient, Term};
 
@@ -44,8 +44,8 @@ const SCAN_CONCURRENCY: usize = 32;
 struct SupervisorState {
     is_supervised: AtomicBool,
     changed: Notify,
-    /// A manifest's id, and the wall-clock time of its oldest delete.
-    oldest_delete: Mutex<(Option<ArtifactId>, Option<u64>)>,
+    /// A manifest's id, and the wall-clock time of its first erasure.
+    first_erasure: Mutex<(Option<ArtifactId>, Option<u64>)>,
 }
 
 /// Runs one task for each namespace that has scheduled work.
@@ -159,24 +159,22 @@ impl Supervisor {
         else {
             return Ok(head.maintenance_due_ms);
         };
-        let (manifest_id, mut oldest_delete_ms) =
-            *namespace.get_state::<SupervisorState>().oldest_delete.lock();
+        let policy = CompactionPolicy::new(&self.services.config, &namespace.name);
+        let (manifest_id, mut first_erasure_ms) =
+            *namespace.get_state::<SupervisorState>().first_erasure.lock();
         if manifest_id != head.get_manifest_id() {
-            let find_oldest = |manifest: &Manifest| {
-                manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_ms()).min()
-            };
-            oldest_delete_ms = match self.catalog.snapshot_cache.get_snapshot(namespace) {
+            let find_erasure_time = |manifest: &Manifest| policy.find_erasure_time(&manifest.runs);
+            first_erasure_ms = match self.catalog.snapshot_cache.get_snapshot(namespace) {
                 Some(loaded) if loaded.index.manifest_id == head.get_manifest_id() => {
-                    find_oldest(&loaded.index.manifest)
+                    find_erasure_time(&loaded.index.manifest)
                 }
-                _ => find_oldest(&read_manifest(&self.catalog.store, &namespace.name, head).await?),
+                _ => find_erasure_time(&read_manifest(&self.catalog.store, &namespace.name, head).await?),
             };
-            *namespace.get_state::<SupervisorState>().oldest_delete.lock() =
-                (head.get_manifest_id(), oldest_delete_ms);
+            *namespace.get_state::<SupervisorState>().first_erasure.lock() =
+                (head.get_manifest_id(), first_erasure_ms);
         }
-        let erasure_delay_ms = get_erasure_delay_ms(&self.services.config);
-        let start_times = oldest_delete_ms.into_iter().chain(head.discarded_at_ms);
-        Ok(start_times.map(|time_ms| time_ms + erasure_delay_ms).chain([stored_ms]).min())
+        let listing_ms = head.discarded_at_ms.map(|time_ms| time_ms + policy.erasure_delay_ms);
+        Ok([first_erasure_ms, listing_ms, Some(stored_ms)].into_iter().flatten().min())
     }
 
     /// Scans the heads at startup and whenever a member disappears, and again for the swaps that were in flight.

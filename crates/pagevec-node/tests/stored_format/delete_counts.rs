@@ -11,7 +11,7 @@ use crate::deployment::{Deployment, wait_until_settled};
 use crate::rows::FIXTURES;
 use crate::{FIXTURE_DIRECTORY, check_export, compute_stored_table, read_state};
 
-const HEADER_LENGTH: usize = 16;
+pub const HEADER_LENGTH: usize = 16;
 
 // The manifest of format 1, whose fields have no names.
 type RunInfo = (ArtifactId, u32, (ArtifactId, u32, u64, u64), u64, u64);
@@ -34,9 +34,14 @@ async fn corrupt_delete_counts(store: &Store, name: &str, excess_count: u32) {
         }
     }
     let body = postcard::to_stdvec(&manifest).unwrap();
-    assert_ne!(body, original[HEADER_LENGTH..]);
-    let checksum = xxh3_64_with_seed(&body, xxh3_64(key.as_bytes())).to_le_bytes();
-    store.put(&key, [&original[..8], &checksum, &body].concat().into(), Priority::Head).await.unwrap();
+    replace_body(store, &key, &original, &body).await;
+}
+
+/// Stores `body` in the format 1 envelope of the object `original`.
+pub async fn replace_body(store: &Store, key: &str, original: &[u8], body: &[u8]) {
+    assert_ne!(*body, original[HEADER_LENGTH..]);
+    let checksum = xxh3_64_with_seed(body, xxh3_64(key.as_bytes())).to_le_bytes();
+    store.put(key, [&original[..8], &checksum, body].concat().into(), Priority::Head).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -73,6 +73,8 @@ impl Deployment {
             min_segment_row_count: 24,
             max_probe_count: 8,
             max_pending_delete_count: 2,
+            // The small runs of the fixture are not due for a merge.
+            merge_threshold: 1.0,
             flush_interval: Duration::from_secs(1),
             gc_grace: Duration::ZERO,
             ..IndexerConfig::default()

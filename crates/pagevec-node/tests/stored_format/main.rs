@@ -3,6 +3,7 @@
 //! If a test here fails after a change to a stored type, the change has broken the format: see `docs/format.md`.
 //! Never regenerate the files. A new format version adds a directory of its own.
 
+mod conversion;
 mod delete_counts;
 mod deployment;
 mod generator;

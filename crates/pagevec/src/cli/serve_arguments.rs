@@ -149,6 +149,11 @@ struct IndexArguments {
     #[arg(long, env = "PAGEVEC_MAX_RUN_ROWS", value_name = "COUNT", default_value_t = IndexerConfig::default().max_run_row_count,
         value_parser = clap::value_parser!(u64).range(1000..=u64::from(u32::MAX)))]
     max_run_rows: u64,
+    /// New rows, in percent of a graph's rows, by which it is rebuilt. A higher value saves indexer work and costs store reads
+    #[arg(long, env = "PAGEVEC_MERGE_PERCENT", value_name = "PERCENT",
+        default_value_t = (IndexerConfig::default().merge_threshold * 100.0).round() as u8,
+        value_parser = clap::value_parser!(u8).range(1..=100))]
+    merge_percent: u8,
     /// Age of the oldest unindexed write at which indexing starts
     #[arg(long, env = "PAGEVEC_FLUSH_INTERVAL", value_name = "DURATION", default_value_t = IndexerConfig::default().flush_interval.into())]
     flush_interval: Duration,
@@ -186,6 +191,7 @@ impl ServeArguments {
         config.indexer.code_bits = self.index.code_bits;
         config.indexer.copy_count = self.index.copies.into();
         config.indexer.max_run_row_count = self.index.max_run_rows;
+        config.indexer.merge_threshold = f64::from(self.index.merge_percent) / 100.0;
         config.indexer.flush_interval = self.index.flush_interval.into();
         config.indexer.gc_grace = self.index.gc_grace.into();
         config.indexer.erasure_deadline = self.index.erasure_deadline.into();

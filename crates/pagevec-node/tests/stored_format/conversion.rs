@@ -1,0 +1,47 @@
+//! An indexer rewrites the runs of format 1 without any request from a client.
+
+use std::time::Duration;
+
+use pagevec_catalog::{format_head_key, version_1};
+use pagevec_index::FORMAT_VERSION;
+use pagevec_storage::{Priority, Store};
+
+use crate::delete_counts::{HEADER_LENGTH, replace_body};
+use crate::deployment::Deployment;
+use crate::rows::FIXTURES;
+use crate::{
+    FIXTURE_DIRECTORY, check_export, check_lookups, check_searches, compute_stored_table, read_state,
+};
+
+/// Changes `maintenance_due_ms`, the last field before the receipts, from `Some(0)` to `None`.
+async fn mark_head_settled(store: &Store, name: &str) {
+    let key = format_head_key(name);
+    let (original, _) = store.get(&key, Priority::Head).await.unwrap().unwrap();
+    let body = &original[HEADER_LENGTH..];
+    let (_, receipts) = postcard::take_from_bytes::<version_1::Head>(body).unwrap();
+    let other_fields = body[..body.len() - receipts.len()].strip_suffix(&[1, 0]).unwrap();
+    replace_body(store, &key, &original, &[other_fields, &[0], receipts].concat()).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_settled_namespace_of_version_1_is_converted() {
+    for fixture in &FIXTURES {
+        let (deployment, name) = (Deployment::load(FIXTURE_DIRECTORY).await, fixture.name);
+        mark_head_settled(&deployment.store, name).await;
+        let (_, manifest) = read_state(&deployment.store, name).await;
+        assert!(manifest.runs.iter().all(|run| run.info.frame_version < FORMAT_VERSION));
+
+        let node = deployment.start_query_node().await;
+        let _indexer = deployment.start_indexer(fixture).await;
+        // Virtual time. Polling the namespace through a node could wake the indexer.
+        tokio::time::sleep(Duration::from_secs(120)).await;
+
+        let (head, manifest) = read_state(&deployment.store, name).await;
+        assert!(manifest.runs.iter().all(|run| run.info.frame_version == FORMAT_VERSION), "{name}");
+        assert_ne!(head.maintenance_due_ms, Some(0), "{name}");
+        let expected = compute_stored_table(fixture);
+        check_lookups(&node, fixture, &expected).await;
+        check_searches(&node, fixture, &expected).await;
+        check_export(&node, name, node.begin_export(name).await.unwrap().job_id, &expected).await;
+    }
+}
