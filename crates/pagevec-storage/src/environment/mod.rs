@@ -43,11 +43,6 @@ impl Environment {
         }))
     }
 
-    /// Returns true if computations run inline, where they must not block on another task.
-    pub fn is_simulated(&self) -> bool {
-        !matches!(*self.0, Kind::System { .. })
-    }
-
     /// Counts `event` if `has_occurred`, so that a simulation can require that it reaches a branch. Does nothing
     /// in a system environment.
     #[cfg_attr(not(feature = "test-support"), expect(unused_variables))]
