@@ -81,12 +81,16 @@ impl SelectReply {
             }
             merged.matches.append(&mut reply.matches);
         }
-        merged.matches.sort_by_key(|row| (row.run_id, row.position));
+        let get_location = |row: &SelectMatch| (row.run_id, row.position);
         if let SelectMode::FirstById { limit, descending } = *mode {
-            merged.matches.sort_by(
-                |left, right| if descending { right.id.cmp(&left.id) } else { left.id.cmp(&right.id) },
-            );
+            // Each reply is in this order already, so the stable sort only merges.
+            merged.matches.sort_by(|left, right| {
+                let id_order = if descending { right.id.cmp(&left.id) } else { left.id.cmp(&right.id) };
+                id_order.then_with(|| get_location(left).cmp(&get_location(right)))
+            });
             merged.matches.truncate(limit);
+        } else {
+            merged.matches.sort_by_key(get_location);
         }
         merged
     }

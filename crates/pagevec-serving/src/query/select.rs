@@ -109,7 +109,8 @@ impl QueryService {
         self.select_conformed_rows(namespace, snapshot, filter, mode).await
     }
 
-    /// Counts the rows that match `filter`, and returns any `limit` of them in id order.
+    /// Counts the rows that match `filter`, and returns any `limit` of them in id order, or none if the count
+    /// exceeds `max_count`.
     ///
     /// For the smallest ids, every batch of segments would send up to `limit` matches. So a first round counts
     /// the matches per run, and a second one visits only as many runs as `limit` needs.
@@ -119,6 +120,7 @@ impl QueryService {
         snapshot: &Snapshot,
         mut filter: Filter,
         limit: usize,
+        max_count: u64,
     ) -> Result<SelectReply> {
         snapshot.get_schema().conform_filter(&mut filter)?;
         let runs = snapshot.index.run_set.get_runs();
@@ -132,7 +134,7 @@ impl QueryService {
             )
         };
         let first_reply = select_in_runs(runs.len(), limit / FIRST_ROUND_LIMIT_DIVISOR).await?;
-        if first_reply.matches.len() as u64 == first_reply.count {
+        if first_reply.matches.len() as u64 == first_reply.count || first_reply.count > max_count {
             return Ok(first_reply);
         }
         let mut preceding_count = 0;

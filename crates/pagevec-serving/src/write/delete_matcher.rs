@@ -50,9 +50,12 @@ impl DeleteMatcher {
         }
         self.check_range_delete(namespace, &snapshot, filter.clone()).await?;
         let max_count = self.max_row_count;
-        let reply =
-            self.query_service.select_any_rows(namespace, &snapshot, filter.clone(), max_count + 1).await?;
-        if reply.count > max_count as u64 && !allows_partial_delete {
+        let max_match_count = if allows_partial_delete { u64::MAX } else { max_count as u64 };
+        let reply = self
+            .query_service
+            .select_any_rows(namespace, &snapshot, filter.clone(), max_count + 1, max_match_count)
+            .await?;
+        if reply.count > max_match_count {
             let message = format!(
                 "delete_by_filter matches {} rows, and one write deletes at most {max_count}; set \
                  delete_by_filter_allow_partial to true, and repeat the write while rows_remaining is true",
