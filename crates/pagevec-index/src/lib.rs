@@ -6,6 +6,7 @@ pub mod format;
 pub mod rows;
 pub mod search;
 pub mod select;
+mod shards;
 mod summary;
 
 pub use brute_force::{ExactQuery, NeighborList, find_exact_neighbors};
@@ -13,4 +14,5 @@ pub use format::*;
 pub use rows::*;
 pub use search::*;
 pub use select::*;
+pub use shards::{ShardOptions, assign_shards};
 pub use summary::{KeyPage, KeyShard, KeyTable, RequiredKeys, SegmentPruner};

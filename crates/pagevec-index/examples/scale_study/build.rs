@@ -1,4 +1,4 @@
-//! Builds the in-memory layers of a generated namespace into a directory, without the row records.
+//! Builds the in-memory layers of a namespace into a directory, without the row records.
 
 use std::fs::{self, File};
 use std::io::BufWriter;
@@ -13,7 +13,8 @@ use pagevec_index::{Attributes, Extent, Metric, RowBatch, RunOptions, RunTop, wr
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
-use crate::{FIRST_QUERY_INDEX, Pages, TOP_K, TRUTH_FILE_NAME, format_run_file_name};
+use crate::dataset::Dataset;
+use crate::{Pages, QUERY_FILE_PREFIX, RUN_FILE_PREFIX, TOP_K};
 
 const CHUNK_ROW_COUNT: u64 = 16_384;
 const SAMPLE_ROWS_PER_RUN: u64 = 512;
@@ -24,6 +25,9 @@ pub struct Arguments {
     directory: PathBuf,
     #[arg(long)]
     row_count: u64,
+    /// A directory of real embeddings from `tools/embed_corpus.py`. Without it, rows are generated.
+    #[arg(long)]
+    dataset: Option<PathBuf>,
     /// The default is what an import makes of runs of at most 2 million rows.
     #[arg(long, default_value_t = 1_200_000)]
     run_row_count: u64,
@@ -31,25 +35,40 @@ pub struct Arguments {
     segment_row_count: usize,
     #[arg(long, default_value_t = LayoutOptions::default().group_row_count)]
     group_row_count: usize,
+    #[arg(long, default_value_t = LayoutOptions::default().block_row_count)]
+    block_row_count: usize,
+    #[arg(long, default_value_t = LayoutOptions::default().copy_count)]
+    copy_count: usize,
     #[arg(long, default_value_t = RunOptions::default().code_bits)]
     code_bits: u8,
-    #[arg(long, default_value_t = 1_000)]
+    /// Queries of each class.
+    #[arg(long, default_value_t = 4_000)]
     query_count: u64,
-    /// Each run in progress takes about 9 KB of memory per row.
-    #[arg(long, default_value_t = 4)]
+    /// Each run in progress takes about 19 KB of memory per row.
+    #[arg(long, default_value_t = 1)]
     concurrent_run_count: usize,
+    /// Several machines can each build a part of the files, which are then copied into one directory.
+    #[arg(long, default_value_t = 1)]
+    machine_count: usize,
+    #[arg(long, default_value_t = 0)]
+    machine_index: usize,
 }
 
 pub fn build_directory(arguments: &Arguments) -> Result<()> {
     fs::create_dir_all(&arguments.directory)?;
-    let generator = &Generator::new(0);
-    let regions = &Mutex::new((0..).zip(assign_rows(arguments, generator)?));
+    let dataset = &match &arguments.dataset {
+        Some(directory) => Dataset::read_files(directory, arguments.row_count)?,
+        None => Dataset::Generated(Generator::new(0)),
+    };
+    let regions = assign_rows(arguments, dataset)?.into_iter().enumerate();
+    let regions: Vec<_> = regions.skip(arguments.machine_index).step_by(arguments.machine_count).collect();
+    let regions = &Mutex::new(regions.into_iter());
     let build_runs = move || loop {
         let Some((run_index, ids)) = regions.lock().expect("no builder panics").next() else {
             return anyhow::Ok(());
         };
-        let file = File::create(arguments.directory.join(format_run_file_name(run_index)))?;
-        postcard::to_io(&build_run(arguments, generator, run_index, &ids)?, BufWriter::new(file))?;
+        let file = File::create(arguments.directory.join(format!("{RUN_FILE_PREFIX}{run_index}")))?;
+        postcard::to_io(&build_run(arguments, dataset, run_index, &ids)?, BufWriter::new(file))?;
     };
     std::thread::scope(|scope| {
         let threads: Vec<_> = (0..arguments.concurrent_run_count).map(|_| scope.spawn(build_runs)).collect();
@@ -57,37 +76,50 @@ pub fn build_directory(arguments: &Arguments) -> Result<()> {
     })
 }
 
-/// Stores the ground truth, and returns the ids of each run.
-fn assign_rows(arguments: &Arguments, generator: &Generator) -> Result<Vec<Vec<u64>>> {
-    let (dimension, row_count) = (generator.get_dimension(), arguments.row_count);
-    let run_count = row_count.div_ceil(arguments.run_row_count);
+/// Stores this machine's queries with their ground truth, and returns the ids of each run.
+fn assign_rows(arguments: &Arguments, dataset: &Dataset) -> Result<Vec<Vec<u64>>> {
+    let Arguments { row_count, machine_index, machine_count, .. } = *arguments;
+    let (dimension, run_count) = (dataset.get_dimension(), row_count.div_ceil(arguments.run_row_count));
     let sample_count = (SAMPLE_ROWS_PER_RUN * run_count).max(MIN_SAMPLE_ROW_COUNT).min(row_count);
-    let sample = generator.generate_rows(0..sample_count);
+    let sample = dataset.read_range(0..sample_count);
     let splitter = Splitter::train(&sample, dimension, Metric::Cosine, run_count as usize, 0);
-    let queries = generator.generate_queries(FIRST_QUERY_INDEX..FIRST_QUERY_INDEX + arguments.query_count);
-    let search = ExactSearch::new(&queries, dimension, pagevec_dataset::Metric::Cosine, TOP_K);
+    let query_indexes = (machine_index as u64..arguments.query_count).step_by(machine_count);
+    let mut queries: Vec<_> = query_indexes.flat_map(|index| dataset.list_queries(index)).collect();
+    let vectors: Vec<f32> = queries.iter().flat_map(|query| query.vector.clone()).collect();
+    let search = ExactSearch::new(&vectors, dimension, pagevec_dataset::Metric::Cosine, TOP_K);
     let assign_chunk = |chunk: u64| {
         let first_id = chunk * CHUNK_ROW_COUNT;
-        let rows = generator.generate_rows(first_id..row_count.min(first_id + CHUNK_ROW_COUNT));
+        let rows = dataset.read_range(first_id..row_count.min(first_id + CHUNK_ROW_COUNT));
         search.add_rows(first_id, &rows);
         splitter.assign(&rows)
     };
     let labels: Vec<_> = (0..row_count.div_ceil(CHUNK_ROW_COUNT)).into_par_iter().map(assign_chunk).collect();
-    fs::write(arguments.directory.join(TRUTH_FILE_NAME), postcard::to_stdvec(&search.into_neighbors())?)?;
+    for (query, neighbors) in queries.iter_mut().zip(search.into_neighbors()) {
+        query.neighbor_ids = neighbors.iter().map(|neighbor| neighbor.id).collect();
+    }
+    let path = arguments.directory.join(format!("{QUERY_FILE_PREFIX}{machine_index}"));
+    fs::write(path, postcard::to_stdvec(&queries)?)?;
     let mut regions = vec![Vec::new(); run_count as usize];
     (0..).zip(labels.iter().flatten()).for_each(|(id, &label)| regions[label as usize].push(id));
     Ok(regions)
 }
 
-fn build_run(arguments: &Arguments, generator: &Generator, run_index: usize, ids: &[u64]) -> Result<Pages> {
-    let dimension = generator.get_dimension();
-    let mut vectors = vec![0.0; ids.len() * dimension];
-    let outputs = vectors.par_chunks_mut(dimension).zip(ids);
-    outputs.for_each(|(vector, &id)| vector.copy_from_slice(&generator.generate_row(id)));
-    let attributes = vec![Attributes::default(); ids.len()];
-    let rows = RowBatch { dimension, ids: ids.iter().map(|&id| id.into()).collect(), vectors, attributes };
-    let Arguments { segment_row_count, group_row_count, code_bits, .. } = *arguments;
-    let layout = LayoutOptions { segment_row_count, group_row_count, copy_count: 0, ..Default::default() };
+fn build_run(arguments: &Arguments, dataset: &Dataset, run_index: usize, ids: &[u64]) -> Result<Pages> {
+    let rows = RowBatch {
+        dimension: dataset.get_dimension(),
+        ids: ids.iter().map(|&id| id.into()).collect(),
+        vectors: dataset.gather_rows(ids),
+        attributes: vec![Attributes::default(); ids.len()],
+    };
+    let Arguments { segment_row_count, group_row_count, block_row_count, copy_count, code_bits, .. } =
+        *arguments;
+    let layout = LayoutOptions {
+        segment_row_count,
+        group_row_count,
+        block_row_count,
+        copy_count,
+        ..Default::default()
+    };
     let options = RunOptions { code_bits, layout, ..Default::default() };
     let parts = Mutex::new(FxHashMap::default());
     let store_part = |part, bytes| _ = parts.lock().expect("no writer panics").insert(part, bytes);

@@ -1,4 +1,4 @@
-//! Measures the in-memory walk on more generated rows than a disk has room for, for `docs/scale.md`.
+//! Measures the search on more rows than a disk has room for, for `docs/scale.md`.
 //!
 //! `build` stores only the top layers and the segments, 240 bytes per row. `measure` loads them and prints one
 //! table row per line of standard input. A line holds `effort` and fields of `SearchParameters` as `name=value`.
@@ -10,10 +10,14 @@
 //! ```
 
 mod build;
+mod dataset;
+mod fleet;
 mod measure;
 mod route;
 #[path = "../support/mod.rs"]
 mod support;
+
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use bytes::Bytes;
@@ -21,10 +25,9 @@ use clap::Parser;
 use pagevec_index::Extent;
 use serde::{Deserialize, Serialize};
 
-/// Far from the queries that the benchmarks send.
-const FIRST_QUERY_INDEX: u64 = 1 << 50;
 const TOP_K: usize = 10;
-const TRUTH_FILE_NAME: &str = "truth";
+const RUN_FILE_PREFIX: &str = "run-";
+const QUERY_FILE_PREFIX: &str = "queries-";
 
 #[derive(Parser)]
 enum Command {
@@ -40,8 +43,9 @@ struct Pages {
     segments: Vec<(Extent, Bytes)>,
 }
 
-fn format_run_file_name(run_index: usize) -> String {
-    format!("run-{run_index}")
+/// Returns the files of `directory` that are named by `prefix` and consecutive indexes from 0.
+fn list_files(directory: &Path, prefix: &str) -> Vec<PathBuf> {
+    (0..).map(|index| directory.join(format!("{prefix}{index}"))).take_while(|path| path.exists()).collect()
 }
 
 fn main() -> Result<()> {

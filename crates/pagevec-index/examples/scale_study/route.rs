@@ -13,8 +13,9 @@ use pagevec_index::{
     SearchBackend, SearchRequest, SegmentTask,
 };
 
+use crate::dataset::FIRST_QUERY_INDEX;
 use crate::support::read_cpu_ns;
-use crate::{FIRST_QUERY_INDEX, Pages, TOP_K, format_run_file_name};
+use crate::{Pages, RUN_FILE_PREFIX, TOP_K, list_files};
 
 const QUERY_COUNT: u64 = 500;
 
@@ -42,9 +43,9 @@ impl SearchBackend for FailingBackend {
 }
 
 pub fn measure_routing(arguments: &Arguments) -> Result<()> {
-    let paths = (0..).map(|run_index| arguments.directory.join(format_run_file_name(run_index)));
+    let paths = list_files(&arguments.directory, RUN_FILE_PREFIX);
     let read_top = |path| Ok(postcard::from_bytes::<Pages>(&fs::read(path)?)?.top);
-    let pages: Vec<_> = paths.take_while(|path| path.exists()).map(read_top).collect::<Result<_>>()?;
+    let pages: Vec<_> = paths.into_iter().map(read_top).collect::<Result<_>>()?;
     ensure!(!pages.is_empty(), "{} has no runs", arguments.directory.display());
     let generator = Generator::new(0);
     let queries = generator.generate_queries(FIRST_QUERY_INDEX..FIRST_QUERY_INDEX + QUERY_COUNT);

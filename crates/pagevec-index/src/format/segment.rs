@@ -118,8 +118,13 @@ impl Segment {
 
     /// Returns the primary record of row `row_index` of this segment.
     pub fn get_record(&self, row_index: usize) -> Extent {
+        self.list_records(row_index).next().expect("every row has a record")
+    }
+
+    /// Returns all records of row `row_index` of this segment, the primary one first.
+    pub fn list_records(&self, row_index: usize) -> impl Iterator<Item = Extent> {
         let (unit_count, addresses) = self.locations.get(row_index);
-        self.space.get_extent(addresses[0], unit_count)
+        addresses.iter().map(move |&address| self.space.get_extent(address, unit_count))
     }
 
     /// Returns the address and unit count of the storage block that holds the primary record at `address`.

@@ -57,6 +57,8 @@ impl Search {
         parameters: SearchParameters,
     ) -> Self {
         let has_dimension = request.vector.len() == index.get_dimension() && index.get_dimension() > 0;
+        let parameters =
+            parameters.scale_to_index(index.get_row_count(), index.get_typical_segment_row_count());
         let finder = has_dimension.then(|| Finder::new(&index, &mut request));
         Self { index, request, parameters, boost: None, finder, cache: RerankCache::default() }
     }

@@ -45,6 +45,28 @@ pub fn keep_smallest<T, K: Ord>(items: &mut Vec<T>, count: usize, get_key: impl 
     items.sort_unstable_by_key(get_key);
 }
 
+/// Removes from `cells` up to `count` of those that do not score below `min_score`, and returns them best first.
+pub fn take_best<T: Copy, S: Copy>(
+    cells: &mut Vec<(T, S)>,
+    count: usize,
+    min_score: f32,
+    score_cell: impl Fn(T, &S) -> f32,
+) -> Vec<(T, S)> {
+    let mut ranks = Vec::with_capacity(cells.len());
+    for (index, (cell, shape)) in cells.iter().enumerate() {
+        let score = score_cell(*cell, shape).max(f32::MIN);
+        if score >= min_score {
+            ranks.push((i64::from(get_sort_key(-score)) << 32) | index as i64);
+        }
+    }
+    keep_smallest(&mut ranks, count, |&rank| rank);
+    let mut indexes: Vec<usize> = ranks.into_iter().map(|rank| rank as u32 as usize).collect();
+    let best = indexes.iter().map(|&index| cells[index]).collect();
+    indexes.sort_unstable();
+    indexes.into_iter().rev().for_each(|index| _ = cells.swap_remove(index));
+    best
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

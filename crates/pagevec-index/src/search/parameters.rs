@@ -14,10 +14,15 @@ pub const DEFAULT_EFFORT: u8 = 12;
 const CALIBRATED_MISS_SHARE: f32 = 0.03;
 /// Effort levels that divide the share of missed neighbors by `e`.
 const LEVELS_PER_LOG_MISS: f32 = 5.0;
+/// Effort levels that the scan gains when the rows grow by the factor `e`.
+const LEVELS_PER_LOG_ROW_COUNT: f32 = 0.65;
+/// A walk ranks blocks within its segment, so the same rank is worse in a smaller one.
+const BLOCK_SCORE_PER_LOG_SEGMENT_SIZE: f32 = 0.25;
+/// What one level takes off `min_block_score`, and off the logarithm of `min_group_density`.
+const BLOCK_SCORE_PER_LEVEL: f32 = 0.33;
+const LOG_DENSITY_PER_LEVEL: f32 = 0.72;
 /// A filter leaves fewer rows to vote, and the effort is calibrated without filters.
 const FILTER_EXTRA_LEVELS: f32 = 1.5;
-/// The matching neighbors are spread over more segments.
-const FILTER_SEGMENT_FACTOR: f32 = 4.0;
 /// Filtered candidates are closer together in distance, so over 1% of those queries would hop. They read
 /// more in the first round instead, and a hop must promise more.
 const FILTER_MISS_FACTOR: f32 = 0.6;
@@ -45,14 +50,14 @@ pub struct SearchParameters {
     /// A block is scanned if the logarithm of its density of neighbors, relative to the blocks in which the
     /// nearest rows were found, reaches this.
     pub min_block_score: f32,
-    /// Likewise for a group, whose blocks are then measured.
-    pub min_group_score: f32,
+    /// A group's blocks are measured if it is expected to hold this fraction of the neighbors per row.
+    pub min_group_density: f32,
     /// The weight of the graph's votes in that score. At 0 the walk uses centroids alone.
     pub vote_weight: f32,
-    /// The cost of a task on one more segment, in scanned codes.
-    pub segment_cost: f32,
-    /// That cost rises with the number of segments that the walk has chosen, relative to this number.
-    pub typical_segment_count: f32,
+    /// The cost of a task on one more segment, in rows of measured groups.
+    pub task_cost: f32,
+    /// The cost of a call to one more shard, likewise.
+    pub call_cost: f32,
     /// A segment expands no more groups once a round scans less than this share of the blocks it measured.
     pub min_block_yield: f32,
     /// A read must yield this many expected neighbors, plus one such amount per `bytes_per_read`.
@@ -75,11 +80,9 @@ impl SearchParameters {
             LEVELS_PER_LOG_MISS * compute_logarithm(CALIBRATED_MISS_SHARE / miss_share.max(1e-9));
         let effort = effort.saturating_add(extra_levels.round() as u8);
         let level = f32::from(effort) - f32::from(DEFAULT_EFFORT);
-        let (scan_level, segment_factor, miss_factor, hop_factor) = match request.filter {
-            Some(_) => {
-                (level + FILTER_EXTRA_LEVELS, FILTER_SEGMENT_FACTOR, FILTER_MISS_FACTOR, FILTER_HOP_FACTOR)
-            }
-            None => (level, 1.0, 1.0, 1.0),
+        let (scan_level, miss_factor, hop_factor) = match request.filter {
+            Some(_) => (level + FILTER_EXTRA_LEVELS, FILTER_MISS_FACTOR, FILTER_HOP_FACTOR),
+            None => (level, 1.0, 1.0),
         };
         let top_k_factor = (request.top_k.max(10) as f32 / 10.0).sqrt();
         let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
@@ -90,12 +93,12 @@ impl SearchParameters {
             base_candidate_count: 1_024,
             is_beam: request.strategy == Strategy::Beam,
             candidate_error_multiple: 2.3 + 0.05 * level.max(0.0),
-            min_block_score: -2.5 - 0.28 * scan_level,
-            min_group_score: -2.15 - 0.33 * scan_level,
-            vote_weight: 1.4,
-            segment_cost: 3_300.0,
-            typical_segment_count: 9.0 * segment_factor * top_k_factor,
-            min_block_yield: 0.007,
+            min_block_score: -7.25,
+            min_group_density: 1e-7,
+            vote_weight: 1.2,
+            task_cost: 15_000.0,
+            call_cost: 120_000.0,
+            min_block_yield: 0.07,
             read_cost: (0.3 * tolerance).min(0.4),
             // A large `top_k` would otherwise read most of the rows near the query several times over.
             bytes_per_read: 2e6 / top_k_factor,
@@ -103,8 +106,27 @@ impl SearchParameters {
             max_miss_share: miss_factor * (0.04 * tolerance).min(0.1),
             min_hop_share: hop_factor * (0.2 * tolerance).min(0.3),
         };
+        let parameters = parameters.widen_scan(scan_level);
         let is_exhaustive = effort >= MAX_EFFORT || request.strategy == Strategy::Exhaustive;
         if is_exhaustive { parameters.make_exhaustive() } else { parameters }
+    }
+
+    /// Returns the thresholds for an index of `row_count` rows whose typical segment has `segment_row_count`, so that
+    /// an effort has about the same recall in every index.
+    pub(super) fn scale_to_index(self, row_count: u64, segment_row_count: f32) -> Self {
+        let shift =
+            BLOCK_SCORE_PER_LOG_SEGMENT_SIZE * compute_logarithm(segment_row_count.max(1.0) / 262_144.0);
+        Self { min_block_score: self.min_block_score - shift, ..self }
+            .widen_scan(LEVELS_PER_LOG_ROW_COUNT * compute_logarithm(1.0 + row_count as f32 / 1e6))
+    }
+
+    fn widen_scan(self, level_count: f32) -> Self {
+        Self {
+            min_block_score: self.min_block_score - BLOCK_SCORE_PER_LEVEL * level_count,
+            min_group_density: self.min_group_density
+                * compute_exponential(-LOG_DENSITY_PER_LEVEL * level_count),
+            ..self
+        }
     }
 
     pub(super) fn make_exhaustive(self) -> Self {

@@ -76,11 +76,15 @@ pub(super) enum Work {
         /// The votes for them from the segments of earlier stages.
         #[serde(with = "super::packed")]
         votes: Vec<Vote>,
-        /// The share of the nearest rows so far that are in other runs, and so cannot vote for them.
-        isolation: f32,
+        /// Added to the score of each block. It rises with the segment's expected fraction of the neighbors.
+        score_offset: f32,
+        /// The number of nearest groups that may be expanded.
+        group_count: u32,
         /// Whether a row equal to the query could be here. The nearest blocks are then scanned in any case.
-        is_entry: bool,
+        is_forced: bool,
     },
+    /// Scans every block.
+    ScanAll,
     /// Scans only the nearest block, where beam search starts.
     Enter,
     /// Estimates the distances of these positions, in ascending order.
@@ -145,6 +149,8 @@ pub(super) struct TaskReply {
     pub deleted_count: u32,
     pub confirmed_positions: Vec<u32>,
     pub scanned_code_count: u64,
+    /// The number of scanned rows that match the filter.
+    pub matching_row_count: u64,
 }
 
 /// The results of the tasks that one owner ran.

@@ -1,110 +1,75 @@
-//! Chooses the segments to walk, from the top layers of the runs.
+//! Chooses the segments to search: those whose expected neighbors are worth a task, in shards that are worth a call.
 
-use std::borrow::Cow;
-use std::ops::Range;
-
-use pagevec_vector::{CellDistance, Cpu, LANE_COUNT, QuantizedQuery};
+use pagevec_vector::{compute_dot_product, sum_terms};
 use rustc_hash::FxHashMap;
 
-use super::math::{get_sort_key, keep_smallest};
-use super::model::{CellShape, Groups, Scorer};
+use super::bound::DistanceBound;
+use super::density::estimate_densities;
+use super::descent::{Descent, ExpandedSegment};
+use super::math::{compute_logarithm, get_sort_key, keep_smallest};
 use super::protocol::{Vote, Work};
 use super::segment_walk::nearest_centroids::{MAX_DISTANCE_FACTOR, is_near_dense_cluster};
-use super::segment_walk::take_best;
-use super::walk::Candidates;
+use super::view::SegmentKey;
 use super::{IndexView, SearchParameters, SegmentTask};
-use crate::format::get_offset_range;
-use crate::{FormatError, RunTop};
+use crate::FormatError;
 
-/// The router expands this many runs into segments, and one more per two segments that it expands into groups.
-const MIN_EXPANDED_RUN_COUNT: usize = 64;
-/// The segments that it expands into groups while there is no bound, and once there is one.
-const UNBOUNDED_EXPANSION: Expansion = Expansion { min_count: 6, count_per_choice: 4.0 };
-const BOUNDED_EXPANSION: Expansion = Expansion { min_count: 24, count_per_choice: 2.25 };
-/// A task never counts as more than this share of its segment, or small runs would always be skipped.
-const MAX_SEGMENT_COST_SHARE: f32 = 1.0 / 7.0;
-/// A row equal to the query is in one of this many nearest regions, or in a region above them.
-const ENTERED_REGION_COUNT: usize = 2;
-/// It is in one of this many segments of its run.
-const ENTERED_SEGMENT_COUNT: usize = 2;
+/// The descent expands this many segments, and this many more per segment that is chosen.
+const MIN_EXPANDED_SEGMENT_COUNT: usize = 32;
+const EXPANSIONS_PER_CHOICE: f32 = 2.25;
+/// A task never counts as more than this fraction of its segment, or small runs would always be skipped.
+const MAX_TASK_COST_FRACTION: f32 = 0.14;
+/// The density of neighbors in a block grows with this power of its segment's fraction of them.
+const SEGMENT_FRACTION_POWER: f32 = 0.55;
+/// Added to the block scores in runs that the votes of the first stage cannot reach.
+const OTHER_RUN_SCORE_OFFSET: f32 = 0.7;
+/// The segments of a stage without a bound are assumed to hold at least this fraction of the neighbors together.
+const MIN_UNBOUNDED_STAGE_FRACTION: f32 = 0.3;
+/// A row equal to the query is in one of this many segments of its run.
+const FORCED_SEGMENT_COUNT: usize = 2;
 /// Near a dense cluster, the segments with the nearest group centroids are chosen too, up to this number.
 const NEAREST_CENTROID_SEGMENT_COUNT: usize = 8;
 
-/// A number of segments that grows with the number of chosen ones.
-struct Expansion {
-    min_count: usize,
-    count_per_choice: f32,
+/// What a task on one expanded segment is expected to yield.
+struct Prospect {
+    /// The fraction of the neighbors that the segment holds.
+    fraction: f32,
+    /// The part of `fraction` that a task finds, less the cost of the task.
+    surplus: f32,
+    /// The number of groups that are worth expanding.
+    group_count: u32,
 }
 
-/// The indexes of a run and of one of its segments.
-type SegmentKey = (u32, u32);
-/// A negated merit, and an index into `Router::frontier`.
-type Rank = (f32, usize);
+/// The prospect of each segment of [`Descent::segments`].
+struct Plan {
+    prospects: Vec<Prospect>,
+    /// The surplus that a call must yield.
+    call_cost: f32,
+}
 
-/// Descends from runs to segments to groups, always a fixed factor ahead of the segments chosen so far.
-pub(super) struct Router<'a> {
+/// The routing state of one query. A segment is named by its index in [`Descent::segments`].
+pub(crate) struct Router<'a> {
     index: &'a IndexView,
     rotated: &'a [f32],
-    /// The query for runs with the zero origin.
-    shared_query: QuantizedQuery,
-    /// The runs that are not expanded.
-    runs: Vec<(u32, CellShape)>,
-    /// The segments of expanded runs that are not expanded themselves.
-    segments: Vec<(SegmentKey, CellShape)>,
-    /// The expanded segments that are not chosen, each with its range of the groups.
-    frontier: Vec<(SegmentKey, Range<usize>)>,
-    /// The groups of all expanded segments. Empty groups pad each segment's to whole vectors.
-    group_shapes: Vec<CellShape>,
-    group_row_counts: Vec<f32>,
+    parameters: &'a SearchParameters,
+    descent: Descent<'a>,
     votes: FxHashMap<SegmentKey, Vec<Vote>>,
-    /// The runs that could hold a row equal to the query and that no task has entered. A run of recent writes is
-    /// so sparse that no cell of it looks promising, not even the one with that row.
-    unentered_runs: Vec<u32>,
-    /// The squared distance of the nearest group centroid of each expanded segment.
-    centroid_distances: Vec<(f32, SegmentKey)>,
-    chosen_count: usize,
+    has_task: Vec<bool>,
+    /// The run that the first task has searched without a bound, which needs no forced probe.
+    first_run: Option<u32>,
 }
 
 impl<'a> Router<'a> {
-    pub fn new(index: &'a IndexView, rotated: &'a [f32]) -> Result<Self, FormatError> {
-        let shared_query = QuantizedQuery::new(rotated, &[], Cpu::detect());
-        let run_count = index.get_runs().len();
-        let (mut runs, mut distances) = (Vec::with_capacity(run_count), Vec::with_capacity(run_count));
-        for (run_index, run) in (0..).zip(index.get_runs()) {
-            FormatError::ensure(
-                run.dimension == index.get_dimension(),
-                &run.page,
-                "the run has a wrong dimension",
-            )?;
-            let record_run = |_, cell: CellDistance| {
-                runs.push((run_index, CellShape::new(cell)));
-                distances.push(cell.squared_distance);
-            };
-            run.cells.measure_cells(
-                &center_query(rotated, &shared_query, run),
-                0..1,
-                |cell| cell,
-                record_run,
-            );
-        }
-        Ok(Self {
-            index,
-            rotated,
-            shared_query,
-            runs,
-            segments: Vec::new(),
-            frontier: Vec::new(),
-            group_shapes: Vec::new(),
-            group_row_counts: Vec::new(),
-            votes: FxHashMap::default(),
-            unentered_runs: index.list_covering_runs(&distances, ENTERED_REGION_COUNT),
-            centroid_distances: Vec::new(),
-            chosen_count: 0,
-        })
+    pub fn new(
+        index: &'a IndexView,
+        rotated: &'a [f32],
+        parameters: &'a SearchParameters,
+    ) -> Result<Self, FormatError> {
+        let (descent, votes) = (Descent::new(index, rotated)?, FxHashMap::default());
+        Ok(Self { index, rotated, parameters, descent, votes, has_task: Vec::new(), first_run: None })
     }
 
     /// Records votes for blocks of run `run_index`.
-    pub fn add_votes(&mut self, run_index: u32, votes: &[Vote]) {
+    pub(super) fn add_votes(&mut self, run_index: u32, votes: &[Vote]) {
         let segments = self.index.get_runs()[run_index as usize].get_segments();
         for vote in votes {
             let end = segments.partition_point(|segment| segment.first_block <= vote.block);
@@ -112,180 +77,184 @@ impl<'a> Router<'a> {
         }
     }
 
-    /// Returns tasks for up to `count` further segments that are worth walking, and for the entries of runs.
-    /// Adapts `parameters` to how many groups are promising for this query.
-    pub fn choose_segments(
-        &mut self,
-        count: usize,
-        found: &Candidates,
-        parameters: &mut SearchParameters,
-    ) -> Vec<SegmentTask> {
-        let (bound, mut row_counts) = (&found.bound, FxHashMap::<u32, u32>::default());
-        found.rows.iter().for_each(|row| *row_counts.entry(row.source).or_default() += 1);
-        let get_isolation = |run_index: u32| match found.rows.len() {
-            0 => 0.0,
-            total => 1.0 - row_counts.get(&run_index).map_or(0.0, |&count| count as f32 / total as f32),
-        };
-        let (base, scorer) = (*parameters, Scorer::new(bound, parameters, 0));
-        let (mut ranks, mut entries) = (Vec::new(), Vec::new());
-        if !bound.is_full() || parameters.is_exhaustive {
-            self.expand_cells(UNBOUNDED_EXPANSION, count, &scorer);
-            ranks = self.rank_by_nearest_group(count, &scorer, |_| true);
-            if self.chosen_count == 0 {
-                // With no bound to hold it back, a walk finds the nearest rows of its segment, and they vote.
-                self.unentered_runs.retain(|&run| !ranks.iter().any(|rank| self.frontier[rank.1].0.0 == run));
-            }
-        } else {
-            let mut choice_count = 0;
-            while choice_count == 0 || ranks.len() > choice_count + choice_count / 4 {
-                choice_count = ranks.len().max(1);
-                self.expand_cells(BOUNDED_EXPANSION, choice_count, &scorer);
-                *parameters = base;
-                let groups = self.get_groups(&(0..self.group_shapes.len()));
-                scorer.adapt_thresholds(parameters, groups, bound.get_width(), self.index.get_row_count());
-                ranks =
-                    self.rank_by_gain(count, &Scorer::new(bound, parameters, 0), parameters, get_isolation);
-            }
-            if is_near_dense_cluster(bound, self.rotated) {
-                ranks.extend(self.rank_by_nearest_centroid(MAX_DISTANCE_FACTOR * bound.get()));
-            }
-            for run_index in std::mem::take(&mut self.unentered_runs) {
-                entries.extend(
-                    self.rank_by_nearest_group(ENTERED_SEGMENT_COUNT, &scorer, |run| run == run_index),
-                );
-            }
+    /// Returns the expected fraction of the neighbors in each of the best `count` segments.
+    pub fn list_best_segments(&mut self, count: usize) -> Vec<(SegmentKey, f32)> {
+        let (plan, best) = self.rank_segments(count);
+        best.iter()
+            .map(|&segment| (self.descent.segments[segment].key, plan.prospects[segment].fraction))
+            .collect()
+    }
+
+    /// Returns tasks for the best `count` further segments, for a query that has no bound yet.
+    pub fn choose_best_segments(&mut self, count: usize) -> Vec<SegmentTask> {
+        let is_first_stage = !self.has_task.contains(&true);
+        let (mut plan, best) = self.rank_segments(count);
+        if is_first_stage {
+            self.first_run = best.first().map(|&segment| self.descent.segments[segment].key.0);
         }
-        let mut indexes: Vec<usize> = ranks.iter().chain(&entries).map(|rank| rank.1).collect();
-        indexes.sort_unstable();
-        indexes.dedup();
-        self.chosen_count += indexes.len();
-        let create_task = |index: usize| {
-            let (key, _) = self.frontier.swap_remove(index);
-            let work = Work::Walk {
-                votes: self.votes.remove(&key).unwrap_or_default(),
-                isolation: get_isolation(key.0),
-                is_entry: entries.iter().any(|rank| rank.1 == index),
-            };
-            SegmentTask { run_index: key.0, segment_index: key.1, work }
-        };
-        indexes.into_iter().rev().map(create_task).collect()
-    }
-
-    fn get_groups(&self, range: &Range<usize>) -> Groups<'_> {
-        (&self.group_shapes[range.clone()], &self.group_row_counts[range.clone()])
-    }
-
-    /// Returns the best `count` segments of the frontier among those of the accepted runs.
-    fn rank_by_nearest_group(
-        &self,
-        count: usize,
-        scorer: &Scorer,
-        accepts_run: impl Fn(u32) -> bool,
-    ) -> Vec<Rank> {
-        let rank_segment = |(index, (_, range)): (usize, &(SegmentKey, Range<usize>))| {
-            let (shapes, row_counts) = self.get_groups(range);
-            let groups = shapes.iter().zip(row_counts).filter(|(_, row_count)| **row_count > 0.0);
-            (-groups.map(|(group, _)| scorer.score_group(group)).fold(f32::MIN, f32::max), index)
-        };
-        let segments = self.frontier.iter().enumerate().filter(|(_, (key, _))| accepts_run(key.0));
-        let mut ranks: Vec<Rank> = segments.map(rank_segment).collect();
-        keep_smallest(&mut ranks, count, get_rank_key);
-        ranks
-    }
-
-    /// Returns the segments of the frontier that are among those with the nearest group centroids.
-    fn rank_by_nearest_centroid(&mut self, max_distance: f32) -> Vec<Rank> {
-        keep_smallest(&mut self.centroid_distances, NEAREST_CENTROID_SEGMENT_COUNT, |&(distance, key)| {
-            (get_sort_key(distance), key)
+        // The model cannot tell where the rows are that match a filter.
+        plan.prospects.iter_mut().for_each(|prospect| {
+            prospect.group_count = u32::MAX;
+            prospect.fraction = prospect.fraction.max(MIN_UNBOUNDED_STAGE_FRACTION / count as f32);
         });
-        let near = self.centroid_distances.iter().filter(|(distance, _)| *distance <= max_distance);
-        let find_index = |key| self.frontier.iter().position(|segment| segment.0 == key);
-        near.filter_map(|&(distance, key)| Some((distance, find_index(key)?))).collect()
+        best.into_iter().map(|segment| self.create_task(&plan, segment, false)).collect()
     }
 
-    /// Returns up to `count` segments of the frontier whose gain exceeds their cost.
-    fn rank_by_gain(
-        &self,
-        count: usize,
-        scorer: &Scorer,
-        parameters: &SearchParameters,
-        get_isolation: impl Fn(u32) -> f32,
-    ) -> Vec<Rank> {
-        let rank_segment = |(index, (key, range)): (usize, &(SegmentKey, Range<usize>))| {
-            let votes: f32 = self.votes.get(key).into_iter().flatten().map(|vote| vote.weight).sum();
-            let gain =
-                scorer.isolate(get_isolation(key.0)).estimate_segment_gain(self.get_groups(range), votes);
-            let row_count = self.index.get_runs()[key.0 as usize].get_segments()[key.1 as usize].row_count;
-            let cost = parameters.segment_cost.min(MAX_SEGMENT_COST_SHARE * row_count as f32).max(1.0);
-            (gain >= cost).then_some((-gain / cost, index))
+    /// Returns tasks for all further segments that are worth their cost, given the full `bound`. About
+    /// `row_count` rows are within it, with those that are deleted or do not match the filter.
+    pub(super) fn choose_remaining_segments(
+        &mut self,
+        bound: &DistanceBound,
+        row_count: f32,
+    ) -> Vec<SegmentTask> {
+        let mut distances: Vec<f32> = bound
+            .get_nearest_rows()
+            .iter()
+            .take(bound.get_width())
+            .map(|row| row.provenance.group_distance)
+            .collect();
+        distances.sort_unstable_by(f32::total_cmp);
+        let reference = distances.get(distances.len() / 2).copied();
+        self.expand_ahead(1);
+        let mut plan = loop {
+            let plan = self.create_plan(reference, (row_count / 10.0).sqrt());
+            let count = plan.prospects.iter().filter(|prospect| prospect.surplus > 0.0).count();
+            let is_sufficient = self.count_expanded_segments(count) <= plan.prospects.len() * 5 / 4;
+            if is_sufficient || !self.expand_ahead(count) {
+                break plan;
+            }
         };
-        let mut ranks: Vec<Rank> = self.frontier.iter().enumerate().filter_map(rank_segment).collect();
-        keep_smallest(&mut ranks, count, get_rank_key);
-        // The rank of a segment predicts its neighbors better than its gain, whose level varies between queries.
-        let is_worth_task = |&(ordinal, rank): &(usize, &Rank)| {
-            let load = 1.0 + ordinal as f32 / parameters.typical_segment_count;
-            -rank.0 >= load * load.sqrt()
-        };
-        ranks.truncate((self.chosen_count..).zip(&ranks).take_while(is_worth_task).count());
-        ranks
+        let forced = self.list_forced_probes(&plan);
+        let mut required = forced.clone();
+        if is_near_dense_cluster(bound, self.rotated) {
+            required.extend(self.list_nearest_by_centroid(MAX_DISTANCE_FACTOR * bound.get()));
+        }
+        required.iter().for_each(|&segment| {
+            plan.prospects[segment].surplus = plan.prospects[segment].surplus.max(plan.call_cost)
+        });
+        let chosen = self.choose_by_shard(&plan);
+        chosen
+            .into_iter()
+            .map(|segment| self.create_task(&plan, segment, forced.contains(&segment)))
+            .collect()
     }
 
-    /// Expands the best runs and segments, enough to choose `choice_count` further segments.
-    fn expand_cells(&mut self, expansion: Expansion, choice_count: usize, scorer: &Scorer) {
-        let total = expansion.min_count
-            + (expansion.count_per_choice * (self.chosen_count + choice_count) as f32) as usize;
-        let (runs, unentered_runs) = (self.index.get_runs(), &self.unentered_runs);
-        let run_count = (MIN_EXPANDED_RUN_COUNT + total / 2).saturating_sub(runs.len() - self.runs.len());
-        let mut best_runs =
-            take_best(&mut self.runs, run_count, f32::NEG_INFINITY, |_, run| scorer.score_group(run));
-        best_runs.extend(self.runs.extract_if(.., |(run_index, _)| unentered_runs.contains(run_index)));
-        for (run_index, _) in best_runs {
-            let run = &runs[run_index as usize];
-            let query = center_query(self.rotated, &self.shared_query, run);
-            run.cells.measure_cells(&query, 1..run.cells.len(), CellShape::new, |cell, shape| {
-                self.segments.push(((run_index, cell as u32 - 1), shape));
+    fn count_expanded_segments(&self, chosen_count: usize) -> usize {
+        MIN_EXPANDED_SEGMENT_COUNT + (EXPANSIONS_PER_CHOICE * chosen_count as f32) as usize
+    }
+
+    /// Expands enough segments to choose `chosen_count` among them. Returns whether it has added any.
+    fn expand_ahead(&mut self, chosen_count: usize) -> bool {
+        let has_expanded = self.descent.expand_segments(self.count_expanded_segments(chosen_count));
+        self.has_task.resize(self.descent.segments.len(), false);
+        has_expanded
+    }
+
+    fn rank_segments(&mut self, count: usize) -> (Plan, Vec<usize>) {
+        self.expand_ahead(count + self.has_task.iter().filter(|&&has_task| has_task).count());
+        let plan = self.create_plan(None, 1.0);
+        let best = self.select_best(&plan, count, |_| true);
+        (plan, best)
+    }
+
+    /// Returns the best `count` segments without a task, among those of the accepted runs.
+    fn select_best(&self, plan: &Plan, count: usize, accepts_run: impl Fn(u32) -> bool) -> Vec<usize> {
+        let is_eligible =
+            |&segment: &usize| !self.has_task[segment] && accepts_run(self.descent.segments[segment].key.0);
+        let mut best: Vec<usize> = (0..self.has_task.len()).filter(is_eligible).collect();
+        keep_smallest(&mut best, count, |&segment| {
+            (get_sort_key(-plan.prospects[segment].fraction), segment)
+        });
+        best
+    }
+
+    /// `width_factor` is how much more widely the neighbors are spread than those of a top-10 query.
+    fn create_plan(&self, reference: Option<f32>, width_factor: f32) -> Plan {
+        let (Descent { segments, group_distances, group_row_counts, .. }, parameters) =
+            (&self.descent, self.parameters);
+        if group_distances.is_empty() {
+            return Plan { prospects: Vec::new(), call_cost: 0.0 };
+        }
+        let (densities, spread) = estimate_densities(group_distances, group_row_counts, reference);
+        let get_groups = |segment: &ExpandedSegment| {
+            (&densities[segment.groups.clone()], &group_row_counts[segment.groups.clone()])
+        };
+        let sum_fraction = |(densities, row_counts)| compute_dot_product(densities, row_counts);
+        let fractions: Vec<_> =
+            segments.iter().map(|segment| (segment.key.0, sum_fraction(get_groups(segment)))).collect();
+        let factors = self.index.compute_sparse_run_factors(&fractions);
+        // A query whose neighbors are spread widely must lose about as few of them as any other.
+        let min_density = parameters.min_group_density / (spread * width_factor);
+        let prospects =
+            segments.iter().zip(fractions).zip(factors).map(|((segment, (_, fraction)), factor)| {
+                let (densities, row_counts) = get_groups(segment);
+                let gain: f32 = sum_terms(densities, row_counts, |density, row_count| {
+                    (factor * density - min_density).max(0.0) * row_count
+                });
+                let group_count =
+                    densities.iter().filter(|&density| factor * density >= min_density).count() as u32;
+                let row_count = self.index.get_runs()[segment.key.0 as usize].get_segments()
+                    [segment.key.1 as usize]
+                    .row_count;
+                let task_cost =
+                    min_density * parameters.task_cost.min(MAX_TASK_COST_FRACTION * row_count as f32);
+                Prospect { fraction: factor * fraction, surplus: gain - task_cost, group_count }
             });
-        }
-        let count = total.saturating_sub(self.chosen_count + self.frontier.len());
-        let score_segment = |key: SegmentKey, segment: &CellShape| match self.votes.contains_key(&key) {
-            true => f32::INFINITY,
-            false => scorer.score_group(segment),
-        };
-        let mut best_segments = take_best(&mut self.segments, count, f32::NEG_INFINITY, score_segment);
-        best_segments.extend(self.segments.extract_if(.., |(key, _)| unentered_runs.contains(&key.0)));
-        for (key, _) in best_segments {
-            let (run, start) = (&runs[key.0 as usize], self.group_shapes.len());
-            let query = center_query(self.rotated, &self.shared_query, run);
-            let groups = get_offset_range(&run.segment_offsets, key.1 as usize);
-            let mut min_distance = f32::INFINITY;
-            run.groups.measure_cells(
-                &query,
-                groups.clone(),
-                #[inline(always)]
-                |cell| (CellShape::new(cell), cell.squared_distance - cell.error),
-                |_, (shape, distance)| {
-                    self.group_shapes.push(shape);
-                    min_distance = min_distance.min(distance);
-                },
-            );
-            self.centroid_distances.push((min_distance, key));
-            self.group_row_counts.extend(groups.map(|group| run.groups.get_row_count(group) as f32));
-            let end = self.group_shapes.len().next_multiple_of(LANE_COUNT);
-            self.group_shapes.resize(end, CellShape::default());
-            self.group_row_counts.resize(end, 0.0);
-            self.frontier.push((key, start..end));
-        }
+        Plan { prospects: prospects.collect(), call_cost: min_density * parameters.call_cost }
     }
-}
 
-fn get_rank_key(&(merit, index): &Rank) -> (i32, usize) {
-    (get_sort_key(merit), index)
-}
+    /// Returns the segments in which a row equal to the query would be. The model assumes that the query is
+    /// independent of the rows, and no centroid of a sparse run shows such a row.
+    fn list_forced_probes(&self, plan: &Plan) -> Vec<usize> {
+        let runs = self.descent.covering_runs.iter().filter(|&&run| Some(run) != self.first_run);
+        runs.flat_map(|&run| self.select_best(plan, FORCED_SEGMENT_COUNT, |other| other == run)).collect()
+    }
 
-/// Returns the `rotated` query relative to the origin of `run`. `shared` is that for the zero origin.
-fn center_query<'a>(rotated: &[f32], shared: &'a QuantizedQuery, run: &RunTop) -> Cow<'a, QuantizedQuery> {
-    match run.origin.is_empty() {
-        true => Cow::Borrowed(shared),
-        false => Cow::Owned(QuantizedQuery::new(rotated, &run.origin, Cpu::detect())),
+    fn list_nearest_by_centroid(&self, max_distance: f32) -> Vec<usize> {
+        let get_distance = |segment: usize| self.descent.segments[segment].min_centroid_distance;
+        let mut nearest: Vec<_> =
+            (0..self.has_task.len()).filter(|&segment| get_distance(segment) <= max_distance).collect();
+        keep_smallest(&mut nearest, NEAREST_CENTROID_SEGMENT_COUNT, |&segment| {
+            (get_sort_key(get_distance(segment)), segment)
+        });
+        nearest
+    }
+
+    /// Greedy set cover: takes the shard with the largest remaining surplus while that is worth a call.
+    fn choose_by_shard(&self, plan: &Plan) -> Vec<usize> {
+        let get_shards = |segment: usize| self.index.get_shards(self.descent.segments[segment].key);
+        let candidates = (0..self.has_task.len())
+            .filter(|&segment| !self.has_task[segment] && plan.prospects[segment].surplus >= 0.0);
+        let (mut chosen, mut remaining): (Vec<_>, Vec<_>) =
+            candidates.partition(|&segment| get_shards(segment).is_empty());
+        let mut surpluses = vec![0.0; self.index.get_shard_count()];
+        while !remaining.is_empty() {
+            surpluses.fill(0.0);
+            let mut best = (f32::NEG_INFINITY, 0);
+            for &segment in &remaining {
+                for &shard in get_shards(segment) {
+                    let surplus = &mut surpluses[usize::from(shard)];
+                    *surplus += plan.prospects[segment].surplus;
+                    best = if *surplus > best.0 { (*surplus, shard) } else { best };
+                }
+            }
+            if best.0 < plan.call_cost {
+                break;
+            }
+            chosen.extend(remaining.extract_if(.., |segment| get_shards(*segment).contains(&best.1)));
+        }
+        chosen
+    }
+
+    fn create_task(&mut self, plan: &Plan, segment: usize, is_forced: bool) -> SegmentTask {
+        self.has_task[segment] = true;
+        let (key, Prospect { fraction, group_count, .. }) =
+            (self.descent.segments[segment].key, &plan.prospects[segment]);
+        let votes = self.votes.remove(&key).unwrap_or_default();
+        let run_offset =
+            if votes.is_empty() && Some(key.0) != self.first_run { OTHER_RUN_SCORE_OFFSET } else { 0.0 };
+        let score_offset = SEGMENT_FRACTION_POWER * compute_logarithm(fraction.max(1e-6)) + run_offset;
+        let work = Work::Walk { votes, score_offset, group_count: *group_count, is_forced };
+        SegmentTask { run_index: key.0, segment_index: key.1, work }
     }
 }

@@ -26,15 +26,16 @@ pub fn execute_scan(
         let mut scan = SegmentScan::new(query, data, query.bound.clone(), &mut scanners)?;
         match &task.work {
             _ if scan.matches_nothing() => {}
-            Work::Walk { .. } if query.is_exhaustive() => scan.scan_all_blocks(),
-            Work::Walk { votes, isolation, is_entry } => {
-                reply.votes = SegmentWalk::new(&mut scan, votes).run(*isolation, *is_entry)
+            Work::ScanAll => scan.scan_all_blocks(),
+            Work::Walk { votes, score_offset, group_count, is_forced } => {
+                reply.votes = SegmentWalk::new(&mut scan, votes, *group_count).run(*score_offset, *is_forced)
             }
-            Work::Enter => SegmentWalk::new(&mut scan, &[]).enter(),
+            Work::Enter => SegmentWalk::new(&mut scan, &[], 0).enter(),
             Work::Estimate(positions) => scan.scan_positions(positions)?,
             Work::Confirm(positions) => reply.confirmed_positions = scan.confirm_positions(positions)?,
         }
         reply.scanned_code_count = scan.scanned_code_count;
+        reply.matching_row_count = scan.matching_row_count;
         reply.deleted_count =
             scan.deleted_estimates.iter().filter(|&&estimate| estimate <= scan.bound.get()).count() as u32;
         reply.candidates = scan.collect_candidates();

@@ -5,8 +5,10 @@ pub(super) mod nearest_centroids;
 use pagevec_vector::prefetch;
 
 use self::nearest_centroids::scan_nearest_centroids;
-use super::math::{get_sort_key, keep_smallest};
-use super::model::{CellShape, EXIT_DECAY, Provenance, Scorer, compute_voter_weight};
+use super::math::{get_sort_key, keep_smallest, take_best};
+use super::model::{
+    CellShape, EXIT_DECAY, Provenance, Scorer, compute_routing_distance, compute_voter_weight,
+};
 use super::protocol::Vote;
 use super::segment_scan::SegmentScan;
 use crate::format::get_offset_range;
@@ -30,9 +32,10 @@ const MAX_OUTWARD_VOTE_COUNT: usize = 96;
 /// The state of a walk. A block is measured when its group is expanded or when it gets a vote.
 pub(super) struct SegmentWalk<'a, 'b> {
     scan: &'a mut SegmentScan<'b>,
-    group_shapes: Vec<CellShape>,
-    /// The groups that are not expanded.
-    groups: Vec<(u32, CellShape)>,
+    /// The shape and the routing distance of each group.
+    group_shapes: Vec<(CellShape, f32)>,
+    /// The groups that are yet to be expanded, the nearest last.
+    groups: Vec<u32>,
     /// The blocks that are measured and not scanned.
     frontier: Vec<(u32, CellShape)>,
     /// The blocks to measure next.
@@ -45,16 +48,32 @@ pub(super) struct SegmentWalk<'a, 'b> {
 }
 
 impl<'a, 'b> SegmentWalk<'a, 'b> {
-    pub fn new(scan: &'a mut SegmentScan<'b>, incoming_votes: &'a [Vote]) -> Self {
+    /// Prepares a walk that expands at most the nearest `group_count` groups.
+    pub fn new(scan: &'a mut SegmentScan<'b>, incoming_votes: &'a [Vote], group_count: u32) -> Self {
         let (table, block_count) = (&scan.segment.groups, scan.segment.codes.get_block_count());
-        let mut groups = Vec::with_capacity(table.len());
-        table.measure_cells(scan.scanner.query(), 0..table.len(), CellShape::new, |group, shape| {
-            groups.push((group as u32, shape));
-        });
+        let mut group_shapes = Vec::with_capacity(table.len());
+        table.measure_cells(
+            scan.scanner.query(),
+            0..table.len(),
+            #[inline(always)]
+            |cell| (CellShape::new(cell), compute_routing_distance(cell)),
+            |_, shape| group_shapes.push(shape),
+        );
+        let ranks = group_shapes
+            .iter()
+            .zip(0..)
+            .map(|(shape, group)| (i64::from(get_sort_key(shape.1)) << 32) | group);
+        let mut ranks: Vec<i64> = ranks.collect();
+        keep_smallest(
+            &mut ranks,
+            (group_count as usize).max(GUIDED_BATCH_BLOCK_COUNT / BLOCKS_PER_EXPANDED_GROUP),
+            |&rank| rank,
+        );
+        let groups = ranks.iter().rev().map(|&rank| rank as u32).collect();
         let (is_requested, votes) = (vec![false; block_count], vec![0.0; block_count]);
         Self {
             scan,
-            group_shapes: groups.iter().map(|&(_, shape)| shape).collect(),
+            group_shapes,
             groups,
             frontier: Vec::with_capacity(FRONTIER_CAPACITY),
             requested: Vec::with_capacity(FRONTIER_CAPACITY),
@@ -67,23 +86,25 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
 
     /// Scans blocks until none is likely enough to hold a neighbor. Returns the votes for other segments.
     ///
-    /// With `is_entry`, the first batch is scanned whatever its scores.
-    pub fn run(mut self, isolation: f32, mut is_entry: bool) -> Vec<Vote> {
+    /// `score_offset` is added to every score. With `is_forced`, the first batch is scanned whatever its scores.
+    pub fn run(mut self, score_offset: f32, mut is_forced: bool) -> Vec<Vote> {
         self.scan.pool.reserve(POOL_CAPACITY);
         let mut batch_size =
             if self.scan.bound.is_full() { GUIDED_BATCH_BLOCK_COUNT } else { FIRST_BATCH_BLOCK_COUNT };
         loop {
-            let scorer =
+            let mut scorer =
                 Scorer::new(&self.scan.bound, &self.scan.query.parameters, self.scan.matching_row_count);
-            let mut scorer = scorer.isolate(isolation);
-            if std::mem::take(&mut is_entry) {
-                scorer = scorer.remove_thresholds();
-            }
-            let has_expanded = self.expand_groups(batch_size / BLOCKS_PER_EXPANDED_GROUP, &scorer);
+            scorer.min_score -= if std::mem::take(&mut is_forced) { f32::INFINITY } else { score_offset };
+            let has_expanded = self.expand_groups(batch_size / BLOCKS_PER_EXPANDED_GROUP);
             self.count_votes();
             if !self.scan_best_blocks(batch_size, &scorer) && !has_expanded {
                 scan_nearest_centroids(self.scan, &self.is_scanned);
-                return self.collect_outward_votes();
+                // Only a stage that starts without a bound has a successor.
+                return if self.scan.query.bound.is_full() {
+                    Vec::new()
+                } else {
+                    self.collect_outward_votes()
+                };
             }
             batch_size = batch_size.saturating_mul(2);
         }
@@ -92,15 +113,14 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
     /// Scans only the nearest block.
     pub fn enter(mut self) {
         let scorer = Scorer::new(&self.scan.bound, &self.scan.query.parameters, self.scan.matching_row_count);
-        self.expand_groups(FIRST_BATCH_BLOCK_COUNT, &scorer);
+        self.expand_groups(FIRST_BATCH_BLOCK_COUNT);
         self.scan_best_blocks(1, &scorer);
     }
 
-    /// Requests the blocks of up to `count` groups, and returns whether any group scored high enough.
-    fn expand_groups(&mut self, count: usize, scorer: &Scorer) -> bool {
-        let groups =
-            take_best(&mut self.groups, count, scorer.min_group_score, |_, group| scorer.score_group(group));
-        for &(group, _) in &groups {
+    /// Requests the blocks of up to `count` groups, and returns whether any group was left.
+    fn expand_groups(&mut self, count: usize) -> bool {
+        let groups = self.groups.split_off(self.groups.len().saturating_sub(count));
+        for &group in &groups {
             get_offset_range(&self.scan.segment.group_offsets, group as usize)
                 .for_each(|block| self.request_block(block));
         }
@@ -119,7 +139,7 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         let centroids = self.scan.segment.codes.get_centroids();
         self.requested.retain(|&block| self.scan.has_match(block));
         let blocks = self.requested.iter().map(|&block| block as usize);
-        let min_score = scorer.min_block_score - FRONTIER_SCORE_SLACK;
+        let min_score = scorer.min_score - FRONTIER_SCORE_SLACK;
         centroids.measure_cells(self.scan.scanner.query(), blocks, CellShape::new, |block, shape| {
             if scorer.score_block(&shape, 0.0) >= min_score || self.votes[block] > 0.0 {
                 self.frontier.push((block as u32, shape));
@@ -177,15 +197,10 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
             |block: u32, shape: &CellShape| scorer.score_block(shape, self.votes[block as usize]);
         let group_ends = &self.scan.segment.group_offsets[1..];
         let add_group = |(block, shape): (u32, CellShape)| {
-            (
-                block,
-                Provenance {
-                    block: shape,
-                    group: self.group_shapes[group_ends.partition_point(|&end| end <= block)],
-                },
-            )
+            let (group, group_distance) = self.group_shapes[group_ends.partition_point(|&end| end <= block)];
+            (block, Provenance { block: shape, group, group_distance })
         };
-        let best = take_best(&mut self.frontier, count, scorer.min_block_score, score_block);
+        let best = take_best(&mut self.frontier, count, scorer.min_score, score_block);
         let (blocks, provenances): (Vec<_>, Vec<_>) = best.into_iter().map(add_group).unzip();
         // Groups are expanded best first, so the later ones would yield even less for their centroids.
         let min_count = self.scan.query.parameters.min_block_yield * measured_count as f32;
@@ -216,26 +231,4 @@ impl<'a, 'b> SegmentWalk<'a, 'b> {
         keep_smallest(&mut votes, MAX_OUTWARD_VOTE_COUNT, |vote| (get_sort_key(-vote.weight), vote.block));
         votes
     }
-}
-
-/// Removes from `cells` up to `count` of those that do not score below `min_score`, and returns them best first.
-pub(super) fn take_best<T: Copy>(
-    cells: &mut Vec<(T, CellShape)>,
-    count: usize,
-    min_score: f32,
-    score_cell: impl Fn(T, &CellShape) -> f32,
-) -> Vec<(T, CellShape)> {
-    let mut ranks = Vec::with_capacity(cells.len());
-    for (index, (cell, shape)) in cells.iter().enumerate() {
-        let score = score_cell(*cell, shape).max(f32::MIN);
-        if score >= min_score {
-            ranks.push((i64::from(get_sort_key(-score)) << 32) | index as i64);
-        }
-    }
-    keep_smallest(&mut ranks, count, |&rank| rank);
-    let mut indexes: Vec<usize> = ranks.into_iter().map(|rank| rank as u32 as usize).collect();
-    let best = indexes.iter().map(|&index| cells[index]).collect();
-    indexes.sort_unstable();
-    indexes.into_iter().rev().for_each(|index| _ = cells.swap_remove(index));
-    best
 }

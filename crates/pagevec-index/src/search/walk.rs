@@ -10,11 +10,9 @@ use super::truncation::Truncations;
 use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SegmentTask};
 use crate::{FormatError, RowId};
 
-/// The most segments in each stage after the first; the last entry repeats.
-const STAGE_SEGMENT_COUNTS: [usize; 3] = [48, 256, 1_024];
-/// The first stage only has to find a bound. It walks one segment per run, up to this number: votes lead on from a
-/// poor first choice within a run, but not to other runs.
-const MAX_FIRST_STAGE_SEGMENT_COUNT: usize = 2;
+/// The segments in each stage that starts without a bound; the last entry repeats. Only a selective filter or
+/// deletes need more than the first.
+const UNBOUNDED_STAGE_SEGMENT_COUNTS: [usize; 4] = [1, 48, 256, 1_024];
 
 /// The candidates that a walk over the runs, or a scan of the log after it, has found.
 #[derive(Clone, Debug)]
@@ -52,36 +50,47 @@ impl Candidates {
     }
 }
 
-/// Walks the runs until no further segment is worth a task. `query` has an empty bound.
+/// Searches the best segments until the bound is full, and then all others that are worth a task in one stage.
+/// `query` has an empty bound.
 pub(super) async fn walk_runs<B: SearchBackend>(
     index: &IndexView,
     query: &ScanQuery,
     backend: &B,
 ) -> Result<Candidates, B::Error> {
-    let mut router = Router::new(index, &query.rotated)?;
+    let mut router = Router::new(index, &query.rotated, &query.parameters)?;
     let mut found = Candidates::new(query.bound.clone());
-    loop {
-        let count = match (found.work.scan_stages as usize).checked_sub(1) {
-            None => index.get_runs().len().min(MAX_FIRST_STAGE_SEGMENT_COUNT),
-            Some(stage) => STAGE_SEGMENT_COUNTS[stage.min(STAGE_SEGMENT_COUNTS.len() - 1)],
+    let (mut is_last_stage, mut matching_row_count) = (false, 0);
+    while !is_last_stage {
+        let stage = found.work.scan_stages as usize;
+        is_last_stage = query.is_exhaustive() || found.bound.is_full();
+        let tasks = if query.is_exhaustive() {
+            let create_task =
+                |(run_index, segment_index)| SegmentTask { run_index, segment_index, work: Work::ScanAll };
+            index.list_segments().map(create_task).collect()
+        } else if is_last_stage {
+            let selectivity = (matching_row_count + 1) as f32 / (found.work.scanned_code_count + 1) as f32;
+            let row_count = (found.bound.get_width() + found.hidden_count) as f32 / selectivity.min(1.0);
+            router.choose_remaining_segments(&found.bound, row_count)
+        } else {
+            router.choose_best_segments(
+                UNBOUNDED_STAGE_SEGMENT_COUNTS[stage.min(UNBOUNDED_STAGE_SEGMENT_COUNTS.len() - 1)],
+            )
         };
-        let mut parameters = query.parameters;
-        let tasks = router.choose_segments(count, &found, &mut parameters);
-        if tasks.is_empty() {
-            return Ok(found);
-        }
-        let stage_query = ScanQuery { bound: found.bound.clone(), parameters, ..query.clone() };
+        is_last_stage |= tasks.is_empty();
+        let stage_query = ScanQuery { bound: found.bound.clone(), ..query.clone() };
         for mut reply in run_stage(index, stage_query, tasks, backend, &mut found.work).await? {
             router.add_votes(reply.run_index, &reply.votes);
             found
                 .bound
                 .insert_rows(reply.candidates.iter().map(|row| (row.estimate, row.error, row.provenance)));
             found.truncations.merge_segment(reply.run_index, &reply.truncations);
+            matching_row_count += reply.matching_row_count;
             found.hidden_count += reply.deleted_count as usize;
             found.rows.append(&mut reply.candidates);
         }
         found.prune(query);
     }
+    Ok(found)
 }
 
 /// Runs `tasks`, adds their cost to `work`, and returns one reply per task in the order of the segments.

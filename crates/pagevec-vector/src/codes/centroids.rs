@@ -198,6 +198,15 @@ impl CentroidTable {
         );
     }
 
+    /// Returns cell `index` with its decoded centroid.
+    pub fn decode_cell(&self, index: usize) -> CellSummary {
+        let mut centroid = vec![0.0; 2 * self.codes.len() / self.len()];
+        self.subtract_centroid(index, &mut centroid);
+        centroid.iter_mut().for_each(|value| *value = -*value);
+        let CentroidHeader { radius, row_count, .. } = self.headers[index];
+        CellSummary { centroid, squared_radius: radius * radius, row_count }
+    }
+
     /// Returns the number of rows of cell `index`.
     #[inline]
     pub fn get_row_count(&self, index: usize) -> u32 {

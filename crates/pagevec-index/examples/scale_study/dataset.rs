@@ -1,0 +1,102 @@
+//! The rows and queries of a study: generated, or read from `.npy` files.
+
+use std::ops::Range;
+use std::path::Path;
+
+use anyhow::Result;
+use pagevec_dataset::Generator;
+use pagevec_dataset::npy::NpyFile;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+/// Far from the queries that the benchmarks send.
+pub const FIRST_QUERY_INDEX: u64 = 1 << 50;
+/// The number of held-out queries whose mean is one query of the class `blended_queries`.
+const BLENDED_QUERY_COUNT: u64 = 3;
+
+/// A query and its ground truth.
+#[derive(Serialize, Deserialize)]
+pub struct Query {
+    /// `queries` for held-out rows. Other classes are unlike the rows.
+    pub class: String,
+    /// The index within the class.
+    pub index: u64,
+    /// The generator's topic, or 0.
+    pub topic: u16,
+    pub vector: Vec<f32>,
+    pub neighbor_ids: Vec<u64>,
+}
+
+pub enum Dataset {
+    Generated(Generator),
+    Files { dimension: usize, rows: Vec<f32>, query_classes: Vec<(&'static str, Vec<f32>)> },
+}
+
+impl Dataset {
+    /// Reads `row_count` rows and the queries of a directory that `tools/embed_corpus.py` has written.
+    pub fn read_files(directory: &Path, row_count: u64) -> Result<Self> {
+        let open_file = |name: &str| NpyFile::open(directory.join(format!("{name}.npy")));
+        let read_class = |class| {
+            let file = open_file(class)?;
+            Ok((class, file.read_rows(0..file.get_row_count())?))
+        };
+        let classes = ["queries", "short_queries", "questions"].into_iter().map(read_class);
+        let (query_classes, base) = (classes.collect::<Result<_>>()?, open_file("base")?);
+        Ok(Self::Files {
+            dimension: base.get_dimension(),
+            rows: base.read_rows(0..row_count)?,
+            query_classes,
+        })
+    }
+
+    pub fn get_dimension(&self) -> usize {
+        match self {
+            Self::Generated(generator) => generator.get_dimension(),
+            Self::Files { dimension, .. } => *dimension,
+        }
+    }
+
+    /// Returns the row-major vectors of `ids`.
+    pub fn gather_rows(&self, ids: &[u64]) -> Vec<f32> {
+        let dimension = self.get_dimension();
+        let mut vectors = vec![0.0; ids.len() * dimension];
+        vectors.par_chunks_mut(dimension).zip(ids).with_min_len(1024).for_each(|(vector, &id)| match self {
+            Self::Generated(generator) => vector.copy_from_slice(&generator.generate_row(id)),
+            Self::Files { rows, .. } => vector.copy_from_slice(&rows[id as usize * dimension..][..dimension]),
+        });
+        vectors
+    }
+
+    pub fn read_range(&self, ids: Range<u64>) -> Vec<f32> {
+        self.gather_rows(&ids.collect::<Vec<_>>())
+    }
+
+    /// Returns query `index` of each class that has one, without neighbors.
+    pub fn list_queries(&self, index: u64) -> Vec<Query> {
+        let create_query = |class: &str, topic, vector| Query {
+            class: class.into(),
+            index,
+            topic,
+            vector,
+            neighbor_ids: Vec::new(),
+        };
+        match self {
+            Self::Generated(generator) => {
+                let first = FIRST_QUERY_INDEX + index * (1 + BLENDED_QUERY_COUNT);
+                let mut blend = vec![0.0; generator.get_dimension()];
+                for vector in
+                    (1..=BLENDED_QUERY_COUNT).map(|offset| generator.generate_query(first + offset, 0))
+                {
+                    blend.iter_mut().zip(vector).for_each(|(sum, value)| *sum += value);
+                }
+                let (topic, vector) =
+                    (generator.get_query_topic(first, 0), generator.generate_query(first, 0));
+                vec![create_query("queries", topic, vector), create_query("blended_queries", 0, blend)]
+            }
+            Self::Files { dimension, query_classes, .. } => (query_classes.iter())
+                .filter_map(|(class, vectors)| Some((class, vectors.chunks(*dimension).nth(index as usize)?)))
+                .map(|(class, vector)| create_query(class, 0, vector.to_vec()))
+                .collect(),
+        }
+    }
+}
