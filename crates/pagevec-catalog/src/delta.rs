@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DeleteSet, Manifest, Region, RegionPath, Run};
+use crate::{DeleteSet, Manifest, Region, RegionPath, Run, ShardAssignment};
 
 /// Turns a base manifest into another one. Its size follows the change, not the number of runs.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct ManifestDelta<R> {
     appended_runs: Vec<Run<R>>,
     /// `None` if they are unchanged.
     regions: Option<BTreeMap<RegionPath, Region>>,
+    /// The changed assignments of kept runs, by the run's index in the base.
+    shard_changes: BTreeMap<u32, ShardAssignment>,
+    shard_slots: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -26,12 +29,15 @@ enum RunChange {
 }
 
 impl<R: Clone> ManifestDelta<R> {
-    /// Returns the delta from `base` to `target`. Runs with equal ids may differ only in their deletes.
+    /// Returns the delta from `base` to `target`. Runs with equal ids may differ only in deletes and shards.
     pub fn compute(base: &Manifest<R>, target: &Manifest<R>) -> Self {
         let mut target_runs = target.runs.iter().peekable();
-        let mut run_changes = BTreeMap::new();
+        let (mut run_changes, mut shard_changes) = (BTreeMap::new(), BTreeMap::new());
         for (index, old) in (0..).zip(&base.runs) {
-            let change = match target_runs.next_if(|new| new.id == old.id) {
+            let new = target_runs.next_if(|new| new.id == old.id);
+            shard_changes
+                .extend(new.filter(|new| new.shards != old.shards).map(|new| (index, new.shards.clone())));
+            let change = match new {
                 None => RunChange::Remove,
                 Some(new) if new.deletes == old.deletes => continue,
                 Some(new) => RunChange::ReplaceDeletes(new.deletes.toggle_pending(&old.deletes)),
@@ -39,21 +45,30 @@ impl<R: Clone> ManifestDelta<R> {
             run_changes.insert(index, change);
         }
         let regions = (target.regions != base.regions).then(|| target.regions.clone());
-        Self { run_changes, appended_runs: target_runs.cloned().collect(), regions }
+        Self {
+            run_changes,
+            appended_runs: target_runs.cloned().collect(),
+            shard_changes,
+            shard_slots: target.shard_slots.clone(),
+            regions,
+        }
     }
 
     /// Returns the target. It shares the unchanged bitmaps with `base`.
     pub fn apply(&self, base: &Manifest<R>) -> Manifest<R> {
-        let kept_runs = (0..).zip(&base.runs).filter_map(|(index, run)| match self.run_changes.get(&index) {
-            None => Some(run.clone()),
-            Some(RunChange::Remove) => None,
-            Some(RunChange::ReplaceDeletes(deletes)) => {
-                Some(Run { deletes: deletes.toggle_pending(&run.deletes), ..run.clone() })
-            }
+        let kept_runs = (0..).zip(&base.runs).filter_map(|(index, run)| {
+            let deletes = match self.run_changes.get(&index) {
+                None => run.deletes.clone(),
+                Some(RunChange::Remove) => return None,
+                Some(RunChange::ReplaceDeletes(deletes)) => deletes.toggle_pending(&run.deletes),
+            };
+            let shards = self.shard_changes.get(&index).unwrap_or(&run.shards).clone();
+            Some(Run { deletes, shards, ..run.clone() })
         });
         Manifest {
             runs: kept_runs.chain(self.appended_runs.iter().cloned()).collect(),
             regions: self.regions.as_ref().unwrap_or(&base.regions).clone(),
+            shard_slots: self.shard_slots.clone(),
         }
     }
 }
@@ -69,10 +84,22 @@ mod tests {
             if let Some(stored_id) = stored {
                 deletes.set_stored_bitmap(stored_id, &[0].into());
             }
-            Run { id, info: (), row_count: 100, logical_bytes: 0, region: Vec::new(), deletes }
+            Run {
+                id,
+                info: (),
+                row_count: 100,
+                logical_bytes: 0,
+                region: Vec::new(),
+                shards: ShardAssignment {
+                    shard_count: child_count,
+                    node_count: 1,
+                    segments: vec![vec![0]].into(),
+                },
+                deletes,
+            }
         });
         let regions = [(Vec::new(), Region { splitter_id: None, child_count })].into();
-        Manifest { runs: runs.collect(), regions }
+        Manifest { runs: runs.collect(), shard_slots: vec![child_count.into()], regions }
     }
 
     #[test]

@@ -3,6 +3,7 @@
 //! The names of fields and variants are the stored format: see `docs/format.md`.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +17,11 @@ pub type RegionPath = Vec<u16>;
 pub struct Manifest<R> {
     /// Oldest first. No id is live in two runs.
     pub runs: Vec<Run<R>>,
-    /// The regions that have been divided. They guide compaction and never affect an answer.
+    /// The regions that have been divided. They guide compaction and routing.
     pub regions: BTreeMap<RegionPath, Region>,
+    /// For each shard, the slot of the query node that held it at the publication.
+    #[serde(default)]
+    pub shard_slots: Vec<u64>,
 }
 
 /// One proximity graph and the rows deleted from it.
@@ -35,6 +39,20 @@ pub struct Run<R> {
     pub region: RegionPath,
     /// Rows that were deleted or overwritten after the build.
     pub deletes: DeleteSet,
+    /// Where its segments belong.
+    #[serde(default)]
+    pub shards: ShardAssignment,
+}
+
+/// The shards of the segments of one run. A shard is the segments that one query node holds.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ShardAssignment {
+    /// The number of shards that existed when the run was assigned, or 0 if it has not been.
+    pub shard_count: u16,
+    /// The number of those that had a node.
+    pub node_count: u16,
+    /// The shards of each segment, the primary first.
+    pub segments: Arc<Vec<Vec<u16>>>,
 }
 
 /// How a region is divided among its children.
@@ -49,7 +67,7 @@ pub struct Region {
 
 impl<R> Default for Manifest<R> {
     fn default() -> Self {
-        Self { runs: Vec::new(), regions: BTreeMap::new() }
+        Self { runs: Vec::new(), regions: BTreeMap::new(), shard_slots: Vec::new() }
     }
 }
 

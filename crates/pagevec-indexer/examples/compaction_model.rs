@@ -53,7 +53,15 @@ impl Model {
     fn create_run(&mut self, region: RegionPath, row_count: u32) -> Run {
         self.next_run_id += 1;
         let info = RunInfo { frame_version: FORMAT_VERSION, ..RunInfo::default() };
-        Run { id: self.next_run_id, info, row_count, logical_bytes: 0, region, deletes: DeleteSet::default() }
+        Run {
+            id: self.next_run_id,
+            info,
+            row_count,
+            logical_bytes: 0,
+            region,
+            deletes: DeleteSet::default(),
+            shards: Default::default(),
+        }
     }
 
     fn count_write(&mut self, row_count: u64) {

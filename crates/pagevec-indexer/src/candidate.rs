@@ -4,16 +4,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_catalog::{EditInput, ManifestEdit, PublicationKind, apply_edit, get_epoch, preview_edit};
+use pagevec_catalog::{
+    EditInput, ManifestDelta, ManifestEdit, PublicationKind, apply_edit, get_epoch, preview_edit,
+};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{RunInfo, SelectMatch};
 use pagevec_serving::state::Manifest;
-use pagevec_serving::{Artifacts, IndexChange, LoadedIndex, Snapshot};
+use pagevec_serving::{Artifacts, Derivation, IndexChange, LoadedIndex, SegmentLocator, Snapshot};
 use tokio::time::Instant;
 
 use crate::artifact_ids::IdAllocator;
 use crate::config::IndexerConfig;
 use crate::prefetcher::Prefetcher;
+use crate::shard_assigner::{assign_runs, copy_shards};
 use crate::validation::{TaskGroundTruth, ValidationSet};
 use crate::validation_cache::ValidationCache;
 use crate::validator::{CandidateIndex, Validator};
@@ -70,6 +73,7 @@ pub struct Candidate {
 pub struct CandidateBuilder {
     pub config: Arc<IndexerConfig>,
     pub prefetcher: Prefetcher,
+    pub segment_locator: Arc<SegmentLocator>,
     pub validator: Arc<Validator>,
     pub artifacts: Artifacts,
     pub ids: Arc<IdAllocator>,
@@ -150,10 +154,33 @@ impl CandidateBuilder {
         preview: Option<Arc<LoadedIndex>>,
         timeout: Duration,
     ) -> Result<Arc<LoadedIndex>> {
+        let known = match preview {
+            Some(preview) => {
+                copy_shards(&preview.manifest, &mut manifest);
+                preview
+            }
+            None => self.assign_shards(base, &mut manifest).await?,
+        };
         self.complete_manifest(&mut manifest).await?;
         let manifest_id = self.ids.allocate_id();
         self.artifacts.put_sealed(manifest_id, 0, &manifest).await?;
-        self.prefetcher.prefetch_manifest(base, manifest_id, &manifest, preview, timeout).await
+        self.prefetcher.prefetch_manifest(base, manifest_id, &manifest, Some(known), timeout).await
+    }
+
+    /// Returns an index with the top layers of all runs of `manifest`, which the assignment has needed.
+    async fn assign_shards(&self, base: &Snapshot, manifest: &mut Manifest) -> Result<Arc<LoadedIndex>> {
+        let Prefetcher { environment, snapshot_cache, namespace, .. } = &self.prefetcher;
+        let delta = ManifestDelta::compute(&base.index.manifest, manifest).into();
+        let derivation = Some(Derivation { base_manifest_id: base.index.manifest_id, delta });
+        // The draft is never stored, and no artifact has the epoch 0.
+        let (draft_id, known) = (Some(0), Some(base.index.clone()));
+        let draft =
+            snapshot_cache.load_index(namespace, base.get_schema(), draft_id, known, derivation).await?;
+        let base_ids: rustc_hash::FxHashSet<_> = base.index.manifest.runs.iter().map(|run| run.id).collect();
+        let (index, locator, seed) = (draft.clone(), self.segment_locator.clone(), environment.draw_u64());
+        let assign = move || assign_runs(&index, |run| !base_ids.contains(&run.id), &locator, seed);
+        *manifest = environment.compute(assign).await?;
+        Ok(draft)
     }
 
     /// Makes the last changes to a rebased manifest or a preview, before it is stored and prefetched.

@@ -91,6 +91,7 @@ impl Indexer {
             segment_client: segment_client.clone(),
         });
         let services = Arc::new(JobServices {
+            segment_locator: serving.segment_locator.clone(),
             config: config.clone(),
             cluster: cluster.clone(),
             segment_client: segment_client.clone(),

@@ -26,6 +26,7 @@ mod retry;
 mod run_builder;
 mod run_locks;
 mod scheduler;
+mod shard_assigner;
 mod source;
 mod staged;
 mod step_runner;

@@ -304,6 +304,7 @@ impl Build<'_> {
             self.input.progress.lock().built_row_count += u64::from(info.row_count);
             let mut output = self.output.lock();
             output.runs.push(Run {
+                shards: Default::default(),
                 id: info.id,
                 row_count: info.row_count,
                 info,

@@ -29,7 +29,10 @@ pub use namespace::{Namespace, NamespaceRegistry, check_namespace_name};
 pub use packing::pack_by_bytes;
 pub use query::{Backend, QueryPermit, QueryService, ReadSet};
 pub use request::*;
-pub use segments::{Handover, MEMORY_FILL_RATIO, RunSet, RunState, SegmentClient, SegmentsConfig};
+pub use segments::{
+    Handover, MEMORY_FILL_RATIO, RunSet, RunState, SegmentClient, SegmentLocator, SegmentsConfig,
+    match_shards,
+};
 pub use serving::Serving;
 pub use snapshot::{Derivation, LoadedIndex, Prepare, Refresh, Snapshot, SnapshotCache};
 pub use write::{CommitClient, Committed, Control, IndexChange};

@@ -26,6 +26,7 @@ pub struct Serving {
     pub indexer_notifier: Arc<IndexerNotifier>,
     pub head_reader: Arc<HeadReader>,
     pub snapshot_cache: Arc<SnapshotCache>,
+    pub segment_locator: Arc<SegmentLocator>,
     pub segment_client: Arc<SegmentClient>,
     pub query_service: Arc<QueryService>,
     pub commit_client: Arc<CommitClient>,
@@ -79,7 +80,7 @@ impl Serving {
         });
         cluster.spawn(snapshot_cache.clone().close_idle_namespaces());
 
-        let locator = Arc::new(SegmentLocator::new(cluster.clone(), config.replica_count));
+        let locator = Arc::new(SegmentLocator::new(cluster.clone(), &config));
         let segment_cache = SegmentCache::start(
             cluster.clone(),
             locator.clone(),
@@ -105,7 +106,7 @@ impl Serving {
         let handover = Arc::new(Handover {
             cluster: cluster.clone(),
             store: store.clone(),
-            locator,
+            locator: locator.clone(),
             segment_cache,
             source: snapshot_cache.clone(),
             config,
@@ -180,6 +181,7 @@ impl Serving {
             indexer_notifier,
             head_reader,
             snapshot_cache,
+            segment_locator: locator,
             segment_client,
             query_service,
             commit_client,

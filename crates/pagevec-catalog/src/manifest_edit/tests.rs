@@ -78,6 +78,7 @@ impl Bucket {
                 logical_bytes: 0,
                 region: Vec::new(),
                 deletes,
+                shards: Default::default(),
             }
         };
         ManifestEdit {

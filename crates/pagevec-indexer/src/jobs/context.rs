@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pagevec_cluster::Cluster;
 use pagevec_error::Result;
-use pagevec_serving::SegmentClient;
+use pagevec_serving::{SegmentClient, SegmentLocator};
 use pagevec_storage::Priority;
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -40,6 +40,7 @@ pub enum JobKind {
 pub struct JobServices {
     pub config: Arc<IndexerConfig>,
     pub cluster: Arc<Cluster>,
+    pub segment_locator: Arc<SegmentLocator>,
     pub segment_client: Arc<SegmentClient>,
     pub worker_pool: Arc<WorkerPool>,
     pub run_builder: Arc<RunBuilder>,
@@ -101,6 +102,7 @@ impl JobFactory {
                     snapshot_cache: term.catalog.snapshot_cache.clone(),
                     namespace: term.namespace.clone(),
                 },
+                segment_locator: services.segment_locator.clone(),
                 validator: services.validator.clone(),
                 artifacts: term.open_artifacts(Priority::Warming),
                 ids,

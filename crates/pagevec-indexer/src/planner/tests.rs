@@ -18,7 +18,15 @@ fn create_manifest(runs: &[(&[u16], u32)]) -> Manifest {
     let runs = (0..).zip(runs).map(|(id, &(region, row_count))| {
         let top = Extent { artifact_id: id, part: 0, offset: 0, length: 0 };
         let info = RunInfo { id, row_count, top, frame_version: FORMAT_VERSION, ..RunInfo::default() };
-        Run { id, info, row_count, logical_bytes: 0, region: region.to_vec(), deletes: DeleteSet::default() }
+        Run {
+            id,
+            info,
+            row_count,
+            logical_bytes: 0,
+            region: region.to_vec(),
+            deletes: DeleteSet::default(),
+            shards: Default::default(),
+        }
     });
     Manifest { runs: runs.collect(), ..Manifest::default() }
 }

@@ -76,7 +76,15 @@ pub async fn store_namespace(store: &Store, run_count: u64, config: &IndexerConf
         }
         let logical_bytes = u64::from(CLAIMED_ROWS_PER_RUN) * 4 * DIMENSION as u64;
         let deletes = draw_deletes(config, random);
-        manifest.runs.push(Run { id, info, row_count: CLAIMED_ROWS_PER_RUN, logical_bytes, region, deletes });
+        manifest.runs.push(Run {
+            id,
+            info,
+            row_count: CLAIMED_ROWS_PER_RUN,
+            logical_bytes,
+            region,
+            deletes,
+            shards: Default::default(),
+        });
     }
 
     let [manifest_id, probes_id] = [0, 1].map(|offset| make_artifact_id(1, run_count + offset));

@@ -181,9 +181,11 @@ impl SegmentCache {
         let mut residency = self.residency.write();
         if let Some(active) = residency.namespaces.get_mut(&run_set.namespace.name) {
             active.run_ids = run_ids;
+            self.locator.replace_active_run_set(Some(&active.run_set.borrow()), Some(&run_set));
             active.run_set.send_replace(run_set);
             return;
         }
+        self.locator.replace_active_run_set(None, Some(&run_set));
         let name = run_set.namespace.name.clone();
         let (run_set, updates) = watch::channel(run_set);
         residency.namespaces.insert(name, ActiveNamespace { run_set, run_ids, page_set: Arc::default() });
@@ -194,6 +196,7 @@ impl SegmentCache {
     fn deactivate(self: &Arc<Self>, namespace: &str) {
         let removed = self.residency.write().namespaces.remove_entry(namespace);
         if let Some((name, active)) = removed {
+            self.locator.replace_active_run_set(Some(&active.run_set.borrow()), None);
             self.release_pages(name, active.page_set.keys().copied().collect());
         }
     }
@@ -208,13 +211,15 @@ impl SegmentCache {
         loop {
             let members = self.cluster.get_members();
             let run_set = updates.borrow_and_update().clone();
+            let routes = self.locator.get_routes(&run_set);
             let page_set = Arc::new(self.compute_page_set(&run_set));
             let has_released = self.replace_page_set(&run_set, &page_set);
             let keep_loaded = async {
                 if is_new_manifest && has_released {
                     sleep(SWAP_SETTLING_DELAY).await;
                 }
-                loop {
+                // The mirrors change with the size of the other namespaces.
+                while Arc::ptr_eq(&routes, &self.locator.get_routes(&run_set)) {
                     if let Err(error) = self.load_page_set(&run_set.namespace, &page_set).await {
                         tracing::debug!(%error, namespace = %run_set.namespace.name, "warming failed");
                     }
@@ -225,7 +230,7 @@ impl SegmentCache {
                 biased;
                 result = updates.changed() => if result.is_ok() { true } else { return },
                 () = self.cluster.wait_for_membership_change(&members) => false,
-                () = keep_loaded => return,
+                () = keep_loaded => false,
             };
         }
     }

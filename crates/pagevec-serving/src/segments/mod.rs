@@ -25,7 +25,7 @@ pub use self::config::SegmentsConfig;
 pub use self::handover::Handover;
 pub use self::locator::SegmentLocator;
 pub use self::pages::PageLoader;
-pub use self::placement::MEMORY_FILL_RATIO;
+pub use self::placement::{MEMORY_FILL_RATIO, match_shards};
 pub use self::run_set::{RunSet, RunState};
 pub use self::server::SegmentServer;
 pub use self::source::{RunSetChange, RunSetSource};

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::DeleteSet;
+use pagevec_catalog::{DeleteSet, ShardAssignment};
 use pagevec_index::{RunInfo, RunTop, SegmentInfo};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
@@ -17,6 +17,7 @@ pub struct RunState {
     pub top: Arc<RunTop>,
     pub info: RunInfo,
     pub deletes: DeleteSet,
+    pub shards: ShardAssignment,
 }
 
 /// Identifies a segment within a [`RunSet`].
@@ -33,6 +34,7 @@ pub struct RunSet {
     /// The hash of the ids of `runs`, in order.
     pub(super) run_list_hash: u128,
     shapes: Vec<RunShape>,
+    shard_slots: Vec<u64>,
     routes: Mutex<Option<Arc<Routes>>>,
 }
 
@@ -51,8 +53,12 @@ impl Assignment {
 
     /// The replicas of a segment, the primary first.
     pub fn get_owners(&self, address: SegmentAddress) -> impl Iterator<Item = &Owner> {
-        let indexes = self.placement.get_owners(address.run_index, address.segment_index);
-        indexes.map(|index| &*self.fleet.owners[index])
+        self.get_owner_indexes(address).map(|index| &*self.fleet.owners[index])
+    }
+
+    /// The same as indexes into [`Fleet::owners`].
+    pub fn get_owner_indexes(&self, address: SegmentAddress) -> impl Iterator<Item = usize> {
+        self.placement.get_owners(address.run_index, address.segment_index)
     }
 }
 
@@ -68,10 +74,11 @@ pub struct Routes {
 }
 
 impl RunSet {
-    pub fn new(namespace: &str, runs: Vec<RunState>) -> Self {
+    pub fn new(namespace: &str, runs: Vec<RunState>, shard_slots: Vec<u64>) -> Self {
         let describe_run = |run: &RunState| RunShape {
-            // An artifact id is unique only within its namespace, and placements are cached by this id.
+            // An artifact id is unique only within its namespace.
             id: run.info.id ^ xxhash_rust::xxh3::xxh3_128(namespace.as_bytes()),
+            shards: run.shards.clone(),
             top_bytes: run.top.get_memory_bytes() as u64,
             segment_bytes: run.top.get_segments().iter().map(|segment| segment.memory_bytes).collect(),
         };
@@ -81,12 +88,18 @@ impl RunSet {
             run_list_hash: xxhash_rust::xxh3::xxh3_128(&run_id_bytes),
             shapes: runs.iter().map(describe_run).collect(),
             runs,
+            shard_slots,
             routes: Mutex::default(),
         }
     }
 
     pub fn get_runs(&self) -> &[RunState] {
         &self.runs
+    }
+
+    /// Returns the size of one replica.
+    pub(super) fn get_segment_bytes(&self) -> u64 {
+        self.shapes.iter().flat_map(|shape| &shape.segment_bytes).sum()
     }
 
     pub(super) fn list_segments(&self) -> impl Iterator<Item = SegmentAddress> {
@@ -130,7 +143,7 @@ impl RunSet {
         let mut assign = |fleet: &Arc<Fleet>| {
             known.iter().find(|assignment| Arc::ptr_eq(&assignment.fleet, fleet)).cloned().unwrap_or_else(
                 || {
-                    let placement = fleet.placer.place(&self.shapes);
+                    let placement = fleet.placer.place(&self.shapes, &self.shard_slots);
                     known.push(Arc::new(Assignment { fleet: fleet.clone(), placement }));
                     known[known.len() - 1].clone()
                 },

@@ -56,7 +56,10 @@ fn build_run(id: u128, row_count: u64) -> StoredRun {
     );
     let parts = parts.into_inner();
     let top = Arc::new(RunTop::decode(&info.top, slice_part(&parts, &info.top)).unwrap());
-    StoredRun { state: RunState { top, info, deletes: DeleteSet::default() }, parts }
+    StoredRun {
+        state: RunState { top, info, deletes: DeleteSet::default(), shards: Default::default() },
+        parts,
+    }
 }
 
 fn slice_part(parts: &BTreeMap<u32, Bytes>, extent: &Extent) -> Bytes {
@@ -64,7 +67,7 @@ fn slice_part(parts: &BTreeMap<u32, Bytes>, extent: &Extent) -> Bytes {
 }
 
 fn create_run_set(run_index: usize) -> Arc<RunSet> {
-    Arc::new(RunSet::new(NAMESPACE, vec![RUNS[run_index].state.clone()]))
+    Arc::new(RunSet::new(NAMESPACE, vec![RUNS[run_index].state.clone()], Vec::new()))
 }
 
 struct TestSource {
@@ -182,7 +185,10 @@ impl Fixture {
         let cluster = Cluster::start(config, store.clone(), environment.clone(), transport).await.unwrap();
         let config = self.config.clone();
         let loader = Arc::new(PageLoader::new(cluster.clone(), store.clone(), config.memory_bytes));
-        let locator = Arc::new(SegmentLocator::new(cluster.clone(), config.replica_count));
+        let locator = Arc::new(SegmentLocator::new(
+            cluster.clone(),
+            &SegmentsConfig { max_mirror_count: 0, ..config.clone() },
+        ));
         let (run_set, (sender, changes)) = (create_run_set(0), unbounded_channel());
         let source = Arc::new(TestSource { unsent_run_set: Mutex::new(Some(run_set.clone())), sender });
         let cache = SegmentCache::start(
@@ -331,7 +337,7 @@ async fn a_select_applies_deletes_on_nodes_smaller_than_the_run() {
     fixture.store.put(&key, seal(&key, &stored), Priority::Background).await.unwrap();
     let mut deletes = DeleteSet::from_positions((5000..5010).collect());
     deletes.set_stored_bitmap(7, &stored);
-    let run_set = RunSet::new(NAMESPACE, vec![RunState { deletes, ..RUNS[0].state.clone() }]);
+    let run_set = RunSet::new(NAMESPACE, vec![RunState { deletes, ..RUNS[0].state.clone() }], Vec::new());
     let query = SelectQuery { filter: None, mode: SelectMode::Count };
     assert_eq!(nodes[0].client.select(&run_set, query).await.unwrap().count, ROW_COUNT - 1010);
 }
@@ -424,7 +430,7 @@ async fn equal_run_ids_in_two_namespaces_are_placed_apart() {
         let key = format_part_key("other", run.state.info.id, part);
         fixture.store.put(&key, bytes.clone(), Priority::Background).await.unwrap();
     }
-    let other_run_set = RunSet::new("other", vec![run.state]);
+    let other_run_set = RunSet::new("other", vec![run.state], Vec::new());
     for (run_set, expected_count) in [(&other_run_set, 500), (&*nodes[0].run_set, ROW_COUNT)] {
         let query = SelectQuery { filter: None, mode: SelectMode::Count };
         assert_eq!(nodes[0].client.select(run_set, query).await.unwrap().count, expected_count);

@@ -38,8 +38,13 @@ fn create_view(
     runs: &[Run],
     tops: &[Arc<ReservedTop>],
 ) -> Arc<IndexView> {
+    let shards = runs.iter().map(|run| run.shards.segments.clone()).collect();
     let runs = tops.iter().zip(runs).map(|(reserved, run)| (reserved.top.clone(), &run.region[..]));
-    Arc::new(IndexView::new(metric, dimension, runs.collect()).with_max_exact_bytes(max_exact_bytes))
+    Arc::new(
+        IndexView::new(metric, dimension, runs.collect())
+            .with_shards(shards)
+            .with_max_exact_bytes(max_exact_bytes),
+    )
 }
 
 /// Makes a query node load its assigned segments of a manifest that is about to be published.
@@ -259,10 +264,15 @@ impl SnapshotCache {
             top: reserved.top.clone(),
             info: run.info.clone(),
             deletes: run.deletes.clone(),
+            shards: run.shards.clone(),
         });
         Ok(Arc::new(LoadedIndex {
             manifest_id,
-            run_set: Arc::new(RunSet::new(&namespace.name, run_states.collect())),
+            run_set: Arc::new(RunSet::new(
+                &namespace.name,
+                run_states.collect(),
+                manifest.shard_slots.clone(),
+            )),
             view: create_view(schema.metric, schema.dimension, self.max_exact_bytes, &manifest.runs, &tops),
             live_row_count: manifest.count_live_rows(&[]),
             manifest,
