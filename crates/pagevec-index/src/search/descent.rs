@@ -9,7 +9,7 @@ use super::math::take_best;
 use super::model::compute_routing_distance;
 use super::view::{IndexView, SegmentKey};
 use crate::format::get_offset_range;
-use crate::{FormatError, RunTop};
+use crate::{FormatError, RunTop, SegmentPruner};
 
 /// This many runs are expanded into segments, and one more per two segments that are expanded into groups.
 const MIN_EXPANDED_RUN_COUNT: usize = 64;
@@ -31,6 +31,8 @@ pub(super) struct Descent<'a> {
     rotated: &'a [f32],
     /// The query for runs with the zero origin.
     shared_query: QuantizedQuery,
+    /// Decides which segments are expanded. It must not change after the first expansion.
+    pub pruner: SegmentPruner,
     /// The runs that are not expanded, with their routing distances.
     remaining_runs: Vec<(u32, f32)>,
     /// The same for the segments of expanded runs.
@@ -70,6 +72,7 @@ impl<'a> Descent<'a> {
             index,
             rotated,
             shared_query,
+            pruner: SegmentPruner::new(None),
             remaining_runs,
             remaining_segments: Vec::new(),
             covering_runs: index.list_covering_runs(&distances, COVERING_REGION_COUNT),
@@ -81,28 +84,41 @@ impl<'a> Descent<'a> {
 
     /// Expands the nearest segments until there are `segment_count`. Returns whether it has added any.
     pub fn expand_segments(&mut self, segment_count: usize) -> bool {
-        let (runs, covering_runs) = (self.index.get_runs(), &self.covering_runs);
-        let run_count = (MIN_EXPANDED_RUN_COUNT + segment_count / 2)
-            .saturating_sub(runs.len() - self.remaining_runs.len());
+        let expanded_run_count = self.index.get_runs().len() - self.remaining_runs.len();
+        self.expand_runs((MIN_EXPANDED_RUN_COUNT + segment_count / 2).saturating_sub(expanded_run_count));
+        let count = segment_count.saturating_sub(self.segments.len());
+        // The filter can rule out every segment of the nearest runs.
+        while self.remaining_segments.len() < count && !self.remaining_runs.is_empty() {
+            self.expand_runs(self.index.get_runs().len() - self.remaining_runs.len());
+        }
+        let mut nearest = take_nearest(&mut self.remaining_segments, count);
+        nearest
+            .extend(self.remaining_segments.extract_if(.., |(key, _)| self.covering_runs.contains(&key.0)));
+        nearest.iter().for_each(|&(key, _)| self.measure_groups(key));
+        !nearest.is_empty()
+    }
+
+    /// Measures the segments of the covering runs and of the `run_count` nearest others.
+    fn expand_runs(&mut self, run_count: usize) {
         let mut nearest_runs = take_nearest(&mut self.remaining_runs, run_count);
-        nearest_runs.extend(self.remaining_runs.extract_if(.., |(run, _)| covering_runs.contains(run)));
+        nearest_runs.extend(self.remaining_runs.extract_if(.., |(run, _)| self.covering_runs.contains(run)));
         for (run_index, _) in nearest_runs {
-            let run = &runs[run_index as usize];
+            let run = &self.index.get_runs()[run_index as usize];
+            if !self.pruner.may_match_run(run) {
+                continue;
+            }
             let query = center_query(self.rotated, &self.shared_query, run);
             run.cells.measure_cells(
                 &query,
                 1..run.cells.len(),
                 compute_routing_distance,
                 |cell, distance| {
-                    self.remaining_segments.push(((run_index, cell as u32 - 1), distance));
+                    if self.pruner.may_match_segment(run, cell - 1) {
+                        self.remaining_segments.push(((run_index, cell as u32 - 1), distance));
+                    }
                 },
             );
         }
-        let count = segment_count.saturating_sub(self.segments.len());
-        let mut nearest = take_nearest(&mut self.remaining_segments, count);
-        nearest.extend(self.remaining_segments.extract_if(.., |(key, _)| covering_runs.contains(&key.0)));
-        nearest.iter().for_each(|&(key, _)| self.measure_groups(key));
-        !nearest.is_empty()
     }
 
     fn measure_groups(&mut self, key: SegmentKey) {

@@ -11,7 +11,7 @@ use super::protocol::{Vote, Work};
 use super::segment_walk::nearest_centroids::{MAX_DISTANCE_FACTOR, is_near_dense_cluster};
 use super::view::SegmentKey;
 use super::{IndexView, SearchParameters, SegmentTask};
-use crate::FormatError;
+use crate::{Filter, FormatError, SegmentPruner};
 
 /// The descent expands this many segments, and this many more per segment that is chosen.
 const MIN_EXPANDED_SEGMENT_COUNT: usize = 32;
@@ -66,6 +66,12 @@ impl<'a> Router<'a> {
     ) -> Result<Self, FormatError> {
         let (descent, votes) = (Descent::new(index, rotated)?, FxHashMap::default());
         Ok(Self { index, rotated, parameters, descent, votes, has_task: Vec::new(), first_run: None })
+    }
+
+    /// Makes a new router skip the segments whose summaries rule out `filter`.
+    pub fn with_filter(mut self, filter: Option<&Filter>) -> Self {
+        self.descent.pruner = SegmentPruner::new(filter);
+        self
     }
 
     /// Records votes for blocks of run `run_index`.

@@ -8,7 +8,7 @@ use super::router::Router;
 use super::segment_scan::limit_candidates;
 use super::truncation::Truncations;
 use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SegmentTask};
-use crate::{FormatError, RowId};
+use crate::{FormatError, RowId, SegmentPruner};
 
 /// The segments in each stage that starts without a bound; the last entry repeats. Only a selective filter or
 /// deletes need more than the first.
@@ -57,18 +57,22 @@ pub(super) async fn walk_runs<B: SearchBackend>(
     query: &ScanQuery,
     backend: &B,
 ) -> Result<Candidates, B::Error> {
-    let mut router = Router::new(index, &query.rotated, &query.parameters)?;
+    let mut router = Router::new(index, &query.rotated, &query.parameters)?.with_filter(query.get_filter());
     let mut found = Candidates::new(query.bound.clone());
-    let (mut is_last_stage, mut matching_row_count) = (false, 0);
+    let (mut is_last_stage, mut matching_row_count, mut scanned_row_count) = (false, 0, 0);
     while !is_last_stage {
         let stage = found.work.scan_stages as usize;
         is_last_stage = query.is_exhaustive() || found.bound.is_full();
         let tasks = if query.is_exhaustive() {
             let create_task =
                 |(run_index, segment_index)| SegmentTask { run_index, segment_index, work: Work::ScanAll };
-            index.list_segments().map(create_task).collect()
+            let pruner = SegmentPruner::new(query.get_filter());
+            let may_match = |&(run_index, segment_index): &(u32, u32)| {
+                pruner.may_match_segment(&index.get_runs()[run_index as usize], segment_index as usize)
+            };
+            index.list_segments().filter(may_match).map(create_task).collect()
         } else if is_last_stage {
-            let selectivity = (matching_row_count + 1) as f32 / (found.work.scanned_code_count + 1) as f32;
+            let selectivity = (matching_row_count + 1) as f32 / (scanned_row_count + 1) as f32;
             let row_count = (found.bound.get_width() + found.hidden_count) as f32 / selectivity.min(1.0);
             router.choose_remaining_segments(&found.bound, row_count)
         } else {
@@ -84,7 +88,11 @@ pub(super) async fn walk_runs<B: SearchBackend>(
                 .bound
                 .insert_rows(reply.candidates.iter().map(|row| (row.estimate, row.error, row.provenance)));
             found.truncations.merge_segment(reply.run_index, &reply.truncations);
-            matching_row_count += reply.matching_row_count;
+            // The backend may skip a segment without a match, so the work on one must not affect the answer.
+            if reply.matching_row_count > 0 {
+                matching_row_count += reply.matching_row_count;
+                scanned_row_count += reply.scanned_code_count;
+            }
             found.hidden_count += reply.deleted_count as usize;
             found.rows.append(&mut reply.candidates);
         }

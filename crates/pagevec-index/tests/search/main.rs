@@ -85,6 +85,32 @@ fn recall_holds_for_every_top_k_strategy_and_target() {
 }
 
 #[test]
+fn a_filter_that_only_distant_runs_match_visits_only_their_segments() {
+    let mut model = Model::new(Metric::EuclideanSquared, 64);
+    for run_index in 0..300 {
+        let vectors: Vec<f32> =
+            draw_uniform(run_index, 20, 64, 0.0, 1.0).iter().map(|value| value + run_index as f32).collect();
+        model.add_run(20 * run_index, &vectors);
+    }
+    for (filter, expected_counts) in [
+        (Filter::id_in(vec![4_001.into(), 4_002.into(), 5_999.into()]), (3, 2)),
+        (Filter::compare("residue", Operator::Eq, 777), (6, 6)),
+        (Filter::compare("residue", Operator::Gt, 999), (0, 0)),
+    ] {
+        for strategy in [Strategy::LookAhead, Strategy::Exhaustive] {
+            let request =
+                SearchRequest { filter: Some(filter.clone()), strategy, ..create_request(&[0.5; 64], 10) };
+            let (output, _) = model.check_search(&request);
+            assert_eq!(
+                (output.hits.len(), output.segment_task_count),
+                expected_counts,
+                "{strategy:?}, {filter:?}"
+            );
+        }
+    }
+}
+
+#[test]
 fn filters_of_any_selectivity_return_the_full_count() {
     let queries = GENERATOR.generate_queries(300..340);
     let mut filters: Vec<Filter> =
