@@ -5,7 +5,10 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use pagevec_vector::{BlockCodes, CellSummary, Cpu, ExactScorer, Metric, Rotation, ScanLimit, Scanner};
+use pagevec_vector::{
+    Basis, BlockCodes, CellSummary, CodeWidth, Cpu, ExactScorer, Metric, Projection, RotatedQuery, ScanLimit,
+    Scanner,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -40,7 +43,9 @@ fn main() {
     let mut random = StdRng::seed_from_u64(0);
     let rows: Vec<f32> = (0..BLOCK_ROW_COUNT * DIMENSION).map(|_| random.random_range(-1.0..1.0)).collect();
     let (query, summary) = (&rows[..DIMENSION], CellSummary::from_rows(&rows, DIMENSION));
-    let mut codes = BlockCodes::new(DIMENSION, 1);
+    let projection = Projection { metric: Metric::Cosine, dimension: DIMENSION, basis: None };
+    let rotated = RotatedQuery::new(projection, query);
+    let mut codes = BlockCodes::new(DIMENSION, CodeWidth::Narrow);
     (0..BLOCK_COUNT).for_each(|_| codes.push_block(&rows, &summary));
     let words: Vec<u64> = (0..(BLOCK_COUNT * BLOCK_BYTES / 8) as u64).collect();
     let mut draw_blocks = |limit: usize| -> [u32; BATCH_BLOCK_COUNT] {
@@ -56,7 +61,7 @@ fn main() {
         }
     });
     for cpu in Cpu::list_supported() {
-        let (mut scanner, set) = (Scanner::new(query, &[], cpu), cpu.get_instruction_set());
+        let (mut scanner, set) = (Scanner::new(&rotated, &[], cpu), cpu.get_instruction_set());
         for (source, block_count) in [("cache", 32), ("memory", BLOCK_COUNT)] {
             report(&format!("{set:?} scan from {source}, per row"), row_count, row_bytes, || {
                 scanner.scan_blocks(
@@ -78,15 +83,21 @@ fn main() {
             );
         });
         report(&format!("{set:?} query quantization"), 1, 4 * DIMENSION, || {
-            _ = black_box(Scanner::new(query, &[], cpu))
+            _ = black_box(Scanner::new(&rotated, &[], cpu))
         });
     }
-    let mut rotation = Rotation::new(Metric::Cosine, DIMENSION);
-    report("Rotation, per vector", 1, 4 * DIMENSION, || {
-        rotation.append_rotated(query, black_box(&mut Vec::new()))
-    });
+    let basis = Basis::train(&rows, DIMENSION, Metric::Cosine);
+    for (name, basis) in [("Fixed rotation", None), ("Basis", Some(&basis))] {
+        let projection = Projection { basis, ..projection };
+        report(&format!("{name}, per query"), 1, 4 * DIMENSION, || {
+            _ = black_box(projection.project_rows([query]))
+        });
+        report(&format!("{name}, per row of a block"), BLOCK_ROW_COUNT, 4 * DIMENSION, || {
+            _ = black_box(projection.project_rows(rows.chunks(DIMENSION)))
+        });
+    }
     report("2-bit encoding, per row", BLOCK_ROW_COUNT, 4 * DIMENSION, || {
-        BlockCodes::new(DIMENSION, 2).push_block(&rows, &summary)
+        BlockCodes::new(DIMENSION, CodeWidth::Full).push_block(&rows, &summary)
     });
     let records = bytemuck::cast_slice::<f32, u8>(&rows)[20..].chunks_exact(RECORD_BYTES);
     let scorer = ExactScorer::new(Metric::Cosine, query);

@@ -9,8 +9,9 @@ mod pod_vec;
 mod quantize;
 
 pub use codes::{
-    BlockCodes, CellDistance, CellSummary, CentroidTable, Estimate, MAX_DIMENSION, QuantizedQuery, Rotation,
-    ScanLimit, Scanner, TILE_ROW_COUNT, convert_to_squared_distance, get_rotated_dimension, prefetch,
+    Basis, BlockCodes, BlockCodesV1, CellDistance, CellSummary, CentroidTable, CentroidTableV1, CodeWidth,
+    CompactQuery, Estimate, MAX_DIMENSION, Projection, QuantizedQuery, RotatedQuery, ScanLimit, Scanner,
+    TILE_ROW_COUNT, convert_to_squared_distance, get_rotated_dimension, prefetch,
 };
 pub use cpu::{Cpu, InstructionSet};
 pub use distance::{

@@ -3,18 +3,18 @@
 use std::fs::{self, File};
 use std::io::BufWriter;
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use bytes::Bytes;
 use pagevec_dataset::{ExactSearch, Generator};
 use pagevec_index::build::{LayoutOptions, Splitter};
-use pagevec_index::{Attributes, Extent, Metric, RowBatch, RunOptions, RunTop, write_run};
+use pagevec_index::{Attributes, Basis, Extent, Metric, RowBatch, RunOptions, RunTop, write_run};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::dataset::Dataset;
-use crate::{Pages, QUERY_FILE_PREFIX, RUN_FILE_PREFIX, TOP_K};
+use crate::{BASIS_FILE_NAME, Pages, QUERY_FILE_PREFIX, RUN_FILE_PREFIX, TOP_K};
 
 const CHUNK_ROW_COUNT: u64 = 16_384;
 const SAMPLE_ROWS_PER_RUN: u64 = 512;
@@ -41,6 +41,9 @@ pub struct Arguments {
     copy_count: usize,
     #[arg(long, default_value_t = RunOptions::default().code_bits)]
     code_bits: u8,
+    /// Trains the basis on this many first rows. With 0, runs have no basis.
+    #[arg(long, default_value_t = Basis::MAX_SAMPLE_ROW_COUNT as u64)]
+    basis_row_count: u64,
     /// Queries of each class.
     #[arg(long, default_value_t = 4_000)]
     query_count: u64,
@@ -60,6 +63,12 @@ pub fn build_directory(arguments: &Arguments) -> Result<()> {
         Some(directory) => Dataset::read_files(directory, arguments.row_count)?,
         None => Dataset::Generated(Generator::new(0)),
     };
+    let sample = dataset.read_range(0..arguments.basis_row_count.min(arguments.row_count));
+    let basis = &(!sample.is_empty())
+        .then(|| Arc::new(Basis::train(&sample, dataset.get_dimension(), Metric::Cosine)));
+    if let Some(basis) = basis {
+        fs::write(arguments.directory.join(BASIS_FILE_NAME), postcard::to_stdvec(basis)?)?;
+    }
     let regions = assign_rows(arguments, dataset)?.into_iter().enumerate();
     let regions: Vec<_> = regions.skip(arguments.machine_index).step_by(arguments.machine_count).collect();
     let regions = &Mutex::new(regions.into_iter());
@@ -68,7 +77,10 @@ pub fn build_directory(arguments: &Arguments) -> Result<()> {
             return anyhow::Ok(());
         };
         let file = File::create(arguments.directory.join(format!("{RUN_FILE_PREFIX}{run_index}")))?;
-        postcard::to_io(&build_run(arguments, dataset, run_index, &ids)?, BufWriter::new(file))?;
+        postcard::to_io(
+            &build_run(arguments, dataset, basis.clone(), run_index, &ids)?,
+            BufWriter::new(file),
+        )?;
     };
     std::thread::scope(|scope| {
         let threads: Vec<_> = (0..arguments.concurrent_run_count).map(|_| scope.spawn(build_runs)).collect();
@@ -104,7 +116,13 @@ fn assign_rows(arguments: &Arguments, dataset: &Dataset) -> Result<Vec<Vec<u64>>
     Ok(regions)
 }
 
-fn build_run(arguments: &Arguments, dataset: &Dataset, run_index: usize, ids: &[u64]) -> Result<Pages> {
+fn build_run(
+    arguments: &Arguments,
+    dataset: &Dataset,
+    basis: Option<Arc<Basis>>,
+    run_index: usize,
+    ids: &[u64],
+) -> Result<Pages> {
     let rows = RowBatch {
         dimension: dataset.get_dimension(),
         ids: ids.iter().map(|&id| id.into()).collect(),
@@ -120,7 +138,7 @@ fn build_run(arguments: &Arguments, dataset: &Dataset, run_index: usize, ids: &[
         copy_count,
         ..Default::default()
     };
-    let options = RunOptions { code_bits, layout, ..Default::default() };
+    let options = RunOptions { code_bits, basis, layout, ..Default::default() };
     let parts = Mutex::new(FxHashMap::default());
     let store_part = |part, bytes| _ = parts.lock().expect("no writer panics").insert(part, bytes);
     let info = write_run(run_index as u128 + 1, &rows, Metric::Cosine, &options, &store_part);

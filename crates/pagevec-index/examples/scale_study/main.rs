@@ -18,14 +18,16 @@ mod route;
 mod support;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
 use clap::Parser;
-use pagevec_index::Extent;
+use pagevec_index::{Basis, Extent, RunTop};
 use serde::{Deserialize, Serialize};
 
 const TOP_K: usize = 10;
+const BASIS_FILE_NAME: &str = "basis";
 const RUN_FILE_PREFIX: &str = "run-";
 const QUERY_FILE_PREFIX: &str = "queries-";
 
@@ -46,6 +48,18 @@ struct Pages {
 /// Returns the files of `directory` that are named by `prefix` and consecutive indexes from 0.
 fn list_files(directory: &Path, prefix: &str) -> Vec<PathBuf> {
     (0..).map(|index| directory.join(format!("{prefix}{index}"))).take_while(|path| path.exists()).collect()
+}
+
+/// Returns the basis that the runs of `directory` share, if they have one.
+fn read_basis(directory: &Path) -> Result<Option<Arc<Basis>>> {
+    let path = directory.join(BASIS_FILE_NAME);
+    path.exists().then(|| Ok(postcard::from_bytes(&std::fs::read(path)?)?)).transpose()
+}
+
+fn decode_top((page, bytes): &(Extent, Bytes), basis: &Option<Arc<Basis>>) -> Result<Arc<RunTop>> {
+    let mut top = RunTop::decode(page, bytes.clone())?;
+    basis.iter().try_for_each(|basis| top.set_basis(basis.clone()))?;
+    Ok(Arc::new(top))
 }
 
 fn main() -> Result<()> {

@@ -12,9 +12,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
 use pagevec_index::{
-    Extent, Filter, FormatError, IndexView, LogView, Metric, Operator, RowId, RunTop, ScanQuery, ScanReply,
-    Search, SearchBackend, SearchOutput, SearchRequest, Segment, SegmentData, SegmentTask, Value,
-    execute_scan,
+    Basis, CodeWidth, Extent, Filter, FormatError, IndexView, LogView, Metric, Operator, RowId, RunTop,
+    ScanQuery, ScanReply, Search, SearchBackend, SearchOutput, SearchRequest, Segment, SegmentData,
+    SegmentTask, Value, execute_scan,
 };
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
@@ -24,7 +24,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::dataset::Query;
 use crate::fleet::{count_calls, measure_memory_imbalance, place_segments};
 use crate::support::{Settings, read_cpu_ns};
-use crate::{Pages, QUERY_FILE_PREFIX, RUN_FILE_PREFIX, TOP_K, list_files};
+use crate::{Pages, QUERY_FILE_PREFIX, RUN_FILE_PREFIX, TOP_K, decode_top, list_files, read_basis};
 
 const TABLE_HEADER: &str = "| Variant | Coverage | Recall | Reads | KB | Codes | Segments | Runs | Stages | Calls | Busiest: uniform, Zipf, memory | Owner µs \
     | Coordinator µs |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|";
@@ -35,6 +35,9 @@ pub struct Arguments {
     /// Directories of smaller builds, each named by its row count. Their ground truth is that of a filter on the id,
     /// which a variant selects with `id_limit`.
     subset_directories: Vec<PathBuf>,
+    /// The prefix of the codes to load: `Narrow`, `Medium` or `Full`.
+    #[arg(long, default_value = "Full", value_parser = |name: &str| serde_json::from_value::<CodeWidth>(name.into()))]
+    code_width: CodeWidth,
 }
 
 /// The settings of one line besides the search parameters.
@@ -120,8 +123,10 @@ pub fn measure_variants(arguments: &Arguments) -> Result<()> {
         let id_limit: u64 = directory.file_name().unwrap_or_default().to_string_lossy().parse()?;
         query_sets.insert(Some(id_limit), read_queries(directory)?);
     }
+    let basis = read_basis(&arguments.directory)?;
     let paths = list_files(&arguments.directory, RUN_FILE_PREFIX);
-    let (tops, segments): (Vec<_>, Vec<_>) = paths.par_iter().map(load_run).collect::<Result<_>>()?;
+    let (tops, segments): (Vec<_>, Vec<_>) =
+        paths.par_iter().map(|path| load_run(path, &basis, arguments.code_width)).collect::<Result<_>>()?;
     let records = find_neighbor_records(query_sets.values().flatten(), &segments);
     let dimension = query_sets[&None].first().context("the directory has no queries")?.vector.len();
     let paths: Vec<[u16; 1]> = (0..tops.len() as u16).map(|region| [region]).collect();
@@ -207,10 +212,16 @@ fn find_neighbor_records<'a>(
     records.collect()
 }
 
-fn load_run(path: &PathBuf) -> Result<(Arc<RunTop>, Vec<Arc<Segment>>)> {
+fn load_run(
+    path: &PathBuf,
+    basis: &Option<Arc<Basis>>,
+    code_width: CodeWidth,
+) -> Result<(Arc<RunTop>, Vec<Arc<Segment>>)> {
     let Pages { top, segments } = postcard::from_bytes(&fs::read(path)?)?;
-    let segments = segments.into_iter().map(|(page, bytes)| Segment::decode(&page, bytes).map(Arc::new));
-    Ok((Arc::new(RunTop::decode(&top.0, top.1)?), segments.collect::<Result<_, _>>()?))
+    let segments = segments
+        .into_iter()
+        .map(|(page, bytes)| Segment::decode_with_width(&page, bytes, code_width).map(Arc::new));
+    Ok((decode_top(&top, basis)?, segments.collect::<Result<_, _>>()?))
 }
 
 /// Draws samples with the Zipf distribution over topics that the benchmarks use.

@@ -9,13 +9,13 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use pagevec_dataset::Generator;
 use pagevec_index::{
-    DEFAULT_EFFORT, Extent, FormatError, IndexView, LogView, Metric, RunTop, ScanQuery, ScanReply, Search,
+    DEFAULT_EFFORT, Extent, FormatError, IndexView, LogView, Metric, ScanQuery, ScanReply, Search,
     SearchBackend, SearchRequest, SegmentTask,
 };
 
 use crate::dataset::FIRST_QUERY_INDEX;
 use crate::support::read_cpu_ns;
-use crate::{Pages, RUN_FILE_PREFIX, TOP_K, list_files};
+use crate::{Pages, RUN_FILE_PREFIX, TOP_K, decode_top, list_files, read_basis};
 
 const QUERY_COUNT: u64 = 500;
 
@@ -47,15 +47,17 @@ pub fn measure_routing(arguments: &Arguments) -> Result<()> {
     let read_top = |path| Ok(postcard::from_bytes::<Pages>(&fs::read(path)?)?.top);
     let pages: Vec<_> = paths.into_iter().map(read_top).collect::<Result<_>>()?;
     ensure!(!pages.is_empty(), "{} has no runs", arguments.directory.display());
+    let basis = read_basis(&arguments.directory)?;
     let generator = Generator::new(0);
     let queries = generator.generate_queries(FIRST_QUERY_INDEX..FIRST_QUERY_INDEX + QUERY_COUNT);
     println!("| Runs | Rows | Top layers, MB | Decoding, ms | Routing, µs |\n|---|---|---|---|---|");
     for &run_count in &arguments.run_counts {
         let (regions, start_ns): (Vec<_>, _) =
             ((0..run_count).map(|region| [region]).collect(), read_cpu_ns());
-        let runs = regions.iter().zip(pages.iter().cycle()).map(|(region, (page, bytes))| {
-            Ok((Arc::new(RunTop::decode(page, Bytes::copy_from_slice(bytes))?), &region[..]))
-        });
+        let runs = regions
+            .iter()
+            .zip(pages.iter().cycle())
+            .map(|(region, page)| Ok((decode_top(page, &basis)?, &region[..])));
         let runs = runs.collect::<Result<_>>()?;
         let index = Arc::new(IndexView::new(Metric::Cosine, generator.get_dimension(), runs));
         let decoded_ns = read_cpu_ns();

@@ -12,13 +12,14 @@ mod measure;
 mod support;
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Result;
 use clap::Parser;
 use pagevec_dataset::npy::NpyFile;
 use pagevec_dataset::{ExactSearch, Generator, GeneratorOptions};
 use pagevec_index::build::{LayoutOptions, Splitter};
-use pagevec_index::{Attributes, MemoryIndex, Metric, RowBatch, RowId, RunOptions, Value};
+use pagevec_index::{Attributes, Basis, MemoryIndex, Metric, RowBatch, RowId, RunOptions, Value};
 use roaring::RoaringTreemap;
 
 /// Each row has this attribute, with the value `id % RESIDUE_COUNT`.
@@ -53,6 +54,9 @@ struct Arguments {
     log_object_row_count: usize,
     #[arg(long, default_value_t = RunOptions::default().code_bits)]
     code_bits: u8,
+    /// Trains the basis on this many first rows. With 0, runs have no basis.
+    #[arg(long, default_value_t = Basis::MAX_SAMPLE_ROW_COUNT)]
+    basis_row_count: usize,
     #[arg(long, default_value_t = LayoutOptions::default().copy_count)]
     copy_count: usize,
     #[arg(long, default_value_t = LayoutOptions::default().segment_row_count)]
@@ -118,7 +122,10 @@ fn build_index(arguments: &Arguments, dataset: &Dataset) -> Result<MemoryIndex> 
         block_row_count,
         ..Default::default()
     };
-    let options = RunOptions { code_bits: arguments.code_bits, layout, ..RunOptions::default() };
+    let sample = &dataset.rows[..dataset.rows.len().min(arguments.basis_row_count * dataset.dimension)];
+    let basis =
+        (!sample.is_empty()).then(|| Arc::new(Basis::train(sample, dataset.dimension, Metric::Cosine)));
+    let options = RunOptions { code_bits: arguments.code_bits, basis, layout, ..RunOptions::default() };
     let (dimension, row_count) = (dataset.dimension, arguments.row_count as usize);
     let mut index = MemoryIndex::new(Metric::Cosine, dimension);
     let (mut start, mut memory_bytes, mut stored_bytes) = (0, 0, 0);

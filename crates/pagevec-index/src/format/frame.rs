@@ -4,8 +4,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of the stored format that this build reads and writes.
-pub const FORMAT_VERSION: u8 = 1;
+/// The version of the stored format that this build writes. It also reads version 1.
+pub const FORMAT_VERSION: u8 = 2;
 /// The frame's length and its checksum, both `u32`, precede the checksummed bytes.
 const PREFIX_BYTES: usize = 8;
 /// The prefix, the format version and the kind.
@@ -71,6 +71,7 @@ pub(crate) enum FrameKind {
     Column = 4,
     RunTop = 5,
     LogIndex = 6,
+    Basis = 12,
     RunSummary = 16,
     KeySlice = 17,
     SequentialCopy = 18,
@@ -82,11 +83,12 @@ pub(super) fn begin_frame(kind: FrameKind, output: &mut Vec<u8>) {
     output.extend([FORMAT_VERSION, kind as u8]);
 }
 
-/// Returns an unsealed frame that holds `page`.
+/// Returns an unsealed frame that holds `page` as MessagePack, in which a struct can gain trailing fields with
+/// `#[serde(default)]`.
 pub(super) fn encode_page(kind: FrameKind, page: &impl Serialize, capacity: usize) -> Vec<u8> {
     let mut frame = Vec::with_capacity(capacity);
     begin_frame(kind, &mut frame);
-    append_value(page, &mut frame);
+    rmp_serde::encode::write(&mut frame, page).expect("stored types serialize without error");
     frame
 }
 
@@ -113,6 +115,7 @@ fn compute_checksum(extent: &Extent, content: &[u8]) -> u32 {
 /// A verified frame.
 pub(super) struct Frame<'a> {
     pub extent: Extent,
+    pub version: u8,
     pub kind: u8,
     pub payload: &'a [u8],
 }
@@ -140,10 +143,10 @@ pub(super) fn read_frame<'a>(
     if u32::from_le_bytes(*checksum) != compute_checksum(&extent, &rest[PREFIX_BYTES..length]) {
         return Err(fail("fails its checksum".to_owned()));
     }
-    if version != FORMAT_VERSION {
-        return Err(fail(format!("has format version {version}, expected {FORMAT_VERSION}")));
+    if !(1..=FORMAT_VERSION).contains(&version) {
+        return Err(fail(format!("has format version {version}, expected 1 to {FORMAT_VERSION}")));
     }
-    Ok(Frame { extent, kind, payload: &rest[HEADER_BYTES..length] })
+    Ok(Frame { extent, version, kind, payload: &rest[HEADER_BYTES..length] })
 }
 
 /// Verifies and deserializes the single frame of `kind` that fills `extent`.
@@ -152,8 +155,17 @@ pub(super) fn decode_page<T: DeserializeOwned>(
     extent: &Extent,
     bytes: &[u8],
 ) -> Result<T, FormatError> {
+    decode_versioned_page::<T, T>(kind, extent, bytes)
+}
+
+/// Like [`decode_page`], for a page that frame version 1 stores as a `V1`.
+pub(super) fn decode_versioned_page<T: DeserializeOwned, V1: DeserializeOwned + Into<T>>(
+    kind: FrameKind,
+    extent: &Extent,
+    bytes: &[u8],
+) -> Result<T, FormatError> {
     let mut offset = 0;
-    let page = decode_next_page(kind, extent, bytes, &mut offset)?;
+    let page = decode_next_versioned_page::<T, V1>(kind, extent, bytes, &mut offset)?;
     if offset < bytes.len() {
         return Err(FormatError::new(
             extent,
@@ -183,12 +195,25 @@ pub(super) fn decode_next_page<T: DeserializeOwned>(
     bytes: &[u8],
     offset: &mut usize,
 ) -> Result<T, FormatError> {
+    decode_next_versioned_page::<T, T>(kind, extent, bytes, offset)
+}
+
+/// Like [`decode_next_page`], for a page that frame version 1 stores as a `V1`.
+pub(super) fn decode_next_versioned_page<T: DeserializeOwned, V1: DeserializeOwned + Into<T>>(
+    kind: FrameKind,
+    extent: &Extent,
+    bytes: &[u8],
+    offset: &mut usize,
+) -> Result<T, FormatError> {
     let frame = read_frame(extent, bytes, *offset)?;
     if frame.kind != kind as u8 {
         let message = format!("expected a {kind:?} frame at +{offset}, found kind {}", frame.kind);
         return Err(FormatError::new(extent, message));
     }
     *offset += frame.extent.length as usize;
-    postcard::from_bytes(frame.payload)
-        .map_err(|error| FormatError::new(extent, format!("{kind:?} page: {error}")))
+    match frame.version {
+        1 => postcard::from_bytes(frame.payload).map(V1::into).map_err(|error| error.to_string()),
+        _ => rmp_serde::from_slice(frame.payload).map_err(|error| error.to_string()),
+    }
+    .map_err(|error| FormatError::new(extent, format!("{kind:?} page: {error}")))
 }

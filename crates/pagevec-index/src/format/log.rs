@@ -5,27 +5,28 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_vector::Metric;
+use pagevec_vector::{CodeWidth, Metric, Projection};
 use serde::{Deserialize, Serialize};
 
-use super::frame::{FrameKind, decode_page, encode_page, seal_frame};
+use super::frame::{FrameKind, decode_versioned_page, encode_page, seal_frame};
 use super::locations::RecordLocations;
 use super::log_blocks::cluster_log_rows;
 use super::record::RecordContent;
 use super::segment_writer::{EncodedSegment, SegmentContent};
+use super::version_1::LogPageV1;
 use super::{Extent, FormatError, RecordSpace, Segment};
 use crate::{RowBatch, RowId};
 
-/// Each log row that a query cannot rule out costs a read of its own, so its code has both planes.
-const CODE_BITS: u8 = 2;
+/// Each log row that a query cannot rule out costs a read of its own, so its code has all planes.
+const CODE_WIDTH: CodeWidth = CodeWidth::Full;
 const UNIT_SHIFT: u8 = 2;
 
 #[derive(Serialize, Deserialize)]
-struct LogPage {
+pub(super) struct LogPage {
     /// The extents of its large columns count from the end of the index section.
-    segment: Segment,
-    deletes: Vec<RowId>,
-    record_bytes: u64,
+    pub segment: Segment,
+    pub deletes: Vec<RowId>,
+    pub record_bytes: u64,
 }
 
 /// Encodes part 0 of a log object, and returns it with the length of the index section that starts it.
@@ -60,8 +61,8 @@ pub fn write_log(id: u128, rows: &RowBatch, deletes: &[RowId], metric: Metric) -
     group_offsets.dedup();
     let content = SegmentContent {
         rows,
-        metric,
-        code_bits: CODE_BITS,
+        projection: Projection { metric, dimension: rows.dimension, basis: None },
+        code_width: CODE_WIDTH,
         space,
         order: &order,
         block_offsets,
@@ -109,7 +110,7 @@ impl LogIndex {
     /// Verifies and decodes the index section, which `extent` covers exactly.
     pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
         let LogPage { mut segment, deletes, record_bytes } =
-            decode_page(FrameKind::LogIndex, extent, &bytes)?;
+            decode_versioned_page::<_, LogPageV1>(FrameKind::LogIndex, extent, &bytes)?;
         segment.finish_decoding(extent)?;
         FormatError::ensure(segment.first_position == 0, extent, "the first position is not 0")?;
         segment.space.base_offset = extent.get_end();

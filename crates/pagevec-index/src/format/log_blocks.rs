@@ -4,7 +4,7 @@
 //! are much nearer to each other than to that centroid get a block of their own. This is on the write path, so it
 //! uses one thread and a random projection of the rows.
 
-use pagevec_vector::{CellSummary, Metric, Rotation, compute_dot_product, get_rotated_dimension};
+use pagevec_vector::{CellSummary, Metric, Projection, compute_dot_product, get_rotated_dimension};
 
 use crate::RowBatch;
 
@@ -52,10 +52,9 @@ pub(super) fn cluster_log_rows(rows: &RowBatch, metric: Metric) -> Vec<Vec<u32>>
     if rows.len() * get_rotated_dimension(rows.dimension) <= MAX_UNCLUSTERED_VALUE_COUNT {
         return (0..rows.len() as u32).map(|row_index| vec![row_index]).collect();
     }
-    let (mut rotation, mut rotated) = (Rotation::new(metric, rows.dimension), Vec::new());
+    let projection = Projection { metric, dimension: rows.dimension, basis: None };
     let project_row = |row_index: u32| {
-        rotated.clear();
-        rotation.append_rotated(rows.get_vector(row_index as usize), &mut rotated);
+        let rotated = projection.project_rows([rows.get_vector(row_index as usize)]);
         ProjectedRow { row_index, values: std::array::from_fn(|axis| rotated[axis]) }
     };
     let mut projected: Vec<ProjectedRow> = (0..rows.len() as u32).map(project_row).collect();

@@ -1,5 +1,6 @@
 //! The stored form of runs and log objects, and their decoded form in memory. See `docs/format.md`.
 
+mod basis;
 mod frame;
 mod locations;
 mod log;
@@ -12,12 +13,15 @@ mod segment_writer;
 #[cfg(test)]
 mod tests;
 mod top;
+mod version_1;
 
+pub use basis::{BasisId, BasisInfo};
 pub use frame::{Extent, FORMAT_VERSION, FormatError};
 pub(crate) use frame::{FrameKind, decode_pages};
 pub(crate) use locations::{Addresses, RecordSpace};
 pub use log::{LogIndex, write_log};
 pub use log_view::{LogEntry, LogView};
+pub use pagevec_vector::{Basis, CodeWidth};
 pub(crate) use record::{RecordFields, read_records};
 pub use record::{decode_primary_rows, decode_rows};
 pub use run_writer::{RunInfo, RunOptions, RunParts, stream_run, write_run};

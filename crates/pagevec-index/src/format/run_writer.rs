@@ -1,19 +1,21 @@
 //! Writes a run: record parts first, then the sequential copy, the segments, the key indexes and the top layer.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::FutureExt;
-use pagevec_vector::{CellSummary, CentroidTable, Metric, PodVec};
+use pagevec_vector::{Basis, CellSummary, CentroidTable, CodeWidth, Metric, PodVec, Projection};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::frame::{FORMAT_VERSION, FrameKind, encode_page, seal_frame};
 use super::locations::RecordLocations;
 use super::record::RecordContent;
 use super::segment::ExitBlocks;
-use super::segment_writer::{EncodedSegment, SegmentContent, choose_origin};
-use super::{Addresses, Extent, RecordSpace, RunTop, SegmentInfo, get_offset_range};
+use super::segment_writer::{EncodedSegment, MIN_SHARED_ORIGIN_RATIO, SegmentContent, choose_origin};
+use super::{Addresses, BasisInfo, Extent, RecordSpace, RunTop, SegmentInfo, get_offset_range};
 use crate::build::{Layout, LayoutOptions, build_layout};
 use crate::summary::build_summary;
 use crate::{AttributeColumn, RowBatch};
@@ -30,8 +32,10 @@ const PRIMARY_CHOICE_EDGE_COUNT: usize = 8;
 /// Parameters of [`write_run`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RunOptions {
-    /// Bits per dimension of the in-memory codes: 1 or 2.
+    /// Mean bits per dimension of the widest codes: 1 or 2.
     pub code_bits: u8,
+    /// Must have the dimension of the rows. Without it, all dimensions get equal bits.
+    pub basis: Option<Arc<Basis>>,
     pub layout: LayoutOptions,
     /// Memory for the parts that are being encoded or wait in `emit`. Below 128 MiB, parts are smaller.
     pub buffer_bytes: usize,
@@ -45,6 +49,7 @@ impl Default for RunOptions {
     fn default() -> Self {
         Self {
             code_bits: 2,
+            basis: None,
             layout: LayoutOptions::default(),
             buffer_bytes: 1 << 30,
             max_part_bytes: 32 << 20,
@@ -130,11 +135,15 @@ pub async fn stream_run<F: Future<Output = ()>>(
     let sequential_copy =
         if has_copies { pages.append_sequential_copy(rows, &layout.order, emit).await } else { Vec::new() };
 
+    let projection = Projection { metric, dimension: rows.dimension, basis: options.basis.as_deref() };
+    let basis_info = projection.basis.map(|basis| pages.append_basis(basis));
+    let code_width = CodeWidth::from_bits(options.code_bits);
     let (mut segments, mut groups) = (Vec::new(), Vec::new());
     let segment_indexes: Vec<usize> = (0..layout.segment_offsets.len() - 1).collect();
     for indexes in segment_indexes.chunks(rayon::current_num_threads()) {
-        let encode = |&index: &usize| writer.encode_segment(index, metric, options.code_bits);
+        let encode = |&index: &usize| writer.encode_segment(index, projection, code_width);
         for mut encoded in indexes.par_iter().map(encode).collect::<Vec<_>>() {
+            encoded.segment.basis_id = basis_info.map(|info| info.id);
             groups.append(&mut encoded.groups);
             let is_large =
                 |column: &mut AttributeColumn| column.get_memory_bytes() > options.max_inline_column_bytes;
@@ -153,20 +162,22 @@ pub async fn stream_run<F: Future<Output = ()>>(
     let mut cells = vec![CellSummary::from_cells(&groups)];
     let get_groups = |&index: &usize| &groups[get_offset_range(&layout.segment_offsets, index)];
     cells.extend(segment_indexes.iter().map(get_groups).map(CellSummary::from_cells));
-    let origin = choose_origin(&cells[0]);
+    let origin = choose_origin(&cells[0], MIN_SHARED_ORIGIN_RATIO);
     cells.iter_mut().chain(&mut groups).for_each(|cell| cell.subtract_origin(&origin));
     let top = RunTop {
         page: Extent::default(),
         space: writer.space,
         dimension: rows.dimension,
         origin: PodVec(origin),
-        cells: CentroidTable::new(&cells),
-        groups: CentroidTable::new(&groups),
+        cells: CentroidTable::new(&cells, projection),
+        groups: CentroidTable::new(&groups, projection),
         segment_offsets: PodVec(layout.segment_offsets.clone()),
         segments,
         record_part_lengths,
         summary: None,
         sequential_copy,
+        basis_info,
+        basis: None,
     };
     let top_frames = pages.append_frames(vec![
         encode_page(FrameKind::RunTop, &top, top.get_memory_bytes()),
@@ -229,6 +240,11 @@ impl PageWriter {
             }
         }
         ranges
+    }
+
+    fn append_basis(&mut self, basis: &Basis) -> BasisInfo {
+        let id = xxh3_64(&encode_page(FrameKind::Basis, basis, basis.get_memory_bytes()));
+        BasisInfo { id, page: self.append_page(FrameKind::Basis, basis, basis.get_memory_bytes()) }
     }
 
     fn append_segment(
@@ -417,7 +433,7 @@ impl<'a> RunWriter<'a> {
         bytes
     }
 
-    fn encode_segment(&self, index: usize, metric: Metric, code_bits: u8) -> EncodedSegment {
+    fn encode_segment(&self, index: usize, projection: Projection, code_width: CodeWidth) -> EncodedSegment {
         let layout = self.layout;
         let rebase = |offsets: &[u32], range: Range<usize>| -> (Range<usize>, Vec<u32>) {
             let (start, end) = (offsets[range.start], offsets[range.end]);
@@ -438,9 +454,17 @@ impl<'a> RunWriter<'a> {
         storage_blocks.sort_unstable();
         storage_blocks.dedup();
         let (rows, space, order) = (self.rows, self.space, &layout.order[positions.clone()]);
-        let mut encoded =
-            SegmentContent { rows, metric, code_bits, space, order, block_offsets, group_offsets, locations }
-                .encode();
+        let mut encoded = SegmentContent {
+            rows,
+            projection,
+            code_width,
+            space,
+            order,
+            block_offsets,
+            group_offsets,
+            locations,
+        }
+        .encode();
         encoded.segment.first_position = positions.start as u32;
         encoded.segment.first_block = blocks.start as u32;
         encoded.segment.storage_blocks =

@@ -6,13 +6,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_vector::{BlockCodes, CentroidTable, PodVec};
+use pagevec_vector::{BlockCodes, CentroidTable, CodeWidth, PodVec};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{FrameKind, decode_page};
+use super::frame::{FrameKind, decode_page, decode_versioned_page};
 use super::locations::RecordLocations;
-use super::{Extent, FormatError, RecordSpace, are_valid_offsets};
+use super::version_1::SegmentV1;
+use super::{BasisId, Extent, FormatError, RecordSpace, are_valid_offsets};
 use crate::{AttributeColumn, Filter, IdColumn, ResolvedFilter};
 
 /// The bottom layer's edges condensed to scan blocks: for each row, the first other blocks that they reach.
@@ -66,13 +67,26 @@ pub struct Segment {
     pub(super) columns: Vec<AttributeColumn>,
     /// The attributes whose columns are pages of their own.
     pub(super) large_columns: Vec<(String, Extent)>,
+    /// The basis of the rotated vectors; `None` for the fixed rotation.
+    pub(crate) basis_id: Option<BasisId>,
 }
 
 impl Segment {
     /// Verifies and decodes the page at [`SegmentInfo::page`](super::SegmentInfo::page).
     pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
-        let mut segment: Self = decode_page(FrameKind::Segment, extent, &bytes)?;
+        Self::decode_with_width(extent, bytes, CodeWidth::Full)
+    }
+
+    /// Like [`Self::decode`], but keeps only the prefix of each code that is within `code_width`.
+    pub fn decode_with_width(
+        extent: &Extent,
+        bytes: Bytes,
+        code_width: CodeWidth,
+    ) -> Result<Self, FormatError> {
+        let mut segment = decode_versioned_page::<Self, SegmentV1>(FrameKind::Segment, extent, &bytes)?;
+        drop(bytes);
         segment.finish_decoding(extent)?;
+        segment.codes.narrow_to(code_width);
         Ok(segment)
     }
 

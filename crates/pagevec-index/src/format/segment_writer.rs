@@ -1,8 +1,9 @@
 //! Encodes the parts of a segment that runs and log objects have in common.
 
 use pagevec_vector::{
-    BlockCodes, CellSummary, CentroidTable, Metric, PodVec, Rotation, get_rotated_dimension,
+    BlockCodes, CellSummary, CentroidTable, CodeWidth, Metric, PodVec, Projection, get_rotated_dimension,
 };
+use rayon::prelude::*;
 
 use super::locations::RecordLocations;
 use super::segment::ExitBlocks;
@@ -14,12 +15,16 @@ const INLINE_COLUMN_BYTES_PER_ROW: usize = 16;
 const INLINE_COLUMN_FIXED_BYTES: usize = 16 << 10;
 /// Under the cosine metric, fewer rows than this share the zero origin, so one quantized query serves them.
 const MIN_COSINE_ORIGIN_ROW_COUNT: u32 = 1_024;
+/// A shared query is worth more than centering, unless the centroid's squared norm is this many squared radii.
+pub(super) const MIN_SHARED_ORIGIN_RATIO: f32 = 3.0;
+/// Under a basis, each segment needs its own lookup tables anyway. This applies only to rows of equal norms.
+const MIN_FITTED_ORIGIN_RATIO: f32 = 0.1;
 
 /// The rows of one segment and their partition.
 pub(super) struct SegmentContent<'a> {
     pub rows: &'a RowBatch,
-    pub metric: Metric,
-    pub code_bits: u8,
+    pub projection: Projection<'a>,
+    pub code_width: CodeWidth,
     pub space: RecordSpace,
     /// Maps a row of the segment to its index in `rows`.
     pub order: &'a [u32],
@@ -41,27 +46,39 @@ pub(super) struct EncodedSegment {
 impl SegmentContent<'_> {
     pub fn encode(self) -> EncodedSegment {
         let dimension = get_rotated_dimension(self.rows.dimension);
-        let mut rotation = Rotation::new(self.metric, self.rows.dimension);
-        let origin = self.choose_segment_origin(&mut rotation);
-        let mut codes = BlockCodes::new(dimension, self.code_bits);
-        let (mut group_table, mut groups, mut rotated) = (CentroidTable::default(), Vec::new(), Vec::new());
+        let origin = self.choose_segment_origin();
+        let list_vectors =
+            |block: usize| self.list_vectors(self.order[get_offset_range(&self.block_offsets, block)].iter());
+        let empty_codes = BlockCodes::fit(
+            self.projection,
+            self.code_width,
+            &origin,
+            self.block_offsets.len() - 1,
+            |block| self.projection.center_rows(list_vectors(block)),
+        );
+        let encode_block = |block: usize| {
+            let mut rotated = self.projection.project_rows(list_vectors(block));
+            for row in rotated.chunks_exact_mut(dimension) {
+                row.iter_mut().zip(&origin).for_each(|(value, origin)| *value -= origin);
+            }
+            let (summary, mut codes) = (CellSummary::from_rows(&rotated, dimension), empty_codes.clone());
+            codes.push_block(&rotated, &summary);
+            (summary, codes)
+        };
+        let (mut codes, mut groups) = (empty_codes.clone(), Vec::new());
         for group in 0..self.group_offsets.len() - 1 {
-            let encode_block = |block: usize| {
-                rotated.clear();
-                for &row_index in &self.order[get_offset_range(&self.block_offsets, block)] {
-                    let start = rotated.len();
-                    rotation.append_rotated(self.rows.get_vector(row_index as usize), &mut rotated);
-                    rotated[start..].iter_mut().zip(&origin).for_each(|(value, origin)| *value -= origin);
-                }
-                let summary = CellSummary::from_rows(&rotated, dimension);
-                codes.push_block(&rotated, &summary);
-                summary
+            let blocks = get_offset_range(&self.group_offsets, group);
+            // A log object is encoded on the write path, which has no thread pool.
+            let (summaries, block_codes): (Vec<_>, Vec<_>) = match self.space.is_log() {
+                true => blocks.map(encode_block).unzip(),
+                false => blocks.into_par_iter().map(encode_block).unzip(),
             };
-            let blocks: Vec<_> = get_offset_range(&self.group_offsets, group).map(encode_block).collect();
-            let mut summary = CellSummary::from_cells(&blocks);
-            group_table.push(&summary);
-            summary.centroid.iter_mut().zip(&origin).for_each(|(value, origin)| *value += origin);
-            groups.push(summary);
+            block_codes.iter().for_each(|block| codes.append_blocks(block));
+            groups.push(CellSummary::from_cells(&summaries));
+        }
+        let group_table = CentroidTable::new(&groups, self.projection);
+        for group in &mut groups {
+            group.centroid.iter_mut().zip(&origin).for_each(|(value, origin)| *value += origin);
         }
         let (columns, large_columns) = self.build_columns();
         let segment = Segment {
@@ -79,21 +96,34 @@ impl SegmentContent<'_> {
             ids: IdColumn::build(self.order.iter().map(|&row_index| &self.rows.ids[row_index as usize])),
             columns,
             large_columns: Vec::new(),
+            basis_id: None,
         };
         EncodedSegment { segment, large_columns, groups }
     }
 
-    fn choose_segment_origin(&self, rotation: &mut Rotation) -> Vec<f32> {
+    fn list_vectors<'a>(
+        &'a self,
+        row_indexes: impl Iterator<Item = &'a u32>,
+    ) -> impl Iterator<Item = &'a [f32]> {
+        row_indexes.map(|&row_index| self.rows.get_vector(row_index as usize))
+    }
+
+    fn choose_segment_origin(&self) -> Vec<f32> {
         const SAMPLE_ROW_COUNT: usize = 256;
         let row_count = self.order.len() as u32;
-        if row_count == 0 || (self.metric == Metric::Cosine && row_count < MIN_COSINE_ORIGIN_ROW_COUNT) {
+        if row_count == 0
+            || (self.projection.metric == Metric::Cosine && row_count < MIN_COSINE_ORIGIN_ROW_COUNT)
+        {
             return Vec::new();
         }
-        let mut sample = Vec::new();
-        for &row_index in self.order.iter().step_by(self.order.len().div_ceil(SAMPLE_ROW_COUNT)) {
-            rotation.append_rotated(self.rows.get_vector(row_index as usize), &mut sample);
-        }
-        choose_origin(&CellSummary::from_rows(&sample, get_rotated_dimension(self.rows.dimension)))
+        let sample =
+            self.list_vectors(self.order.iter().step_by(self.order.len().div_ceil(SAMPLE_ROW_COUNT)));
+        let sample = CellSummary::from_rows(
+            &self.projection.project_rows(sample),
+            get_rotated_dimension(self.rows.dimension),
+        );
+        let is_fitted = self.projection.basis.is_some() && self.projection.metric == Metric::Cosine;
+        choose_origin(&sample, if is_fitted { MIN_FITTED_ORIGIN_RATIO } else { MIN_SHARED_ORIGIN_RATIO })
     }
 
     /// Returns the columns that stay in the segment, which are the smallest ones, and the others.
@@ -110,8 +140,8 @@ impl SegmentContent<'_> {
     }
 }
 
-/// Returns the centroid of `rows` if centering on it at least halves their norms, and else an empty origin.
-pub(super) fn choose_origin(rows: &CellSummary) -> Vec<f32> {
+/// Returns the centroid of `rows` if its squared norm exceeds `min_ratio` squared radii, and else an empty origin.
+pub(super) fn choose_origin(rows: &CellSummary, min_ratio: f32) -> Vec<f32> {
     let squared_norm = pagevec_vector::compute_dot_product(&rows.centroid, &rows.centroid);
-    if squared_norm > 3.0 * rows.squared_radius { rows.centroid.clone() } else { Vec::new() }
+    if squared_norm > min_ratio * rows.squared_radius { rows.centroid.clone() } else { Vec::new() }
 }

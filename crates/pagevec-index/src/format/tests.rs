@@ -241,7 +241,7 @@ fn valid_bytes_from_another_location_are_refused() {
     let mut future = SMALL_RUN.get_bytes(&top).to_vec();
     future[HEADER_BYTES - 2] = FORMAT_VERSION + 1;
     seal_frame(&top, &mut future);
-    assert!(RunTop::decode(&top, future.into()).unwrap_err().message.contains("format version 2"));
+    assert!(RunTop::decode(&top, future.into()).unwrap_err().message.contains("format version 3"));
 }
 
 proptest! {

@@ -2,12 +2,15 @@
 //!
 //! The order of fields and variants is the stored format: see `docs/format.md`.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
-use pagevec_vector::{CentroidTable, MAX_DIMENSION, PodVec, get_rotated_dimension};
+use pagevec_vector::{Basis, CentroidTable, MAX_DIMENSION, PodVec, get_rotated_dimension};
 use serde::{Deserialize, Serialize};
 
-use super::frame::{FrameKind, decode_next_page};
-use super::{Extent, FormatError, RecordSpace, are_valid_offsets};
+use super::frame::{FrameKind, decode_next_page, decode_next_versioned_page};
+use super::version_1::RunTopV1;
+use super::{BasisId, BasisInfo, Extent, FormatError, RecordSpace, are_valid_offsets};
 use crate::summary::RunSummary;
 
 /// What a node knows about a segment without loading it.
@@ -47,6 +50,11 @@ pub struct RunTop {
     /// The third frame: ranges with exactly one record per row. Empty in a run without copies or of format 1.
     #[serde(skip)]
     pub(super) sequential_copy: Vec<Extent>,
+    /// `None` if the run has the fixed rotation.
+    pub(super) basis_info: Option<BasisInfo>,
+    /// Shared with other runs, and not counted in the top's memory.
+    #[serde(skip)]
+    pub(super) basis: Option<Arc<Basis>>,
 }
 
 impl RunTop {
@@ -54,8 +62,10 @@ impl RunTop {
     pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
         let ensure = |is_valid: bool, message: &str| FormatError::ensure(is_valid, extent, message);
         let mut offset = 0;
-        let mut top =
-            Self { page: *extent, ..decode_next_page(FrameKind::RunTop, extent, &bytes, &mut offset)? };
+        let mut top = Self {
+            page: *extent,
+            ..decode_next_versioned_page::<_, RunTopV1>(FrameKind::RunTop, extent, &bytes, &mut offset)?
+        };
         if offset < bytes.len() {
             let summary: RunSummary = decode_next_page(FrameKind::RunSummary, extent, &bytes, &mut offset)?;
             ensure(summary.is_valid(top.segments.len()), "the summary is malformed")?;
@@ -80,6 +90,31 @@ impl RunTop {
             "the segments are malformed",
         )?;
         Ok(top)
+    }
+
+    /// Returns the basis that [`Self::set_basis`] must supply before the run can be searched.
+    pub fn get_basis_info(&self) -> Option<BasisInfo> {
+        self.basis_info
+    }
+
+    pub(crate) fn get_basis_id(&self) -> Option<BasisId> {
+        self.basis_info.map(|info| info.id)
+    }
+
+    /// Supplies the basis, which may have been decoded from any run with the same [`BasisInfo::id`].
+    pub fn set_basis(&mut self, basis: Arc<Basis>) -> Result<(), FormatError> {
+        FormatError::ensure(
+            basis.get_dimension() == self.dimension,
+            &self.page,
+            "the basis has a wrong dimension",
+        )?;
+        self.basis = Some(basis);
+        Ok(())
+    }
+
+    /// Returns the basis that [`Self::set_basis`] has supplied.
+    pub fn get_basis(&self) -> Option<&Arc<Basis>> {
+        self.basis.as_ref()
     }
 
     /// Returns the id of the run.

@@ -1,15 +1,15 @@
 //! Descends the centroid tree of the top layers, from runs to segments to groups.
 
-use std::borrow::Cow;
 use std::ops::Range;
 
-use pagevec_vector::{CellDistance, Cpu, QuantizedQuery};
+use pagevec_vector::CellDistance;
 
 use super::math::take_best;
 use super::model::compute_routing_distance;
+use super::rotated_queries::{RotatedQueries, TopQueries};
 use super::view::{IndexView, SegmentKey};
 use crate::format::get_offset_range;
-use crate::{FormatError, RunTop, SegmentPruner};
+use crate::{FormatError, SegmentPruner};
 
 /// This many runs are expanded into segments, and one more per two segments that are expanded into groups.
 const MIN_EXPANDED_RUN_COUNT: usize = 64;
@@ -28,9 +28,7 @@ pub(super) struct ExpandedSegment {
 /// The part of the tree that one query has expanded.
 pub(super) struct Descent<'a> {
     index: &'a IndexView,
-    rotated: &'a [f32],
-    /// The query for runs with the zero origin.
-    shared_query: QuantizedQuery,
+    queries: TopQueries<'a>,
     /// Decides which segments are expanded. It must not change after the first expansion.
     pub pruner: SegmentPruner,
     /// The runs that are not expanded, with their routing distances.
@@ -46,8 +44,8 @@ pub(super) struct Descent<'a> {
 }
 
 impl<'a> Descent<'a> {
-    pub fn new(index: &'a IndexView, rotated: &'a [f32]) -> Result<Self, FormatError> {
-        let shared_query = QuantizedQuery::new(rotated, &[], Cpu::detect());
+    pub fn new(index: &'a IndexView, rotated: &'a RotatedQueries) -> Result<Self, FormatError> {
+        let mut queries = TopQueries::default();
         let run_count = index.get_runs().len();
         let (mut remaining_runs, mut distances) =
             (Vec::with_capacity(run_count), Vec::with_capacity(run_count));
@@ -57,21 +55,16 @@ impl<'a> Descent<'a> {
                     format!("the run has dimension {}, expected {}", run.dimension, index.get_dimension());
                 return Err(FormatError::new(&run.page, message));
             }
+            queries.add_run(rotated, run)?;
             let record_run = |_, cell: CellDistance| {
                 remaining_runs.push((run_index, compute_routing_distance(cell)));
                 distances.push(cell.squared_distance);
             };
-            run.cells.measure_cells(
-                &center_query(rotated, &shared_query, run),
-                0..1,
-                |cell| cell,
-                record_run,
-            );
+            run.cells.measure_cells(&queries.center_query(run), 0..1, |cell| cell, record_run);
         }
         Ok(Self {
             index,
-            rotated,
-            shared_query,
+            queries,
             pruner: SegmentPruner::new(None),
             remaining_runs,
             remaining_segments: Vec::new(),
@@ -107,7 +100,7 @@ impl<'a> Descent<'a> {
             if !self.pruner.may_match_run(run) {
                 continue;
             }
-            let query = center_query(self.rotated, &self.shared_query, run);
+            let query = self.queries.center_query(run);
             run.cells.measure_cells(
                 &query,
                 1..run.cells.len(),
@@ -126,7 +119,7 @@ impl<'a> Descent<'a> {
         let groups = get_offset_range(&run.segment_offsets, key.1 as usize);
         let mut min_centroid_distance = f32::INFINITY;
         run.groups.measure_cells(
-            &center_query(self.rotated, &self.shared_query, run),
+            &self.queries.center_query(run),
             groups.clone(),
             #[inline(always)]
             |cell| (compute_routing_distance(cell), cell.squared_distance - cell.error),
@@ -143,12 +136,4 @@ impl<'a> Descent<'a> {
 
 fn take_nearest<T: Copy>(cells: &mut Vec<(T, f32)>, count: usize) -> Vec<(T, f32)> {
     take_best(cells, count, f32::NEG_INFINITY, |_, distance| -distance)
-}
-
-/// Returns the `rotated` query relative to the origin of `run`. `shared` is that for the zero origin.
-fn center_query<'a>(rotated: &[f32], shared: &'a QuantizedQuery, run: &RunTop) -> Cow<'a, QuantizedQuery> {
-    match run.origin.is_empty() {
-        true => Cow::Borrowed(shared),
-        false => Cow::Owned(QuantizedQuery::new(rotated, &run.origin, Cpu::detect())),
-    }
 }

@@ -2,14 +2,16 @@
 
 use std::sync::Arc;
 
-use pagevec_vector::{PodVec, Rotation, convert_to_squared_distance};
+use pagevec_vector::convert_to_squared_distance;
 
 use super::bound::DistanceBound;
 use super::log_scan::LogScan;
 use super::protocol::Candidate;
 use super::rerank::is_masked;
 use super::walk::{Candidates, walk_runs};
-use super::{IndexView, ScanQuery, SearchBackend, SearchOutput, SearchParameters, SearchRequest};
+use super::{
+    IndexView, RotatedQueries, ScanQuery, SearchBackend, SearchOutput, SearchParameters, SearchRequest,
+};
 use crate::{Filter, LogView};
 
 /// When the log masks too many candidates, the walk repeats for this many times as many rows.
@@ -37,7 +39,7 @@ pub(super) struct CachedWalk {
 /// The in-memory half of a search.
 #[derive(Debug)]
 pub(super) struct Finder {
-    rotated: Arc<PodVec<f32>>,
+    rotated: Arc<RotatedQueries>,
     filter: Option<Arc<Filter>>,
     /// The request's limit as a squared distance.
     limit: f32,
@@ -47,13 +49,10 @@ pub(super) struct Finder {
 impl Finder {
     /// Prepares the query of `request`, whose vector has the dimension of `index`, and takes its filter.
     pub fn new(index: &IndexView, request: &mut SearchRequest) -> Self {
-        let mut rotated = PodVec::default();
-        Rotation::new(index.get_metric(), index.get_dimension())
-            .append_rotated(&request.vector, &mut rotated);
         let limit =
             convert_to_squared_distance(index.get_metric(), request.distance_limit.unwrap_or(f32::INFINITY));
         Self {
-            rotated: Arc::new(rotated),
+            rotated: Arc::new(RotatedQueries::new(index, &request.vector)),
             filter: request.filter.take().map(Arc::new),
             limit,
             walks: Vec::new(),

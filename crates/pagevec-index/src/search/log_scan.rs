@@ -43,7 +43,7 @@ impl LogScan {
     ) -> Result<(), B::Error> {
         let entries = &log.get_entries()[self.objects.len()..];
         let segments = load_segments(entries.iter().collect(), query, backend).await?;
-        let mut scanners = Scanners::new(&query.rotated);
+        let mut scanners = Scanners::new(query);
         for (entry, data) in entries.iter().zip(segments) {
             let mut positions = Vec::new();
             if data.segment.get_row_count() > 0 {
@@ -76,7 +76,7 @@ pub(super) async fn estimate_log_rows<B: SearchBackend>(
     let key_groups: Vec<&[RowKey]> = keys.chunk_by(|left, right| left.0 == right.0).collect();
     let entries = key_groups.iter().map(|keys| &log.get_entries()[keys[0].0 as usize - run_count]).collect();
     let segments = load_segments(entries, query, backend).await?;
-    let (mut scanners, mut candidates) = (Scanners::new(&query.rotated), Vec::new());
+    let (mut scanners, mut candidates) = (Scanners::new(query), Vec::new());
     for (keys, data) in key_groups.into_iter().zip(segments) {
         let mut scan = SegmentScan::new(query, &data, query.bound.clone(), &mut scanners)?;
         scan.scan_positions(&keys.iter().map(|key| key.1).collect::<Vec<_>>())?;

@@ -79,7 +79,10 @@ impl MemoryIndex {
             _ = parts.lock().expect("no writer panics").insert((id, part), bytes.into())
         };
         let info = write_run(id, rows, self.view.get_metric(), options, &store_part);
-        let top = RunTop::decode(&info.top, self.get_bytes(&info.top)?)?;
+        let mut top = RunTop::decode(&info.top, self.get_bytes(&info.top)?)?;
+        if let Some(basis_info) = top.get_basis_info() {
+            top.set_basis(Arc::new(basis_info.decode_basis(self.get_bytes(&basis_info.page)?)?))?;
+        }
         let decode = |page: Extent| Ok(Arc::new(Segment::decode(&page, self.get_bytes(&page)?)?));
         let segments =
             top.get_segments().iter().map(|segment| decode(segment.page)).collect::<Result<_, _>>()?;

@@ -2,20 +2,20 @@
 
 use std::sync::Arc;
 
-use pagevec_vector::{PodVec, ScanLimit};
+use pagevec_vector::ScanLimit;
 use serde::{Deserialize, Serialize};
 
-use super::SearchParameters;
 use super::bound::DistanceBound;
 use super::model::Provenance;
 use super::truncation::Truncations;
+use super::{RotatedQueries, SearchParameters};
 use crate::format::Addresses;
 use crate::{Filter, RowId};
 
 /// What all tasks of one stage share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScanQuery {
-    pub(super) rotated: Arc<PodVec<f32>>,
+    pub(super) rotated: Arc<RotatedQueries>,
     pub(super) filter: Option<Arc<Filter>>,
     pub(super) parameters: SearchParameters,
     /// The nearest rows of the earlier stages.

@@ -14,7 +14,8 @@ use super::read_plan::{compute_probability, plan_reads};
 use super::truncation::Truncations;
 use super::walk::{Candidates, create_row_tasks, run_stage};
 use super::{
-    Hit, RangeScorer, ScanQuery, ScoredRange, SearchBackend, SearchOutput, SearchRequest, SegmentTask,
+    Hit, RangeScorer, ScanQuery, ScoredRange, SearchBackend, SearchOutput, SearchParameters, SearchRequest,
+    SegmentTask,
 };
 use crate::format::{RecordFields, RecordSpace};
 use crate::{Extent, FormatError, LogView, RowId};
@@ -33,6 +34,18 @@ pub(super) struct RerankCache {
     ranges: FxHashMap<(u128, u32), Vec<Arc<ScoredRange>>>,
     /// Whether a row of a run is live.
     confirmations: FxHashMap<RowKey, bool>,
+    /// The last results of [`Reranker::estimate_rows`], the newest first.
+    estimations: Vec<Estimation>,
+}
+
+/// Enough for the hops of one run.
+const MAX_CACHED_ESTIMATION_COUNT: usize = 2;
+
+#[derive(Debug)]
+struct Estimation {
+    input: (Vec<RowKey>, f32, SearchParameters),
+    candidates: Vec<Candidate>,
+    work: SearchOutput,
 }
 
 impl RerankCache {
@@ -332,9 +345,24 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
 
     /// Returns the candidates within the squared distance `limit` among the rows of runs at `keys`.
     pub async fn estimate_rows(&mut self, keys: Vec<RowKey>, limit: f32) -> Result<Vec<Candidate>, B::Error> {
-        let query = ScanQuery { bound: DistanceBound::new(keys.len(), limit, 0.0), ..self.query.clone() };
-        let tasks = create_row_tasks(self.context.index, keys, Work::Estimate)?;
-        self.collect_candidates(query, tasks).await
+        let Context { index, backend, .. } = self.context;
+        let input = (keys, limit, self.query.parameters);
+        let estimations = &mut self.cache.estimations;
+        let cached_index = estimations.iter().position(|estimation| estimation.input == input);
+        if cached_index.is_none() {
+            let query =
+                ScanQuery { bound: DistanceBound::new(input.0.len(), limit, 0.0), ..self.query.clone() };
+            let (tasks, mut work) =
+                (create_row_tasks(index, input.0.clone(), Work::Estimate)?, SearchOutput::default());
+            let replies = run_stage(index, query, tasks, backend, &mut work).await?;
+            let candidates = replies.into_iter().flat_map(|reply| reply.candidates).collect();
+            estimations.insert(0, Estimation { input, candidates, work });
+            estimations.truncate(MAX_CACHED_ESTIMATION_COUNT);
+        }
+        let Estimation { candidates, work, .. } = &estimations[cached_index.unwrap_or(0)];
+        self.output.add_scan_work(work);
+        let candidates = candidates.clone();
+        Ok(self.register_candidates(candidates))
     }
 
     /// Returns all candidates within the squared distance `limit` among the unread rows at `keys`.

@@ -10,7 +10,7 @@ use super::math::{compute_logarithm, get_sort_key, keep_smallest};
 use super::protocol::{Vote, Work};
 use super::segment_walk::nearest_centroids::{MAX_DISTANCE_FACTOR, is_near_dense_cluster};
 use super::view::SegmentKey;
-use super::{IndexView, SearchParameters, SegmentTask};
+use super::{IndexView, RotatedQueries, SearchParameters, SegmentTask};
 use crate::{Filter, FormatError, SegmentPruner};
 
 /// The descent expands this many segments, and this many more per segment that is chosen.
@@ -49,7 +49,7 @@ struct Plan {
 /// The routing state of one query. A segment is named by its index in [`Descent::segments`].
 pub(crate) struct Router<'a> {
     index: &'a IndexView,
-    rotated: &'a [f32],
+    rotated: &'a RotatedQueries,
     parameters: &'a SearchParameters,
     descent: Descent<'a>,
     votes: FxHashMap<SegmentKey, Vec<Vote>>,
@@ -61,7 +61,7 @@ pub(crate) struct Router<'a> {
 impl<'a> Router<'a> {
     pub fn new(
         index: &'a IndexView,
-        rotated: &'a [f32],
+        rotated: &'a RotatedQueries,
         parameters: &'a SearchParameters,
     ) -> Result<Self, FormatError> {
         let (descent, votes) = (Descent::new(index, rotated)?, FxHashMap::default());

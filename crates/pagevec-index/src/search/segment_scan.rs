@@ -1,6 +1,8 @@
 //! The owner's side of a search: runs tasks on segments.
 
-use pagevec_vector::{Cpu, Estimate, ScanLimit, Scanner, TILE_ROW_COUNT};
+use std::borrow::Cow;
+
+use pagevec_vector::{Cpu, Estimate, RotatedQuery, ScanLimit, Scanner, TILE_ROW_COUNT};
 
 use super::bound::DistanceBound;
 use super::math::get_sort_key;
@@ -9,7 +11,7 @@ use super::protocol::{Candidate, TaskReply, Work};
 use super::segment_walk::SegmentWalk;
 use super::truncation::{DropReason, Truncations};
 use super::{ScanQuery, ScanReply, SegmentTask};
-use crate::{FormatError, ResolvedFilter, Segment, SegmentData};
+use crate::{BasisId, FormatError, ResolvedFilter, Segment, SegmentData};
 
 /// The most blocks that a flat scan covers with one value of the bound.
 const MAX_BATCH_BLOCK_COUNT: usize = 64;
@@ -19,7 +21,7 @@ pub fn execute_scan(
     query: &ScanQuery,
     tasks: &[(SegmentTask, SegmentData)],
 ) -> Result<ScanReply, FormatError> {
-    let mut scanners = Scanners::new(&query.rotated);
+    let mut scanners = Scanners::new(query);
     let execute = |(task, data): &(SegmentTask, SegmentData)| {
         let mut reply =
             TaskReply { run_index: task.run_index, segment_index: task.segment_index, ..Default::default() };
@@ -45,22 +47,38 @@ pub fn execute_scan(
     Ok(ScanReply { tasks: tasks.iter().map(execute).collect::<Result<_, _>>()? })
 }
 
-/// Quantizes a query once for all segments with the zero origin, and anew for each other segment.
+/// Quantizes a query once for consecutive segments with one basis and the zero origin, and anew for each other one.
 pub(super) struct Scanners<'a> {
-    rotated: &'a [f32],
+    query: &'a ScanQuery,
+    /// The projection for the basis of the last segment.
+    rotated: Option<(Option<BasisId>, Cow<'a, RotatedQuery>)>,
     shared: Option<Scanner>,
     centered: Option<Scanner>,
 }
 
 impl<'a> Scanners<'a> {
-    pub fn new(rotated: &'a [f32]) -> Self {
-        Self { rotated, shared: None, centered: None }
+    pub fn new(query: &'a ScanQuery) -> Self {
+        Self { query, rotated: None, shared: None, centered: None }
     }
 
     fn prepare_scanner(&mut self, segment: &Segment) -> Result<&mut Scanner, FormatError> {
-        let has_dimension = segment.codes.get_dimension() == self.rotated.len();
+        let (query, basis_id) = (self.query, segment.basis_id);
+        let (_, rotated) = match &mut self.rotated {
+            Some(entry) if entry.0 == basis_id => entry,
+            entry => {
+                self.shared = None;
+                entry.insert((basis_id, query.rotated.get_query(basis_id, &segment.page)?))
+            }
+        };
+        let has_dimension = segment.codes.get_dimension() == rotated.get_values().len();
         FormatError::ensure(has_dimension, &segment.page, "the segment and the query differ in dimension")?;
-        let create_scanner = || Scanner::new(self.rotated, &segment.origin, Cpu::detect());
+        let create_scanner = || {
+            let scanner = Scanner::new(rotated, &segment.origin, Cpu::detect());
+            match query.is_exhaustive() {
+                true => scanner.with_worst_case_bias(query.parameters.candidate_error_multiple),
+                false => scanner,
+            }
+        };
         Ok(match segment.origin.is_empty() {
             true => self.shared.get_or_insert_with(create_scanner),
             false => self.centered.insert(create_scanner()),

@@ -1,11 +1,12 @@
 //! The runs that a search reads, and how they overlap in space.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use pagevec_vector::Metric;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::RunTop;
+use crate::{Basis, BasisId, RunTop};
 
 /// The shards that hold each segment of a run. It is empty for a run that has not been assigned.
 pub type RunShards = Arc<Vec<Vec<u16>>>;
@@ -18,6 +19,7 @@ pub struct IndexView {
     metric: Metric,
     dimension: usize,
     runs: Vec<Arc<RunTop>>,
+    bases: BTreeMap<BasisId, Arc<Basis>>,
     /// The path of each run's region in the tree of regions, and whether no run lies below that region.
     regions: Vec<(Vec<u16>, bool)>,
     /// Each run's fraction of the rows in and below its region.
@@ -38,6 +40,8 @@ impl IndexView {
     /// its own. A [`SegmentTask`](super::SegmentTask) names a run by its index in `runs`.
     pub fn new(metric: Metric, dimension: usize, runs: Vec<(Arc<RunTop>, &[u16])>) -> Self {
         let row_count: u64 = runs.iter().map(|(run, _)| u64::from(run.get_row_count())).sum();
+        let bases =
+            runs.iter().filter_map(|(run, _)| run.get_basis_id().zip(run.get_basis().cloned())).collect();
         let divided_paths: FxHashSet<&[u16]> =
             runs.iter().flat_map(|(_, path)| (0..path.len()).map(|depth| &path[..depth])).collect();
         let squared_row_counts = runs
@@ -61,6 +65,7 @@ impl IndexView {
             metric,
             dimension,
             runs,
+            bases,
             regions,
             region_fractions,
             shards: Vec::new(),
@@ -142,6 +147,11 @@ impl IndexView {
 
     pub fn get_dimension(&self) -> usize {
         self.dimension
+    }
+
+    /// Returns the distinct bases of the runs.
+    pub fn get_bases(&self) -> &BTreeMap<BasisId, Arc<Basis>> {
+        &self.bases
     }
 
     pub fn get_runs(&self) -> &[Arc<RunTop>] {

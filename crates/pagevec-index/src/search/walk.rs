@@ -104,7 +104,7 @@ pub(super) async fn walk_runs<B: SearchBackend>(
 /// Runs `tasks`, adds their cost to `work`, and returns one reply per task in the order of the segments.
 pub(super) async fn run_stage<B: SearchBackend>(
     index: &IndexView,
-    query: ScanQuery,
+    mut query: ScanQuery,
     mut tasks: Vec<SegmentTask>,
     backend: &B,
     work: &mut SearchOutput,
@@ -114,6 +114,9 @@ pub(super) async fn run_stage<B: SearchBackend>(
     }
     tasks.sort_unstable_by_key(|task| (task.run_index, task.segment_index));
     let keys: Vec<(u32, u32)> = tasks.iter().map(|task| (task.run_index, task.segment_index)).collect();
+    let basis_ids: Vec<_> = keys.iter().map(|key| index.get_runs()[key.0 as usize].get_basis_id()).collect();
+    let bound = (query.bound.is_full() && !query.is_exhaustive()).then(|| query.bound.get());
+    query.rotated = Arc::new(query.rotated.select_bases(&basis_ids, bound));
     let replies = backend.scan(Arc::new(query), tasks).await?;
     let mut replies: Vec<TaskReply> = replies.into_iter().flat_map(|reply| reply.tasks).collect();
     replies.sort_unstable_by_key(|reply| (reply.run_index, reply.segment_index));

@@ -1,11 +1,12 @@
 //! Which segments queries visit, and which of them together. It needs only the top layers.
 
+use pagevec_vector::{Projection, get_rotated_dimension};
 use rand::RngExt;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::format::get_offset_range;
-use crate::search::{Router, SegmentKey};
+use crate::search::{RotatedQueries, Router, SegmentKey};
 use crate::{DEFAULT_EFFORT, FormatError, IndexView, SearchParameters, SearchRequest};
 
 const QUERIES_PER_ADDED_SEGMENT: usize = 16;
@@ -58,7 +59,7 @@ impl AccessGraph {
 
         let parameters = SearchParameters::new(&SearchRequest::default(), DEFAULT_EFFORT);
         let route_query = |groups: &[(SegmentKey, u32); 3]| {
-            let query = synthesize_query(index, groups);
+            let query = RotatedQueries::new(index, &synthesize_query(index, groups));
             let best = Router::new(index, &query, &parameters)?.list_best_segments(SEGMENTS_PER_QUERY);
             Ok(best
                 .into_iter()
@@ -94,14 +95,19 @@ impl AccessGraph {
     }
 }
 
-/// Returns a rotated vector like a row of the first of three groups, each given as a segment and a random number.
+/// Returns a vector like a row of the first of three groups, each given as a segment and a random number.
 /// The difference of the other two centroids stands for the row's residual.
 fn synthesize_query(index: &IndexView, groups: &[(SegmentKey, u32); 3]) -> Vec<f32> {
     let [mut cell, plus, minus] = groups.map(|((run_index, segment_index), draw)| {
         let run = &index.get_runs()[run_index as usize];
         let groups = get_offset_range(&run.segment_offsets, segment_index as usize);
-        let mut cell = run.groups.decode_cell(groups.start + draw as usize % groups.len());
+        let mut cell = run
+            .groups
+            .decode_cell(groups.start + draw as usize % groups.len(), get_rotated_dimension(run.dimension));
         cell.centroid.iter_mut().zip(run.origin.iter()).for_each(|(value, origin)| *value += origin);
+        let basis = run.get_basis().map(|basis| &**basis);
+        let projection = Projection { metric: index.get_metric(), dimension: run.dimension, basis };
+        cell.centroid = projection.restore_vector(&cell.centroid);
         cell
     });
     let squared_norm = pagevec_vector::compute_squared_distance(&plus.centroid, &minus.centroid);

@@ -1,11 +1,12 @@
 //! A namespace with a plain map beside it, which gives the exact answers.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use pagevec_dataset::{Neighbor, compute_recall};
 use pagevec_index::build::LayoutOptions;
 use pagevec_index::{
-    Attributes, DEFAULT_EFFORT, MemoryIndex, Metric, RowBatch, RowId, RunOptions, SearchOutput,
+    Attributes, Basis, DEFAULT_EFFORT, MemoryIndex, Metric, RowBatch, RowId, RunOptions, SearchOutput,
     SearchRequest, Value,
 };
 use rand::rngs::StdRng;
@@ -15,6 +16,8 @@ pub struct Model {
     pub index: MemoryIndex,
     pub rows: BTreeMap<u64, (Vec<f32>, Attributes)>,
     pub code_bits: u8,
+    /// The basis option of the next run. If it is unset, that run trains a basis.
+    pub basis: Option<Option<Arc<Basis>>>,
 }
 
 /// Returns `count` row-major vectors with coordinates uniform in `center ± spread`.
@@ -36,7 +39,7 @@ pub fn get_integer_id(id: &RowId) -> u64 {
 
 impl Model {
     pub fn new(metric: Metric, dimension: usize) -> Self {
-        Self { index: MemoryIndex::new(metric, dimension), rows: BTreeMap::new(), code_bits: 2 }
+        Self { index: MemoryIndex::new(metric, dimension), rows: BTreeMap::new(), code_bits: 2, basis: None }
     }
 
     /// Each row has `residue` = id % 1000, and a `text` too large to be a column of the segment.
@@ -55,8 +58,18 @@ impl Model {
     pub fn add_run(&mut self, first_id: u64, vectors: &[f32]) {
         let layout = LayoutOptions { segment_row_count: 4_096, group_row_count: 1_024, ..Default::default() };
         let batch = self.record_rows(first_id, vectors);
+        let (metric, dimension) = (self.index.get_view().get_metric(), batch.dimension);
+        // Later runs inherit the basis of the first one, which need not fit them.
+        let basis = self
+            .basis
+            .get_or_insert_with(|| Some(Arc::new(Basis::train(vectors, dimension, metric))))
+            .clone();
         self.index
-            .add_run(&batch, &[], &RunOptions { code_bits: self.code_bits, layout, ..RunOptions::default() })
+            .add_run(
+                &batch,
+                &[],
+                &RunOptions { code_bits: self.code_bits, basis, layout, ..RunOptions::default() },
+            )
             .unwrap();
     }
 

@@ -1,15 +1,20 @@
-//! Centroids of sets of rows, at 4 bits per dimension.
+//! Centroids of sets of rows, at 4 bits for each dimension of the leading bands.
+//!
+//! The order of fields is the stored format: see `docs/format.md`.
 
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
-use super::kernels::{compute_nibble_dot, prefetch};
+use super::Projection;
+use super::kernels::{compute_nibble_dot, compute_nibble_dots, prefetch};
 use super::query::{QuantizedQuery, round_to_integer};
-use super::rotation::DIMENSION_ALIGNMENT;
+use super::rotation::{BAND_DIMENSION, get_rotated_dimension, list_band_norms};
 use crate::{Cpu, PodVec, compute_dot_product, compute_squared_distance};
 
-/// The code that stands for zero.
-const ZERO_CODE: f32 = 7.5;
+/// Truncation removes from the centroids at most this fraction of their rows' squared norms, on average.
+const MAX_MEAN_TRUNCATED_FRACTION: f32 = 0.03;
+/// It removes at most this fraction of the squared norm of any one centroid.
+const MAX_TRUNCATED_FRACTION: f32 = 0.5;
 
 /// The centroid, spread and size of a set of rotated rows.
 #[derive(Clone, Debug, PartialEq)]
@@ -62,14 +67,16 @@ impl CellSummary {
 
 #[derive(Clone, Copy, Debug, Pod, Zeroable)]
 #[repr(C)]
-struct CentroidHeader {
-    scale: f32,
-    /// The norm of the decoded centroid.
-    norm: f32,
-    /// The distance between the decoded and the true centroid.
-    error: f32,
-    radius: f32,
-    row_count: u32,
+pub(super) struct CentroidHeader {
+    pub scale: f32,
+    /// As in RaBitQ, the decoded centroid times this differs from the true one only orthogonally to it.
+    pub gain: f32,
+    /// The norm of the true centroid.
+    pub norm: f32,
+    /// The distance between the true centroid and the decoded one times `gain`.
+    pub error: f32,
+    pub radius: f32,
+    pub row_count: u32,
 }
 
 /// How a set of rows lies relative to a query.
@@ -84,39 +91,79 @@ pub struct CellDistance {
 }
 
 /// Quantized [`CellSummary`] values. Byte `j` of each 64 holds dimensions `j` and `j + 64` of each 128.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CentroidTable {
-    headers: PodVec<CentroidHeader>,
-    codes: PodVec<u8>,
+    /// The number of leading dimensions that are stored.
+    pub(super) dimension: usize,
+    /// The code that stands for zero. If it is an integer, rounding adds no noise to bands that are nearly zero.
+    pub(super) zero_code: f32,
+    pub(super) headers: PodVec<CentroidHeader>,
+    pub(super) codes: PodVec<u8>,
 }
 
 impl CentroidTable {
-    /// Quantizes `cells`.
-    pub fn new<'a>(cells: impl IntoIterator<Item = &'a CellSummary>) -> Self {
-        let mut table = Self::default();
+    /// Quantizes `cells`, which are in the space of `projection`.
+    pub fn new(cells: &[CellSummary], projection: Projection) -> Self {
+        let mut table = Self::with_dimension(match projection.orders_bands() {
+            true => Self::choose_dimension(cells),
+            false => get_rotated_dimension(projection.dimension),
+        });
         for cell in cells {
             table.push(cell);
         }
         table
     }
 
-    /// Appends `cell` and returns its decoded centroid.
-    pub fn push(&mut self, cell: &CellSummary) -> Vec<f32> {
-        let centroid = cell.centroid.as_slice();
+    pub(super) fn with_dimension(dimension: usize) -> Self {
+        Self { dimension, zero_code: 8.0, headers: PodVec::default(), codes: PodVec::default() }
+    }
+
+    /// Returns the fewest leading dimensions that represent the centroids of `cells`.
+    pub(super) fn choose_dimension(cells: &[CellSummary]) -> usize {
+        let full_dimension = cells.first().map_or(BAND_DIMENSION, |cell| cell.centroid.len());
+        let is_sufficient = |&dimension: &usize| {
+            let mut fraction_sum = 0.0;
+            cells.iter().all(|cell| {
+                let [total, truncated] = [&cell.centroid, &cell.centroid[dimension..]]
+                    .map(|values| compute_dot_product(values, values));
+                fraction_sum += truncated / (total + cell.squared_radius).max(f32::MIN_POSITIVE);
+                truncated <= MAX_TRUNCATED_FRACTION * total
+                    && fraction_sum <= MAX_MEAN_TRUNCATED_FRACTION * cells.len() as f32
+            })
+        };
+        (BAND_DIMENSION..full_dimension).step_by(BAND_DIMENSION).find(is_sufficient).unwrap_or(full_dimension)
+    }
+
+    pub(super) fn append_cells(&mut self, other: &Self) {
+        self.headers.extend(other.headers.iter());
+        self.codes.extend(other.codes.iter());
+    }
+
+    /// Appends `cell` and returns the stored dimensions of its decoded centroid.
+    pub(super) fn push(&mut self, cell: &CellSummary) -> Vec<f32> {
+        let centroid = &cell.centroid[..self.dimension];
         // No coordinate is clipped: that would leave a heavy-tailed error in every residual of the block.
-        let scale = centroid.iter().fold(0.0, |maximum: f32, value| maximum.max(value.abs())) / 8.0;
+        let scale = centroid.iter().fold(0.0, |maximum: f32, value| maximum.max(value.abs())) / 7.5;
         let inverse_scale = 1.0 / scale.max(f32::MIN_POSITIVE);
-        let quantize = |value: f32| round_to_integer(value * inverse_scale + ZERO_CODE).clamp(0, 15) as u8;
-        for chunk in centroid.as_chunks::<DIMENSION_ALIGNMENT>().0 {
+        let quantize =
+            |value: f32| round_to_integer(value * inverse_scale + self.zero_code).clamp(0, 15) as u8;
+        for chunk in centroid.as_chunks::<BAND_DIMENSION>().0 {
             self.codes
                 .extend((0..64).map(|index| quantize(chunk[index]) | (quantize(chunk[index + 64]) << 4)));
         }
         let decoded: Vec<f32> =
-            centroid.iter().map(|&value| (f32::from(quantize(value)) - ZERO_CODE) * scale).collect();
+            centroid.iter().map(|&value| (f32::from(quantize(value)) - self.zero_code) * scale).collect();
+        let squared_norm = compute_dot_product(&cell.centroid, &cell.centroid);
+        let gain =
+            Some(squared_norm / compute_dot_product(&decoded, centroid)).filter(|gain| gain.is_normal());
+        let gain = gain.unwrap_or(1.0);
+        let mut amplified: Vec<f32> = decoded.iter().map(|value| gain * value).collect();
+        amplified.resize(cell.centroid.len(), 0.0);
         self.headers.push(CentroidHeader {
             scale,
-            norm: compute_dot_product(&decoded, &decoded).sqrt(),
-            error: compute_squared_distance(&decoded, centroid).sqrt(),
+            gain,
+            norm: squared_norm.sqrt(),
+            error: compute_squared_distance(&amplified, &cell.centroid).sqrt(),
             radius: cell.squared_radius.sqrt(),
             row_count: cell.row_count,
         });
@@ -135,7 +182,9 @@ impl CentroidTable {
 
     /// Returns whether the table is well formed for rotated vectors of `dimension`.
     pub fn is_valid(&self, dimension: usize) -> bool {
-        self.codes.len() == self.len() * dimension / 2
+        super::is_rotated_dimension(self.dimension)
+            && self.dimension <= dimension
+            && self.codes.len() == self.len() * self.dimension / 2
     }
 
     /// Returns the heap bytes in use.
@@ -149,62 +198,59 @@ impl CentroidTable {
     pub fn measure_cells<T: Copy + Default>(
         &self,
         query: &QuantizedQuery,
-        mut indexes: impl Iterator<Item = usize> + Clone,
+        mut indexes: impl Iterator<Item = usize>,
         convert: impl Fn(CellDistance) -> T,
         mut visit: impl FnMut(usize, T),
     ) {
         const LANE_COUNT: usize = 16;
-        const PREFETCH_DISTANCE: usize = 20;
-        let dimension = query.values.len();
-        let (error_scale, query_error_scale) = (2.0 / (dimension as f32).sqrt(), query.step / 3f32.sqrt());
-        let prefetch_cell = |index: usize| self.prefetch_cell(index, dimension);
-        let mut upcoming = indexes.clone();
-        upcoming.by_ref().take(PREFETCH_DISTANCE).for_each(prefetch_cell);
+        let values = &query.values[..self.dimension];
+        let error_scale = 2.0 / (self.dimension as f32).sqrt();
+        let (squared_norm, step, query_error_scale) =
+            (query.squared_norm, query.step, query.step / 3f32.sqrt());
+        // Unused lanes measure cell 0.
+        let mut prefetch_batch = || {
+            let (mut batch, mut count) = ([0; LANE_COUNT], 0);
+            for index in indexes.by_ref().take(LANE_COUNT) {
+                self.prefetch_cell(index);
+                batch[count] = index;
+                count += 1;
+            }
+            (batch, count)
+        };
+        let mut batches = [prefetch_batch(), prefetch_batch()];
         query.cpu.vectorize(
             #[inline(always)]
             || {
-                let (mut lane_indexes, mut sums) = ([0; LANE_COUNT], [0; LANE_COUNT]);
-                let [mut scales, mut norms, mut errors, mut radii] = [[0.0; LANE_COUNT]; 4];
-                let mut outputs = [T::default(); LANE_COUNT];
-                loop {
-                    let mut count = 0;
-                    for index in indexes.by_ref().take(LANE_COUNT) {
-                        upcoming.next().into_iter().for_each(prefetch_cell);
+                let zero_sum =
+                    self.zero_code * values.iter().map(|&value| i32::from(value)).sum::<i32>() as f32;
+                while let (batch, count @ 1..) = batches[0] {
+                    batches = [batches[1], prefetch_batch()];
+                    let mut fields = [[0.0; LANE_COUNT]; 4];
+                    for (lane, &index) in batch.iter().enumerate() {
                         let header = &self.headers[index];
-                        (scales[count], norms[count]) = (header.scale, header.norm);
-                        (errors[count], radii[count]) = (header.error, header.radius);
-                        sums[count] =
-                            compute_nibble_dot(query.cpu, self.get_codes(index, dimension), &query.values);
-                        lane_indexes[count] = index;
-                        count += 1;
+                        (fields[0][lane], fields[1][lane]) = (header.scale * header.gain, header.norm);
+                        (fields[2][lane], fields[3][lane]) = (header.error, header.radius);
                     }
-                    if count == 0 {
-                        return;
-                    }
+                    let sums = compute_nibble_dots(query.cpu, &self.codes, &batch, values);
+                    // Opaque to the optimizer, which otherwise merges the three loops into a scalar one.
+                    let [scales, norms, errors, radii] = *std::hint::black_box(&fields);
+                    let mut outputs = [T::default(); LANE_COUNT];
                     for lane in 0..LANE_COUNT {
-                        let distance = convert_to_distance(query, sums[lane], scales[lane], norms[lane]);
+                        let dot = (sums[lane] as f32 - zero_sum) * scales[lane] * step;
+                        let distance = (squared_norm + norms[lane] * norms[lane] - 2.0 * dot).max(0.0);
                         outputs[lane] = convert(CellDistance {
-                            squared_distance: (distance - errors[lane] * errors[lane]).max(0.0),
+                            squared_distance: distance,
                             error: error_scale * errors[lane] * distance.sqrt()
                                 + query_error_scale * norms[lane],
                             radius: radii[lane],
                         });
                     }
-                    for lane in 0..count {
-                        visit(lane_indexes[lane], outputs[lane]);
+                    for (&index, &output) in batch[..count].iter().zip(std::hint::black_box(&outputs)) {
+                        visit(index, output);
                     }
                 }
             },
         );
-    }
-
-    /// Returns cell `index` with its decoded centroid.
-    pub fn decode_cell(&self, index: usize) -> CellSummary {
-        let mut centroid = vec![0.0; 2 * self.codes.len() / self.len()];
-        self.subtract_centroid(index, &mut centroid);
-        centroid.iter_mut().for_each(|value| *value = -*value);
-        let CentroidHeader { radius, row_count, .. } = self.headers[index];
-        CellSummary { centroid, squared_radius: radius * radius, row_count }
     }
 
     /// Returns the number of rows of cell `index`.
@@ -213,33 +259,54 @@ impl CentroidTable {
         self.headers[index].row_count
     }
 
-    /// Returns the squared distance from `query` to the decoded centroid `index`.
-    #[inline]
-    pub(super) fn compute_decoded_distance(&self, query: &QuantizedQuery, index: usize) -> f32 {
-        let header = &self.headers[index];
-        let sum = compute_nibble_dot(query.cpu, self.get_codes(index, query.values.len()), &query.values);
-        convert_to_distance(query, sum, header.scale, header.norm)
+    /// Returns cell `index` with its decoded centroid, as a rotated vector of `dimension`.
+    pub fn decode_cell(&self, index: usize, dimension: usize) -> CellSummary {
+        let mut centroid = vec![0.0; dimension];
+        self.subtract_centroid(index, &mut centroid);
+        centroid.iter_mut().for_each(|value| *value = -*value);
+        let CentroidHeader { radius, row_count, .. } = self.headers[index];
+        CellSummary { centroid, squared_radius: radius * radius, row_count }
     }
 
-    /// Returns the norm of the decoded centroid `index`.
+    /// Returns the squared norm of each stored band of the decoded centroid `index`.
+    pub(super) fn compute_band_norms(&self, index: usize) -> Vec<f32> {
+        list_band_norms(&self.decode_cell(index, self.dimension).centroid).collect()
+    }
+
+    /// Returns the dot product of `query` and the decoded centroid `index` in `band`, where the query's values sum
+    /// to `value_sum`.
+    #[inline(always)]
+    pub(super) fn compute_band_dot(
+        &self,
+        query: &QuantizedQuery,
+        index: usize,
+        band: usize,
+        value_sum: i32,
+    ) -> f32 {
+        let codes = &self.get_codes(index)[band * BAND_DIMENSION / 2..][..BAND_DIMENSION / 2];
+        let sum =
+            compute_nibble_dot(query.cpu, codes, &query.values[band * BAND_DIMENSION..][..BAND_DIMENSION]);
+        (sum as f32 - self.zero_code * value_sum as f32) * self.headers[index].scale * query.step
+    }
+
+    /// Returns an upper bound on the norm of the decoded centroid `index`.
     #[inline]
-    pub(super) fn get_norm(&self, index: usize) -> f32 {
-        self.headers[index].norm
+    pub(super) fn get_max_norm(&self, index: usize) -> f32 {
+        let header = &self.headers[index];
+        (header.norm + header.error) / header.gain
     }
 
     /// Subtracts the decoded centroid `index` from `vector`.
     pub(super) fn subtract_centroid(&self, index: usize, vector: &mut [f32]) {
         let scale = self.headers[index].scale;
-        let (code_chunks, _) = self.get_codes(index, vector.len()).as_chunks::<64>();
+        let (code_chunks, _) = self.get_codes(index).as_chunks::<64>();
         Cpu::detect().vectorize(
             #[inline(always)]
             || {
-                for (chunk, codes) in
-                    vector.as_chunks_mut::<DIMENSION_ALIGNMENT>().0.iter_mut().zip(code_chunks)
-                {
+                for (chunk, codes) in vector.as_chunks_mut::<BAND_DIMENSION>().0.iter_mut().zip(code_chunks) {
                     for (index, code) in codes.iter().enumerate() {
-                        chunk[index] -= (f32::from(code & 15) - ZERO_CODE) * scale;
-                        chunk[index + 64] -= (f32::from(code >> 4) - ZERO_CODE) * scale;
+                        chunk[index] -= (f32::from(code & 15) - self.zero_code) * scale;
+                        chunk[index + 64] -= (f32::from(code >> 4) - self.zero_code) * scale;
                     }
                 }
             },
@@ -247,20 +314,13 @@ impl CentroidTable {
     }
 
     #[inline]
-    pub(super) fn prefetch_cell(&self, index: usize, dimension: usize) {
+    pub(super) fn prefetch_cell(&self, index: usize) {
         prefetch(&self.headers[index..=index]);
-        prefetch(self.get_codes(index, dimension));
+        prefetch(self.get_codes(index));
     }
 
-    #[inline]
-    fn get_codes(&self, index: usize, dimension: usize) -> &[u8] {
-        &self.codes[index * dimension / 2..][..dimension / 2]
+    #[inline(always)]
+    fn get_codes(&self, index: usize) -> &[u8] {
+        &self.codes[index * self.dimension / 2..][..self.dimension / 2]
     }
-}
-
-/// Returns the squared distance from `query` to a decoded centroid, whose codes have the dot product `sum` with it.
-#[inline(always)]
-fn convert_to_distance(query: &QuantizedQuery, sum: i32, scale: f32, norm: f32) -> f32 {
-    let dot = (sum as f32 - ZERO_CODE * query.value_sum as f32) * scale * query.step;
-    (query.squared_norm + norm * norm - 2.0 * dot).max(0.0)
 }

@@ -16,7 +16,6 @@ pub struct QuantizedQuery {
     pub(super) centered: Vec<f32>,
     pub(super) squared_norm: f32,
     pub(super) values: Vec<i8>,
-    pub(super) value_sum: i32,
     /// The size of one unit of `values`.
     pub(super) step: f32,
     pub(super) cpu: Cpu,
@@ -27,7 +26,7 @@ impl QuantizedQuery {
     pub fn new(rotated: &[f32], origin: &[f32], cpu: Cpu) -> Self {
         let mut centered = rotated.to_vec();
         let mut values = vec![0i8; rotated.len()];
-        let (step, value_sum) = cpu.vectorize(
+        let step = cpu.vectorize(
             #[inline(always)]
             || {
                 centered.iter_mut().zip(origin).for_each(|(value, origin)| *value -= origin);
@@ -38,17 +37,10 @@ impl QuantizedQuery {
                 for (value, centered) in values.iter_mut().zip(&centered) {
                     *value = round_to_integer(centered * inverse_step).clamp(-126, 126) as i8;
                 }
-                (step, values.iter().map(|&value| i32::from(value)).sum())
+                step
             },
         );
-        Self {
-            squared_norm: compute_dot_product(&centered, &centered),
-            centered,
-            values,
-            value_sum,
-            step,
-            cpu,
-        }
+        Self { squared_norm: compute_dot_product(&centered, &centered), centered, values, step, cpu }
     }
 
     /// Returns the lookup tables for sign bits: for every 32 dimensions, the tables of the four low nibbles

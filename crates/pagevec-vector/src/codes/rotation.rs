@@ -3,10 +3,10 @@
 use std::f32::consts::FRAC_1_SQRT_2;
 use std::sync::LazyLock;
 
-use crate::{Cpu, Metric, normalize_vector};
+use crate::{Cpu, Metric, compute_dot_product};
 
-/// Rotated vectors are zero-padded to a multiple of this many dimensions.
-pub(super) const DIMENSION_ALIGNMENT: usize = 128;
+/// Rotated vectors are zero-padded to whole *bands* of this many dimensions.
+pub(super) const BAND_DIMENSION: usize = 128;
 /// The largest supported vector dimension.
 pub const MAX_DIMENSION: usize = 4_096;
 /// Offset between the windows of `SIGNS` that consecutive steps use.
@@ -29,35 +29,45 @@ static SIGNS: LazyLock<Vec<f32>> = LazyLock::new(|| {
 
 /// Returns the dimension of a rotated vector.
 pub fn get_rotated_dimension(dimension: usize) -> usize {
-    dimension.next_multiple_of(DIMENSION_ALIGNMENT)
+    dimension.next_multiple_of(BAND_DIMENSION)
 }
 
-/// Maps vectors to the space of the codes, in which both metrics are squared Euclidean distances.
+/// Returns the squared norm of each band of `rotated`.
+pub(super) fn list_band_norms(rotated: &[f32]) -> impl Iterator<Item = f32> {
+    rotated.chunks(BAND_DIMENSION).map(|band| compute_dot_product(band, band))
+}
+
+/// Returns the sums of [`list_band_norms`] over the row-major `rows`.
+pub(super) fn sum_band_norms(rows: &[f32], dimension: usize) -> Vec<f32> {
+    let mut sums = vec![0.0; dimension / BAND_DIMENSION];
+    for row in rows.chunks_exact(dimension) {
+        sums.iter_mut().zip(list_band_norms(row)).for_each(|(sum, norm)| *sum += norm);
+    }
+    sums
+}
+
+/// A pseudo-random orthogonal map.
 ///
 /// Each step flips signs at random and applies one constant-geometry Hadamard butterfly. Unlike a whole
 /// Hadamard transform, that is orthogonal for any even dimension, so 768 is not padded to 1,024.
 #[derive(Clone, Debug)]
-pub struct Rotation {
-    metric: Metric,
+pub(super) struct Rotation {
     scratch: Vec<f32>,
 }
 
 impl Rotation {
     /// Creates the rotation for vectors of `dimension`, which is at most [`MAX_DIMENSION`].
-    pub fn new(metric: Metric, dimension: usize) -> Self {
+    pub fn new(dimension: usize) -> Self {
         assert!((1..=MAX_DIMENSION).contains(&dimension), "dimension {dimension} is out of range");
-        Self { metric, scratch: vec![0.0; get_rotated_dimension(dimension)] }
+        Self { scratch: vec![0.0; get_rotated_dimension(dimension)] }
     }
 
-    /// Appends the rotated `vector` to `output`. Under the cosine metric it has unit length.
+    /// Appends the rotated `vector` to `output`.
     pub fn append_rotated(&mut self, vector: &[f32], output: &mut Vec<f32>) {
         let (start, dimension) = (output.len(), self.scratch.len());
         output.extend_from_slice(vector);
         output.resize(start + dimension, 0.0);
         let output = &mut output[start..];
-        if self.metric == Metric::Cosine {
-            normalize_vector(output);
-        }
         let signs = SIGNS.as_slice();
         Cpu::detect().vectorize(
             #[inline(always)]
@@ -69,6 +79,21 @@ impl Rotation {
                 }
             },
         );
+    }
+
+    /// Returns the zero-padded vector that rotates to `rotated`.
+    pub(super) fn invert_rotation(rotated: &[f32]) -> Vec<f32> {
+        let (mut vector, mut input) = (rotated.to_vec(), rotated.to_vec());
+        for step in (0..2 * rotated.len().next_power_of_two().ilog2() as usize).rev() {
+            std::mem::swap(&mut vector, &mut input);
+            let (cosine, sine) = if step % 2 == 0 { (1.0, 1.0) } else { UNEVEN_WEIGHTS };
+            let (low, high) = vector.split_at_mut(rotated.len() / 2);
+            let inputs = input.as_chunks::<2>().0.iter().zip(&SIGNS[step * SIGN_STRIDE..]);
+            for ((low, high), ([first, second], sign)) in low.iter_mut().zip(high).zip(inputs) {
+                (*low, *high) = (sign * (cosine * first + sine * second), sine * first - cosine * second);
+            }
+        }
+        vector
     }
 }
 

@@ -1,20 +1,16 @@
 //! Estimates distances from the codes.
 
+use super::BlockCodes;
+use super::estimator::Estimator;
 use super::kernels::{
-    Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, prefetch, select_at_most, sum_selected_values,
+    Prefetcher, TILE_ROW_COUNT, Tile, WORDS_PER_PLANE, prefetch, select_at_most, sum_selected_values,
     sum_table_entries,
 };
 use super::query::{QuantizedQuery, TABLE_BIAS, TABLE_DIVISOR};
-use super::{BlockCodes, BlockHeader};
+use super::rotated_query::{ROUNDING_ERROR, RotatedQuery};
 
-/// Per plane, `|y|² (1 - cos²(r, y)) / dimension` for a Gaussian residual `r` with code `y`.
-const CODE_VARIANCES: [f32; 2] = [0.363, 0.42];
-/// Per plane, the variance per dimension that table and query rounding add to `<q, y>`, in squared steps.
-const QUERY_VARIANCES: [f32; 2] = [1.5, 6.0];
-/// Per plane, the largest magnitude of an element of `y`.
-const MAX_CODE_MAGNITUDES: [f32; 2] = [1.0, 3.0];
-/// Standard error of `f32` rounding in the rotation, relative to the norms involved.
-const ROUNDING_ERROR: f32 = 4e-7;
+/// The first pass of the fallback allocation omits bands that matter, so its error has this fraction of the bias.
+const FALLBACK_BIAS_FRACTION: f32 = 0.25;
 /// A local block is skipped only if it is at least this many standard errors beyond the limit.
 const BLOCK_ERROR_MULTIPLE: f32 = 6.0;
 /// How many tiles ahead the scan prefetches.
@@ -51,6 +47,7 @@ impl ScanLimit {
 }
 
 /// The rows of one tile that a scan considers.
+#[derive(Clone, Copy)]
 struct TileTask {
     block_index: u32,
     block: u32,
@@ -63,56 +60,60 @@ impl TileTask {
     /// Starts loading the block's centroid, and returns the prefetcher for the tile's words.
     #[inline]
     fn start_prefetch(&self, codes: &BlockCodes) -> Prefetcher {
-        let words_per_row = codes.get_words_per_row();
-        codes.centroids.prefetch_cell(self.block as usize, codes.dimension);
+        let (words_per_row, block) = (codes.get_tile_words_per_row(), self.block as usize);
+        codes.centroids.prefetch_cell(block);
+        prefetch(codes.get_centroid_band_norms(block));
+        prefetch(codes.levels[0].get_words(block, codes.get_band_count()));
         Prefetcher::new(
-            &codes.first_plane[self.first_row as usize * words_per_row..]
+            &codes.tiles[self.first_row as usize * words_per_row..]
                 [..self.row_count as usize * words_per_row],
         )
     }
 }
 
-/// A row that passed the first plane, with what the second plane needs.
+/// A row that passed the first pass.
 struct Survivor {
     block_index: u32,
     row: u32,
     block: u32,
-    sign_dot: i32,
-    centroid_distance: f32,
 }
 
 /// Scans [`BlockCodes`] for one query.
 pub struct Scanner {
-    query: QuantizedQuery,
-    tables: Vec<[u8; TABLE_BYTES_PER_WORD]>,
-    /// The sum of the norms of the query before and after centering, times [`ROUNDING_ERROR`].
-    rounding_error: f32,
-    /// Whether the origin is the centroid of the one block that this scanner scans.
-    is_local: bool,
+    estimator: Estimator,
     tiles: Vec<TileTask>,
     survivors: Vec<Survivor>,
+    /// The planes of the first pass of each survivor.
+    survivor_words: Vec<u32>,
 }
 
 impl Scanner {
-    /// Prepares the `rotated` query for codes whose rows were centered on `origin`, which is empty for zero.
-    pub fn new(rotated: &[f32], origin: &[f32], cpu: crate::Cpu) -> Self {
-        let query = QuantizedQuery::new(rotated, origin, cpu);
-        let centered_norm = if origin.is_empty() { 0.0 } else { query.squared_norm.sqrt() };
-        let norm = crate::compute_dot_product(rotated, rotated).sqrt();
-        Self::from_query(query, ROUNDING_ERROR * (norm + centered_norm), false)
+    /// Prepares `query` for codes whose rows were centered on `origin`, which is empty for zero.
+    pub fn new(query: &RotatedQuery, origin: &[f32], cpu: crate::Cpu) -> Self {
+        let (quantized, mut errors) = (QuantizedQuery::new(query.get_values(), origin, cpu), query.errors);
+        if !origin.is_empty() {
+            errors.displacement += ROUNDING_ERROR * quantized.squared_norm.sqrt();
+        }
+        Self::from_estimator(Estimator::new(quantized, errors, false, 0.0))
     }
 
-    fn from_query(query: QuantizedQuery, rounding_error: f32, is_local: bool) -> Self {
-        let tables = query.build_tables();
-        Self { query, tables, rounding_error, is_local, tiles: Vec::new(), survivors: Vec::new() }
+    /// Includes the error that no rotation randomizes, from a query whose correlation with a row differs between
+    /// bands. `error_multiple` standard errors on a row and as many on the bound together cover its worst case.
+    pub fn with_worst_case_bias(mut self, error_multiple: f32) -> Self {
+        self.estimator.bias_fraction = 0.5 / error_multiple;
+        self
+    }
+
+    fn from_estimator(estimator: Estimator) -> Self {
+        Self { estimator, tiles: Vec::new(), survivors: Vec::new(), survivor_words: Vec::new() }
     }
 
     /// Returns the query, for measuring centroids that have the same origin.
     pub fn query(&self) -> &QuantizedQuery {
-        &self.query
+        &self.estimator.query
     }
 
-    /// Appends to `output` the best estimates of the rows of `blocks` whose first plane is within `limit`,
+    /// Appends to `output` the best estimates of the rows of `blocks` whose first pass is within `limit`,
     /// and returns the number of codes scanned.
     ///
     /// `select_rows(first_row, row_count)` masks up to 64 rows; bit 0 is `first_row`.
@@ -124,7 +125,8 @@ impl Scanner {
         mut select_rows: impl FnMut(u32, u32) -> u64,
         output: &mut Vec<Estimate>,
     ) -> u64 {
-        assert_eq!(codes.dimension, self.query.values.len(), "the query and the codes differ in dimension");
+        assert_eq!(codes.dimension, self.query().values.len(), "the query and the codes differ in dimension");
+        self.estimator.prepare_allocation(codes, &codes.allocation);
         let mut tiles = std::mem::take(&mut self.tiles);
         tiles.clear();
         tiles.reserve(2 * blocks.len());
@@ -166,53 +168,31 @@ impl Scanner {
     /// Returns whether a row of the local `block` can be within `limit`, by the triangle inequality. That costs
     /// far less than quantizing the query for the block.
     fn may_admit_local_block(&self, codes: &BlockCodes, block: u32, limit: ScanLimit) -> bool {
-        let header = &codes.blocks[block as usize];
-        let corrections = header.first_correction..header.first_correction + header.correction_count;
-        let correction_norm: f32 = corrections.map(|index| codes.corrections.get_norm(index as usize)).sum();
+        let corrections = codes.blocks[block as usize].get_corrections();
+        let correction_norm: f32 = corrections.map(|index| codes.corrections.get_max_norm(index)).sum();
+        let terms = self.estimator.compute_block_terms(codes, block as usize, 0, 0.0);
         // In a local block, the offset of a row is its squared distance from the corrected centroid.
-        let radius = header.scales[0].decode(u16::MAX.into()).0.sqrt();
+        let radius = terms.scales.decode(u16::MAX.into()).0.sqrt();
         let max_gap = limit.squared_distance.max(0.0).sqrt() + radius + correction_norm;
-        let centroid_distance = codes.centroids.compute_decoded_distance(&self.query, block as usize);
-        let (_, error) = self.compute_error_terms(header, 0, centroid_distance);
         ScanLimit {
             squared_distance: max_gap * max_gap,
             error_multiple: BLOCK_ERROR_MULTIPLE.max(limit.error_multiple),
         }
-        .admits(centroid_distance, error)
+        .admits(terms.centroid_distance, terms.error_floor)
     }
 
     /// Returns a scanner whose origin is the corrected centroid of the local `block`.
     fn localize(&self, codes: &BlockCodes, block: u32) -> Scanner {
-        let header = &codes.blocks[block as usize];
-        let mut centered = self.query.centered.clone();
+        let (header, Estimator { query, errors, bias_fraction, .. }) =
+            (&codes.blocks[block as usize], &self.estimator);
+        let mut centered = query.centered.clone();
         codes.centroids.subtract_centroid(block as usize, &mut centered);
-        for correction in 0..header.correction_count {
-            codes
-                .corrections
-                .subtract_centroid((header.first_correction + correction) as usize, &mut centered);
-        }
-        Self::from_query(QuantizedQuery::new(&centered, &[], self.query.cpu), self.rounding_error, true)
-    }
-
-    /// Returns the terms of the standard error in `plane`: one per unit of a row's factor, and a constant.
-    #[inline]
-    fn compute_error_terms(&self, header: &BlockHeader, plane: usize, centroid_distance: f32) -> (f32, f32) {
-        let query = &self.query;
-        let query_variance = QUERY_VARIANCES[plane] * query.step * query.step * query.values.len() as f32;
-        let slope = (CODE_VARIANCES[plane] * centroid_distance + query_variance).sqrt();
-        // Query rounding changes the distance to the centroid by `2 |c| step / sqrt(12)`, and a block that
-        // is not local has `|c| <= |q| + |q - c|`.
-        let (query_norm, centroid_gap) = (query.squared_norm.sqrt(), centroid_distance.sqrt());
-        let centroid_error =
-            if self.is_local { 0.0 } else { 0.58 * query.step * (query_norm + centroid_gap) };
-        // Rounding displaces a row in proportion to its own norm, which may be far above that of the query.
-        let displacement = self.rounding_error + ROUNDING_ERROR * centroid_gap;
-        let rounding_error = displacement * (centroid_gap + displacement) + f32::MIN_POSITIVE;
-        // A 16-bit factor is off by up to half a step, and `|<q, y>| <= |q| |y|`. Five errors cover that product.
-        let (scales, slope) = (&header.scales[plane], slope + displacement);
-        let max_dot = query_norm * MAX_CODE_MAGNITUDES[plane] * (query.values.len() as f32).sqrt();
-        let scalar_error = scales.offset_step + scales.factor_step * (0.1 * max_dot + 0.5 * slope);
-        (slope, centroid_error + rounding_error + scalar_error)
+        header.get_corrections().for_each(|index| codes.corrections.subtract_centroid(index, &mut centered));
+        let mut estimator =
+            Estimator::new(QuantizedQuery::new(&centered, &[], query.cpu), *errors, true, *bias_fraction);
+        let fallback = codes.fallback_allocation.as_ref().filter(|_| header.uses_fallback != 0);
+        estimator.prepare_allocation(codes, fallback.unwrap_or(&codes.allocation));
+        Self::from_estimator(estimator)
     }
 
     fn scan_tile(
@@ -223,76 +203,84 @@ impl Scanner {
         limit: ScanLimit,
         output: &mut Vec<Estimate>,
     ) {
-        let (words_per_row, row_count) = (codes.get_words_per_row(), task.row_count as usize);
-        let (cpu, words) = (self.query.cpu, &codes.first_plane[task.first_row as usize * words_per_row..]);
+        let (estimator, TileTask { block_index, block, .. }) = (&self.estimator, *task);
+        let (word_count, row_count) = (estimator.tables.len(), task.row_count as usize);
+        let (cpu, words) = (estimator.query.cpu, &codes.tiles[task.first_row as usize * (word_count + 1)..]);
         let mut sums = [0; TILE_ROW_COUNT];
         let mut prefetcher = next.map_or(Prefetcher::new::<u32>(&[]), |next| next.start_prefetch(codes));
-        sum_table_entries(cpu, Tile { words, row_count }, &self.tables, &mut prefetcher, &mut sums);
+        sum_table_entries(cpu, Tile { words, row_count }, &estimator.tables, &mut prefetcher, &mut sums);
         prefetcher.finish();
 
-        let header = &codes.blocks[task.block as usize];
-        let centroid_distance = match self.is_local {
-            true => self.query.squared_norm,
-            false => codes.centroids.compute_decoded_distance(&self.query, task.block as usize),
-        };
-        let (error_slope, error_floor) = self.compute_error_terms(header, 0, centroid_distance);
-        let (scales, step, bias) =
-            (header.scales[0], self.query.step, TABLE_BIAS * (codes.dimension as i32 / 4));
-        let compute_estimate = move |scalars: u32, sign_dot: i32| {
-            let (offset, factor) = scales.decode(scalars);
-            (
-                centroid_distance + offset - factor * (sign_dot as f32 * step),
-                factor * error_slope + error_floor,
-            )
-        };
+        let last_level = codes.levels.len() - 1;
+        let omits_bands = last_level > 0 && codes.blocks[block as usize].uses_fallback != 0;
+        let bias_fraction =
+            estimator.bias_fraction.max(if omits_bands { FALLBACK_BIAS_FRACTION } else { 0.0 });
+        let table_bias = TABLE_BIAS * 8 * word_count as i32;
         let scalars: &[u32; TILE_ROW_COUNT] =
-            words[(words_per_row - 1) * row_count..].first_chunk().expect("tiles are padded");
+            words[word_count * row_count..].first_chunk().expect("tiles are padded");
         // The closure owns its inputs and outputs. Through references they might alias, and it would not vectorize.
-        let (sign_dots, lower_bounds) = cpu.vectorize(
+        let (terms, lower_bounds) = cpu.vectorize(
             #[inline(always)]
             move || {
-                let (mut sign_dots, mut lower_bounds) = ([0; TILE_ROW_COUNT], [0.0; TILE_ROW_COUNT]);
+                let terms = estimator.compute_block_terms(codes, block as usize, 0, bias_fraction);
+                let mut lower_bounds = [0.0; TILE_ROW_COUNT];
                 for index in 0..TILE_ROW_COUNT {
-                    sign_dots[index] = (sums[index] - bias) * TABLE_DIVISOR;
-                    let (estimate, error) = compute_estimate(scalars[index], sign_dots[index]);
+                    let (estimate, error) =
+                        terms.estimate_distance(scalars[index], (sums[index] - table_bias) * TABLE_DIVISOR);
                     lower_bounds[index] = estimate - limit.error_multiple * error;
                 }
-                (sign_dots, lower_bounds)
+                (terms, lower_bounds)
             },
         );
         let mut mask = task.mask & select_at_most(cpu, &lower_bounds, limit.squared_distance);
+        if mask != 0 {
+            prefetch(codes.levels[last_level].get_words(block as usize, codes.get_band_count()));
+        }
         while mask != 0 {
             let index = mask.trailing_zeros() as usize;
             mask &= mask - 1;
-            let (row, block, sign_dot) = (task.first_row + index as u32, task.block, sign_dots[index]);
-            let block_index = task.block_index;
-            if codes.has_second_plane {
-                prefetch(&codes.second_plane[row as usize * words_per_row..][..words_per_row]);
-                self.survivors.push(Survivor { block_index, row, block, sign_dot, centroid_distance });
+            let row = task.first_row + index as u32;
+            if last_level > 0 {
+                prefetch(codes.get_refinement(row));
+                self.survivors.push(Survivor { block_index, row, block });
+                self.survivor_words.extend((0..word_count).map(|word| words[word * row_count + index]));
             } else {
-                let (squared_distance, error) = compute_estimate(scalars[index], sign_dot);
+                let (squared_distance, error) =
+                    terms.estimate_distance(scalars[index], (sums[index] - table_bias) * TABLE_DIVISOR);
                 output.push(Estimate { row, block_index, squared_distance, error });
             }
         }
     }
 
+    /// Estimates the survivors in the widest level. It weights the planes of the first pass anew, without tables.
     fn refine_survivors(&mut self, codes: &BlockCodes, output: &mut Vec<Estimate>) {
-        let (query, words_per_row) = (&self.query, codes.get_words_per_row());
+        let (estimator, query) = (&self.estimator, &self.estimator.query);
+        let (first_planes, other_planes) = estimator.planes.split_at(codes.levels[0].plane_count);
+        let mut first_words = self.survivor_words.chunks_exact(first_planes.len() * WORDS_PER_PLANE);
         output.reserve(self.survivors.len());
-        for survivors in self.survivors.chunk_by(|left, right| left.block == right.block) {
-            let (block, centroid_distance) = (survivors[0].block, survivors[0].centroid_distance);
-            let header = &codes.blocks[block as usize];
-            let (error_slope, error_floor) = self.compute_error_terms(header, 1, centroid_distance);
-            for &Survivor { block_index, row, sign_dot, .. } in survivors {
-                let words = &codes.second_plane[row as usize * words_per_row..][..words_per_row];
-                let selected_sum = sum_selected_values(query.cpu, &words[..words_per_row - 1], &query.values);
-                let dot = 2 * sign_dot + 2 * selected_sum - query.value_sum;
-                let (offset, factor) = header.scales[1].decode(words[words_per_row - 1]);
-                let squared_distance = centroid_distance + offset - factor * (dot as f32 * query.step);
-                let error = factor * error_slope + error_floor;
-                output.push(Estimate { row, block_index, squared_distance, error });
-            }
-        }
+        query.cpu.vectorize(
+            #[inline(always)]
+            || {
+                for survivors in self.survivors.chunk_by(|left, right| left.block == right.block) {
+                    let (block, level) = (survivors[0].block as usize, codes.levels.len() - 1);
+                    let terms = estimator.compute_block_terms(codes, block, level, estimator.bias_fraction);
+                    for (&Survivor { block_index, row, .. }, first_words) in
+                        survivors.iter().zip(&mut first_words)
+                    {
+                        let words = codes.get_refinement(row);
+                        let selected_sum =
+                            sum_selected_values(query.cpu, first_words, first_planes, &query.values)
+                                + sum_selected_values(query.cpu, words, other_planes, &query.values);
+                        let (squared_distance, error) = terms.estimate_distance(
+                            words[words.len() - 1],
+                            2 * selected_sum - estimator.weighted_sum,
+                        );
+                        output.push(Estimate { row, block_index, squared_distance, error });
+                    }
+                }
+            },
+        );
         self.survivors.clear();
+        self.survivor_words.clear();
     }
 }

@@ -3,9 +3,10 @@
 //! Scores rank a block by the mean distance of its rows. The blocks of the cluster's core therefore outrank the
 //! wider block that holds a copy of the query, although its centroid is as near. See `journal/unresolved-rows.md`.
 
-use pagevec_vector::{CellDistance, CentroidTable, compute_dot_product};
+use pagevec_vector::{CellDistance, CentroidTable};
 
 use crate::format::get_offset_range;
+use crate::search::RotatedQueries;
 use crate::search::bound::{DistanceBound, NearRow};
 use crate::search::math::{get_sort_key, keep_smallest};
 use crate::search::segment_scan::SegmentScan;
@@ -34,10 +35,10 @@ pub(super) fn scan_nearest_centroids(scan: &mut SegmentScan, is_scanned: &[bool]
 
 /// Returns whether the rows of `bound` are near-duplicates of the `rotated` query, or the query is outside the
 /// blocks of most of them.
-pub(in crate::search) fn is_near_dense_cluster(bound: &DistanceBound, rotated: &[f32]) -> bool {
+pub(in crate::search) fn is_near_dense_cluster(bound: &DistanceBound, rotated: &RotatedQueries) -> bool {
     let is_outside = |row: &&NearRow| row.provenance.block.compute_relative_spread() < MAX_RELATIVE_SPREAD;
     2 * bound.get_nearest_rows().iter().filter(is_outside).count() > bound.get_nearest_rows().len()
-        || bound.get() < NEAR_DUPLICATE_FRACTION * compute_dot_product(rotated, rotated)
+        || bound.get() < NEAR_DUPLICATE_FRACTION * rotated.get_squared_norm()
 }
 
 fn find_nearest_centroids(

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile};
+use super::{Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, WeightedBand};
 
 /// The number of words whose table entries fit in a 16-bit sum.
 const WORDS_PER_SUM: usize = 64;
@@ -86,6 +86,24 @@ pub fn compute_nibble_dot(codes: &[[u8; 64]], values: &[[i8; 128]]) -> i32 {
             products = _mm256_add_epi16(products, _mm256_add_epi16(low, high));
         }
         total = _mm256_add_epi32(total, _mm256_madd_epi16(products, _mm256_set1_epi16(1)));
+    }
+    cast::<__m256i, [i32; 8]>(total).iter().sum()
+}
+
+#[inline]
+#[target_feature(enable = "avx2")]
+pub fn sum_selected_values(words: &[[u32; 4]], planes: &[WeightedBand], bands: &[[i8; 128]]) -> i32 {
+    let byte_indexes: __m256i = cast([[0u8; 8], [1; 8], [2; 8], [3; 8]]);
+    let bit_masks: __m256i = cast([[1u8, 2, 4, 8, 16, 32, 64, 128]; 4]);
+    let mut total = _mm256_setzero_si256();
+    for (words, plane) in words.iter().zip(planes) {
+        let mut sums = _mm256_setzero_si256();
+        for (&word, values) in words.iter().zip(cast::<_, [__m256i; 4]>(bands[usize::from(plane.band)])) {
+            let bytes = _mm256_shuffle_epi8(_mm256_set1_epi32(word as i32), byte_indexes);
+            let bits = _mm256_min_epu8(_mm256_and_si256(bytes, bit_masks), _mm256_set1_epi8(1));
+            sums = _mm256_add_epi16(sums, _mm256_maddubs_epi16(bits, values));
+        }
+        total = _mm256_add_epi32(total, _mm256_madd_epi16(sums, _mm256_set1_epi16(plane.weight.into())));
     }
     cast::<__m256i, [i32; 8]>(total).iter().sum()
 }

@@ -4,7 +4,7 @@ use std::arch::x86_64::*;
 
 use bytemuck::cast;
 
-use super::{Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile};
+use super::{Prefetcher, TABLE_BYTES_PER_WORD, TILE_ROW_COUNT, Tile, WeightedBand};
 
 /// # Safety
 ///
@@ -76,10 +76,42 @@ pub fn compute_nibble_dot(codes: &[[u8; 64]], values: &[[i8; 128]]) -> i32 {
 }
 
 #[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
-pub fn sum_selected_values(words: &[[u32; 2]], values: &[[i8; 64]]) -> i32 {
-    let mut total = _mm512_setzero_si512();
-    for (&words, &values) in words.iter().zip(values) {
-        total = _mm512_dpbusd_epi32(total, _mm512_maskz_set1_epi8(cast(words), 1), cast(values));
+pub fn compute_nibble_dots(table: &[[u8; 64]], indexes: &[usize; 16], bands: &[[i8; 128]]) -> [i32; 16] {
+    let (nibble_mask, mut totals) = (_mm512_set1_epi8(15), [_mm512_setzero_si512(); 16]);
+    for (band, &values) in bands.iter().enumerate() {
+        let [low_values, high_values]: [__m512i; 2] = cast(values);
+        for (total, index) in totals.iter_mut().zip(indexes) {
+            let codes: __m512i = cast(table[index * bands.len() + band]);
+            let high_codes = _mm512_and_si512(_mm512_srli_epi32::<4>(codes), nibble_mask);
+            *total = _mm512_dpbusd_epi32(*total, _mm512_and_si512(codes, nibble_mask), low_values);
+            *total = _mm512_dpbusd_epi32(*total, high_codes, high_values);
+        }
     }
-    _mm512_reduce_add_epi32(total)
+    // Each step adds adjacent lanes of two registers, until one register has one lane per centroid.
+    let even: __m512i = cast([0, 2, 4, 6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 26, 28, 30]);
+    let odd = _mm512_add_epi32(even, _mm512_set1_epi32(1));
+    for count in [8, 4, 2, 1] {
+        for index in 0..count {
+            let (left, right) = (totals[2 * index], totals[2 * index + 1]);
+            totals[index] = _mm512_add_epi32(
+                _mm512_permutex2var_epi32(left, even, right),
+                _mm512_permutex2var_epi32(left, odd, right),
+            );
+        }
+    }
+    cast(totals[0])
+}
+
+#[inline]
+#[target_feature(enable = "avx512f,avx512bw,avx512vnni")]
+pub fn sum_selected_values(words: &[[u32; 4]], planes: &[WeightedBand], bands: &[[i8; 128]]) -> i32 {
+    let mut totals = [_mm512_setzero_si512(); 2];
+    for (&words, plane) in words.iter().zip(planes) {
+        let (masks, values): ([u64; 2], [__m512i; 2]) = (cast(words), cast(bands[usize::from(plane.band)]));
+        for half in 0..2 {
+            let weights = _mm512_maskz_set1_epi8(masks[half], plane.weight as i8);
+            totals[half] = _mm512_dpbusd_epi32(totals[half], weights, values[half]);
+        }
+    }
+    _mm512_reduce_add_epi32(_mm512_add_epi32(totals[0], totals[1]))
 }

@@ -11,7 +11,7 @@ mod tile;
 pub(super) use self::prefetcher::Prefetcher;
 pub use self::prefetcher::prefetch;
 pub use self::tile::TILE_ROW_COUNT;
-pub(super) use self::tile::{TABLE_BYTES_PER_WORD, TILE_PADDING, Tile};
+pub(super) use self::tile::{TABLE_BYTES_PER_WORD, TILE_PADDING, Tile, WORDS_PER_PLANE, WeightedBand};
 use crate::Cpu;
 #[cfg(target_arch = "x86_64")]
 use crate::InstructionSet;
@@ -75,26 +75,46 @@ pub(super) fn compute_nibble_dot(cpu: Cpu, codes: &[u8], values: &[i8]) -> i32 {
     }
 }
 
-/// Returns the sum of the `values` whose bit is set in `words`.
-#[inline]
-pub(super) fn sum_selected_values(cpu: Cpu, words: &[u32], values: &[i8]) -> i32 {
+/// Returns [`compute_nibble_dot`] for each of the centroids `indexes` of `table`.
+#[inline(always)]
+pub(super) fn compute_nibble_dots(cpu: Cpu, table: &[u8], indexes: &[usize; 16], values: &[i8]) -> [i32; 16] {
     #[cfg(target_arch = "x86_64")]
     if cpu.get_instruction_set() == InstructionSet::Avx512 {
         // SAFETY: `cpu` proves support for the instruction set.
-        return unsafe { avx512::sum_selected_values(words.as_chunks().0, values.as_chunks().0) };
+        return unsafe { avx512::compute_nibble_dots(table.as_chunks().0, indexes, values.as_chunks().0) };
     }
-    cpu.vectorize(
-        #[inline(always)]
-        || {
-            let mut lanes = [0i32; 32];
-            for (word, values) in words.iter().zip(values.as_chunks::<32>().0) {
-                for bit in 0..32 {
-                    lanes[bit] += if word & (1 << bit) != 0 { i32::from(values[bit]) } else { 0 };
+    let (mut sums, length) = ([0; 16], values.len() / 2);
+    for (sum, index) in sums.iter_mut().zip(indexes) {
+        *sum = compute_nibble_dot(cpu, &table[index * length..][..length], values);
+    }
+    sums
+}
+
+/// Returns the weighted sum, over `planes`, of the `values` of the plane's band whose bit is set in `words`.
+#[inline(always)]
+pub(super) fn sum_selected_values(cpu: Cpu, words: &[u32], planes: &[WeightedBand], values: &[i8]) -> i32 {
+    let (words, bands) = (words.as_chunks::<WORDS_PER_PLANE>().0, values.as_chunks::<128>().0);
+    match cpu.get_instruction_set() {
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: `cpu` proves support for the instruction set.
+        InstructionSet::Avx512 => unsafe { avx512::sum_selected_values(words, planes, bands) },
+        #[cfg(target_arch = "x86_64")]
+        // SAFETY: as above.
+        InstructionSet::Avx2 => unsafe { avx2::sum_selected_values(words, planes, bands) },
+        _ => {
+            let mut total = 0;
+            for (words, plane) in words.iter().zip(planes) {
+                let mut lanes = [0i32; 32];
+                for (word, values) in words.iter().zip(bands[usize::from(plane.band)].as_chunks::<32>().0) {
+                    for bit in 0..32 {
+                        lanes[bit] += if word & (1 << bit) != 0 { i32::from(values[bit]) } else { 0 };
+                    }
                 }
+                total += i32::from(plane.weight) * lanes.iter().sum::<i32>();
             }
-            lanes.iter().sum()
-        },
-    )
+            total
+        }
+    }
 }
 
 /// Returns a mask of the `values` that are not above `limit`.

@@ -14,3 +14,13 @@ pub struct Tile<'a> {
     pub words: &'a [u32],
     pub row_count: usize,
 }
+
+/// The words of one row in one plane.
+pub const WORDS_PER_PLANE: usize = 4;
+
+/// The band of a plane, and the weight of its bits.
+#[derive(Clone, Copy)]
+pub struct WeightedBand {
+    pub band: u8,
+    pub weight: u8,
+}

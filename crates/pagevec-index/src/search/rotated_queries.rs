@@ -1,0 +1,99 @@
+//! One query in the space of each basis that a search meets.
+
+use std::borrow::Cow;
+
+use pagevec_vector::{
+    CompactQuery, Cpu, Metric, Projection, QuantizedQuery, RotatedQuery, compute_dot_product,
+};
+use serde::{Deserialize, Serialize};
+
+use super::IndexView;
+use crate::{BasisId, Extent, FormatError, RunTop};
+
+/// A query is compacted if that displaces it by at most 1/64 of the distance of the nearest rows.
+const MAX_COMPACTION_ERROR_FRACTION: f32 = 1.0 / 4_096.0;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Encoding {
+    Exact(RotatedQuery),
+    Compact(CompactQuery),
+}
+
+/// The projections of one query. The key `None` stands for the fixed rotation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct RotatedQueries {
+    /// The squared norm before centering.
+    squared_norm: f32,
+    entries: Vec<(Option<BasisId>, Encoding)>,
+}
+
+impl RotatedQueries {
+    /// Projects `vector`, which has the dimension of `index`, for the log and for the runs.
+    pub fn new(index: &IndexView, vector: &[f32]) -> Self {
+        let (metric, dimension) = (index.get_metric(), index.get_dimension());
+        let bases = index.get_bases().iter().map(|(id, basis)| (Some(*id), Some(&**basis)));
+        let project_query = |(id, basis)| {
+            (id, Encoding::Exact(RotatedQuery::new(Projection { metric, dimension, basis }, vector)))
+        };
+        let squared_norm = if metric == Metric::Cosine { 1.0 } else { compute_dot_product(vector, vector) };
+        Self { squared_norm, entries: bases.chain([(None, None)]).map(project_query).collect() }
+    }
+
+    pub fn get_squared_norm(&self) -> f32 {
+        self.squared_norm
+    }
+
+    /// Returns the projections for `basis_ids`, in compact form if that is precise enough for the squared
+    /// distance `bound`.
+    pub fn select_bases(&self, basis_ids: &[Option<BasisId>], bound: Option<f32>) -> Self {
+        let compact_query = |encoding: &Encoding| {
+            let (Encoding::Exact(query), Some(bound)) = (encoding, bound) else { return None };
+            Some(CompactQuery::new(query))
+                .filter(|query| query.get_squared_error() <= MAX_COMPACTION_ERROR_FRACTION * bound)
+        };
+        let entries = (self.entries.iter().filter(|(id, _)| basis_ids.contains(id))).map(|(id, encoding)| {
+            (*id, compact_query(encoding).map_or_else(|| encoding.clone(), Encoding::Compact))
+        });
+        Self { entries: entries.collect(), ..*self }
+    }
+
+    /// Returns the projection for `basis_id`, which `page` names.
+    pub fn get_query(
+        &self,
+        basis_id: Option<BasisId>,
+        page: &Extent,
+    ) -> Result<Cow<'_, RotatedQuery>, FormatError> {
+        match self.entries.iter().find(|(id, _)| *id == basis_id) {
+            Some((_, Encoding::Exact(query))) => Ok(Cow::Borrowed(query)),
+            Some((_, Encoding::Compact(query))) => Ok(Cow::Owned(query.decode())),
+            None => {
+                Err(FormatError::new(page, format!("the query has no projection for basis {basis_id:x?}")))
+            }
+        }
+    }
+}
+
+/// The query for the centroids of run tops: per basis, its projection and the quantized form for the zero origin.
+#[derive(Default)]
+pub(super) struct TopQueries<'a>(Vec<(Option<BasisId>, Cow<'a, RotatedQuery>, QuantizedQuery)>);
+
+impl<'a> TopQueries<'a> {
+    pub fn add_run(&mut self, queries: &'a RotatedQueries, run: &RunTop) -> Result<(), FormatError> {
+        if self.0.iter().all(|entry| entry.0 != run.get_basis_id()) {
+            let rotated = queries.get_query(run.get_basis_id(), &run.page)?;
+            let quantized = QuantizedQuery::new(rotated.get_values(), &[], Cpu::detect());
+            self.0.push((run.get_basis_id(), rotated, quantized));
+        }
+        Ok(())
+    }
+
+    /// Returns the query relative to the origin of `run`, which must have been added.
+    pub fn center_query(&self, run: &RunTop) -> Cow<'_, QuantizedQuery> {
+        let (_, rotated, shared) =
+            self.0.iter().find(|entry| entry.0 == run.get_basis_id()).expect("the run was added");
+        match run.origin.is_empty() {
+            true => Cow::Borrowed(shared),
+            false => Cow::Owned(QuantizedQuery::new(rotated.get_values(), &run.origin, Cpu::detect())),
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! The terms of the estimates and of their standard errors that all rows of a block share.
+
+use super::BlockCodes;
+use super::allocation::BitAllocation;
+use super::kernels::{TABLE_BYTES_PER_WORD, WeightedBand};
+use super::level::ScalarScales;
+use super::query::QuantizedQuery;
+use super::rotated_query::{QueryErrors, ROUNDING_ERROR};
+use super::rotation::{BAND_DIMENSION, list_band_norms};
+
+/// The variance per table input that rounding adds to a sum of table entries, in squared steps.
+const TABLE_VARIANCE: f32 = 1.5;
+
+/// Turns the dot products of the rows of one block and level into estimates.
+#[derive(Clone, Copy)]
+pub(super) struct BlockTerms {
+    pub scales: ScalarScales,
+    /// The squared distance from the query to the decoded centroid.
+    pub centroid_distance: f32,
+    /// The size of one unit of a dot product.
+    step: f32,
+    /// The standard error per unit of a row's factor.
+    error_slope: f32,
+    pub error_floor: f32,
+}
+
+impl BlockTerms {
+    /// Returns the squared distance and its standard error for a row with these `scalars`.
+    #[inline(always)]
+    pub fn estimate_distance(&self, scalars: u32, dot: i32) -> (f32, f32) {
+        let (offset, factor) = self.scales.decode(scalars);
+        (
+            self.centroid_distance + offset - factor * (dot as f32 * self.step),
+            factor * self.error_slope + self.error_floor,
+        )
+    }
+}
+
+/// What one level needs of the query.
+#[derive(Clone, Copy, Default)]
+struct LevelTerms {
+    step: f32,
+    /// The variance that the rounding of the query adds to `<q, y>`.
+    rounding_variance: f32,
+    /// An upper bound on `|y|`.
+    max_code_norm: f32,
+}
+
+/// A query, prepared for one origin and one allocation.
+pub(super) struct Estimator {
+    pub query: QuantizedQuery,
+    pub errors: QueryErrors,
+    /// Whether the origin is the centroid of the one block that this estimator serves.
+    is_local: bool,
+    /// The standard error includes this fraction of the largest possible bias.
+    pub bias_fraction: f32,
+    band_norms: Vec<f32>,
+    band_sums: Vec<i32>,
+    /// What the remaining fields were prepared for: the allocation, the planes of the first pass and the levels.
+    prepared: (BitAllocation, usize, usize),
+    /// The lookup tables of the first pass.
+    pub tables: Vec<[u8; TABLE_BYTES_PER_WORD]>,
+    /// The planes of the widest level.
+    pub planes: Vec<WeightedBand>,
+    /// The dot product of the query and the code whose bits are all set.
+    pub weighted_sum: i32,
+    /// For the first pass and for the widest level.
+    levels: [LevelTerms; 2],
+}
+
+impl Estimator {
+    pub fn new(query: QuantizedQuery, errors: QueryErrors, is_local: bool, bias_fraction: f32) -> Self {
+        let bands = query.values.as_chunks::<BAND_DIMENSION>().0.iter();
+        Self {
+            band_norms: list_band_norms(&query.centered).collect(),
+            band_sums: bands
+                .map(|band| band.iter().map(|&value| i16::from(value)).sum::<i16>().into())
+                .collect(),
+            query,
+            errors,
+            is_local,
+            bias_fraction,
+            prepared: Default::default(),
+            tables: Vec::new(),
+            planes: Vec::new(),
+            weighted_sum: 0,
+            levels: Default::default(),
+        }
+    }
+
+    /// Builds the tables for `allocation` of `codes`, unless it has them.
+    pub fn prepare_allocation(&mut self, codes: &BlockCodes, allocation: &BitAllocation) {
+        let (first_pass_plane_count, last_level) = (codes.levels[0].plane_count, codes.levels.len() - 1);
+        if (&self.prepared.0, self.prepared.1, self.prepared.2)
+            == (allocation, first_pass_plane_count, last_level)
+        {
+            return;
+        }
+        self.prepared = (allocation.clone(), first_pass_plane_count, last_level);
+        let bands = self.query.centered.as_chunks::<BAND_DIMENSION>().0;
+        let mut inputs = Vec::with_capacity(first_pass_plane_count * BAND_DIMENSION);
+        for plane in &allocation.planes[..first_pass_plane_count] {
+            let weight = f32::from(plane.weights[0]);
+            inputs.extend(bands[usize::from(plane.band)].iter().map(|value| value * weight));
+        }
+        let weighted = QuantizedQuery::new(&inputs, &[], self.query.cpu);
+        self.tables = weighted.build_tables();
+        let planes = allocation.planes.iter();
+        self.planes = planes
+            .map(|plane| WeightedBand { band: plane.band, weight: plane.weights[last_level] })
+            .collect();
+        self.weighted_sum = self
+            .planes
+            .iter()
+            .map(|plane| i32::from(plane.weight) * self.band_sums[usize::from(plane.band)])
+            .sum();
+
+        let compaction_variance = self.errors.coordinate_error * self.errors.coordinate_error;
+        let create_terms = |level: usize, step: f32, table_input_count: usize| {
+            let weights = allocation.planes[..codes.levels[level].plane_count]
+                .iter()
+                .map(|plane| f32::from(plane.weights[level]));
+            // This is `|y|²` for independent bits. If all bits of a coordinate agree, it is up to 3 times as much.
+            let code_norm = BAND_DIMENSION as f32 * weights.map(|weight| weight * weight).sum::<f32>();
+            let step_count = if table_input_count > 0 {
+                TABLE_VARIANCE * table_input_count as f32
+            } else {
+                code_norm / 12.0
+            };
+            let rounding_variance = step * step * step_count + compaction_variance * code_norm;
+            LevelTerms { step, rounding_variance, max_code_norm: (3.0 * code_norm).sqrt() }
+        };
+        self.levels =
+            [create_terms(0, weighted.step, inputs.len()), create_terms(last_level, self.query.step, 0)];
+    }
+
+    /// Returns the terms of `block` in `level`, which is the first or the last one.
+    #[inline(always)]
+    pub fn compute_block_terms(
+        &self,
+        codes: &BlockCodes,
+        block: usize,
+        level: usize,
+        bias_fraction: f32,
+    ) -> BlockTerms {
+        let (query, terms) = (&self.query, self.levels[level.min(1)]);
+        let (scales, band_errors) = codes.levels[level].get_block(block, self.band_norms.len());
+        let centroid_norms = if self.is_local { &[] } else { codes.get_centroid_band_norms(block) };
+        let (mut centroid_distance, mut centroid_norm, mut variance, mut bias) =
+            (0.0, 0.0, terms.rounding_variance, 0.0);
+        for (band, (&query_norm, error)) in self.band_norms.iter().zip(band_errors).enumerate() {
+            let mut distance = query_norm;
+            if let Some(norm) = centroid_norms.get(band) {
+                distance +=
+                    norm - 2.0 * codes.centroids.compute_band_dot(query, block, band, self.band_sums[band]);
+                centroid_norm += norm;
+            }
+            centroid_distance += distance;
+            variance += error.get_variance() * distance.abs();
+            if bias_fraction > 0.0 {
+                bias += bias_fraction * error.get_max_bias() * distance.abs().sqrt();
+            }
+        }
+        let centroid_distance = f32::max(centroid_distance, 0.0);
+        let centroid_gap = centroid_distance.sqrt();
+        // Query rounding changes the distance to the centroid by `2 |c| step / sqrt(12)`.
+        let centroid_error = 0.58 * query.step * f32::sqrt(centroid_norm);
+        // Rounding displaces a row in proportion to its own norm, which may be far above that of the query.
+        let displacement =
+            self.errors.displacement + (ROUNDING_ERROR + self.errors.distortion) * centroid_gap;
+        let rounding_error = displacement * (centroid_gap + displacement) + f32::MIN_POSITIVE;
+        let compaction_error =
+            2.0 * self.errors.coordinate_error * centroid_gap + self.errors.squared_compaction_error;
+        let code_deviation = terms.max_code_norm / (3.0 * query.values.len() as f32).sqrt();
+        let error_slope = (variance + bias * bias).sqrt() + displacement * code_deviation;
+        // A 16-bit factor is off by up to half a step, and `|<q, y>| <= |q| |y|`. Five errors cover that product.
+        let max_dot = query.squared_norm.sqrt() * terms.max_code_norm;
+        let scalar_error = scales.offset_step + scales.factor_step * (0.1 * max_dot + 0.5 * error_slope);
+        let error_floor = centroid_error + rounding_error + compaction_error + scalar_error;
+        BlockTerms { scales, centroid_distance, step: terms.step, error_slope, error_floor }
+    }
+}
