@@ -38,6 +38,13 @@ pub struct Head<S, I> {
     pub publications: VecDeque<Publication>,
     /// Wall-clock time from which an indexer has work to do, or `None` if the namespace is settled.
     pub maintenance_due_ms: Option<u64>,
+    /// Set while the only work is that of plain writes, which may wait: the wall-clock time from which there is
+    /// other work too, or `u64::MAX`.
+    #[serde(default)]
+    pub log_only_until_ms: Option<u64>,
+    /// Wall-clock time of the first write that no listing of the objects has followed, once its term has ended.
+    #[serde(default)]
+    pub unlisted_since_ms: Option<u64>,
     /// Wall-clock time at which rows were last discarded. A delayed upload can still store them, so the objects
     /// are listed once more before their erasure deadline. `None` after that listing.
     #[serde(default)]
@@ -187,6 +194,8 @@ impl<S, I> Default for Head<S, I> {
             refused_imports: VecDeque::new(),
             publications: VecDeque::new(),
             maintenance_due_ms: None,
+            log_only_until_ms: None,
+            unlisted_since_ms: None,
             discarded_at_ms: None,
             idempotency_archives: Vec::new(),
         }

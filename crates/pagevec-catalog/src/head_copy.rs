@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::creation_markers::write_creation_marker;
 use crate::{Head, Receipts, StoredHead, format_head_copy_key};
 
 /// The state of the copy as it was last read or written.
@@ -60,6 +61,9 @@ impl HeadCopy {
     ) -> Result<Self, StoreError> {
         let (key, version) = (format_head_copy_key(namespace), stored.head.version);
         let bytes = seal(&key, &(&stored.head, &stored.receipts));
+        if self.version == 0 {
+            write_creation_marker(store, namespace).await?;
+        }
         while self.version < version {
             self = match store.swap(&key, bytes.clone(), self.object_version.as_ref()).await {
                 SwapOutcome::Applied(object_version) => {

@@ -9,6 +9,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::keys::{HEAD_DIRECTORY, format_head_key, parse_head_key};
+use crate::tombstones::format_tombstone_key;
 use crate::{Head, Receipts, version_1};
 
 /// The content of a head object as it was read or written, with the token for replacing it.
@@ -40,6 +41,11 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
         .await
     }
 
+    /// Returns the key of the tombstone of this head object, if the namespace does not exist in its version.
+    pub fn get_tombstone_key(&self, namespace: &str) -> Option<String> {
+        format_tombstone_key(namespace, self.object_version.as_ref().filter(|_| self.head.schema.is_none())?)
+    }
+
     /// Tries once to replace this head with its successor `head`.
     ///
     /// `Ok(None)` means that another swap won. After an error the swap may have been applied, or may
@@ -64,20 +70,10 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
     }
 }
 
-/// Lists the names that have a head, deleted namespaces included, in ascending order. The list has the
-/// names that start with `prefix` and follow `cursor`, and is complete if it is shorter than `limit`.
-pub async fn list_namespace_names(
-    store: &Store,
-    prefix: &str,
-    cursor: Option<&str>,
-    limit: Option<usize>,
-    priority: Priority,
-) -> Result<Vec<String>, StoreError> {
-    let before_prefix = (!prefix.is_empty()).then(|| format!("{HEAD_DIRECTORY}/{prefix}!"));
-    let start_after = before_prefix.max(cursor.map(format_head_key));
-    let entries = store.list(HEAD_DIRECTORY, start_after.as_deref(), limit, priority).await?;
-    let names = entries.iter().filter_map(|entry| parse_head_key(&entry.key));
-    Ok(names.take_while(|name| name.starts_with(prefix)).map(str::to_owned).collect())
+/// Lists the names that have a head, deleted namespaces included, in ascending order.
+pub async fn list_namespace_names(store: &Store) -> Result<Vec<String>, StoreError> {
+    let entries = store.list(HEAD_DIRECTORY, None, None, Priority::Background).await?;
+    Ok(entries.iter().filter_map(|entry| parse_head_key(&entry.key)).map(str::to_owned).collect())
 }
 
 /// Returns the `count` namespaces with the latest swaps, among those in the first page of a listing.

@@ -9,6 +9,8 @@ pub type ArtifactId = u128;
 
 /// Number of key prefixes that all namespaces and versions share. It is part of the stored format.
 const PREFIX_COUNT: u64 = 32;
+/// Follows the key of every artifact.
+pub(crate) const ARTIFACT_KEY_END: &str = "20";
 pub(crate) const HEAD_DIRECTORY: &str = "heads";
 /// Sorts before every character of a namespace name, so that heads are listed in name order, and
 /// keeps the names `.` and `..` from being path segments.
@@ -40,6 +42,13 @@ pub fn parse_artifact_id(key: &str) -> Option<ArtifactId> {
     let (id, part) = key.rsplit_once('/')?.1.split_once('-')?;
     part.parse::<u32>().ok()?;
     ArtifactId::from_str_radix(id, 16).ok()
+}
+
+/// Returns the directory and the namespace of a key from [`format_part_key`].
+pub(crate) fn parse_artifact_directory(key: &str) -> Option<(&str, &str)> {
+    parse_artifact_id(key)?;
+    let directory = key.rsplit_once('/')?.0;
+    Some((directory, directory.split_once('/')?.1.strip_prefix("n-")?))
 }
 
 pub(crate) fn list_artifact_directories(namespace: &str) -> impl Iterator<Item = String> {
@@ -76,6 +85,7 @@ mod tests {
             keys.iter().map(|key| key.rsplit_once('/').unwrap().0.into()).collect();
         assert_eq!(directories, list_artifact_directories("..").collect());
         assert!(keys.iter().all(|key| parse_artifact_id(key) == Some(id)));
+        assert!(keys.iter().all(|key| key.as_str() < ARTIFACT_KEY_END));
         assert_eq!((get_epoch(id), get_nonce(id)), (7, u64::MAX));
     }
 

@@ -4,6 +4,7 @@
 //! *artifact*: a set of immutable objects that share an id. This crate does not interpret rows, so
 //! the schema, the import state and the run description are type parameters.
 
+mod creation_markers;
 mod delete_set;
 mod delta;
 mod garbage;
@@ -17,8 +18,10 @@ mod manifest_edit;
 mod receipts;
 mod recovery;
 mod retention;
+mod tombstones;
 pub mod version_1;
 
+pub use creation_markers::{backfill_creation_markers, read_creation_marker};
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use garbage::{GarbageCollector, ListingStatistics, find_proven_version, list_artifacts};
@@ -35,3 +38,4 @@ pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_
 pub use receipts::{Receipt, Receipts, RequestStatus};
 pub use recovery::{Recovery, RecoveryError, recover_head};
 pub use retention::{PinCache, Retained, read_manifest, read_pinned_head, write_pinned_head};
+pub use tombstones::{HeadListing, ListedHead, list_heads, update_tombstones};

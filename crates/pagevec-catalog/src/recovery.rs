@@ -81,7 +81,12 @@ where
     // The clock keeps a second recovery above the first, even if no object proves the version of the first.
     let time_ms = store.get_environment().get_unix_time_ms();
     let version = time_ms.max(source_version.max(proven_version) + SKIPPED_VERSION_COUNT);
-    let mut head = Head { version, maintenance_due_ms: Some(0), ..Arc::unwrap_or_clone(source) };
+    let mut head = Head {
+        version,
+        maintenance_due_ms: Some(0),
+        log_only_until_ms: None,
+        ..Arc::unwrap_or_clone(source)
+    };
     // The leader's plans may derive from a discarded version.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
     match store.swap(&head_key, seal(&head_key, &(&head, &receipts)), object_version.as_ref()).await {

@@ -136,7 +136,7 @@ impl Model {
 
     /// Flushes the inserts of one step into `root`, and moves the runs that it pushes down to `descendants`.
     fn insert_rows(&mut self, root: &mut Manifest, descendants: &mut Manifest) {
-        let flush_ms = self.config.flush_interval.as_millis() as u64;
+        let flush_ms = self.config.get_flush_interval().as_millis() as u64;
         let row_count = INSERTS_PER_DAY * flush_ms / DAY_MS;
         let region_row_counts = FxHashMap::from_iter([(&[][..], IMPORTED_ROW_COUNT)]);
         for _ in 0..DAY_MS / STEPS_PER_DAY / flush_ms {

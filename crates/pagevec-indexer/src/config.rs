@@ -52,8 +52,14 @@ pub struct IndexerConfig {
     pub max_serial_prefetch_bytes: u64,
     /// Fraction of a base run's rows that the other runs of its region reach before they are merged into it.
     pub merge_threshold: f64,
-    /// Age of the oldest log entry at which the log is indexed.
-    pub flush_interval: Duration,
+    /// Age of the oldest log entry at which the log is indexed. With `None` it is 15 s, but a small log waits.
+    pub flush_interval: Option<Duration>,
+    /// Entries up to which a log is small. Each can cost a search one read.
+    pub max_small_log_entry_count: usize,
+    /// Bytes up to which a log is small.
+    pub max_small_log_bytes: u64,
+    /// Time after a write by which the objects are listed, if that is less than half of `erasure_deadline`.
+    pub max_listing_delay: Duration,
     /// Time between the retirement of an object and its deletion.
     pub gc_grace: Duration,
     /// Time within which the bytes of a deleted row leave the bucket.
@@ -61,6 +67,11 @@ pub struct IndexerConfig {
 }
 
 impl IndexerConfig {
+    /// Returns the age at which a log is indexed, unless it is small and may wait.
+    pub fn get_flush_interval(&self) -> Duration {
+        self.flush_interval.unwrap_or(Duration::from_secs(15))
+    }
+
     /// Returns the age of a delete by which the rewrite of its run is due. The other half of the deadline is for
     /// the rewrite and the collection.
     pub(crate) fn get_erasure_delay_ms(&self) -> u64 {
@@ -93,7 +104,10 @@ impl Default for IndexerConfig {
             prefetch_timeout: Duration::from_secs(3),
             max_serial_prefetch_bytes: 64 << 20,
             merge_threshold: 0.08,
-            flush_interval: Duration::from_secs(15),
+            flush_interval: None,
+            max_small_log_entry_count: 32,
+            max_small_log_bytes: 512 << 10,
+            max_listing_delay: Duration::MAX,
             gc_grace: Duration::from_secs(30),
             erasure_deadline: Duration::from_secs(30 * 24 * 3600),
         }

@@ -1,8 +1,8 @@
 //! When the maintenance leader collects garbage.
 //!
 //! Most passes delete only the artifacts that the leader has seen leave the head, which needs no listing. A
-//! listing finds the rest: uploads that were never committed, and what an ended job has protected. Every term
-//! ends with one, so a settled namespace has no garbage.
+//! listing finds the rest: uploads that were never committed, and what an ended job has protected. A term ends
+//! with one, unless it has only indexed writes without a failure: then the head schedules the listing.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +27,28 @@ const LISTINGS_PER_ERASURE_DEADLINE: u32 = 8;
 const LISTING_INTERVAL_PER_OBJECT: Duration = Duration::from_millis(1);
 /// An export is revoked if its pinned head is still missing after this time, because nobody can read it.
 const PINNED_HEAD_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Returns the wall-clock time of the listing that the head's fields of these names schedule.
+pub fn find_listing_time(
+    config: &IndexerConfig,
+    discarded_at_ms: Option<u64>,
+    unlisted_since_ms: Option<u64>,
+) -> Option<u64> {
+    let erasure_delay_ms = config.get_erasure_delay_ms();
+    let listing_delay_ms = config.max_listing_delay.as_millis().min(erasure_delay_ms.into()) as u64;
+    let discard_listing_ms = discarded_at_ms.map(|time_ms| time_ms + erasure_delay_ms);
+    discard_listing_ms.into_iter().chain(unlisted_since_ms.map(|time_ms| time_ms + listing_delay_ms)).min()
+}
+
+/// Why a term has begun.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum TermCause {
+    /// Nothing but writes has happened since the last term.
+    Writes,
+    /// The previous term has ended without completing its work.
+    Takeover,
+    OtherWork,
+}
 
 /// An ended pass.
 pub struct GcPass {
@@ -71,10 +93,17 @@ pub struct GcSchedule {
     next_listing_time: Instant,
     min_listing_time: Instant,
     last_listing: Option<(Position, ListingStatistics)>,
+    /// The next value of [`Head::unlisted_since_ms`]. `None` once the term has to end with a listing.
+    unlisted_since_ms: Option<u64>,
 }
 
 impl GcSchedule {
-    pub fn new(config: &IndexerConfig, term: Arc<Term>, is_takeover: bool) -> Self {
+    pub fn new(config: &IndexerConfig, term: Arc<Term>, head: &Head, cause: TermCause) -> Self {
+        let now_ms = term.catalog.store.get_environment().get_unix_time_ms();
+        let first_write_ms =
+            head.log.iter().map(|entry| entry.time_ms).chain(head.unlisted_since_ms).fold(now_ms, u64::min);
+        let is_listing_due =
+            find_listing_time(config, head.discarded_at_ms, Some(first_write_ms)) <= Some(now_ms);
         let (now, pass_interval) = (Instant::now(), MIN_PASS_INTERVAL.max(config.gc_grace / 2));
         let listing_interval =
             (pass_interval * PASSES_PER_LISTING).min(config.erasure_deadline / LISTINGS_PER_ERASURE_DEADLINE);
@@ -89,19 +118,26 @@ impl GcSchedule {
             job_ids: Vec::new(),
             retired: Vec::new(),
             next_pass_time: now + pass_interval,
-            next_listing_time: if is_takeover { now } else { now + listing_interval },
+            next_listing_time: if cause == TermCause::Takeover { now } else { now + listing_interval },
             min_listing_time: now,
             last_listing: None,
+            unlisted_since_ms: (cause == TermCause::Writes && !is_listing_due).then_some(first_write_ms),
         }
     }
 
     /// Makes the next pass list the objects, which finds those that a released pin has retained.
     pub fn request_listing(&mut self) {
-        self.next_listing_time = Instant::now();
+        (self.next_listing_time, self.unlisted_since_ms) = (Instant::now(), None);
     }
 
-    pub fn record_ended_job(&mut self) {
+    /// With `has_failed`, the job may have left uploads that no head references.
+    pub fn record_ended_job(&mut self, has_failed: bool) {
         self.position.ended_job_count += 1;
+        self.unlisted_since_ms.take_if(|_| has_failed);
+    }
+
+    pub fn get_unlisted_since_ms(&self) -> Option<u64> {
+        self.unlisted_since_ms
     }
 
     fn is_listed_at(&self, version: u64) -> bool {
@@ -110,7 +146,8 @@ impl GcSchedule {
 
     pub fn is_clean_at(&self, version: u64) -> bool {
         let has_no_garbage = |state: &PassState| state.collector.list_retirement_times().next().is_none();
-        self.is_listed_at(version) && self.state.as_ref().is_some_and(has_no_garbage)
+        let may_skip_listing = self.unlisted_since_ms.is_some() && self.retired.is_empty();
+        (may_skip_listing || self.is_listed_at(version)) && self.state.as_ref().is_some_and(has_no_garbage)
     }
 
     pub fn has_undecided_log(&self) -> bool {
@@ -123,7 +160,7 @@ impl GcSchedule {
     }
 
     /// Records what `head` has retired. An artifact of a version that this call never sees waits for a listing.
-    fn observe_version(&mut self, head: &Head, manifest: &Manifest) {
+    pub fn observe_version(&mut self, head: &Head, manifest: &Manifest) {
         if head.version <= self.position.version {
             return;
         }
@@ -134,31 +171,34 @@ impl GcSchedule {
         let mut part_counts: BTreeMap<_, _> = ids.map(|id| (id, 1)).collect();
         part_counts.extend(run_part_counts);
         // Without an index, the namespace may just have been deleted and created again.
-        let mut needs_listing = (self.position.version == 0 && head.index.is_none())
-            || self.job_ids.iter().any(|&job_id| head.find_job(job_id).is_none());
+        let mut needs_listing =
+            (self.position.version == 0 && head.index.is_none() && self.unlisted_since_ms.is_none())
+                || self.job_ids.iter().any(|&job_id| head.find_job(job_id).is_none());
         for (&id, &part_count) in self.part_counts.iter().filter(|(id, _)| !part_counts.contains_key(id)) {
             self.retired.push((id, part_count, now));
             // A large compaction stores partitioned rows, which no head references.
             needs_listing |= part_count > 1;
         }
         if needs_listing {
-            self.next_listing_time = now;
+            self.request_listing();
         }
+        // Only a pass that has listed shows that the pins of exports are resolved.
+        self.unlisted_since_ms.take_if(|_| head.jobs.len() > 1);
         (self.position.version, self.part_counts) = (head.version, part_counts);
         self.job_ids = head.jobs.iter().map(|job| job.id).collect();
     }
 
     /// Returns a pass to run, if one is due. `is_in_progress` tells the artifacts that this term may
     /// still publish. Those that it has published must be in `head` and its `manifest`, or else they would be
-    /// protected by neither.
+    /// protected by neither. [`Self::observe_version`] must have seen `head`.
     pub fn start_pass<P: Fn(ArtifactId) -> bool>(
         &mut self,
         head: &Head,
         manifest: &Manifest,
         pinned_ids: &[ArtifactId],
+        is_flush_pending: bool,
         is_in_progress: P,
     ) -> Option<impl Future<Output = GcPass> + use<P>> {
-        self.observe_version(head, manifest);
         let (now, grace, position) =
             (Instant::now(), self.grace, Position { version: head.version, ..self.position });
         self.get_start_time(head.version).filter(|&start_time| start_time <= now)?;
@@ -167,12 +207,13 @@ impl GcSchedule {
             state.collector.add_retired(&self.term.namespace.name, id, part_count, retirement_time);
         }
         let may_be_last_pass =
-            head.log.is_empty() && state.collector.list_retirement_times().all(|time| time + grace <= now);
-        let should_list = (may_be_last_pass || now >= self.next_listing_time)
+            !is_flush_pending && state.collector.list_retirement_times().all(|time| time + grace <= now);
+        let should_list = ((may_be_last_pass && self.unlisted_since_ms.is_none())
+            || now >= self.next_listing_time)
             && now >= self.min_listing_time
             && !self.is_listed_at(head.version);
         if should_list {
-            self.next_listing_time = now + self.listing_interval;
+            (self.next_listing_time, self.unlisted_since_ms) = (now + self.listing_interval, None);
         }
         let term = self.term.clone();
         let mut retained = Retained::new(head, manifest, Some(term.id));
@@ -191,7 +232,7 @@ impl GcSchedule {
         let now = Instant::now();
         if pass.result.is_err() || pass.state.unresolved_pin.is_some() {
             // Only a later listing finds what this pass has missed, or has kept for the unresolved pin.
-            self.next_listing_time = now;
+            self.request_listing();
         } else if let Ok(Some(listing)) = pass.result {
             self.last_listing = Some((pass.position, listing));
             self.min_listing_time = now + LISTING_INTERVAL_PER_OBJECT * listing.kept_count as u32;

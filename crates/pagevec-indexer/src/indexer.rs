@@ -6,8 +6,10 @@ use pagevec_cluster::{Cluster, Role};
 use pagevec_serving::{Limits, Serving, Wake};
 use pagevec_storage::Store;
 
+use crate::admission::AdmissionQueues;
 use crate::config::IndexerConfig;
 use crate::export_service::ExportService;
+use crate::flush_policy::FlushPolicy;
 use crate::import_service::ImportService;
 use crate::jobs::JobServices;
 use crate::memory_budget::MemoryBudget;
@@ -95,6 +97,8 @@ impl Indexer {
             config: config.clone(),
             cluster: cluster.clone(),
             segment_client: segment_client.clone(),
+            flush_policy: FlushPolicy { config: config.clone(), cluster: cluster.clone(), limits },
+            admission_queues: AdmissionQueues::new(member.memory_bytes),
             worker_pool: Arc::new(WorkerPool::new(cluster.clone())),
             run_builder: Arc::new(RunBuilder {
                 config,
@@ -105,13 +109,16 @@ impl Indexer {
         });
         let supervisor = Arc::new(Supervisor {
             cluster: cluster.clone(),
+            start_ms: environment.get_unix_time_ms(),
             environment,
             namespaces: namespaces.clone(),
             catalog,
             services,
-            limits,
+            states: Default::default(),
         });
-        cluster.register_method(&supervisor, async |supervisor, Wake(name)| supervisor.wake_namespace(&name));
+        cluster.register_method(&supervisor, async |supervisor, request: Wake| {
+            supervisor.wake_namespace(request)
+        });
         cluster.register_method(namespaces, async |namespaces, request: GetImportProgress| {
             Ok(namespaces
                 .open(&request.namespace)?

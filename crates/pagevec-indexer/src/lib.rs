@@ -3,6 +3,7 @@
 //! The `supervisor` gives each namespace with work a leader, whose `scheduler` starts `jobs`. A job has the
 //! `run_builder` run steps on `worker`s, derives a `candidate` index, and hands it to the `publisher`.
 
+mod admission;
 mod artifact_ids;
 mod candidate;
 mod capacity;
@@ -11,6 +12,7 @@ mod config;
 mod deduplication;
 mod delete_resolver;
 mod export_service;
+mod flush_policy;
 mod garbage_collector;
 mod import_service;
 mod indexer;

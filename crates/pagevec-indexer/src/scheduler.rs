@@ -7,19 +7,20 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Role;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_serving::state::{Head, Manifest, list_committed_imports};
-use pagevec_serving::{Control, Limits, Snapshot};
+use pagevec_serving::{Control, Snapshot};
 use pagevec_storage::{Environment, Priority};
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
+use crate::admission::{FlushAdmission, run_admitted};
 use crate::artifact_ids::get_job_number;
-use crate::garbage_collector::{GcPass, GcSchedule};
+use crate::flush_policy::{FlushPlan, FlushState, LogSize};
+use crate::garbage_collector::{GcPass, GcSchedule, TermCause, find_listing_time};
 use crate::jobs::{Job, JobFactory, JobKind, JobServices, run_compaction, run_flush, run_import};
 use crate::planner::CompactionPolicy;
 use crate::publisher::Publisher;
@@ -28,8 +29,6 @@ use crate::run_locks::RunLocks;
 use crate::term::Term;
 use crate::validation::ValidationSet;
 
-/// The log is indexed when it reaches this fraction of the size at which writes are refused.
-const FLUSH_FRACTION: u64 = 6;
 /// Compactions that may be in progress per indexer. Their inputs and outputs exist side by side.
 const COMPACTIONS_PER_INDEXER: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -44,7 +43,6 @@ enum Event {
 pub struct Scheduler {
     services: Arc<JobServices>,
     policy: CompactionPolicy,
-    limits: Limits,
     environment: Environment,
     term: Arc<Term>,
     job_factory: JobFactory,
@@ -56,8 +54,8 @@ pub struct Scheduler {
     running_import: Option<(u64, CancellationToken)>,
     events: JoinSet<Event>,
     gc_schedule: GcSchedule,
-    /// The first log entry, and when this leader first saw it. Its age does not depend on another node's clock.
-    oldest_log: Option<(ArtifactId, Instant)>,
+    flush_state: Arc<FlushState>,
+    admission: FlushAdmission,
     /// After a failed flush, no flush starts before this time.
     flush_backoff_end: Instant,
     /// The same for imports and compactions.
@@ -65,31 +63,32 @@ pub struct Scheduler {
 }
 
 impl Scheduler {
-    /// With `is_takeover`, the previous term has ended without completing its work.
+    /// `head` is the first version that `term` has confirmed. The permit of `admission` serves the first flush.
     pub async fn new(
         services: Arc<JobServices>,
-        limits: Limits,
         term: Term,
-        is_takeover: bool,
+        head: &Head,
+        cause: TermCause,
+        flush_state: Arc<FlushState>,
+        admission: FlushAdmission,
     ) -> Result<Self> {
-        let head = term.confirm_head().await?;
         if head.schema.is_none() {
             term.catalog.snapshot_cache.spawn_refresh(&term.namespace);
         }
-        let validation_set = ValidationSet::read(&term.open_artifacts(Priority::Warming), &head).await?;
+        let validation_set = ValidationSet::read(&term.open_artifacts(Priority::Warming), head).await?;
         let (term, locks) = (Arc::new(term), watch::Sender::new(RunLocks::new(head.get_manifest_id())));
         let publisher = Arc::new(Publisher::new(term.clone(), locks.clone(), validation_set));
         Ok(Self {
             policy: CompactionPolicy::new(&services.config, &term.namespace.name),
-            limits,
             environment: term.catalog.store.get_environment().clone(),
             job_factory: JobFactory { services: services.clone(), term: term.clone(), locks, publisher },
             running_jobs: BTreeMap::new(),
             next_job_number: Arc::default(),
             running_import: None,
             events: JoinSet::new(),
-            gc_schedule: GcSchedule::new(&services.config, term.clone(), is_takeover),
-            oldest_log: None,
+            gc_schedule: GcSchedule::new(&services.config, term.clone(), head, cause),
+            flush_state,
+            admission,
             flush_backoff_end: Instant::now(),
             background_backoff_end: Instant::now(),
             services,
@@ -110,6 +109,7 @@ impl Scheduler {
                 }
                 Err(error) => return Err(error),
             };
+            self.admission.permit = None;
             tokio::select! {
                 biased;
                 Some(event) = self.events.join_next() => {
@@ -118,6 +118,7 @@ impl Scheduler {
                         Event::PassEnded(pass) => self.gc_schedule.end_pass(pass),
                     }
                 }
+                () = self.admission.wait_for_permit() => {}
                 () = head_changed.notified() => {}
                 () = sleep_until(wake_time) => {}
             }
@@ -136,10 +137,12 @@ impl Scheduler {
         }
         let backoff_end =
             [self.flush_backoff_end, self.background_backoff_end].into_iter().filter(|&end| now < end).min();
+        let flush = self.services.flush_policy.plan_flush(&self.flush_state, &head, now_ms);
+        let is_flush_pending = flush.is_some_and(|plan| !plan.is_deferred);
         let mut flush_time = None;
         if let Some(snapshot) = &snapshot {
-            if now >= self.flush_backoff_end {
-                flush_time = self.start_flush(snapshot);
+            if let Some(plan) = flush.filter(|_| now >= self.flush_backoff_end) {
+                flush_time = self.start_flush(snapshot, plan);
             }
             if now >= self.background_backoff_end {
                 self.start_import(snapshot);
@@ -148,7 +151,8 @@ impl Scheduler {
         }
         let empty_manifest = Manifest::default();
         let manifest = snapshot.as_ref().map_or(&empty_manifest, |snapshot| &snapshot.index.manifest);
-        let is_idle = self.running_jobs.is_empty() && head.log.is_empty() && backoff_end.is_none();
+        self.gc_schedule.observe_version(&head, manifest);
+        let is_idle = self.running_jobs.is_empty() && !is_flush_pending && backoff_end.is_none();
         if is_idle && self.gc_schedule.is_clean_at(head.version) {
             if self.gc_schedule.has_undecided_log() {
                 self.term.commit_control(Control::Advance).await?;
@@ -157,21 +161,23 @@ impl Scheduler {
             self.term.commit_control(self.create_settle_control(&head, manifest, now_ms)).await?;
             return Ok(None);
         }
-        self.start_gc_pass(&head, manifest);
+        self.start_gc_pass(&head, manifest, is_flush_pending);
         let wake_times = [backoff_end, flush_time, self.gc_schedule.get_start_time(head.version)];
         Ok(Some(wake_times.into_iter().flatten().fold(now + MAX_SLEEP, Instant::min)))
     }
 
     fn create_settle_control(&self, head: &Head, manifest: &Manifest, now_ms: u64) -> Control {
         let delay_ms = self.policy.erasure_delay_ms;
-        let discarded_at_ms = head.discarded_at_ms.filter(|time_ms| now_ms < time_ms + delay_ms);
-        let listing_ms = discarded_at_ms.map(|time_ms| time_ms + delay_ms);
+        let unlisted_since_ms = self.gc_schedule.get_unlisted_since_ms();
+        let discarded_at_ms =
+            head.discarded_at_ms.filter(|time_ms| now_ms < time_ms + delay_ms || unlisted_since_ms.is_some());
+        let listing_ms = find_listing_time(&self.services.config, discarded_at_ms, unlisted_since_ms);
         let erasure_times = self.policy.find_erasure_time(&manifest.runs).into_iter().chain(listing_ms);
         let due_ms = erasure_times.chain(head.jobs.iter().filter_map(|job| job.expires_at_ms)).min();
-        Control::Settle { expected_version: head.version, due_ms, discarded_at_ms }
+        Control::Settle { expected_version: head.version, due_ms, discarded_at_ms, unlisted_since_ms }
     }
 
-    fn start_gc_pass(&mut self, head: &Head, manifest: &Manifest) {
+    fn start_gc_pass(&mut self, head: &Head, manifest: &Manifest, is_flush_pending: bool) {
         // A job's artifacts are protected until `end_job`. By then a published one is in `head`, because
         // `end_job` does not run between the confirmation of `head` and here.
         let (term_id, next_number) = (self.term.id, self.next_job_number.clone());
@@ -184,28 +190,28 @@ impl Scheduler {
                 .is_some_and(|number| new_numbers.contains(&number) || running_numbers.contains(&number))
         };
         let locks = self.job_factory.locks.borrow();
-        if let Some(pass) = self.gc_schedule.start_pass(head, manifest, &locks.pinned_ids, is_in_progress) {
+        if let Some(pass) =
+            self.gc_schedule.start_pass(head, manifest, &locks.pinned_ids, is_flush_pending, is_in_progress)
+        {
+            let pass = run_admitted(self.services.admission_queues.gc_passes.clone(), pass.boxed());
             self.events.spawn(self.environment.bind_task(pass.map(Event::PassEnded)));
         }
     }
 
-    /// Starts a flush if one is due. Otherwise returns when it will be.
-    fn start_flush(&mut self, snapshot: &Arc<Snapshot>) -> Option<Instant> {
-        let (head, first) = (&snapshot.head, snapshot.head.log.first()?);
+    /// Starts the flush if it is due and admitted. Returns its start time if that is in the future.
+    fn start_flush(&mut self, snapshot: &Arc<Snapshot>, plan: FlushPlan) -> Option<Instant> {
         if self.running_jobs.values().any(|&kind| kind == JobKind::Flush) {
             return None;
         }
-        self.oldest_log.take_if(|(id, _)| *id != first.id);
-        let flush_time =
-            self.oldest_log.get_or_insert((first.id, Instant::now())).1 + self.services.config.flush_interval;
-        let is_large = head.get_log_index_bytes() * FLUSH_FRACTION
-            >= self.limits.get_log_byte_limit(&self.services.cluster)
-            || head.log.len() * 3 >= self.limits.max_log_entry_count;
-        let blocks_import = list_committed_imports(head).any(|(_, commit)| commit.is_blocked_by_log(head));
-        if !is_large && !blocks_import && Instant::now() < flush_time {
-            return Some(flush_time);
+        if Instant::now() < plan.start_time {
+            return Some(plan.start_time);
         }
-        self.spawn_job(JobKind::Flush, |job| run_flush(job, snapshot.clone(), is_large).boxed());
+        if self.admission.try_admit(&self.services.admission_queues, plan.log_size) {
+            let (permit, is_large) = (self.admission.permit.take(), plan.log_size == LogSize::Large);
+            self.spawn_job(JobKind::Flush, |job| {
+                run_flush(job, snapshot.clone(), is_large).inspect(|_| drop(permit)).boxed()
+            });
+        }
         None
     }
 
@@ -242,8 +248,10 @@ impl Scheduler {
             let number = self.next_job_number.load(Ordering::SeqCst);
             // After a concurrent publication, the end of its job leads to a new plan.
             if locks.send_if_modified(|locks| locks.lock_inputs(number, index.manifest_id, input_ids)) {
+                let queue = self.services.admission_queues.compactions.clone();
                 self.spawn_job(JobKind::Compaction, |job| {
-                    run_compaction(job, snapshot.clone(), compaction, now_ms).boxed()
+                    let task = run_compaction(job, snapshot.clone(), compaction, now_ms).boxed();
+                    if index.manifest.regions.is_empty() { run_admitted(queue, task).boxed() } else { task }
                 });
             }
         }
@@ -259,7 +267,7 @@ impl Scheduler {
 
     fn end_job(&mut self, number: u32, result: Result<()>) -> Result<()> {
         let kind = self.running_jobs.remove(&number).expect("each job ends once");
-        self.gc_schedule.record_ended_job();
+        self.gc_schedule.record_ended_job(result.is_err());
         match kind {
             JobKind::Flush => {}
             JobKind::Compaction => self.job_factory.locks.send_modify(|locks| locks.unlock_inputs(number)),

@@ -4,25 +4,28 @@
 //! node disappears, since that node may have had a pending notification or led a namespace. An election only
 //! chooses who tries: registering the job revokes any other leader.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_catalog::{ArtifactId, list_namespace_names, read_manifest};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use pagevec_catalog::{ArtifactId, find_proven_version, get_epoch, list_namespace_names, read_manifest};
 use pagevec_cluster::{Cluster, Member, Role};
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
-use pagevec_serving::state::{Head, Manifest, StoredHead};
+use pagevec_serving::state::{Head, Manifest, StoredHead, list_committed_imports};
 use pagevec_serving::{
-    LATE_SWAP_DELAY, Limits, Namespace, NamespaceRegistry, WAKE_TIMEOUT, Wake, find_job_holder,
+    LATE_SWAP_DELAY, Namespace, NamespaceRegistry, WAKE_TIMEOUT, Wake, check_namespace_name, find_job_holder,
 };
 use pagevec_storage::{Environment, Priority};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::admission::{FlushAdmission, run_admitted};
+use crate::flush_policy::{FlushState, LogSize};
+use crate::garbage_collector::{TermCause, find_listing_time};
 use crate::jobs::JobServices;
 use crate::planner::CompactionPolicy;
 use crate::scheduler::Scheduler;
@@ -39,13 +42,37 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(16);
 const MAX_SLEEP: Duration = Duration::from_secs(600);
 const SCAN_CONCURRENCY: usize = 32;
 
-/// The per-namespace state of a [`Supervisor`].
+/// The per-namespace state of a [`Supervisor`]. It outlives the [`Namespace`], which may be closed between terms.
 #[derive(Default)]
-struct SupervisorState {
+pub struct SupervisorState {
     is_supervised: AtomicBool,
     changed: Notify,
+    flush: Arc<FlushState>,
+    /// See [`Namespace::get_min_version`].
+    min_version: AtomicU64,
+    /// Whether a rollback of both the head and its copy before this node started is ruled out. Until then, a write
+    /// leads to a listing, which finds the newer objects.
+    is_head_verified: AtomicBool,
     /// A manifest's id, and the wall-clock time of its first erasure.
     first_erasure: Mutex<(Option<ArtifactId>, Option<u64>)>,
+}
+
+/// When a namespace has work next. Both are `None` if it has none.
+#[derive(Clone, Copy)]
+struct NextWork {
+    /// Wall-clock time.
+    due_ms: Option<u64>,
+    flush_time: Option<Instant>,
+}
+
+impl NextWork {
+    const NOW: Self = Self { due_ms: Some(0), flush_time: None };
+
+    fn get_delay(self, environment: &Environment) -> Option<Duration> {
+        let due_delay_ms = self.due_ms.map(|due_ms| due_ms.saturating_sub(environment.get_unix_time_ms()));
+        let flush_delay = self.flush_time.map(|time| time.saturating_duration_since(Instant::now()));
+        due_delay_ms.map(Duration::from_millis).into_iter().chain(flush_delay).min()
+    }
 }
 
 /// Runs one task for each namespace that has scheduled work.
@@ -55,46 +82,66 @@ pub struct Supervisor {
     pub namespaces: Arc<NamespaceRegistry>,
     pub catalog: CatalogClient,
     pub services: Arc<JobServices>,
-    pub limits: Limits,
+    /// The wall-clock time at which this node started.
+    pub start_ms: u64,
+    pub states: Mutex<BTreeMap<Arc<str>, Arc<SupervisorState>>>,
 }
 
 impl Supervisor {
-    pub fn wake_namespace(self: &Arc<Self>, name: &str) -> Result<()> {
-        let namespace = self.namespaces.open(name)?;
-        namespace.get_state::<SupervisorState>().changed.notify_one();
-        if !namespace.get_state::<SupervisorState>().is_supervised.swap(true, Ordering::SeqCst) {
-            self.cluster.spawn(self.clone().supervise(namespace));
+    pub fn wake_namespace(self: &Arc<Self>, request: Wake) -> Result<()> {
+        check_namespace_name(&request.namespace)?;
+        let mut states = self.states.lock();
+        let state = states.entry(request.namespace.clone()).or_default();
+        state.flush.requested_version.fetch_max(request.flush_version, Ordering::SeqCst);
+        state.changed.notify_one();
+        if !state.is_supervised.swap(true, Ordering::SeqCst) {
+            self.cluster.spawn(self.clone().supervise(request.namespace, state.clone()));
         }
         Ok(())
     }
 
+    /// Ends the supervision of `name` and returns true, unless it has been woken meanwhile.
+    fn try_end_supervision(&self, name: &str, state: &SupervisorState) -> bool {
+        let mut states = self.states.lock();
+        if state.changed.notified().now_or_never().is_some() {
+            return false;
+        }
+        state.is_supervised.store(false, Ordering::SeqCst);
+        if !state.is_head_verified.load(Ordering::SeqCst) {
+            states.remove(name);
+        }
+        true
+    }
+
     /// Leads the namespace whenever it has work and no other live leader, until no work is scheduled.
-    async fn supervise(self: Arc<Self>, namespace: Arc<Namespace>) {
-        let state = &namespace.get_state::<SupervisorState>();
+    async fn supervise(self: Arc<Self>, name: Arc<str>, state: Arc<SupervisorState>) {
         let (mut failure_count, mut retry_delay) = (0, RETRY_DELAY);
         loop {
             timeout(Duration::ZERO, state.changed.notified()).await.ok();
-            let check = self.check_leader(&namespace, &mut failure_count);
+            // Boxed, so that the tasks of thousands of waiting namespaces stay small.
+            let check = Box::pin(async {
+                let namespace = self.namespaces.open(&name)?;
+                namespace.observe_published_version(state.min_version.load(Ordering::SeqCst));
+                let result = self.check_leader(&namespace, &state, &mut failure_count).await;
+                state.min_version.store(namespace.get_min_version(), Ordering::SeqCst);
+                result
+            });
             let start = Instant::now();
             let result = catch_panic("the maintenance leader", check).await.flatten();
             if result.is_ok() || start.elapsed() > MAX_RETRY_DELAY {
                 retry_delay = RETRY_DELAY;
             }
             match result {
-                Ok(Some(due_ms)) => {
-                    let get_delay =
-                        || Duration::from_millis(due_ms.saturating_sub(self.environment.get_unix_time_ms()));
-                    while !get_delay().is_zero()
-                        && timeout(get_delay().min(MAX_SLEEP), state.changed.notified()).await.is_err()
-                    {
-                    }
+                Ok(NextWork { due_ms: None, flush_time: None })
+                    if self.try_end_supervision(&name, &state) =>
+                {
+                    return;
                 }
-                Ok(None) => {
-                    // A wake-up from here on either starts another supervisor or is seen below.
-                    state.is_supervised.store(false, Ordering::SeqCst);
-                    let is_woken = timeout(Duration::ZERO, state.changed.notified()).await.is_ok();
-                    if !is_woken || state.is_supervised.swap(true, Ordering::SeqCst) {
-                        return;
+                Ok(next_work) => {
+                    while let Some(delay) =
+                        next_work.get_delay(&self.environment).filter(|delay| !delay.is_zero())
+                        && timeout(delay.min(MAX_SLEEP), state.changed.notified()).await.is_err()
+                    {
                     }
                 }
                 // `VersionRetired` is a missing object. A takeover can cause that once, but not repeatedly.
@@ -105,63 +152,127 @@ impl Supervisor {
                     ) =>
                 {
                     if retry_delay > RETRY_DELAY || error.code != ErrorCode::VersionRetired {
-                        tracing::error!(%error, namespace = %namespace.name, ?retry_delay, "maintenance is stopped");
+                        tracing::error!(%error, namespace = %name, ?retry_delay, "maintenance is stopped");
                         metrics::counter!("pagevec_maintenance_failures_total").increment(1);
                     }
                     sleep(self.environment.add_jitter(retry_delay)).await;
                     retry_delay = MAX_RETRY_DELAY.min(retry_delay * 2);
                 }
                 Err(error) => {
-                    tracing::info!(%error, namespace = %namespace.name, "maintenance was interrupted");
+                    tracing::info!(%error, namespace = %name, "maintenance was interrupted");
                     sleep(self.environment.add_jitter(RETRY_DELAY)).await;
                 }
             }
         }
     }
 
-    /// Leads a term or checks on the leader, if work is due. Returns the wall-clock time of the next check.
+    /// Leads a term or checks on the leader, if work is due.
     async fn check_leader(
-        self: &Arc<Self>,
+        &self,
         namespace: &Arc<Namespace>,
+        state: &SupervisorState,
         failure_count: &mut u32,
-    ) -> Result<Option<u64>> {
-        let head = self.catalog.head_reader.confirm_head(namespace).await?;
-        let due_ms = self.find_maintenance_time(namespace, &head).await?;
-        if due_ms.is_none_or(|due_ms| due_ms > self.environment.get_unix_time_ms()) {
-            return Ok(due_ms);
-        }
-        let holder =
-            find_job_holder(&self.cluster, &head).filter(|_| *failure_count < TAKEOVER_FAILURE_COUNT);
-        match holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer)) {
-            Some(leader) if !self.cluster.is_local(&leader) => {
-                let result = self.cluster.call(&leader, Wake(namespace.name.clone()), WAKE_TIMEOUT).await;
+    ) -> Result<NextWork> {
+        let mut admission = FlushAdmission::default();
+        loop {
+            let head = self.catalog.head_reader.confirm_head(namespace).await?;
+            if head.schema.is_none() || (head.index.is_none() && head.created_at_ms >= self.start_ms) {
+                state.is_head_verified.store(head.schema.is_some(), Ordering::SeqCst);
+            }
+            let holder =
+                find_job_holder(&self.cluster, &head).filter(|_| *failure_count < TAKEOVER_FAILURE_COUNT);
+            let leader = holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer));
+            let remote_leader = leader.filter(|leader| !self.cluster.is_local(leader));
+            let log_only_until_ms = head.log_only_until_ms;
+            if log_only_until_ms.is_some()
+                && remote_leader.is_none()
+                && !state.is_head_verified.load(Ordering::SeqCst)
+            {
+                let listing = find_proven_version(&self.catalog.store, &namespace.name, head.version).boxed();
+                let queue = self.services.admission_queues.gc_passes.clone();
+                namespace.observe_published_version(run_admitted(queue, listing).await?);
+                state.is_head_verified.store(true, Ordering::SeqCst);
+                return Ok(NextWork::NOW);
+            }
+            let stored_ms =
+                log_only_until_ms.or(head.maintenance_due_ms).filter(|&time_ms| time_ms != u64::MAX);
+            let due_ms = self.find_maintenance_time(namespace, state, &head, stored_ms).await?;
+            let now_ms = self.environment.get_unix_time_ms();
+            let flush = self.services.flush_policy.plan_flush(&state.flush, &head, now_ms);
+            let flush_time =
+                log_only_until_ms.map(|_| flush.map_or_else(Instant::now, |plan| plan.start_time));
+            let next_work = NextWork { due_ms, flush_time };
+            if next_work.get_delay(&self.environment) != Some(Duration::ZERO) {
+                return Ok(next_work);
+            }
+            if let Some(leader) = remote_leader {
+                drop(admission);
+                let flush_version = state.flush.requested_version.load(Ordering::SeqCst);
+                let request = Wake { namespace: namespace.name.clone(), flush_version };
+                let result = self.cluster.call(&leader, request, WAKE_TIMEOUT).await;
                 *failure_count = if result.is_ok() { 0 } else { *failure_count + 1 };
                 sleep(self.environment.add_jitter(STANDBY_INTERVAL)).await;
+                return Ok(NextWork::NOW);
             }
-            _ => {
+            let log_size = match flush.map_or(LogSize::Small, |plan| plan.log_size) {
+                LogSize::Small if list_committed_imports(&head).next().is_some() => LogSize::Medium,
+                log_size => log_size,
+            };
+            if admission.try_admit(&self.services.admission_queues, log_size) {
                 *failure_count = 0;
-                let (leader_id, is_takeover) =
-                    (self.cluster.get_local_member().id, head.find_maintenance_job().is_some());
-                let term = Term::begin_term(self.catalog.clone(), namespace.clone(), leader_id).await?;
-                let scheduler =
-                    Scheduler::new(self.services.clone(), self.limits.clone(), term, is_takeover).await?;
-                scheduler.run_until_idle(&namespace.get_state::<SupervisorState>().changed).await?;
+                let is_log_only = due_ms.is_none_or(|due_ms| due_ms > now_ms);
+                self.lead_term(namespace, state, &head, is_log_only, admission).await?;
+                return Ok(NextWork::NOW);
+            }
+            tokio::select! {
+                biased;
+                () = admission.wait_for_permit() => {}
+                () = state.changed.notified() => {}
             }
         }
-        Ok(Some(0))
     }
 
-    /// Returns the wall-clock time from which `head` has work. The stored time follows from the erasure deadline
-    /// of the last leader, and this node's may be shorter.
-    async fn find_maintenance_time(&self, namespace: &Namespace, head: &Head) -> Result<Option<u64>> {
-        let Some(stored_ms) =
-            head.maintenance_due_ms.filter(|&due_ms| due_ms > self.environment.get_unix_time_ms())
-        else {
-            return Ok(head.maintenance_due_ms);
+    /// Leads a term that `head` has called for. With `is_log_only`, its log is the only work.
+    async fn lead_term(
+        &self,
+        namespace: &Arc<Namespace>,
+        state: &SupervisorState,
+        head: &Head,
+        is_log_only: bool,
+        admission: FlushAdmission,
+    ) -> Result<()> {
+        let term =
+            Term::begin_term(self.catalog.clone(), namespace.clone(), self.cluster.get_local_member().id)
+                .await?;
+        let first_head = term.confirm_head().await?;
+        let is_write = |version| first_head.log.iter().rev().any(|entry| get_epoch(entry.id) == version);
+        let cause = match head.find_maintenance_job() {
+            Some(_) => TermCause::Takeover,
+            None if is_log_only && (head.version + 1..term.id).all(is_write) => TermCause::Writes,
+            None => TermCause::OtherWork,
         };
+        let scheduler =
+            Scheduler::new(self.services.clone(), term, &first_head, cause, state.flush.clone(), admission)
+                .await?;
+        scheduler.run_until_idle(&state.changed).await?;
+        state.is_head_verified.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Returns the wall-clock time from which `head` has work. `stored_ms` follows from the erasure deadline
+    /// of the last leader, and this node's may be shorter.
+    async fn find_maintenance_time(
+        &self,
+        namespace: &Namespace,
+        state: &SupervisorState,
+        head: &Head,
+        stored_ms: Option<u64>,
+    ) -> Result<Option<u64>> {
+        if stored_ms.is_none_or(|due_ms| due_ms <= self.environment.get_unix_time_ms()) {
+            return Ok(stored_ms);
+        }
         let policy = CompactionPolicy::new(&self.services.config, &namespace.name);
-        let (manifest_id, mut first_erasure_ms) =
-            *namespace.get_state::<SupervisorState>().first_erasure.lock();
+        let (manifest_id, mut first_erasure_ms) = *state.first_erasure.lock();
         if manifest_id != head.get_manifest_id() {
             let find_erasure_time = |manifest: &Manifest| policy.find_erasure_time(&manifest.runs);
             first_erasure_ms = match self.catalog.snapshot_cache.get_snapshot(namespace) {
@@ -170,11 +281,11 @@ impl Supervisor {
                 }
                 _ => find_erasure_time(&read_manifest(&self.catalog.store, &namespace.name, head).await?),
             };
-            *namespace.get_state::<SupervisorState>().first_erasure.lock() =
-                (head.get_manifest_id(), first_erasure_ms);
+            *state.first_erasure.lock() = (head.get_manifest_id(), first_erasure_ms);
         }
-        let listing_ms = head.discarded_at_ms.map(|time_ms| time_ms + policy.erasure_delay_ms);
-        Ok([first_erasure_ms, listing_ms, Some(stored_ms)].into_iter().flatten().min())
+        let listing_ms =
+            find_listing_time(&self.services.config, head.discarded_at_ms, head.unlisted_since_ms);
+        Ok([first_erasure_ms, listing_ms, stored_ms].into_iter().flatten().min())
     }
 
     /// Scans the heads at startup and whenever a member disappears, and again for the swaps that were in flight.
@@ -210,8 +321,7 @@ impl Supervisor {
     }
 
     async fn scan_heads(self: &Arc<Self>) -> Result<()> {
-        let mut names =
-            list_namespace_names(&self.catalog.store, "", None, None, Priority::Background).await?;
+        let mut names = list_namespace_names(&self.catalog.store).await?;
         // The election skips a node that is still joining, so two indexers look at each name.
         names.retain(|name| {
             self.cluster.rank(name, Role::Indexer).iter().take(2).any(|member| self.cluster.is_local(member))
@@ -221,7 +331,7 @@ impl Supervisor {
                 Ok(stored) if stored.head.maintenance_due_ms.is_none() => {}
                 Err(error) if !error.is_corrupt() => return Err(error.into()),
                 // The supervisor retries a corrupt head, which must not keep the scan from the other namespaces.
-                _ => self.wake_namespace(&name)?,
+                _ => self.wake_namespace(Wake { namespace: name.into(), flush_version: 0 })?,
             }
             Ok::<_, Error>(())
         };

@@ -107,7 +107,7 @@ async fn main() {
     };
     // The grace period keeps garbage collection out of the figures of the publications.
     let config = IndexerConfig {
-        flush_interval: FLUSH_INTERVAL,
+        flush_interval: Some(FLUSH_INTERVAL),
         gc_grace: Duration::from_secs(3600),
         ..IndexerConfig::default()
     };

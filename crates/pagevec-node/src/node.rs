@@ -77,6 +77,11 @@ impl Node {
         self.serving.metadata_service.describe_namespace(name).await
     }
 
+    /// Has the writes to a namespace that this node has seen indexed, even if its log is small.
+    pub fn request_flush(&self, name: &str) -> Result<()> {
+        self.serving.metadata_service.request_flush(name)
+    }
+
     /// Returns the newest version of a namespace that this node has seen, without a store request.
     pub fn get_cached_head(&self, name: &str) -> Result<Arc<Head>> {
         self.serving.metadata_service.get_cached_head(name)

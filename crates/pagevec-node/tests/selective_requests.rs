@@ -55,7 +55,7 @@ impl Deployment {
             let mut config = NodeConfig::new(Role::All, 256 << 20, address.clone());
             config.indexer.max_run_row_count = 250;
             config.indexer.max_probe_count = 8;
-            config.indexer.flush_interval = Duration::from_secs(3);
+            config.indexer.flush_interval = Some(Duration::from_secs(3));
             config.segments.max_unindexed_task_count = 1;
             config.segments.min_key_shard_row_count = 1000;
             config.limits.max_exact_bytes = 0;

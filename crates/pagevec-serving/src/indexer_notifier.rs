@@ -1,8 +1,10 @@
 //! Tells an indexer that a namespace may have work, so that idle namespaces need no polling.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use pagevec_catalog::ArtifactId;
 use pagevec_cluster::{Cluster, Health, Member, Role, Rpc};
 use pagevec_error::catch_panic;
 use parking_lot::Mutex;
@@ -17,10 +19,16 @@ pub const WAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A swap with an unknown outcome is looked for once more after this delay. If it is applied later, the next
 /// request to its namespace finds it.
 pub const LATE_SWAP_DELAY: Duration = Duration::from_secs(30);
+/// A node requests a flush after about this many reads of one log. At S3's prices, they cost as much as a flush.
+const LOG_READS_PER_FLUSH: usize = 256;
 
 /// Tells an indexer that a namespace may have work.
 #[derive(Serialize, Deserialize)]
-pub struct Wake(pub Arc<str>);
+pub struct Wake {
+    pub namespace: Arc<str>,
+    /// The log entries up to this version are to be indexed even if the log is small.
+    pub flush_version: u64,
+}
 
 impl Rpc for Wake {
     const METHOD: &'static str = "indexer.wake";
@@ -31,6 +39,12 @@ impl Rpc for Wake {
 struct NotificationState {
     /// `None` while no task sends notifications.
     is_pending: Mutex<Option<bool>>,
+    /// The newest version that was known when a notification was sent. One that fails is sent again.
+    notified_version: AtomicU64,
+    /// See [`Wake::flush_version`].
+    flush_version: AtomicU64,
+    /// The first entry of a log, and the estimated number of reads that searches have spent on that log.
+    log_reads: Mutex<(ArtifactId, usize)>,
 }
 
 /// Returns the holder of the maintenance job, if it is a member.
@@ -49,6 +63,51 @@ impl IndexerNotifier {
     pub fn notify_indexer(self: &Arc<Self>, namespace: &Arc<Namespace>) {
         if namespace.get_state::<NotificationState>().is_pending.lock().replace(true).is_none() {
             self.cluster.spawn(self.clone().send_notifications(namespace.clone()));
+        }
+    }
+
+    /// Notifies an indexer if `head` has work that none may know of: a swap with an unknown outcome can be applied
+    /// after the indexers have looked for work.
+    pub(crate) fn observe_head(self: &Arc<Self>, namespace: &Arc<Namespace>, head: &Head) {
+        if head.maintenance_due_ms != Some(0) || head.find_maintenance_job().is_some() {
+            return;
+        }
+        // Work can wait without a leader, and each notification causes another read of the head.
+        let notified_version =
+            namespace.get_state::<NotificationState>().notified_version.load(Ordering::SeqCst);
+        if head.version > notified_version {
+            self.notify_indexer(namespace);
+        }
+    }
+
+    /// Has the log of the newest known version indexed, even if it is small.
+    pub(crate) fn request_flush(self: &Arc<Self>, namespace: &Arc<Namespace>) {
+        let head = namespace.get_newest_head();
+        if !head.log.is_empty() {
+            namespace
+                .get_state::<NotificationState>()
+                .flush_version
+                .fetch_max(head.version, Ordering::SeqCst);
+            self.notify_indexer(namespace);
+        }
+    }
+
+    /// Charges the log of `head` for a search with `read_count` store reads, and requests a flush once that is
+    /// cheaper. Each log object is assumed to cost one of the reads.
+    pub(crate) fn record_search(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        head: &Head,
+        read_count: usize,
+    ) {
+        let Some(first) = head.log.first() else { return };
+        let mut log_reads = namespace.get_state::<NotificationState>().log_reads.lock();
+        let previous_count = if log_reads.0 == first.id { log_reads.1 } else { 0 };
+        let total_count = previous_count + read_count.clamp(1, head.log.len());
+        *log_reads = (first.id, total_count % LOG_READS_PER_FLUSH);
+        drop(log_reads);
+        if total_count >= LOG_READS_PER_FLUSH {
+            self.request_flush(namespace);
         }
     }
 
@@ -85,6 +144,12 @@ impl IndexerNotifier {
         let Some(indexer) = holder.or_else(|| self.cluster.elect(&namespace.name, Role::Indexer)) else {
             return false;
         };
-        self.cluster.call(&indexer, Wake(namespace.name.clone()), WAKE_TIMEOUT).await.is_ok()
+        let state = namespace.get_state::<NotificationState>();
+        state.notified_version.fetch_max(namespace.get_newest_head().version, Ordering::SeqCst);
+        let request = Wake {
+            namespace: namespace.name.clone(),
+            flush_version: state.flush_version.load(Ordering::SeqCst),
+        };
+        self.cluster.call(&indexer, request, WAKE_TIMEOUT).await.is_ok()
     }
 }

@@ -11,6 +11,7 @@ pub mod later_writes;
 mod limits;
 mod metadata;
 mod namespace;
+mod namespace_listing;
 mod packing;
 mod query;
 mod request;

@@ -2,18 +2,17 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
-use pagevec_catalog::list_namespace_names;
 use pagevec_error::Result;
-use pagevec_storage::{Priority, Store};
+use pagevec_storage::Store;
 
 use crate::election::Election;
 use crate::head::HeadReader;
 use crate::namespace::{NamespaceRegistry, check_namespace_name};
+use crate::namespace_listing::list_existing_namespaces;
 use crate::query::QueryService;
 use crate::request::{NamespaceDescription, NamespacePage};
 use crate::snapshot::SnapshotCache;
-use crate::state::{Head, JobKind, StoredHead, create_missing_namespace_error};
+use crate::state::{Head, JobKind, create_missing_namespace_error};
 
 /// Answers the requests about namespaces as a whole.
 pub struct MetadataService {
@@ -85,32 +84,13 @@ impl MetadataService {
             .into_iter()
             .flatten()
             .try_for_each(check_namespace_name)?;
-        let mut page = NamespacePage { names: Vec::new(), next_cursor: cursor.map(str::to_owned) };
-        // A deleted namespace keeps its head, so one listing may not fill the page.
-        while page.names.len() < page_size {
-            let (cursor, limit) = (page.next_cursor.take(), page_size - page.names.len());
-            let mut names = list_namespace_names(
-                &self.store,
-                prefix,
-                cursor.as_deref(),
-                Some(limit + 1),
-                Priority::Query,
-            )
-            .await?;
-            if names.len() > limit {
-                names.truncate(limit);
-                page.next_cursor = names.last().cloned();
-            }
-            let heads =
-                try_join_all(names.iter().map(|name| StoredHead::read(&self.store, name, Priority::Query)))
-                    .await?;
-            let existing = names.into_iter().zip(heads).filter(|(_, stored)| stored.head.schema.is_some());
-            page.names.extend(existing.map(|(name, _)| name));
-            if page.next_cursor.is_none() {
-                break;
-            }
-        }
-        Ok(page)
+        list_existing_namespaces(&self.election.cluster, &self.store, prefix, cursor, page_size).await
+    }
+
+    /// Has the writes that this node has seen indexed, even if the log is small.
+    pub fn request_flush(&self, name: &str) -> Result<()> {
+        self.head_reader.indexer_notifier.request_flush(&self.namespaces.open(name)?);
+        Ok(())
     }
 
     /// Has every query node load its share of a namespace in the background.

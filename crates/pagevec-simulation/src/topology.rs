@@ -31,7 +31,7 @@ pub struct Topology {
 }
 
 impl Default for Topology {
-    /// Three query nodes and two indexers, with thresholds that tens of rows reach, and no GC grace period.
+    /// Three query nodes and two indexers, with thresholds that tens of rows reach, and no GC delays.
     fn default() -> Self {
         Self {
             roles: vec![Role::Query, Role::Query, Role::Query, Role::Indexer, Role::Indexer],
@@ -40,8 +40,9 @@ impl Default for Topology {
                 min_segment_row_count: 16,
                 max_probe_count: 4,
                 max_pending_delete_count: 2,
-                flush_interval: Duration::from_secs(1),
+                flush_interval: Some(Duration::from_secs(1)),
                 gc_grace: Duration::ZERO,
+                max_listing_delay: Duration::ZERO,
                 ..IndexerConfig::default()
             },
             limits: Limits::default(),

@@ -21,6 +21,13 @@ pub struct ObjectVersion {
     pub(crate) generation: Option<String>,
 }
 
+impl ObjectVersion {
+    /// Returns the ETag without its quotes, which some stores omit in listings.
+    pub fn get_e_tag(&self) -> Option<&str> {
+        Some(self.e_tag.as_ref()?.trim_matches('"')).filter(|e_tag| !e_tag.is_empty())
+    }
+}
+
 /// One object of a listing.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ObjectEntry {

@@ -160,6 +160,13 @@ impl Store {
         self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await
     }
 
+    /// Writes an empty object under each of `keys`.
+    pub async fn put_empty_objects(&self, keys: Vec<String>, priority: Priority) -> Result<(), StoreError> {
+        const CONCURRENCY: usize = 32;
+        let put_object = |key: String| async move { self.put(&key, Bytes::new(), priority).await };
+        stream::iter(keys.into_iter().map(Ok)).try_for_each_concurrent(CONCURRENCY, put_object).await
+    }
+
     /// Sends one conditional write. `expected` of `None` requires that the object does not exist.
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ObjectVersion>) -> SwapOutcome {
         let byte_count = bytes.len() as u64;

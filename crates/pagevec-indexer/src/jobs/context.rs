@@ -10,11 +10,13 @@ use pagevec_storage::Priority;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::admission::AdmissionQueues;
 use crate::artifact_ids::IdAllocator;
 use crate::candidate::CandidateBuilder;
 use crate::checkpoints::Checkpoints;
 use crate::config::IndexerConfig;
 use crate::delete_resolver::DeleteResolver;
+use crate::flush_policy::FlushPolicy;
 use crate::prefetcher::Prefetcher;
 use crate::publisher::{JobTicket, Publisher};
 use crate::retry::retry_transient;
@@ -45,6 +47,8 @@ pub struct JobServices {
     pub worker_pool: Arc<WorkerPool>,
     pub run_builder: Arc<RunBuilder>,
     pub validator: Arc<Validator>,
+    pub flush_policy: FlushPolicy,
+    pub admission_queues: AdmissionQueues,
 }
 
 /// Creates the jobs of one term.

@@ -75,7 +75,7 @@ impl Deployment {
             max_pending_delete_count: 2,
             // The small runs of the fixture are not due for a merge.
             merge_threshold: 1.0,
-            flush_interval: Duration::from_secs(1),
+            flush_interval: Some(Duration::from_secs(1)),
             gc_grace: Duration::ZERO,
             ..IndexerConfig::default()
         };

@@ -8,13 +8,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_catalog::{Recovery, RecoveryError, find_proven_version, format_head_key};
+use pagevec_catalog::{
+    Recovery, RecoveryError, backfill_creation_markers, find_proven_version, format_head_key,
+    read_creation_marker,
+};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{RunInfo, Schema};
-use pagevec_storage::{Priority, Store};
+use pagevec_storage::{Priority, Store, StoreError};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, oneshot};
 use tokio::time::{Instant, timeout};
 
 use super::copy::{HeadCopier, HeadCopyState, get_proven_version, observe_proven_version};
@@ -24,6 +27,8 @@ use crate::namespace::Namespace;
 use crate::state::{ImportState, StoredHead};
 
 const COPY_PREFETCH_TIMEOUT: Duration = Duration::from_millis(200);
+/// The time for which a creation waits for the backfill of the markers, before it lists its own artifacts.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
@@ -49,6 +54,8 @@ pub struct HeadGuard {
     pub election: Arc<Election>,
     pub copier: Arc<HeadCopier>,
     pub indexer_notifier: Arc<IndexerNotifier>,
+    /// Holds the time at which the last backfill of the creation markers ended.
+    pub backfill_lock: Arc<tokio::sync::Mutex<Option<Instant>>>,
 }
 
 impl HeadGuard {
@@ -58,7 +65,7 @@ impl HeadGuard {
     }
 
     /// Reads the head object, and fails if it is corrupt or older than a published version. With `is_for_swap`,
-    /// a namespace without a head and a copy is also checked for artifacts, which costs a listing.
+    /// a namespace without a head and a copy is also checked for a creation marker, and then for artifacts.
     pub async fn read_checked_head(
         &self,
         namespace: &Arc<Namespace>,
@@ -90,6 +97,9 @@ impl HeadGuard {
         // A bucket of format 1 has no copy, and a deletion by prefix may have removed both objects.
         if namespace.get_state::<HeadCopyState>().is_missing() && (is_for_swap || stored.head.version > 0) {
             let list_artifacts = || async {
+                if stored.head.version == 0 && !self.may_have_existed(name).await? {
+                    return Ok(());
+                }
                 let version = find_proven_version(&self.store, name, stored.head.version).await;
                 version.map(|version| observe_proven_version(namespace, version))
             };
@@ -113,6 +123,27 @@ impl HeadGuard {
             tracing::info!(namespace = name, version, "the head is valid again");
         }
         Ok(stored)
+    }
+
+    /// Returns false if the creation markers prove that `name` has never been created.
+    async fn may_have_existed(&self, name: &str) -> Result<bool, StoreError> {
+        if let Some(has_marker) = read_creation_marker(&self.store, name).await? {
+            return Ok(has_marker);
+        }
+        let (store, lock, request_time) = (self.store.clone(), self.backfill_lock.clone(), Instant::now());
+        let (sender, receiver) = oneshot::channel();
+        self.cluster.spawn(async move {
+            let mut end_time = lock.lock().await;
+            if *end_time < Some(request_time) {
+                if let Err(error) = backfill_creation_markers(&store).await {
+                    tracing::warn!(%error, "cannot store the creation markers of existing namespaces");
+                }
+                *end_time = Some(Instant::now());
+            }
+            _ = sender.send(());
+        });
+        timeout(BACKFILL_TIMEOUT, receiver).await.ok();
+        Ok(read_creation_marker(&self.store, name).await?.unwrap_or(true))
     }
 
     /// Counts and logs a failed check of the head, and returns its error.

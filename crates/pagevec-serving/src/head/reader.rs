@@ -82,7 +82,7 @@ pub struct HeadReader {
     cluster: Arc<Cluster>,
     namespaces: Arc<NamespaceRegistry>,
     election: Arc<Election>,
-    indexer_notifier: Arc<IndexerNotifier>,
+    pub(crate) indexer_notifier: Arc<IndexerNotifier>,
     copier: Arc<HeadCopier>,
     guard: HeadGuard,
 }
@@ -109,6 +109,7 @@ impl HeadReader {
             election: election.clone(),
             copier: copier.clone(),
             indexer_notifier: indexer_notifier.clone(),
+            backfill_lock: Arc::default(),
         };
         let reader = Arc::new(Self { cluster, namespaces, election, indexer_notifier, copier, guard });
         reader.cluster.register_method(&reader, Self::handle_read_head);
@@ -271,11 +272,8 @@ impl HeadReader {
     ) -> Result<Arc<StoredHead>> {
         metrics::counter!("pagevec_head_reads_total").increment(1);
         let stored = self.guard.read_checked_head(namespace, is_for_swap).await?;
-        // A swap with an unknown outcome can be applied after the indexers have looked for work.
-        if stored.head.maintenance_due_ms == Some(0) && stored.head.find_maintenance_job().is_none() {
-            self.indexer_notifier.notify_indexer(namespace);
-        }
         let stored = observe_stored_head(namespace, stored);
+        self.indexer_notifier.observe_head(namespace, &stored.head);
         if stored.head.version > 0 && namespace.get_state::<HeadCopyState>().is_missing() {
             self.copier.start_head_copy(namespace);
         }

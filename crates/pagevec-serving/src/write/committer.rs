@@ -27,6 +27,7 @@ use crate::head::{HeadReader, observe_stored_head};
 use crate::indexer_notifier::IndexerNotifier;
 use crate::limits::Limits;
 use crate::namespace::{Namespace, NamespaceRegistry};
+use crate::namespace_listing::spawn_tombstone_update;
 use crate::snapshot::RecentLogs;
 use crate::state::{Head, StoredHead};
 
@@ -369,6 +370,9 @@ impl Committer {
             // Whatever the reply says, the swap may have been applied.
             self.indexer_notifier.notify_indexer(namespace);
             let stored = outcome?.ok_or_else(conflict)?;
+            let [new_keys, stale_keys] =
+                [&stored, base].map(|head| Vec::from_iter(head.get_tombstone_key(&namespace.name)));
+            spawn_tombstone_update(&self.cluster, &self.store, new_keys, stale_keys);
             // This swap has taken the version that any undecided one needed.
             group.iter_mut().for_each(|pending| pending.undecided_version = None);
             let own_head = stored.head.clone();

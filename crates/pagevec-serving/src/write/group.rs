@@ -42,6 +42,9 @@ impl Group {
     pub fn build_proposal(&self) -> Proposal {
         let mut head =
             Head { version: self.base.version + 1, maintenance_due_ms: Some(0), ..(*self.base).clone() };
+        if self.base.maintenance_due_ms != Some(0) {
+            head.log_only_until_ms = Some(self.base.maintenance_due_ms.unwrap_or(u64::MAX));
+        }
         let mut writes = Vec::new();
         let mut admissions = Vec::new();
         for (index, operation) in self.operations.iter().enumerate() {

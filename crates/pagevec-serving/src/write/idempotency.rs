@@ -158,6 +158,11 @@ impl IdempotencyStore {
     pub(super) fn set_archives(&self, head: &mut Head, archives: Vec<IdempotencyArchive>) {
         let expiry_ms = archives.last().map(|archive| archive.time_ms + self.limits.get_retention_ms());
         head.maintenance_due_ms = head.maintenance_due_ms.into_iter().chain(expiry_ms).min();
+        // A replaced archive is garbage, which only a term collects.
+        head.log_only_until_ms = head
+            .log_only_until_ms
+            .filter(|_| head.idempotency_archives == archives)
+            .map(|time_ms| time_ms.min(expiry_ms.unwrap_or(u64::MAX)));
         head.idempotency_archives = archives;
     }
 }

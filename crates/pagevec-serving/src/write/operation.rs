@@ -56,11 +56,13 @@ pub enum Control {
     Publish(IndexChange),
     /// Changes only the version, which makes every uploaded and uncommitted log object garbage.
     Advance,
-    /// Ends the maintenance job, provided that nothing has happened since `expected_version`.
+    /// Ends the maintenance job, provided that nothing has happened since `expected_version`. `due_ms` is the time
+    /// of the next work other than indexing the log.
     Settle {
         expected_version: u64,
         due_ms: Option<u64>,
         discarded_at_ms: Option<u64>,
+        unlisted_since_ms: Option<u64>,
     },
 }
 
@@ -98,6 +100,7 @@ impl Control {
     pub fn apply(&self, name: &str, head: &mut Head, now_ms: u64, limits: &Limits) -> Result<()> {
         let version = head.version;
         let expires_at_ms = Some(now_ms + limits.job_lifetime.as_millis() as u64);
+        head.log_only_until_ms = None;
         match self {
             Self::DeleteNamespace => {
                 head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(name))?;
@@ -159,13 +162,17 @@ impl Control {
             }
             Self::Publish(change) => change.apply(head, now_ms)?,
             Self::Advance => {}
-            Self::Settle { expected_version, due_ms, discarded_at_ms } => {
+            Self::Settle { expected_version, due_ms, discarded_at_ms, unlisted_since_ms } => {
                 if version != expected_version + 1 {
                     let message = format!("the namespace has changed since version {expected_version}");
                     return Err(Error::new(ErrorCode::VersionRetired, message));
                 }
                 head.jobs.retain(|job| !is_maintenance(job));
                 (head.maintenance_due_ms, head.discarded_at_ms) = (*due_ms, *discarded_at_ms);
+                head.unlisted_since_ms = *unlisted_since_ms;
+                if !head.log.is_empty() {
+                    head.log_only_until_ms = head.maintenance_due_ms.replace(0).or(Some(u64::MAX));
+                }
             }
         }
         Ok(())

@@ -26,7 +26,7 @@ pub fn draw_topology(random: &Random) -> Topology {
     topology.indexer.code_bits = random.choose(&[1, 2]);
     topology.indexer.max_run_row_count = random.choose(&[32, 64, 1000]);
     topology.indexer.max_pending_delete_count = random.choose(&[0, 2, 2, 16]);
-    topology.indexer.flush_interval = random.draw_duration(200..=4000);
+    topology.indexer.flush_interval = Some(random.draw_duration(200..=4000));
     topology.indexer.gc_grace = Duration::from_secs(random.choose(&[0, 0, 0, 3]));
     topology.limits.retained_receipt_count = random.choose(&[1, 3, 1024]);
     topology.limits.max_log_entry_count = random.choose(&[9, 768]);

@@ -14,6 +14,7 @@ mod queries;
 mod relays;
 mod retention;
 mod seeds;
+mod sparse_namespaces;
 mod store_access;
 mod stored_imports;
 mod write_availability;

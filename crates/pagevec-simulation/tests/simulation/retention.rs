@@ -61,7 +61,7 @@ fn export_without_its_pinned_head_is_revoked() {
 fn sparse_writes_are_collected_with_few_listings() {
     const WRITE_COUNT: u64 = 60;
     let mut topology = Topology::default();
-    topology.indexer.flush_interval = Duration::from_secs(10);
+    topology.indexer.flush_interval = Some(Duration::from_secs(10));
     topology.indexer.gc_grace = Duration::from_secs(24);
     run_scenario(topology, async |simulation| {
         let list_count = Arc::new(AtomicU64::new(0));

@@ -19,7 +19,7 @@ const LAST_QUERY_NODE: usize = QUERY_NODES.end - 1;
 fn create_topology() -> Topology {
     let mut topology = Topology::default();
     topology.limits.max_log_entry_count = MAX_LOG_ENTRY_COUNT;
-    topology.indexer.flush_interval = Duration::from_secs(5);
+    topology.indexer.flush_interval = Some(Duration::from_secs(5));
     topology
 }
 

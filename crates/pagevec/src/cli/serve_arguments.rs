@@ -154,9 +154,9 @@ struct IndexArguments {
         default_value_t = (IndexerConfig::default().merge_threshold * 100.0).round() as u8,
         value_parser = clap::value_parser!(u8).range(1..=100))]
     merge_percent: u8,
-    /// Age of the oldest unindexed write at which indexing starts
-    #[arg(long, env = "PAGEVEC_FLUSH_INTERVAL", value_name = "DURATION", default_value_t = IndexerConfig::default().flush_interval.into())]
-    flush_interval: Duration,
+    /// Age of the oldest unindexed write at which indexing starts [default: 15s, but a small log waits]
+    #[arg(long, env = "PAGEVEC_FLUSH_INTERVAL", value_name = "DURATION")]
+    flush_interval: Option<Duration>,
     /// Time between the retirement of an object and its deletion
     #[arg(long, env = "PAGEVEC_GC_GRACE", value_name = "DURATION", default_value_t = IndexerConfig::default().gc_grace.into())]
     gc_grace: Duration,
@@ -192,7 +192,7 @@ impl ServeArguments {
         config.indexer.copy_count = self.index.copies.into();
         config.indexer.max_run_row_count = self.index.max_run_rows;
         config.indexer.merge_threshold = f64::from(self.index.merge_percent) / 100.0;
-        config.indexer.flush_interval = self.index.flush_interval.into();
+        config.indexer.flush_interval = self.index.flush_interval.map(Into::into);
         config.indexer.gc_grace = self.index.gc_grace.into();
         config.indexer.erasure_deadline = self.index.erasure_deadline.into();
         config.limits.max_query_count = self.requests.max_queries;

@@ -77,11 +77,21 @@ pub fn widen_recall(recall: f32) -> f64 {
     recall.to_string().parse().unwrap_or(recall.into())
 }
 
+/// Clients poll the metadata and the versions until their writes are indexed, so a small log must not wait.
+async fn describe_and_request_flush(
+    state: &ApiState,
+    namespace: &str,
+) -> Result<NamespaceDescription, ApiError> {
+    let description = state.node.describe_namespace(namespace).await?;
+    state.node.request_flush(namespace)?;
+    Ok(description)
+}
+
 pub async fn get_metadata(
     State(state): State<ApiState>,
     ReadAccess(namespace): ReadAccess,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let description = state.node.describe_namespace(&namespace).await?;
+    let description = describe_and_request_flush(&state, &namespace).await?;
     let NamespaceDescription { unindexed_bytes, unindexed_row_count, .. } = description;
     let index = match unindexed_bytes {
         0 => json!({"status": "up-to-date"}),
@@ -117,7 +127,7 @@ pub async fn list_versions(
     State(state): State<ApiState>,
     ReadAccess(namespace): ReadAccess,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let description = state.node.describe_namespace(&namespace).await?;
+    let description = describe_and_request_flush(&state, &namespace).await?;
     let versions = description.publications.iter().map(|publication| {
         json!({
             "index_version": publication.version,

@@ -1,0 +1,54 @@
+//! Creation markers, which tell a new namespace from one that has lost its head and the copy, without a listing.
+//!
+//! A marker is an empty object that is stored before the first copy of a head, and never deleted. Namespaces of
+//! format 1 have none, so a missing marker counts only after [`backfill_creation_markers`] has completed once.
+
+use std::collections::BTreeSet;
+
+use pagevec_storage::{Priority, Store, StoreError};
+
+use crate::keys::{ARTIFACT_KEY_END, parse_artifact_directory};
+
+/// Exists once every namespace with artifacts has a marker. A deletion of the markers by prefix removes it too.
+const BACKFILL_KEY: &str = "created/!complete";
+const BACKFILL_PAGE_SIZE: usize = 1000;
+
+fn format_marker_key(namespace: &str) -> String {
+    format!("created/{namespace}!marker")
+}
+
+pub(crate) async fn write_creation_marker(store: &Store, namespace: &str) -> Result<(), StoreError> {
+    store.put_empty_objects(vec![format_marker_key(namespace)], Priority::Head).await
+}
+
+/// Returns whether `namespace` has ever been created, or `None` before [`backfill_creation_markers`].
+pub async fn read_creation_marker(store: &Store, namespace: &str) -> Result<Option<bool>, StoreError> {
+    // In the other order, the backfill could store the marker and complete between the two reads.
+    if store.get(BACKFILL_KEY, Priority::Head).await?.is_none() {
+        return Ok(None);
+    }
+    Ok(Some(store.get(&format_marker_key(namespace), Priority::Head).await?.is_some()))
+}
+
+/// Stores a marker for each namespace that has artifacts, unless that has been done for this bucket.
+pub async fn backfill_creation_markers(store: &Store) -> Result<(), StoreError> {
+    if store.get(BACKFILL_KEY, Priority::Head).await?.is_some() {
+        return Ok(());
+    }
+    let (mut marker_keys, mut cursor) = (BTreeSet::new(), None::<String>);
+    loop {
+        let page = store.list("", cursor.as_deref(), Some(BACKFILL_PAGE_SIZE), Priority::Warming).await?;
+        for entry in &page {
+            marker_keys.extend(parse_artifact_directory(&entry.key).map(|(_, name)| format_marker_key(name)));
+        }
+        let last_key = page.get(BACKFILL_PAGE_SIZE - 1).map(|entry| entry.key.as_str());
+        let Some(last_key) = last_key.filter(|&key| key < ARTIFACT_KEY_END) else { break };
+        // Ids are hexadecimal, so `z` skips the rest of a namespace's directory.
+        cursor = Some(match parse_artifact_directory(last_key) {
+            Some((directory, _)) => format!("{directory}/z"),
+            None => last_key.to_owned(),
+        });
+    }
+    store.put_empty_objects(marker_keys.into_iter().collect(), Priority::Warming).await?;
+    store.put_empty_objects(vec![BACKFILL_KEY.to_owned()], Priority::Head).await
+}

@@ -1,0 +1,88 @@
+//! Tombstones, which let a listing skip deleted namespaces without reading their heads.
+//!
+//! A tombstone is an empty object whose key states that the head with a certain ETag has no schema. That statement
+//! never becomes false, so a stale tombstone matches no head, and a missing one costs only a read.
+
+use std::collections::BTreeSet;
+
+use pagevec_storage::{ObjectVersion, Priority, Store, StoreError};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::keys::{HEAD_DIRECTORY, parse_head_key};
+
+const TOMBSTONE_DIRECTORY: &str = "tombstones";
+
+/// Returns `None` if the store reports no ETag.
+pub(crate) fn format_tombstone_key(namespace: &str, head_version: &ObjectVersion) -> Option<String> {
+    let hash = xxh3_128(head_version.get_e_tag()?.as_bytes());
+    Some(format!("{TOMBSTONE_DIRECTORY}/{namespace}!{hash:032x}"))
+}
+
+/// Returns a key that follows those of `namespace` in `directory`, and precedes those of later namespaces.
+fn format_end_key(directory: &str, namespace: &str) -> String {
+    format!("{directory}/{namespace}!z")
+}
+
+/// A head without a tombstone. Its namespace may still be deleted.
+pub struct ListedHead {
+    /// The name of the namespace.
+    pub name: String,
+    /// The key that the tombstone of this head would have.
+    pub tombstone_key: Option<String>,
+}
+
+/// The result of [`list_heads`].
+pub struct HeadListing {
+    /// In name order.
+    pub heads: Vec<ListedHead>,
+    /// The last name that was examined, if more may follow.
+    pub next_cursor: Option<String>,
+    /// Tombstones of heads that have been replaced.
+    pub stale_tombstone_keys: Vec<String>,
+}
+
+/// Examines up to `limit` heads whose names start with `prefix` and follow `cursor`, and returns those without a
+/// tombstone.
+pub async fn list_heads(
+    store: &Store,
+    prefix: &str,
+    cursor: Option<&str>,
+    limit: usize,
+) -> Result<HeadListing, StoreError> {
+    let list_directory = |directory: &'static str| async move {
+        let before_prefix = (!prefix.is_empty()).then(|| format!("{directory}/{prefix}!"));
+        let start_after = before_prefix.max(cursor.map(|name| format_end_key(directory, name)));
+        store.list(directory, start_after.as_deref(), Some(limit), Priority::Query).await
+    };
+    let (entries, tombstones) =
+        futures::try_join!(list_directory(HEAD_DIRECTORY), list_directory(TOMBSTONE_DIRECTORY))?;
+    let mut heads: Vec<_> = entries
+        .iter()
+        .filter_map(|entry| {
+            let name = parse_head_key(&entry.key)?;
+            Some(ListedHead {
+                name: name.to_owned(),
+                tombstone_key: format_tombstone_key(name, &entry.version),
+            })
+        })
+        .take_while(|head| head.name.starts_with(prefix))
+        .collect();
+    let last_name = heads.last().map(|head| head.name.clone());
+    let end_key =
+        last_name.as_ref().map(|name| format_end_key(TOMBSTONE_DIRECTORY, name)).unwrap_or_default();
+    let next_cursor = last_name.filter(|_| heads.len() == limit);
+    let mut tombstone_keys: BTreeSet<_> =
+        tombstones.into_iter().map(|entry| entry.key).filter(|key| *key < end_key).collect();
+    heads.retain(|head| head.tombstone_key.as_ref().is_none_or(|key| !tombstone_keys.remove(key)));
+    Ok(HeadListing { heads, next_cursor, stale_tombstone_keys: tombstone_keys.into_iter().collect() })
+}
+
+/// Stores the tombstones `new_keys`, and then deletes `stale_keys`.
+pub async fn update_tombstones(
+    store: &Store,
+    new_keys: Vec<String>,
+    stale_keys: Vec<String>,
+) -> Result<(), StoreError> {
+    store.put_empty_objects(new_keys, Priority::Warming).await?;
+    store.delete(stale_keys).await
+}

@@ -1,0 +1,93 @@
+//! When the log is indexed. See `journal/sparse-writes.md`.
+//!
+//! A flush costs about 60 store requests whatever its size. So by default a small log waits until it has grown, a
+//! query node requests the flush, or the erasure deadline requires it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use pagevec_catalog::{ArtifactId, get_epoch};
+use pagevec_cluster::Cluster;
+use pagevec_serving::Limits;
+use pagevec_serving::state::{Head, list_committed_imports};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::config::IndexerConfig;
+
+/// The log is indexed at once when it reaches this fraction of the size at which writes are refused.
+const FLUSH_FRACTION: u64 = 6;
+/// A small log waits for at most this fraction of the erasure deadline. The rewrite of a run follows by one half.
+const MAX_DEFERRAL_FRACTION: u64 = 4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum LogSize {
+    /// Cheaper to search than to index.
+    Small,
+    Medium,
+    /// Approaches the size at which writes are refused.
+    Large,
+}
+
+#[derive(Clone, Copy)]
+pub struct FlushPlan {
+    pub log_size: LogSize,
+    pub start_time: Instant,
+    /// Whether the log waits for longer than the flush interval, and needs no leader meanwhile.
+    pub is_deferred: bool,
+}
+
+/// What an indexer knows about the log of one namespace, across terms.
+#[derive(Default)]
+pub struct FlushState {
+    /// The first log entry, and when this node first saw it. Its age does not depend on another node's clock.
+    first_entry: Mutex<Option<(ArtifactId, Instant)>>,
+    /// See [`pagevec_serving::Wake::flush_version`].
+    pub requested_version: AtomicU64,
+}
+
+pub struct FlushPolicy {
+    pub config: Arc<IndexerConfig>,
+    pub cluster: Arc<Cluster>,
+    pub limits: Limits,
+}
+
+impl FlushPolicy {
+    /// Returns `None` if the log of `head` is empty.
+    pub fn plan_flush(&self, state: &FlushState, head: &Head, now_ms: u64) -> Option<FlushPlan> {
+        let (first, now, config) = (head.log.first()?, Instant::now(), &self.config);
+        let mut first_entry = state.first_entry.lock();
+        first_entry.take_if(|(id, _)| *id != first.id);
+        let start_time = first_entry.get_or_insert((first.id, now)).1 + config.get_flush_interval();
+        let mut plan = FlushPlan { log_size: self.classify_log(head), start_time, is_deferred: false };
+        if plan.log_size == LogSize::Large
+            || list_committed_imports(head).any(|(_, commit)| commit.is_blocked_by_log(head))
+        {
+            plan.start_time = now;
+        } else if config.flush_interval.is_none() {
+            // The wall clock counts here, so that restarts of the indexer do not postpone an erasure.
+            let limit_ms = first.time_ms + config.erasure_deadline.as_millis() as u64 / MAX_DEFERRAL_FRACTION;
+            let limit = now + Duration::from_millis(limit_ms.saturating_sub(now_ms));
+            let is_requested = get_epoch(first.id) <= state.requested_version.load(Ordering::SeqCst);
+            plan.is_deferred =
+                plan.log_size == LogSize::Small && !is_requested && limit > start_time.max(now);
+            plan.start_time = if plan.is_deferred { limit } else { limit.min(start_time) };
+        }
+        Some(plan)
+    }
+
+    fn classify_log(&self, head: &Head) -> LogSize {
+        if head.get_log_index_bytes() * FLUSH_FRACTION >= self.limits.get_log_byte_limit(&self.cluster)
+            || head.log.len() * 3 >= self.limits.max_log_entry_count
+        {
+            LogSize::Large
+        } else if head.log.len() > self.config.max_small_log_entry_count
+            || head.log.iter().map(|entry| entry.length).sum::<u64>() > self.config.max_small_log_bytes
+        {
+            LogSize::Medium
+        } else {
+            LogSize::Small
+        }
+    }
+}
