@@ -29,8 +29,20 @@ it would change nothing, success is true in both cases. Otherwise it gets `outco
 
 - A client that sends equal bodies within an hour, such as a periodic delete filter, can get `outcome_unknown` for a retry after
   429. A window of a few minutes would make that rarer, but would let a suspended client restore rows silently. A key avoids it.
-- A first attempt without a key that follows its own retry is recognized by its arrival time at a node, which compares two nodes'
-  clocks. If the network delays it beyond the retry's commit, it cannot be told from a new write. Keys need no such comparison.
-- Below the asynchronous Python SDK, aiohttp repeats a `DELETE` after a broken connection with equal headers, so the retry count
-  stays 0. Without a key, it deletes a namespace that was created in between. Treating every `DELETE` as a retry would refuse the
-  common sequence of delete, create and delete. A test in `tests/python/test_retries.py` is marked as an expected failure for it.
+- Records expire by the committer's wall clock. A forward jump of over an hour drops them early, so the simulation, whose clocks jump
+  by 100 days, uses a longer retention.
+
+## Attempts without a mark
+
+Two attempts look like new requests: a first attempt that the network delays beyond its own retry, and the `DELETE` that aiohttp
+repeats below the asynchronous Python SDK with the retry count 0. A test showed the second deleting a namespace that was created in between.
+
+| Option | Outcome |
+|---|---|
+| Treat every SDK request as a retry | Refuses the common sequence of delete, create and delete, and makes every committer load its archives |
+| Compare a first attempt with the retries of the last hour | After one 429, a periodic delete filter fails for an hour |
+| **Compare it with the retries of the last five minutes** | The same for five minutes. Each archive names the time of its newest keyless retry, so that few are read |
+| **Compare an asynchronous deletion with those of that SDK within its read timeout** | No other client is affected. An absent namespace still gives 404 |
+
+The steps of a partial delete are equal requests that often get 429. Compared with their own retry, they would have reported remaining
+rows without progress for five minutes. So a first attempt is committed while the newest equal request has left rows.

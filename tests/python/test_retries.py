@@ -1,5 +1,6 @@
 """The SDK's automatic retries, through a proxy that loses responses and refuses requests."""
 
+import contextlib
 import http.client
 import http.server
 import threading
@@ -12,6 +13,13 @@ ROWS = [{"id": 4, "vector": [0.5, 2.0], "matter": "m1"}, {"id": 2, "vector": [3.
 KEY_HEADER = {"Idempotency-Key": "batch-17"}
 
 
+def send_request(address, method, path, body, headers):
+    with contextlib.closing(http.client.HTTPConnection(address)) as connection:
+        connection.request(method, path, body, headers)
+        response = connection.getresponse()
+        return response.status, response.read(), response.getheader("x-should-retry", "")
+
+
 class ProxyHandler(http.server.BaseHTTPRequestHandler):
     """Consumes one of `server.faults` per request: a status to return instead of forwarding the request,
     or a function to call instead of forwarding the response."""
@@ -20,13 +28,10 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         fault = self.server.faults.pop(0) if self.server.faults else None
         status, content = fault, b"{}"
+        request = (self.command, self.path, body, dict(self.headers))
+        self.server.requests.append(request)
         if not isinstance(fault, int):
-            connection = http.client.HTTPConnection(self.server.node_address)
-            connection.request(self.command, self.path, body, dict(self.headers))
-            response = connection.getresponse()
-            status, content = response.status, response.read()
-            should_retry = response.getheader("x-should-retry", "")
-            connection.close()
+            status, content, should_retry = send_request(self.server.node_address, *request)
         if callable(fault):
             fault()
             return
@@ -43,7 +48,7 @@ class ProxyHandler(http.server.BaseHTTPRequestHandler):
 @pytest.fixture
 def proxy(base_urls):
     with http.server.HTTPServer(("127.0.0.1", 0), ProxyHandler) as server:
-        server.faults = []
+        server.faults, server.requests = [], []
         server.node_address = urllib.parse.urlsplit(base_urls[1]).netloc
         threading.Thread(target=server.serve_forever, args=(0.01,)).start()
         yield server
@@ -132,12 +137,6 @@ def test_a_refused_write_is_not_mistaken_for_an_equal_earlier_one(
     assert get_matters(namespace) == {2: "m2", 4: "m1"}
 
 
-UNMARKED_RETRY = pytest.mark.xfail(strict=True, reason="aiohttp repeats a DELETE with the retry count 0")
-
-
-@pytest.mark.parametrize(
-    "create_client", ["sync", pytest.param("async", marks=UNMARKED_RETRY)], indirect=True
-)
 def test_a_repeated_deletion_without_a_key_keeps_a_new_namespace(namespace, proxy, create_retrying_namespace):
     namespace.write(upsert_rows=ROWS)
     proxy.faults.append(lambda: namespace.write(upsert_rows=ROWS[:1]))
@@ -146,8 +145,35 @@ def test_a_repeated_deletion_without_a_key_keeps_a_new_namespace(namespace, prox
     assert get_matters(namespace) == {4: "m1"}
 
     proxy.faults.append(lambda: None)
-    create_retrying_namespace().delete_all()
+    create_retrying_namespace().delete_all(extra_headers=KEY_HEADER)
     assert not namespace.exists()
+
+
+@pytest.mark.parametrize("create_client", ["sync"], indirect=True)
+def test_a_client_that_marks_its_retries_deletes_a_new_namespace(namespace, proxy, create_retrying_namespace):
+    for faults in [[], [], [lambda: None]]:
+        namespace.write(upsert_rows=ROWS)
+        proxy.faults += faults
+        create_retrying_namespace().delete_all()
+        assert not namespace.exists()
+
+
+def test_a_deletion_by_another_kind_of_client_is_no_earlier_attempt(namespace, create_retrying_namespace):
+    for deleting_namespace in [namespace, create_retrying_namespace()]:
+        namespace.write(upsert_rows=ROWS)
+        deleting_namespace.delete_all()
+        assert not namespace.exists()
+
+
+def test_a_first_attempt_that_arrives_after_its_retry_does_not_undo_a_later_write(
+    namespace, proxy, create_retrying_namespace
+):
+    proxy.faults.append(504)
+    create_retrying_namespace().write(upsert_rows=ROWS)
+    namespace.write(deletes=[2])
+    status, content, _ = send_request(proxy.node_address, *proxy.requests[0])
+    assert status == 500 and b"new Idempotency-Key" in content
+    assert get_matters(namespace) == {4: "m1"}
 
 
 def test_a_repeated_namespace_deletion_succeeds_once(namespace, proxy, create_retrying_namespace):

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::ArtifactId;
 
 /// What identifies a client's write across its attempts.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct WriteIdentity {
     /// Hash of the client's idempotency key.
     pub key_hash: Option<u64>,
@@ -18,6 +18,10 @@ pub struct WriteIdentity {
     pub is_retry: bool,
     /// Wall-clock time at which this attempt reached a node.
     pub arrival_time_ms: u64,
+    /// How long after the commit of its own retry a first attempt can arrive. 0 for a client that marks no retries.
+    pub max_delay_ms: u64,
+    /// How long after its first attempt the client can repeat the request without `is_retry`, if it does that.
+    pub unmarked_retry_window_ms: Option<u64>,
 }
 
 impl WriteIdentity {
@@ -28,23 +32,33 @@ impl WriteIdentity {
 
     /// Whether an attempt that arrived before this one may have been committed.
     pub fn may_be_repetition(&self) -> bool {
-        self.key_hash.is_some() || self.is_retry
+        self.key_hash.is_some() || self.is_retry || self.unmarked_retry_window_ms.is_some()
     }
 
-    /// Returns the earliest `time_ms` of a record that [`Self::matches_record`] accepts.
-    pub fn get_earliest_time_ms(&self, retention_ms: u64) -> u64 {
-        match (self.key_hash, self.is_retry) {
-            (Some(_), _) => 0,
-            (None, true) => self.arrival_time_ms.saturating_sub(retention_ms),
-            (None, false) => self.arrival_time_ms,
-        }
+    /// Whether the attempt has neither a key nor the mark of a retry.
+    pub fn is_unmarked(&self) -> bool {
+        self.key_hash.is_none() && !self.is_retry
     }
 
-    /// Whether `record` can be that of another attempt. A delayed first attempt can follow its own retry.
+    /// Whether an equal request that was committed at `time_ms`, as a retry or not, can be another attempt.
+    fn matches_commit(&self, time_ms: u64, was_retry: bool, retention_ms: u64) -> bool {
+        let window_ms = match self.is_retry {
+            true => Some(retention_ms),
+            false => self.unmarked_retry_window_ms.max(was_retry.then_some(self.max_delay_ms)),
+        };
+        self.key_hash.is_some() || Some(self.arrival_time_ms.saturating_sub(time_ms)) <= window_ms
+    }
+
+    /// Whether `record` can be that of another attempt.
     pub fn matches_record(&self, record: &IdempotencyRecord, retention_ms: u64) -> bool {
         record.lookup_hash == self.get_lookup_hash()
-            && record.time_ms >= self.get_earliest_time_ms(retention_ms)
-            && (self.may_be_repetition() || record.is_retry)
+            && self.matches_commit(record.time_ms, record.is_retry, retention_ms)
+    }
+
+    /// Whether `archive` can hold a record that [`Self::matches_record`] accepts.
+    pub fn may_match_archive(&self, archive: &IdempotencyArchive, retention_ms: u64) -> bool {
+        self.matches_commit(archive.time_ms, false, retention_ms)
+            || archive.retry_time_ms.is_some_and(|time_ms| self.matches_commit(time_ms, true, retention_ms))
     }
 
     /// Returns the record of this attempt, committed by `version` at `time_ms`.
@@ -99,4 +113,20 @@ pub struct IdempotencyArchive {
     pub id: ArtifactId,
     /// The largest `time_ms` of its records.
     pub time_ms: u64,
+    /// The same for the retries without a key. A first attempt reads the archive only if that is recent.
+    #[serde(default)]
+    pub retry_time_ms: Option<u64>,
+}
+
+impl IdempotencyArchive {
+    /// Describes the artifact `id`, which holds `records`.
+    pub fn new(id: ArtifactId, records: &[IdempotencyRecord]) -> Self {
+        let retries =
+            records.iter().filter(|record| record.is_retry && record.lookup_hash == record.fingerprint);
+        Self {
+            id,
+            time_ms: records.iter().map(|record| record.time_ms).fold(0, u64::max),
+            retry_time_ms: retries.map(|record| record.time_ms).max(),
+        }
+    }
 }

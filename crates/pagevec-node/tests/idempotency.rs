@@ -36,6 +36,7 @@ async fn start_node(store: &Store, environment: &Environment) -> Arc<Node> {
     let mut config = NodeConfig::new(Role::All, 64 << 20, address.clone());
     config.limits.idempotency = LIMITS;
     config.limits.retained_receipt_count = 8;
+    config.limits.max_filter_delete_count = 1000;
     config.indexer.gc_grace = Duration::ZERO;
     let transport = MemoryNetwork::new(Duration::from_millis(1)).bind(&address);
     Node::start(config, store.clone(), environment.clone(), transport).await.unwrap()
@@ -68,6 +69,8 @@ impl Deployment {
             fingerprint,
             is_retry,
             arrival_time_ms: self.environment.get_unix_time_ms(),
+            max_delay_ms: LIMITS.retry_window.as_millis() as u64,
+            unmarked_retry_window_ms: None,
         }
     }
 
@@ -178,13 +181,70 @@ async fn a_retry_without_a_key_succeeds_only_while_its_effect_holds() {
 #[tokio::test(start_paused = true)]
 async fn a_delayed_first_attempt_does_not_follow_its_retry() {
     let deployment = Deployment::start().await;
-    let delayed_identity = deployment.create_identity(None, 1, false);
+    let create_first_identity = || deployment.create_identity(None, 1, false);
+    let early_identity = WriteIdentity { max_delay_ms: 0, ..create_first_identity() };
     sleep(Duration::from_secs(1)).await;
     deployment.send_write(create_upsert(0..2, 1.0), deployment.create_identity(None, 1, true)).await.unwrap();
+    deployment.send_write(create_upsert(0..2, 1.0), create_first_identity()).await.unwrap();
     deployment.node.write(NAME, create_delete(1)).await.unwrap();
     deployment.send_unrelated_writes(1000..1010).await;
-    let result = deployment.send_write(create_upsert(0..2, 1.0), delayed_identity).await;
-    assert_eq!((result, deployment.count_rows().await), (Err(ErrorCode::OutcomeUnknown), 1));
+    sleep(LIMITS.retry_window / 2).await;
+    // The first is delayed inside of the cluster, and the second before it reaches a node.
+    for identity in [early_identity, create_first_identity()] {
+        let result = deployment.send_write(create_upsert(0..2, 1.0), identity).await;
+        assert_eq!((result, deployment.count_rows().await), (Err(ErrorCode::OutcomeUnknown), 1));
+    }
+    sleep(LIMITS.retry_window / 2).await;
+    deployment.send_write(create_upsert(0..2, 1.0), create_first_identity()).await.unwrap();
+    assert_eq!(deployment.count_rows().await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partial_delete_continues_after_a_step_that_was_a_retry() {
+    let deployment = Deployment::start().await;
+    deployment.node.write(NAME, create_upsert(0..2100, 1.0)).await.unwrap();
+    let request = WriteRequest {
+        delete_filter: Some(Filter::compare("id", Operator::Gte, RowId::Integer(10))),
+        allows_partial_delete: true,
+        ..WriteRequest::default()
+    };
+    let send_step =
+        |is_retry| deployment.send_write(request.clone(), deployment.create_identity(None, 1, is_retry));
+    for (is_retry, expected_count) in [(true, 1100), (false, 100), (false, 10)] {
+        send_step(is_retry).await.unwrap();
+        assert_eq!(deployment.count_rows().await, expected_count);
+        while !deployment.node.describe_namespace(NAME).await.unwrap().is_settled {
+            sleep(Duration::from_millis(500)).await;
+        }
+    }
+    deployment.node.write(NAME, create_upsert(50..51, 1.0)).await.unwrap();
+    let identity = WriteIdentity { max_delay_ms: u64::MAX, ..deployment.create_identity(None, 1, false) };
+    assert_eq!(deployment.send_write(request.clone(), identity).await, Err(ErrorCode::OutcomeUnknown));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_that_may_be_an_unmarked_retry_is_refused_within_its_window() {
+    let deployment = Deployment::start().await;
+    let delete_namespace = async || {
+        let identity = WriteIdentity {
+            unmarked_retry_window_ms: Some(20_000),
+            ..deployment.create_identity(None, 1, false)
+        };
+        let result = deployment.node.delete_namespace_with_identity(NAME, Some(identity)).await;
+        result.map_err(|error| error.code)
+    };
+    deployment.node.write(NAME, create_upsert(0..2, 1.0)).await.unwrap();
+    delete_namespace().await.unwrap();
+    assert_eq!(delete_namespace().await, Err(ErrorCode::NamespaceNotFound));
+    deployment.node.write(NAME, create_upsert(0..3, 1.0)).await.unwrap();
+    deployment.send_unrelated_writes(1000..1010).await;
+    sleep(Duration::from_secs(15)).await;
+    assert_eq!(
+        (delete_namespace().await, deployment.count_rows().await),
+        (Err(ErrorCode::OutcomeUnknown), 3)
+    );
+    sleep(Duration::from_secs(6)).await;
+    delete_namespace().await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

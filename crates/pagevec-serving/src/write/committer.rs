@@ -289,7 +289,8 @@ impl Committer {
                 (None, _) => Ok(None),
                 (Some(identity), Some(error)) if identity.may_be_repetition() => Err(error.clone()),
                 (Some(identity), _) => {
-                    self.idempotency_store.find_repetition(namespace, stored, identity).await
+                    let max_count = self.limits.max_filter_delete_count;
+                    self.idempotency_store.find_repetition(namespace, stored, identity, max_count).await
                 }
             };
             let mut remove_request = || waiting.remove(index).expect("index is within the queue");

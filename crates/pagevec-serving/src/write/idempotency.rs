@@ -51,6 +51,28 @@ impl IdempotencyStore {
         namespace: &Namespace,
         stored: &StoredHead,
         identity: WriteIdentity,
+        max_filter_delete_count: usize,
+    ) -> Result<Option<Repetition>> {
+        let repetition = self.find_newest_record(namespace, stored, identity).await?;
+        if repetition.is_none() || !identity.is_unmarked() {
+            return Ok(repetition);
+        }
+        // The steps of a partial delete are equal requests. While the last one has left rows, the next is due.
+        match self.find_newest_record(namespace, stored, WriteIdentity { is_retry: true, ..identity }).await?
+        {
+            Some(Repetition::Recorded(last)) if last.matched_count as usize > max_filter_delete_count => {
+                Ok(None)
+            }
+            last @ Some(Repetition::Recorded(_)) => Ok(last),
+            _ => Ok(repetition),
+        }
+    }
+
+    async fn find_newest_record(
+        &self,
+        namespace: &Namespace,
+        stored: &StoredHead,
+        identity: WriteIdentity,
     ) -> Result<Option<Repetition>> {
         let (limits, inline) = (&self.limits, &stored.receipts.idempotency);
         let is_match =
@@ -58,10 +80,9 @@ impl IdempotencyStore {
         if let Some(record) = inline.records.iter().rfind(is_match) {
             return Ok(Some(Repetition::Recorded(*record)));
         }
-        let earliest_time_ms = identity.get_earliest_time_ms(limits.get_retention_ms());
         let mut loads = Vec::new();
         for archive in &stored.head.idempotency_archives {
-            if archive.time_ms >= earliest_time_ms {
+            if identity.may_match_archive(archive, limits.get_retention_ms()) {
                 loads.push(self.load_archive(namespace, archive.id));
             }
         }
@@ -145,9 +166,8 @@ impl IdempotencyStore {
         records.sort();
         let id = make_artifact_id(proposed.version, self.environment.draw_u64());
         Artifacts::new(&self.store, &namespace.name, Priority::Head).put_sealed(id, 0, &records).await?;
-        let time_ms = records.iter().map(|record| record.time_ms).fold(0, u64::max);
+        archives.push(IdempotencyArchive::new(id, &records));
         self.cache_archive(namespace, id, records);
-        archives.push(IdempotencyArchive { id, time_ms });
         for evicted in archives.drain(..archives.len().saturating_sub(limits.max_archive_count)) {
             inline.evicted_through_ms = inline.evicted_through_ms.max(Some(evicted.time_ms));
         }

@@ -312,15 +312,17 @@ mod tests {
             key_hash: Some(u64::MAX),
             fingerprint: u64::MAX,
             is_retry: true,
-            arrival_time_ms: time_ms,
+            ..WriteIdentity::default()
         };
         // One swap can add as many records again before they are archived.
         receipts.idempotency.records = vec![
             identity.create_record(version, time_ms, 1 << 19);
             2 * limits.idempotency.max_inline_record_count
         ];
-        head.idempotency_archives =
-            vec![IdempotencyArchive { id, time_ms }; limits.idempotency.max_archive_count];
+        head.idempotency_archives = vec![
+            IdempotencyArchive::new(id, &receipts.idempotency.records);
+            limits.idempotency.max_archive_count
+        ];
         let byte_count = pagevec_storage::seal("", &(head, receipts)).len();
         assert!(byte_count + MAX_JOB_BYTES <= 256 << 10, "the head has {byte_count} bytes without jobs");
     }

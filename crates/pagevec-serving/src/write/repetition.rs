@@ -16,7 +16,7 @@ use crate::head::HeadReader;
 use crate::namespace::Namespace;
 use crate::query::{QueryService, ReadSet, read_matches};
 use crate::snapshot::{Snapshot, SnapshotCache};
-use crate::state::{Head, JobKind};
+use crate::state::{Head, JobKind, create_missing_namespace_error};
 
 /// Bounds the stored rows that one comparison holds in memory.
 const COMPARED_BATCH_ROW_COUNT: usize = 512;
@@ -62,6 +62,7 @@ impl RepetitionResolver {
         // Without a key, `record` is that of another attempt or of an equal, separate write. Success is correct
         // in both cases only if committing the operation now would change nothing.
         let head = self.query_service.run_read(|| self.head_reader.confirm_head(namespace)).await?;
+        let is_unmarked = identity.is_some_and(|identity| identity.is_unmarked());
         let is_applied = match operation {
             Operation::Write(_) if head.schema.is_none() || has_import_after(&head, record.version) => false,
             Operation::Write(request) => {
@@ -75,15 +76,21 @@ impl RepetitionResolver {
                 self.is_write_applied(namespace, &snapshot, request).await?
             }
             // Of the control operations, only a namespace deletion has an identity.
+            Operation::Control(_) if head.schema.is_none() && is_unmarked => {
+                return Err(create_missing_namespace_error(&namespace.name));
+            }
             Operation::Control(_) => head.schema.is_none(),
         };
         if is_applied {
-            return Ok(Committed::from_record(head.version, record.matched_count));
+            // Only a new write waits for the response to an unmarked attempt, and that write has matched no row.
+            let matched_count = if is_unmarked { 0 } else { record.matched_count };
+            return Ok(Committed::from_record(head.version, matched_count));
         }
         let message = format!(
             "this attempt was not applied, because it could undo a later write: an equal request was committed \
              at version {}, and its rows have changed since. Without an Idempotency-Key header, it is unknown \
-             whether that request was an attempt of this write. To apply it regardless, send it as a new request",
+             whether that request was an attempt of this write. To apply it regardless, send it with a new \
+             Idempotency-Key",
             record.version
         );
         Err(Error::new(ErrorCode::OutcomeUnknown, message))
