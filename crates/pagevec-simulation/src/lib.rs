@@ -12,6 +12,7 @@ mod object_store;
 mod operator;
 mod random;
 mod reads;
+mod retries;
 mod runner;
 mod simulation;
 mod table;

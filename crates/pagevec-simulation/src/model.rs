@@ -267,6 +267,7 @@ impl Model {
 
     fn list_referenced_ids(&mut self, objects: &Objects, name: &str, head: &Head) -> BTreeSet<ArtifactId> {
         let mut ids: BTreeSet<_> = head.log.iter().map(|entry| entry.id).collect();
+        ids.extend(head.idempotency_archives.iter().map(|archive| archive.id));
         if let Some(index) = head.index {
             let manifest = read_manifest(objects, name, index.manifest_id);
             ids.extend([index.manifest_id, index.probes_id]);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_index::Strategy;
-use pagevec_node::{ErrorCode, Result};
+use pagevec_node::{ErrorCode, ImportStatus, Result};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -19,6 +19,7 @@ const NAMES: [&str; 2] = ["first", "second"];
 const CLIENT_COUNT: usize = 4;
 /// Covers requests in flight, the expiry of a lost node, and the indexers' delayed search for late swaps.
 const DRAIN_DURATION: Duration = Duration::from_secs(70);
+const MAX_IMPORT_WAIT: Duration = Duration::from_secs(8);
 const IDLE_DURATION: Duration = Duration::from_secs(30);
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.
@@ -66,6 +67,10 @@ impl Simulation {
                 write.deletes.sort_unstable();
                 write.deletes.dedup();
                 write.deleted_group = draw_group(0.05);
+                if random.draw_bool(0.2) {
+                    self.write_with_retries(name, shape, write, random.draw_bool(0.5)).await;
+                    return Ok(());
+                }
                 self.write(index, name, shape, write).await.map(drop)
             }
             80..=153 => {
@@ -99,6 +104,10 @@ impl Simulation {
                 if random.draw_bool(0.2) {
                     sleep(random.draw_duration(10..=2000)).await;
                     self.cancel_job(index, name, job_id).await?;
+                } else if random.draw_bool(0.3) {
+                    // The checkpoints make most imports outlast a flush, which would index an earlier write.
+                    self.wait_for_import_build(index, name, job_id).await?;
+                    self.write(index, name, shape, self.generate_upserts(shape, draw_ids(20))).await?;
                 }
                 Ok(())
             }
@@ -111,6 +120,19 @@ impl Simulation {
             197 => self.write(index, name, shape, Write::from_deletes(0..=max_id)).await.map(drop),
             _ => self.delete_namespace(index, name).await.map(drop),
         }
+    }
+
+    /// Returns when the runs of the import are built, or after `MAX_IMPORT_WAIT`.
+    async fn wait_for_import_build(&self, index: usize, name: &'static str, job_id: u64) -> Result<()> {
+        let deadline = Instant::now() + MAX_IMPORT_WAIT;
+        while Instant::now() < deadline
+            && let ImportStatus::Building { progress } =
+                self.call_node(index, async move |node| node.get_import(name, job_id).await).await?
+            && progress.is_none_or(|progress| progress.built_row_count < progress.row_count)
+        {
+            sleep(Duration::from_millis(100)).await;
+        }
+        Ok(())
     }
 
     async fn check_recovery(&self) {

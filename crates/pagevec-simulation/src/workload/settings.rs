@@ -30,6 +30,8 @@ pub fn draw_topology(random: &Random) -> Topology {
     topology.indexer.gc_grace = Duration::from_secs(random.choose(&[0, 0, 0, 3]));
     topology.limits.retained_receipt_count = random.choose(&[1, 3, 1024]);
     topology.limits.max_log_entry_count = random.choose(&[9, 768]);
+    // Records expire by the committer's clock, so the retention must exceed the clock jumps.
+    topology.limits.idempotency.retention = Duration::from_secs(1000 * 24 * 3600);
     lower_thresholds(random, &mut topology);
     topology
 }
@@ -62,6 +64,8 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.4, &mut request_sizes.key_count, &[2, 5]);
     lower_setting(random, 0.7, &mut segments.max_unindexed_task_count, &[0, 1]);
     lower_setting(random, 0.5, &mut segments.min_key_shard_row_count, &[4, 16]);
+    lower_setting(random, 0.7, &mut limits.idempotency.max_inline_record_count, &[1, 3]);
+    lower_setting(random, 0.5, &mut limits.idempotency.max_archive_record_count, &[2, 6]);
 }
 
 fn lower_setting<T: Clone>(random: &Random, probability: f64, setting: &mut T, values: &[T]) {

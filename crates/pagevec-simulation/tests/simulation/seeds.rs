@@ -24,6 +24,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
     });
     for event in [
         "approximate search",
+        "archived idempotency key",
         "column outside its segment",
         "compaction publication",
         "complete export",
@@ -36,6 +37,8 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "import superseded by a logged write",
         "import superseded by an indexed write",
         "import with repeated ids",
+        "keyed attempt after a later version",
+        "keyless attempt after a later version",
         "namespace deletion",
         "rebased import",
         "relay election",
@@ -55,6 +58,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "version with regions",
     ] {
         let seed_count = reports.iter().filter(|report| report.event_counts.contains_key(event)).count();
+        println!("{seed_count} seeds reach {event:?}");
         assert!(seed_count * 10 >= reports.len(), "only {seed_count} seeds reach {event:?}");
     }
 }
