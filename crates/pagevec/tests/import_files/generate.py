@@ -113,6 +113,11 @@ def write_extreme_values():
         "whole": pa.array([100, 2**63, 2**64 - 1], pa.decimal128(38, 0)),
     }
     write_columns("numbers", columns)
+    columns = {
+        "wait": pa.array([90, None, 5], pa.duration("s")),
+        "laps": pa.array([[1500], [], None], pa.large_list(pa.duration("us"))),
+    }
+    write_columns("durations", columns)
     write_columns("invalid_wide", {"key": pa.array([1, 2**53 + 1, 3], pa.decimal128(38, 9))})
     write_columns("invalid_float_id", {"id": pa.array(np.array([1, 2, 2**24 + 1], np.float32))})
     write_columns("page_checksums", {}, write_page_checksum=True, compression="none", use_dictionary=False)

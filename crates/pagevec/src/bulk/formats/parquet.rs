@@ -2,15 +2,15 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use arrow_array::RecordBatch;
 use arrow_array::cast::AsArray;
 use arrow_schema::{DataType, Field, TimeUnit};
 use pagevec_index::{Attributes, IdType, ScalarType, SchemaUpdate, Value};
-use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
+use parquet::arrow::{ProjectionMask, parquet_to_arrow_schema};
 use parquet::basic::Type as PhysicalType;
 use parquet::file::metadata::{FileMetaData, ParquetMetaData};
 use serde::Deserialize;
@@ -52,6 +52,7 @@ pub fn open_parquet(
     let source = ReadAheadSource::new(file.clone());
     let footer = read_footer(&source)?;
     let metadata = footer.metadata().file_metadata();
+    check_duration_columns(metadata, options)?;
     let layout = TableLayout::new(footer.schema(), metadata, options)?;
     let manifest = FileManifest::from_metadata(metadata);
     let export_file_name = match &manifest {
@@ -99,6 +100,38 @@ fn convert_to_milliseconds(field: &Field) -> Arc<Field> {
         DataType::List(element) => DataType::List(convert_to_milliseconds(element)),
         other => other.clone(),
     }))
+}
+
+/// Parquet stores a duration as a plain integer. Only the Arrow metadata has its unit, which differs between writers.
+fn check_duration_columns(metadata: &FileMetaData, options: &ReadOptions) -> anyhow::Result<()> {
+    // A tool that rewrites a file can copy Arrow metadata that no longer describes it.
+    let Ok(table) = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata()) else {
+        return Ok(());
+    };
+    for field in
+        table.fields().iter().filter(|field| options.classify_column(field.name()) != ColumnRole::Excluded)
+    {
+        if let Some(unit) = find_duration_unit(field.data_type()) {
+            bail!(
+                "column {:?}: type {} is not supported; store it as a number, or leave the column out with \
+                 --exclude-column",
+                field.name(),
+                DataType::Duration(unit)
+            );
+        }
+    }
+    Ok(())
+}
+
+fn find_duration_unit(data_type: &DataType) -> Option<TimeUnit> {
+    match data_type {
+        DataType::Duration(unit) => Some(*unit),
+        DataType::Dictionary(_, value_type) => find_duration_unit(value_type),
+        DataType::List(element) | DataType::LargeList(element) | DataType::FixedSizeList(element, _) => {
+            find_duration_unit(element.data_type())
+        }
+        _ => None,
+    }
 }
 
 fn create_tasks(

@@ -89,6 +89,15 @@ async fn integers_that_lose_digits_are_refused() {
 }
 
 #[tokio::test]
+async fn durations_are_refused_unless_excluded() {
+    let files = [open_fixture("durations.parquet")];
+    assert_refused(&files, "", r#"column "wait": type Duration"#).await;
+    assert_refused(&files, "--exclude-column wait", r#"column "laps": type Duration"#).await;
+    let flags = "--exclude-column wait --exclude-column laps";
+    assert_rows(&files, flags, json!([{"id": 0}, {"id": 1}, {"id": 2}])).await;
+}
+
+#[tokio::test]
 async fn page_checksums_are_verified() {
     let mut content = std::fs::read(get_directory().join("page_checksums.parquet")).unwrap();
     let offset = memchr::memmem::find(&content, bytemuck::cast_slice(&[3.0f32, 0.5])).unwrap();
