@@ -161,7 +161,7 @@ impl RecallAlarm {
     pub fn get_description(self) -> &'static str {
         match self {
             Self::NearExhaustiveEffort => {
-                "the required recall takes a near-exhaustive search effort, so queries are slow"
+                "the required recall takes a near-exhaustive search effort or many reads, so queries are slow"
             }
             Self::LowOutOfDistributionRecall => "queries unlike the stored rows have a recall@10 below 0.95",
         }

@@ -14,6 +14,8 @@ use crate::validation::{QueryClass, RECALL_DEPTH, ValidationQuery};
 const REQUIRED_RECALL: f64 = 0.95;
 /// From this effort on, a query scans about 200 times the codes of the default effort.
 const NEAR_EXHAUSTIVE_EFFORT: u8 = 32;
+/// Above this mean, most of a query's reads are for rows that the codes cannot tell from its neighbors.
+const MAX_MEAN_READ_COUNT: usize = 4 * RECALL_DEPTH;
 /// Below this recall the target is more than `LARGE_EFFORT_STEP` levels away.
 const LARGE_STEP_RECALL: f64 = 0.85;
 const LARGE_EFFORT_STEP: u8 = 4;
@@ -97,9 +99,20 @@ struct Measurement {
     samples: Vec<(f64, Option<f32>)>,
     /// Whether a search stopped at its memory limit. A client gets a slow answer or an error for that query.
     has_unanswered_query: bool,
+    /// The store reads of all answered queries.
+    read_count: usize,
 }
 
 impl Measurement {
+    fn add_output(&mut self, query: &ExactQuery, output: Option<SearchOutput>) {
+        self.has_unanswered_query |= output.is_none();
+        let Some(output) = output else { return };
+        let distances: Vec<f32> =
+            query.neighbors.get_rows().iter().take(RECALL_DEPTH).map(|row| row.1).collect();
+        self.samples.push((compute_recall(&output.hits, &distances), output.alignment));
+        self.read_count += output.read_count as usize;
+    }
+
     fn compute_mean(&self) -> Option<f64> {
         (!self.samples.is_empty())
             .then(|| self.samples.iter().map(|sample| sample.0).sum::<f64>() / self.samples.len() as f64)
@@ -107,6 +120,10 @@ impl Measurement {
 
     fn is_below(&self, threshold: f64) -> bool {
         self.compute_mean().is_some_and(|mean| mean < threshold)
+    }
+
+    fn has_excessive_reads(&self) -> bool {
+        self.has_unanswered_query || self.read_count > MAX_MEAN_READ_COUNT * self.samples.len()
     }
 
     fn is_decisive(&self, threshold: f64) -> bool {
@@ -167,7 +184,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
         let alarm = if derived_recalls.iter().flatten().any(|&recall| recall < REQUIRED_RECALL) {
             Some(RecallAlarm::LowOutOfDistributionRecall)
         } else {
-            (rows.has_unanswered_query || effort + settings.boost.max_extra_effort >= NEAR_EXHAUSTIVE_EFFORT)
+            (rows.has_excessive_reads() || effort + settings.boost.max_extra_effort >= NEAR_EXHAUSTIVE_EFFORT)
                 .then_some(RecallAlarm::NearExhaustiveEffort)
         };
         let [mean_query_recall, perturbed_query_recall] = derived_recalls;
@@ -246,27 +263,16 @@ impl<S: Searcher> RecallCheck<'_, S> {
         let mut measurement = Measurement::default();
         for batch in queries.chunks(BATCH_QUERY_COUNT) {
             let searches: Vec<_> =
-                batch.iter().map(|query| self.measure_query(&query.exact, settings)).collect();
-            let samples = try_join_all(searches).await?;
-            measurement.has_unanswered_query |= samples.contains(&None);
-            measurement.samples.extend(samples.into_iter().flatten());
+                batch.iter().map(|query| self.searcher.search(&query.exact, settings)).collect();
+            for (query, output) in batch.iter().zip(try_join_all(searches).await?) {
+                measurement.add_output(&query.exact, output);
+            }
             if measurement.is_decisive(threshold) {
                 break;
             }
         }
         tracing::debug!(?class, ?settings, recall = measurement.compute_mean(), "measured recall");
         Ok(measurement)
-    }
-
-    async fn measure_query(
-        &self,
-        query: &ExactQuery,
-        settings: SearchSettings,
-    ) -> Result<Option<(f64, Option<f32>)>> {
-        let output = self.searcher.search(query, settings).await?;
-        let distances: Vec<f32> =
-            query.neighbors.get_rows().iter().take(RECALL_DEPTH).map(|row| row.1).collect();
-        Ok(output.map(|output| (compute_recall(&output.hits, &distances), output.alignment)))
     }
 }
 

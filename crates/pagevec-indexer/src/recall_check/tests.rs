@@ -18,11 +18,12 @@ const fn create_settings(effort: u8, alignment_threshold: f32, max_extra_effort:
 struct ModelSearcher<F> {
     get_recall: F,
     min_derived_alignment: f32,
+    read_count: u32,
     search_count: AtomicUsize,
 }
 
 fn create_searcher<F: Fn(QueryClass, u8) -> f64>(get_recall: F) -> ModelSearcher<F> {
-    ModelSearcher { get_recall, min_derived_alignment: 0.2, search_count: AtomicUsize::new(0) }
+    ModelSearcher { get_recall, min_derived_alignment: 0.2, read_count: 3, search_count: AtomicUsize::new(0) }
 }
 
 impl<F: Fn(QueryClass, u8) -> f64 + Sync> Searcher for ModelSearcher<F> {
@@ -37,7 +38,12 @@ impl<F: Fn(QueryClass, u8) -> f64 + Sync> Searcher for ModelSearcher<F> {
         let create_hit =
             |rank: u64| Hit { id: rank.into(), distance: rank as f32, vector: None, attributes: None };
         let hits = (0..count_hits(index + 1.0) - count_hits(index)).map(create_hit).collect();
-        Ok(Some(SearchOutput { hits, alignment: Some(alignment), ..SearchOutput::default() }))
+        Ok(Some(SearchOutput {
+            hits,
+            alignment: Some(alignment),
+            read_count: self.read_count,
+            ..SearchOutput::default()
+        }))
     }
 }
 
@@ -93,6 +99,17 @@ fn an_index_that_no_effort_repairs_is_refused() {
     for scope in [Rows, AllClasses, Calibration] {
         let error = run_check(&create_searcher(|_, _| 0.6), DEFAULT_SETTINGS, scope).unwrap_err();
         assert!(error.message.contains("recall@10 is 0.600"), "{error}");
+    }
+}
+
+#[test]
+fn many_reads_raise_an_alarm_at_the_default_effort() {
+    for (read_count, expected_alarm) in [(25, None), (60, Some(RecallAlarm::NearExhaustiveEffort))] {
+        for scope in [Rows, AllClasses, Calibration] {
+            let searcher = ModelSearcher { read_count, ..create_searcher(|_, _| 0.99) };
+            let report = run_check(&searcher, DEFAULT_SETTINGS, scope).unwrap();
+            assert_eq!((report.settings, report.alarm), (DEFAULT_SETTINGS, expected_alarm));
+        }
     }
 }
 

@@ -134,6 +134,7 @@ async fn rows_that_codes_cannot_separate_are_published_with_a_visible_alarm() {
     let mut lines = metrics.as_str().unwrap().lines();
     assert_eq!(lines.find_map(|line| line.strip_prefix("pagevec_recall_alarms_total ")), Some("1"));
 
-    let body = json!({"deletes": Vec::from_iter(200..INDEXED_ROW_COUNT)});
-    assert_eq!(get_alarm_after(body, 200).await, (Json::Null, false));
+    // Each remaining row can take a read of its own.
+    let body = json!({"deletes": Vec::from_iter(30..INDEXED_ROW_COUNT)});
+    assert_eq!(get_alarm_after(body, 30).await, (Json::Null, false));
 }
