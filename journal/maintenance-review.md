@@ -32,3 +32,17 @@ still over its budget, and publishes with an alarm after 227 s on a loaded machi
 
 - Rows with norms from 1e-24 to 1e-18 seemed to stop indexing. 12,000 of them were published after 81 s on a loaded machine, at effort 40 with the alarm.
 - Norms spread over 27 orders of magnitude seemed a good end-to-end test of the alarm, but raised it in only 4 of 7 sets of 12,000 rows.
+
+## The review of stored imports and segment pruning
+
+It covered checkpoints, the publisher, run locks, deduplication, garbage collection, the summaries and the key index. Reading them found
+no lost, restored or duplicated row and no false negative, but four ways in which a job could not finish or measured wrongly.
+
+| Fault | Fix | Rejected |
+|---|---|---|
+| A flush retired the delete bitmap of a compaction's input, which was then collected. Under steady deletes, every compaction that waits longer than the grace period would fail | The run locks retain the bitmaps | Sending the bitmap with each step: up to 256 KB for each extent |
+| A missing splitter failed every push-down and large import | A new one replaces it. Its children do not match the existing runs, which costs locality only | Dividing by id hash, after which every query searches all children |
+| An import with a missing part stayed `building` forever, and so did later imports | The leader reports an error that has repeated | Ending the import, which would discard hours of work that a restored object can save |
+| A replacement for a lost validation set repeats query numbers, so an import's checkpoint added neighbors to other queries | Queries are also compared by their sources and vectors | |
+
+A scenario for the last fault passed without the fix, so the test is on the validation set itself.

@@ -18,6 +18,8 @@ pub struct ManifestEdit<R> {
     pub added_runs: Vec<Run<R>>,
     /// The region that is no longer divided, together with its descendants.
     pub removed_region: Option<RegionPath>,
+    /// Splitters that cannot be read. `added_regions` replaces their regions.
+    pub lost_splitter_ids: Vec<ArtifactId>,
     /// The regions that were divided. A region that is already divided keeps its children.
     pub added_regions: BTreeMap<RegionPath, Region>,
     /// Live rows to delete, in existing runs and in `added_runs`.
@@ -62,6 +64,9 @@ pub fn preview_edit<R: Clone>(base: &Manifest<R>, edit: &ManifestEdit<R>) -> Man
     }
     if let Some(removed_path) = &edit.removed_region {
         manifest.regions.retain(|path, _| !path.starts_with(removed_path));
+    }
+    for lost_id in &edit.lost_splitter_ids {
+        manifest.regions.retain(|_, region| region.splitter_id != Some(*lost_id));
     }
     manifest.runs.extend(edit.added_runs.iter().cloned());
     for (path, region) in &edit.added_regions {

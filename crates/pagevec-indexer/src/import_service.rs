@@ -12,7 +12,7 @@ use pagevec_serving::state::{ConflictPolicy, find_import};
 use pagevec_serving::{Artifacts, Control, NamespaceRegistry, find_job_holder};
 use pagevec_storage::{Priority, SwapOutcome};
 
-use crate::progress::{BuildProgress, GetImportProgress};
+use crate::progress::{BuildProgress, GetImportProgress, ImportProgressReply};
 use crate::source::encode_section;
 use crate::staged::{PartSummary, ROWS_PART, SUMMARY_PART};
 use crate::term::CatalogClient;
@@ -126,12 +126,21 @@ impl ImportService {
             return Err(Error::new(ErrorCode::InvalidInput, message));
         }
         if find_import(&head, job_id)?.commit.is_some() {
-            let mut progress = None;
+            let mut reply = ImportProgressReply::default();
             if let Some(leader) = find_job_holder(&self.cluster, &head) {
                 let request = GetImportProgress { namespace: name.into(), import_id: job_id };
-                progress = self.cluster.call(&leader, request, PROGRESS_TIMEOUT).await.unwrap_or(None);
+                reply = self.cluster.call(&leader, request, PROGRESS_TIMEOUT).await.unwrap_or_default();
             }
-            return Ok(ImportStatus::Building { progress });
+            if let Some((failed_id, error)) = reply.failure.filter(|(id, _)| head.find_job(*id).is_some()) {
+                let message = format!(
+                    "import {failed_id} keeps failing, and later imports wait for it: {error}. It continues once \
+                     the cause is removed; to cancel it, send DELETE /v1/namespaces/{name}/imports/{failed_id}"
+                );
+                let code =
+                    if error.code == ErrorCode::Internal { error.code } else { ErrorCode::CorruptData };
+                return Err(Error::new(code, message));
+            }
+            return Ok(ImportStatus::Building { progress: reply.progress });
         }
         let is_part = |id| get_epoch(id) == job_id && u32::try_from(get_nonce(id)).is_ok();
         let (artifacts, _) =

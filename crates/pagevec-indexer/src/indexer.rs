@@ -13,7 +13,7 @@ use crate::flush_policy::FlushPolicy;
 use crate::import_service::ImportService;
 use crate::jobs::JobServices;
 use crate::memory_budget::MemoryBudget;
-use crate::progress::{GetImportProgress, ImportProgress};
+use crate::progress::{GetImportProgress, ImportFailure, ImportProgress, ImportProgressReply};
 use crate::recall_service::RecallService;
 use crate::run_builder::RunBuilder;
 use crate::source::SourceReader;
@@ -120,10 +120,11 @@ impl Indexer {
             supervisor.wake_namespace(request)
         });
         cluster.register_method(namespaces, async |namespaces, request: GetImportProgress| {
-            Ok(namespaces
-                .open(&request.namespace)?
-                .get_state::<ImportProgress>()
-                .get_progress(request.import_id))
+            let namespace = namespaces.open(&request.namespace)?;
+            Ok(ImportProgressReply {
+                progress: namespace.get_state::<ImportProgress>().get_progress(request.import_id),
+                failure: namespace.get_state::<ImportFailure>().get_repeated_error(),
+            })
         });
         indexer.supervisor = Some(supervisor);
         indexer

@@ -2,10 +2,16 @@
 //! from the checkpoints.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagevec_cluster::Rpc;
+use pagevec_error::{Error, ErrorCode};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+/// An attempt that has not failed for this long is taken to have passed the cause of the last failure.
+const FAILURE_LIFETIME: Duration = Duration::from_secs(60);
 
 /// How far the indexers are with the rows of an import.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +42,48 @@ impl ImportProgress {
     }
 }
 
+/// The per-namespace state: the last failure of an import on this node that waiting may not resolve.
+#[derive(Default)]
+pub struct ImportFailure(Mutex<Option<FailedAttempt>>);
+
+struct FailedAttempt {
+    import_id: u64,
+    error: Error,
+    time: Instant,
+    /// One failure can come from an object that a publication has retired, or from corruption in transit.
+    is_repeated: bool,
+}
+
+impl ImportFailure {
+    pub fn record_error(&self, import_id: u64, error: &Error) {
+        // `VersionRetired` is a missing object.
+        if matches!(error.code, ErrorCode::VersionRetired | ErrorCode::CorruptData | ErrorCode::Internal) {
+            let mut last = self.0.lock();
+            // The message of an internal error can hold measurements, which vary.
+            let is_repeated = last.as_ref().is_some_and(|last| {
+                (last.import_id, last.error.code) == (import_id, error.code)
+                    && (error.code == ErrorCode::Internal || last.error == *error)
+            });
+            *last =
+                Some(FailedAttempt { import_id, error: error.clone(), time: Instant::now(), is_repeated });
+        }
+    }
+
+    /// Returns the job id and the error of an import that keeps failing.
+    pub fn get_repeated_error(&self) -> Option<(u64, Error)> {
+        let last = self.0.lock();
+        let last = last.as_ref().filter(|last| last.is_repeated && last.time.elapsed() < FAILURE_LIFETIME)?;
+        Some((last.import_id, last.error.clone()))
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ImportProgressReply {
+    pub progress: Option<BuildProgress>,
+    /// See [`ImportFailure::get_repeated_error`]. It can be that of an earlier import.
+    pub failure: Option<(u64, Error)>,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct GetImportProgress {
     pub namespace: Arc<str>,
@@ -44,5 +92,5 @@ pub struct GetImportProgress {
 
 impl Rpc for GetImportProgress {
     const METHOD: &'static str = "indexer.get_import_progress";
-    type Reply = Option<BuildProgress>;
+    type Reply = ImportProgressReply;
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pagevec_catalog::{DeleteSet, EditInput, ManifestEdit, Region, RegionPath, RunPositions};
+use pagevec_catalog::{ArtifactId, DeleteSet, EditInput, ManifestEdit, Region, RegionPath, RunPositions};
 use pagevec_cluster::Cluster;
-use pagevec_error::Result;
+use pagevec_error::{ErrorCode, Result};
 use pagevec_index::build::{LayoutOptions, Splitter};
 use pagevec_index::{ExactQuery, RunInfo, RunOptions, Schema};
 use pagevec_serving::state::Run;
@@ -63,6 +63,7 @@ impl BuildInput {
 pub struct BuildOutput {
     pub runs: Vec<Run>,
     pub regions: BTreeMap<RegionPath, Region>,
+    pub lost_splitter_ids: Vec<ArtifactId>,
     pub ground_truth: TaskGroundTruth,
 }
 
@@ -73,6 +74,7 @@ impl BuildOutput {
             input,
             added_runs: self.runs.clone(),
             removed_region: None,
+            lost_splitter_ids: self.lost_splitter_ids.clone(),
             added_regions: self.regions.clone(),
             deleted_positions: RunPositions::new(),
             delete_time_ms,
@@ -108,6 +110,7 @@ impl RunBuilder {
         let output = BuildOutput {
             runs: Vec::new(),
             regions: BTreeMap::new(),
+            lost_splitter_ids: Vec::new(),
             ground_truth: plan.ground_truth.clone(),
         };
         let build = Build {
@@ -218,7 +221,7 @@ impl Build<'_> {
         drop(sources);
         let choice = self.choose_children(&extents, path, load);
         let region = self.steps.run_once(&format_step_name("choose_children", path), choice).await?;
-        if !self.uses_published_region(path) {
+        if self.find_published_region(path) != Some(region) || self.is_stored() {
             self.output.lock().regions.insert(path.clone(), region);
         }
         let (dimension, step_name) = (self.input.schema.dimension, &format_step_name("partition_rows", path));
@@ -258,27 +261,45 @@ impl Build<'_> {
         self.input.index.manifest.regions.get(path).copied().filter(|_| !is_removed)
     }
 
-    /// A stored job can outlive a published partitioner, so it uses a copy.
-    fn uses_published_region(&self, path: &RegionPath) -> bool {
-        self.find_published_region(path).is_some() && !matches!(self.steps.mode, StepMode::Stored(_))
+    fn is_stored(&self) -> bool {
+        matches!(self.steps.mode, StepMode::Stored(_))
+    }
+
+    /// Returns the published `region` for use by this job, or `None` if its splitter is lost.
+    async fn reuse_region(&self, mut region: Region) -> Result<Option<Region>> {
+        let Some(id) = &mut region.splitter_id else { return Ok(Some(region)) };
+        let artifacts = &self.steps.artifacts;
+        let splitter: Splitter = match artifacts.read_sealed(*id, 0).await {
+            Err(error) if error.is_corrupt() || error.code == ErrorCode::VersionRetired => {
+                tracing::warn!(%error, namespace = %artifacts.namespace, "training a new splitter");
+                self.output.lock().lost_splitter_ids.push(*id);
+                return Ok(None);
+            }
+            result => result?,
+        };
+        // A stored job can outlive a published splitter, so it uses a copy.
+        if self.is_stored() {
+            *id = self.steps.ids.allocate_id();
+            artifacts.put_sealed(*id, 0, &splitter).await?;
+        }
+        Ok(Some(region))
     }
 
     /// Returns the children of the region `path`, whose `sources` amount to `load` runs of full capacity.
     async fn choose_children(&self, sources: &[Source], path: &RegionPath, load: f64) -> Result<Region> {
-        if let Some(mut region) = self.find_published_region(path) {
-            if let Some(id) = region.splitter_id.as_mut().filter(|_| !self.uses_published_region(path)) {
-                let partitioner: Splitter = self.steps.artifacts.read_sealed(*id, 0).await?;
-                *id = self.steps.ids.allocate_id();
-                self.steps.artifacts.put_sealed(*id, 0, &partitioner).await?;
-            }
+        let published = self.find_published_region(path);
+        if let Some(published) = published
+            && let Some(region) = self.reuse_region(published).await?
+        {
             return Ok(region);
         }
+        let needed_child_count = choose_child_count(load, self.max_child_count);
         let create_request = |header| TrainPartitioner {
             header,
             sources: sources.to_vec(),
             dimension: self.input.schema.dimension,
             metric: self.input.schema.metric,
-            child_count: choose_child_count(load, self.max_child_count),
+            child_count: published.map_or(needed_child_count, |region| region.child_count),
             max_chunk_bytes: self.plan.chunk_bytes,
         };
         self.steps.call_worker(create_request).await

@@ -19,6 +19,8 @@ pub struct RunLocks {
 
 struct CompactionInputs {
     run_ids: BTreeSet<ArtifactId>,
+    /// The delete bitmaps that the compaction reads. A publication can retire them at any time.
+    bitmap_ids: Vec<ArtifactId>,
     /// The rows that publications have deleted from the runs since the compaction began.
     late_deletes: Vec<RowId>,
 }
@@ -48,16 +50,28 @@ impl RunLocks {
         job_number: u32,
         manifest_id: Option<ArtifactId>,
         run_ids: BTreeSet<ArtifactId>,
+        bitmap_ids: Vec<ArtifactId>,
     ) -> bool {
         let is_available = manifest_id == self.manifest_id && run_ids.iter().all(|&id| !self.is_locked(id));
         if is_available {
-            self.compactions.insert(job_number, CompactionInputs { run_ids, late_deletes: Vec::new() });
+            self.compactions
+                .insert(job_number, CompactionInputs { run_ids, bitmap_ids, late_deletes: Vec::new() });
         }
         is_available
     }
 
     pub fn unlock_inputs(&mut self, job_number: u32) {
         self.compactions.remove(&job_number);
+    }
+
+    /// Returns the artifacts that running jobs read, and that garbage collection must retain.
+    pub fn list_retained_ids(&self) -> Vec<ArtifactId> {
+        self.compactions
+            .values()
+            .flat_map(|inputs| &inputs.bitmap_ids)
+            .chain(&self.pinned_ids)
+            .copied()
+            .collect()
     }
 
     pub fn list_late_deletes(&self, job_number: u32) -> Vec<RowId> {
@@ -110,22 +124,22 @@ mod tests {
     #[test]
     fn a_compaction_gets_every_delete_after_its_manifest() {
         let mut locks = RunLocks::new(Some(100));
-        assert!(locks.lock_inputs(0, Some(100), [1, 2].into()));
-        assert!(!locks.lock_inputs(1, Some(100), [2, 3].into()));
-        assert!(!locks.lock_inputs(1, Some(101), [3].into()));
+        assert!(locks.lock_inputs(0, Some(100), [1, 2].into(), vec![]));
+        assert!(!locks.lock_inputs(1, Some(100), [2, 3].into(), vec![]));
+        assert!(!locks.lock_inputs(1, Some(101), [3].into(), vec![]));
         locks.record_publication(2, 101, [4], [(2, 7.into()), (3, 8.into())]);
-        assert!(!locks.lock_inputs(1, Some(100), [3].into()));
-        assert!(locks.lock_inputs(1, Some(101), [3].into()));
+        assert!(!locks.lock_inputs(1, Some(100), [3].into(), vec![]));
+        assert!(locks.lock_inputs(1, Some(101), [3].into(), vec![]));
         assert_eq!((locks.list_late_deletes(0), locks.list_late_deletes(1)), (vec![7.into()], vec![]));
     }
 
     #[test]
     fn rows_stay_frozen_across_a_running_compaction() {
         let mut locks = RunLocks::new(Some(100));
-        assert!(locks.lock_inputs(0, Some(100), [1].into()));
+        assert!(locks.lock_inputs(0, Some(100), [1].into(), vec![]));
         locks.freeze_runs();
         locks.record_publication(1, 101, [3], []);
-        assert!(locks.lock_inputs(2, Some(101), [3].into()) && locks.is_compacting_frozen_runs());
+        assert!(locks.lock_inputs(2, Some(101), [3].into(), vec![]) && locks.is_compacting_frozen_runs());
         locks.record_publication(0, 102, [4], []);
         assert!(!locks.is_compacting_frozen_runs());
         locks.record_publication(2, 103, [5], []);

@@ -189,9 +189,9 @@ impl Scheduler {
             get_job_number(term_id, id)
                 .is_some_and(|number| new_numbers.contains(&number) || running_numbers.contains(&number))
         };
-        let locks = self.job_factory.locks.borrow();
+        let retained_ids = self.job_factory.locks.borrow().list_retained_ids();
         if let Some(pass) =
-            self.gc_schedule.start_pass(head, manifest, &locks.pinned_ids, is_flush_pending, is_in_progress)
+            self.gc_schedule.start_pass(head, manifest, &retained_ids, is_flush_pending, is_in_progress)
         {
             let pass = run_admitted(self.services.admission_queues.gc_passes.clone(), pass.boxed());
             self.events.spawn(self.environment.bind_task(pass.map(Event::PassEnded)));
@@ -243,11 +243,14 @@ impl Scheduler {
         let indexer_count = self.services.cluster.list_members_with_role(Role::Indexer).len().max(1);
         let free_count = (COMPACTIONS_PER_INDEXER * indexer_count).saturating_sub(self.running_jobs.len());
         for compaction in compactions.into_iter().take(free_count) {
-            let input_ids =
-                compaction.run_indexes.iter().map(|&run_index| index.manifest.runs[run_index].id).collect();
+            let inputs = compaction.run_indexes.iter().map(|&run_index| &index.manifest.runs[run_index]);
+            let input_ids = inputs.clone().map(|run| run.id).collect();
+            let bitmap_ids = inputs.filter_map(|run| run.deletes.get_stored_id()).collect();
             let number = self.next_job_number.load(Ordering::SeqCst);
             // After a concurrent publication, the end of its job leads to a new plan.
-            if locks.send_if_modified(|locks| locks.lock_inputs(number, index.manifest_id, input_ids)) {
+            if locks
+                .send_if_modified(|locks| locks.lock_inputs(number, index.manifest_id, input_ids, bitmap_ids))
+            {
                 let queue = self.services.admission_queues.compactions.clone();
                 self.spawn_job(JobKind::Compaction, |job| {
                     let task = run_compaction(job, snapshot.clone(), compaction, now_ms).boxed();

@@ -85,6 +85,7 @@ impl Bucket {
             input,
             added_runs: rows.chunks(MAX_RUN_ROW_COUNT).map(build_run).collect(),
             removed_region: None,
+            lost_splitter_ids: Vec::new(),
             added_regions: BTreeMap::new(),
             deleted_positions: RunPositions::new(),
             delete_time_ms: 0,

@@ -9,7 +9,7 @@ use super::context::Job;
 use super::import_conflicts::count_conflicts;
 use super::import_publication::{BuiltImport, publish_import};
 use crate::deduplication::{DeduplicationPlan, list_import_sources};
-use crate::progress::ImportProgress;
+use crate::progress::{ImportFailure, ImportProgress};
 use crate::run_builder::BuildInput;
 use crate::source::Size;
 
@@ -22,7 +22,9 @@ pub async fn run_import(
     cancellation: CancellationToken,
 ) -> Result<()> {
     let built = cancellation.run_until_cancelled(build_import(&job, input, import_id, commit)).await;
-    publish_import(&job, &built.ok_or_else(|| create_missing_job_error(import_id))??).await
+    let built = built.ok_or_else(|| create_missing_job_error(import_id))?;
+    let result = async { publish_import(&job, &built?).await }.await;
+    result.inspect_err(|error| job.term.namespace.get_state::<ImportFailure>().record_error(import_id, error))
 }
 
 async fn build_import(

@@ -186,7 +186,13 @@ impl ValidationSet {
         // Other publications have added these queries since the task began.
         let mut unknown_numbers = RoaringBitmap::new();
         for query in &mut self.queries {
-            if let Some(known) = task.queries.iter().find(|known| known.number == query.number) {
+            // A set that replaces a lost one repeats its numbers, which the checkpoint of an import can still hold.
+            let is_same = |known: &&ValidationQuery| {
+                known.number == query.number
+                    && known.source_ids == query.source_ids
+                    && known.exact.vector == query.exact.vector
+            };
+            if let Some(known) = task.queries.iter().find(is_same) {
                 query.exact.neighbors.merge_list(&known.exact.neighbors);
             } else if task.adds_rows || inherited_numbers.contains(query.number) {
                 unknown_numbers.insert(query.number);

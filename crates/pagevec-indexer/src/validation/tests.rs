@@ -152,3 +152,27 @@ fn ground_truth_stays_exact_through_overlapping_tasks_deletes_and_bounded_scans(
     }
     assert!(checked_count > 500 && reset_count > 5, "{checked_count} queries checked, {reset_count} reset");
 }
+
+#[test]
+fn a_task_from_a_lost_set_adds_no_neighbors_to_other_queries() {
+    let mut model = Model {
+        environment: Environment::simulated(4),
+        runs: BTreeMap::new(),
+        set: ValidationSet::default(),
+    };
+    model.publish_task(model.begin_upserts());
+    let stale_task = model.begin_upserts();
+    model.set = ValidationSet::default();
+    model.publish_task(model.begin_upserts());
+    model.publish_task(stale_task);
+    let rows = collect_live_rows(model.runs.values().flatten());
+    assert!(model.set.queries.iter().any(|query| query.number == 0));
+    for query in &model.set.queries {
+        for (id, distance) in query.exact.neighbors.get_rows() {
+            let vector = rows.get_vector(rows.ids.iter().position(|other| other == id).unwrap());
+            let expected: f32 =
+                vector.iter().zip(&query.exact.vector).map(|(left, right)| (left - right).powi(2)).sum();
+            assert!((distance - expected).abs() < 1e-5, "row {id:?} is at {expected}, not at {distance}");
+        }
+    }
+}

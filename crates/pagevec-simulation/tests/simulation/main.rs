@@ -8,6 +8,7 @@ mod commits;
 mod head_loss;
 mod head_reads;
 mod import_order;
+mod lost_inputs;
 mod orphans;
 mod panics;
 mod queries;

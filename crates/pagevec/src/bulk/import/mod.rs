@@ -188,7 +188,12 @@ impl ImportJob {
     async fn wait_until_published(&self) -> anyhow::Result<u64> {
         let mut display = BuildDisplay::start_display();
         loop {
-            let state = match self.pool.get_json(&self.path).await {
+            // Every node answers 500 for an import that keeps failing, so that request is not repeated.
+            let request = self.pool.send_request(async |client| match client.get_json(&self.path).await {
+                Err(error) if !has_status(&error, 500) => Err(error),
+                state => Ok(state),
+            });
+            let state = match request.await.flatten() {
                 // Only an import with implicit ids can be refused after its commit.
                 Err(error) if has_status(&error, 400) => bail!(
                     "{error:#}\nThe files have no id column, so their ids are row numbers from 0. Pass a --first-id \

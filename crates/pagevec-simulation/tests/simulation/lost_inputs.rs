@@ -1,0 +1,106 @@
+//! Jobs whose input objects are lost, damaged or retired.
+
+use std::time::Duration;
+
+use pagevec_catalog::{ArtifactId, format_part_key, make_artifact_id};
+use pagevec_node::{ErrorCode, ImportStatus, Result};
+use pagevec_serving::state::Manifest;
+use pagevec_simulation::{Topology, run_scenario};
+use pagevec_storage::unseal;
+use tokio::time::sleep;
+
+use super::*;
+
+fn read_manifest(simulation: &Simulation) -> Manifest {
+    let key = format_part_key(NAME, simulation.get_head(NAME).get_manifest_id().unwrap(), 0);
+    unseal(&key, &simulation.get_object(&key).unwrap()).unwrap()
+}
+
+fn get_root_splitter_id(simulation: &Simulation) -> Option<ArtifactId> {
+    read_manifest(simulation).regions[&Vec::new()].splitter_id
+}
+
+async fn upload_import(simulation: &Simulation, ids: Range<u64>) -> u64 {
+    let job_id = simulation.begin_import(0, NAME, SHAPE).await.unwrap();
+    let rows = simulation.generate_upserts(SHAPE, ids).upserts;
+    simulation.put_import_part(1, NAME, (job_id, 0), SHAPE, &rows).await.unwrap();
+    job_id
+}
+
+async fn get_status(simulation: &Simulation, job_id: u64) -> Result<ImportStatus> {
+    simulation.call_node(2, async move |node| node.get_import(NAME, job_id).await).await
+}
+
+#[test]
+fn missing_or_corrupt_splitter_is_trained_again() {
+    for bytes in [None, Some("not an envelope".into())] {
+        run_scenario(Topology::default(), async |simulation| {
+            index_rows(&simulation, 0, 0..100).await;
+            let lost_id = get_root_splitter_id(&simulation).unwrap();
+            simulation.replace_object(&format_part_key(NAME, lost_id, 0), bytes.clone()).unwrap();
+            let job_id = upload_import(&simulation, 90..160).await;
+            simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+            simulation.wait_until_settled(NAME).await;
+            index_rows(&simulation, 0, 150..195).await;
+            assert_ne!(get_root_splitter_id(&simulation), Some(lost_id));
+            simulation.assert_readable(NAME).await;
+            simulation.assert_no_garbage(NAME);
+        });
+    }
+}
+
+#[test]
+fn import_with_a_lost_part_reports_it_until_the_part_is_restored() {
+    for (part, bytes) in [(0, None), (1, None), (1, Some("not an envelope".into()))] {
+        run_scenario(Topology::default(), async |simulation| {
+            let job_ids = [upload_import(&simulation, 0..30).await, upload_import(&simulation, 20..35).await];
+            INDEXERS.for_each(|index| simulation.kill_node(index));
+            for job_id in job_ids {
+                simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+            }
+            let key = format_part_key(NAME, make_artifact_id(job_ids[0], 0), part);
+            let original = simulation.replace_object(&key, bytes.clone());
+            restart_indexers(&simulation).await;
+            sleep(Duration::from_secs(100)).await;
+            for job_id in job_ids {
+                let error = get_status(&simulation, job_id).await.unwrap_err();
+                assert!(error.code == ErrorCode::CorruptData && error.message.contains(&key), "{error}");
+            }
+            simulation.replace_object(&key, original);
+            simulation.wait_until_settled(NAME).await;
+            assert!(matches!(get_status(&simulation, job_ids[1]).await, Ok(ImportStatus::Done { .. })));
+        });
+    }
+}
+
+async fn restart_indexers(simulation: &Arc<Simulation>) {
+    INDEXERS.for_each(|index| simulation.restart_node(index));
+    simulation.wait_until_ready().await;
+}
+
+#[test]
+fn delete_bitmap_is_retained_while_a_compaction_reads_it() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..40).await;
+        delete_rows(&simulation, 0..4).await;
+        simulation.wait_until_settled(NAME).await;
+        let get_bitmap_id = || read_manifest(&simulation).runs[0].deletes.get_stored_id().unwrap();
+        let (bitmap_id, observer) = (get_bitmap_id(), simulation.clone());
+        // The merged rows exceed one run, so this is a splitter, and a later step reads the inputs again.
+        let upload = simulation.intercept(move |node, access, key| {
+            INDEXERS.contains(&node)
+                && access == Access::Put
+                && is_data_key(key)
+                && observer.get_head(NAME).log.is_empty()
+        });
+        upsert_rows(&simulation, 0, 40..70).await;
+        let upload = upload.await;
+        delete_rows(&simulation, 4..8).await;
+        simulation.wait_until("the bitmap is replaced", || get_bitmap_id() != bitmap_id).await;
+        sleep(Duration::from_secs(2)).await;
+        upload.resume();
+        simulation.wait_until_settled(NAME).await;
+        assert_eq!(simulation.get_event_count("failed job"), 0);
+        simulation.assert_no_garbage(NAME);
+    });
+}
