@@ -156,6 +156,7 @@ impl RunBuilder {
 
     /// Returns the options of all runs of a job. A run that is small for its region gets fewer copies.
     fn choose_run_options(&self, input: &BuildInput, capacity: &Capacity) -> RunOptions {
+        let unfilterable = input.schema.attributes.iter().filter(|(_, attribute)| !attribute.filterable);
         let layout = LayoutOptions {
             segment_row_count: capacity.segment_row_count,
             group_row_count: self.config.group_row_count,
@@ -168,6 +169,7 @@ impl RunBuilder {
             layout,
             max_part_bytes: self.config.max_run_part_bytes,
             max_inline_column_bytes: self.config.max_inline_column_bytes,
+            unfilterable_names: unfilterable.map(|(name, _)| name.clone()).collect(),
             ..RunOptions::default()
         }
     }

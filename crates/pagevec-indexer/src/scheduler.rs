@@ -9,7 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use pagevec_cluster::Role;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_serving::state::{Head, Manifest, list_committed_imports};
+use pagevec_serving::state::{Head, Manifest, find_import, list_committed_imports};
 use pagevec_serving::{Control, Snapshot};
 use pagevec_storage::{Environment, Priority};
 use tokio::sync::{Notify, watch};
@@ -227,7 +227,11 @@ impl Scheduler {
             && !commit.is_blocked_by_log(head)
         {
             let cancellation = self.running_import.insert((import_id, CancellationToken::new())).1.clone();
-            let input = BuildInput::new(snapshot, self.job_factory.publisher.get_validation_set());
+            let mut input = BuildInput::new(snapshot, self.job_factory.publisher.get_validation_set());
+            // A delete filter since the commit needs its columns, even if the head has made them unfilterable.
+            if let Some(schema) = find_import(head, import_id).ok().and_then(|import| import.schema.clone()) {
+                input.schema = schema;
+            }
             self.spawn_job(JobKind::Import { import_id }, |job| {
                 run_import(job, input, import_id, commit, cancellation).boxed()
             });

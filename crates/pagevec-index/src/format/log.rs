@@ -61,6 +61,7 @@ pub fn write_log(id: u128, rows: &RowBatch, deletes: &[RowId], metric: Metric) -
     group_offsets.dedup();
     let content = SegmentContent {
         rows,
+        unfilterable_names: &Default::default(),
         projection: Projection { metric, dimension: rows.dimension, basis: None },
         code_width: CODE_WIDTH,
         space,

@@ -1,5 +1,6 @@
 //! Writes a run: record parts first, then the sequential copy, the segments, the key indexes and the top layer.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -43,6 +44,9 @@ pub struct RunOptions {
     pub max_part_bytes: usize,
     /// A larger attribute column is a page of its own, even if its segment has room for it.
     pub max_inline_column_bytes: usize,
+    /// The attributes that no filter will name. They get no column, summary or key index.
+    #[serde(default)]
+    pub unfilterable_names: BTreeSet<String>,
 }
 
 impl Default for RunOptions {
@@ -54,6 +58,7 @@ impl Default for RunOptions {
             buffer_bytes: 1 << 30,
             max_part_bytes: 32 << 20,
             max_inline_column_bytes: usize::MAX,
+            unfilterable_names: BTreeSet::new(),
         }
     }
 }
@@ -141,7 +146,9 @@ pub async fn stream_run<F: Future<Output = ()>>(
     let (mut segments, mut groups) = (Vec::new(), Vec::new());
     let segment_indexes: Vec<usize> = (0..layout.segment_offsets.len() - 1).collect();
     for indexes in segment_indexes.chunks(rayon::current_num_threads()) {
-        let encode = |&index: &usize| writer.encode_segment(index, projection, code_width);
+        let encode = |&index: &usize| {
+            writer.encode_segment(index, projection, code_width, &options.unfilterable_names)
+        };
         for mut encoded in indexes.par_iter().map(encode).collect::<Vec<_>>() {
             encoded.segment.basis_id = basis_info.map(|info| info.id);
             groups.append(&mut encoded.groups);
@@ -153,7 +160,7 @@ pub async fn stream_run<F: Future<Output = ()>>(
         }
     }
 
-    let summary = build_summary(rows, &layout.order, &segments, |slices| {
+    let summary = build_summary(rows, &layout.order, &segments, &options.unfilterable_names, |slices| {
         let encode_slice =
             |slice: &PodVec<u64>| encode_page(FrameKind::KeySlice, slice, slice.get_memory_bytes());
         pages.append_frames(slices.iter().map(encode_slice).collect())
@@ -433,7 +440,13 @@ impl<'a> RunWriter<'a> {
         bytes
     }
 
-    fn encode_segment(&self, index: usize, projection: Projection, code_width: CodeWidth) -> EncodedSegment {
+    fn encode_segment(
+        &self,
+        index: usize,
+        projection: Projection,
+        code_width: CodeWidth,
+        unfilterable_names: &BTreeSet<String>,
+    ) -> EncodedSegment {
         let layout = self.layout;
         let rebase = |offsets: &[u32], range: Range<usize>| -> (Range<usize>, Vec<u32>) {
             let (start, end) = (offsets[range.start], offsets[range.end]);
@@ -456,6 +469,7 @@ impl<'a> RunWriter<'a> {
         let (rows, space, order) = (self.rows, self.space, &layout.order[positions.clone()]);
         let mut encoded = SegmentContent {
             rows,
+            unfilterable_names,
             projection,
             code_width,
             space,

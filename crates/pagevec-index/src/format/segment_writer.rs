@@ -1,5 +1,7 @@
 //! Encodes the parts of a segment that runs and log objects have in common.
 
+use std::collections::BTreeSet;
+
 use pagevec_vector::{
     BlockCodes, CellSummary, CentroidTable, CodeWidth, Metric, PodVec, Projection, get_rotated_dimension,
 };
@@ -23,6 +25,7 @@ const MIN_FITTED_ORIGIN_RATIO: f32 = 0.1;
 /// The rows of one segment and their partition.
 pub(super) struct SegmentContent<'a> {
     pub rows: &'a RowBatch,
+    pub unfilterable_names: &'a BTreeSet<String>,
     pub projection: Projection<'a>,
     pub code_width: CodeWidth,
     pub space: RecordSpace,
@@ -129,7 +132,7 @@ impl SegmentContent<'_> {
     /// Returns the columns that stay in the segment, which are the smallest ones, and the others.
     fn build_columns(&self) -> (Vec<AttributeColumn>, Vec<AttributeColumn>) {
         let attributes = self.order.iter().map(|&row_index| &self.rows.attributes[row_index as usize]);
-        let mut columns = AttributeColumn::build_all(attributes);
+        let mut columns = AttributeColumn::build_all_except(attributes, self.unfilterable_names);
         columns.sort_by_key(AttributeColumn::get_memory_bytes);
         let budget = INLINE_COLUMN_BYTES_PER_ROW * self.order.len() + INLINE_COLUMN_FIXED_BYTES;
         let mut total_bytes = 0;

@@ -1,6 +1,6 @@
 //! Builds the summary and the key indexes of a run.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pagevec_vector::PodVec;
 use rayon::prelude::*;
@@ -52,9 +52,14 @@ fn is_identifier(value: &Value) -> bool {
     }
 }
 
-fn summarize_segment<'a>(rows: &'a RowBatch, order: &[u32]) -> BTreeMap<&'a str, SegmentValues> {
+fn summarize_segment<'a>(
+    rows: &'a RowBatch,
+    order: &[u32],
+    unfilterable_names: &BTreeSet<String>,
+) -> BTreeMap<&'a str, SegmentValues> {
     let mut fields = BTreeMap::new();
-    for (name, value) in order.iter().flat_map(|&row_index| rows.attributes[row_index as usize].iter()) {
+    let attributes = order.iter().flat_map(|&row_index| rows.attributes[row_index as usize].iter());
+    for (name, value) in attributes.filter(|(name, _)| !unfilterable_names.contains(*name)) {
         let values = fields.entry(name).or_insert_with(SegmentValues::new);
         values.row_count += 1;
         values.hashes.take_if(|_| !value.get_elements().iter().all(is_identifier));
@@ -93,11 +98,16 @@ pub fn build_summary(
     rows: &RowBatch,
     order: &[u32],
     segments: &[SegmentInfo],
+    unfilterable_names: &BTreeSet<String>,
     mut write_slices: impl FnMut(&[PodVec<u64>]) -> Vec<Extent>,
 ) -> RunSummary {
     let mut segment_fields: Vec<_> = (segments.par_iter())
         .map(|info| {
-            summarize_segment(rows, &order[info.first_position as usize..][..info.row_count as usize])
+            summarize_segment(
+                rows,
+                &order[info.first_position as usize..][..info.row_count as usize],
+                unfilterable_names,
+            )
         })
         .collect();
     let mut names: Vec<&str> = segment_fields.iter().flat_map(BTreeMap::keys).copied().collect();

@@ -4,17 +4,10 @@ use std::time::Duration;
 
 use pagevec_catalog::{ArtifactId, format_part_key, make_artifact_id};
 use pagevec_node::{ErrorCode, ImportStatus, Result};
-use pagevec_serving::state::Manifest;
 use pagevec_simulation::{Topology, run_scenario};
-use pagevec_storage::unseal;
 use tokio::time::sleep;
 
 use super::*;
-
-fn read_manifest(simulation: &Simulation) -> Manifest {
-    let key = format_part_key(NAME, simulation.get_head(NAME).get_manifest_id().unwrap(), 0);
-    unseal(&key, &simulation.get_object(&key).unwrap()).unwrap()
-}
 
 fn get_root_splitter_id(simulation: &Simulation) -> Option<ArtifactId> {
     read_manifest(simulation).regions[&Vec::new()].splitter_id
@@ -71,11 +64,6 @@ fn import_with_a_lost_part_reports_it_until_the_part_is_restored() {
             assert!(matches!(get_status(&simulation, job_ids[1]).await, Ok(ImportStatus::Done { .. })));
         });
     }
-}
-
-async fn restart_indexers(simulation: &Arc<Simulation>) {
-    INDEXERS.for_each(|index| simulation.restart_node(index));
-    simulation.wait_until_ready().await;
 }
 
 #[test]

@@ -18,14 +18,18 @@ mod seeds;
 mod sparse_namespaces;
 mod store_access;
 mod stored_imports;
+mod unfilterable;
 mod write_availability;
 
 use std::ops::Range;
 use std::sync::Arc;
 
+use pagevec_catalog::format_part_key;
 use pagevec_index::Metric;
 use pagevec_node::PublicationKind;
+use pagevec_serving::state::Manifest;
 use pagevec_simulation::{Access, Interception, Shape, Simulation, Write};
+use pagevec_storage::unseal;
 
 const NAME: &str = "documents";
 const SHAPE: Shape = Shape { dimension: 4, metric: Metric::EuclideanSquared };
@@ -81,4 +85,14 @@ async fn start_compaction(simulation: &Arc<Simulation>) -> Interception {
 async fn restart_all_nodes(simulation: &Arc<Simulation>) {
     simulation.list_nodes().for_each(|index| simulation.restart_node(index));
     simulation.wait_until_ready().await;
+}
+
+async fn restart_indexers(simulation: &Arc<Simulation>) {
+    INDEXERS.for_each(|index| simulation.restart_node(index));
+    simulation.wait_until_ready().await;
+}
+
+fn read_manifest(simulation: &Simulation) -> Manifest {
+    let key = format_part_key(NAME, simulation.get_head(NAME).get_manifest_id().unwrap(), 0);
+    unseal(&key, &simulation.get_object(&key).unwrap()).unwrap()
 }

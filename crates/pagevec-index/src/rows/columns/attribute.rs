@@ -1,6 +1,6 @@
 //! One attribute of a segment's rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use rustc_hash::FxHashMap;
@@ -46,6 +46,14 @@ impl AttributeColumn {
     /// Builds one column per attribute that any of the rows has, sorted by name. An attribute with a string
     /// beyond the filterable size limit gets none: the schema has made it permanently unfilterable.
     pub fn build_all<'a>(rows: impl IntoIterator<Item = &'a Attributes>) -> Vec<Self> {
+        Self::build_all_except(rows, &BTreeSet::new())
+    }
+
+    /// Like [`Self::build_all`], without the attributes in `excluded_names`.
+    pub fn build_all_except<'a>(
+        rows: impl IntoIterator<Item = &'a Attributes>,
+        excluded_names: &BTreeSet<String>,
+    ) -> Vec<Self> {
         let mut entries_by_name: BTreeMap<&str, Vec<(usize, &Value)>> = BTreeMap::new();
         let mut row_count = 0;
         for attributes in rows {
@@ -61,6 +69,7 @@ impl AttributeColumn {
                 .all(|element| element.get_logical_bytes() <= MAX_FILTERABLE_STRING_BYTES)
         };
         (entries_by_name.into_iter())
+            .filter(|(name, _)| !excluded_names.contains(*name))
             .filter(|(_, entries)| entries.iter().all(|(_, value)| is_filterable(value)))
             .map(|(name, entries)| Self::build(name, &entries, row_count))
             .collect()
