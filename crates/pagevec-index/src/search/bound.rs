@@ -5,7 +5,7 @@ use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
 
 use super::math::get_sort_key;
-use super::model::Provenance;
+use super::provenance::Provenance;
 
 /// The bound remembers this many rows beyond its width, to rank voters and to steady the reference margin.
 const EXTRA_ROW_COUNT: usize = 30;

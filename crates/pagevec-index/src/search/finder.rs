@@ -7,12 +7,11 @@ use pagevec_vector::convert_to_squared_distance;
 use super::bound::DistanceBound;
 use super::log_scan::LogScan;
 use super::protocol::Candidate;
-use super::rerank::is_masked;
 use super::walk::{Candidates, walk_runs};
 use super::{
     IndexView, RotatedQueries, ScanQuery, SearchBackend, SearchOutput, SearchParameters, SearchRequest,
 };
-use crate::{Filter, LogView};
+use crate::{Filter, LogView, RowId};
 
 /// When the log masks too many candidates, the walk repeats for this many times as many rows.
 const WIDENING_FACTOR: usize = 4;
@@ -140,4 +139,9 @@ impl Finder {
 /// Returns the width of the first walk for the `row_count` nearest rows of `request`.
 pub(super) fn get_initial_width(request: &SearchRequest, row_count: usize) -> usize {
     row_count.saturating_add(request.excluded_id.is_some().into())
+}
+
+/// Returns whether the row with `id` is excluded by `request`, or is in a run and hidden by `log`.
+pub(super) fn is_masked(request: &SearchRequest, log: &LogView, is_in_run: bool, id: &RowId) -> bool {
+    request.excluded_id.as_ref() == Some(id) || (is_in_run && log.masks(id))
 }

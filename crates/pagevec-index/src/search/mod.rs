@@ -4,6 +4,7 @@
 //! comes from the query or from within one segment, replies are merged in a fixed order, and arithmetic
 //! uses only correctly rounded operations.
 
+mod backend;
 mod beam;
 mod boost;
 mod bound;
@@ -21,6 +22,7 @@ mod packed;
 mod paging;
 mod parameters;
 mod protocol;
+mod provenance;
 mod read_plan;
 mod request;
 mod rerank;
@@ -29,10 +31,12 @@ mod router;
 mod scored_range;
 mod segment_scan;
 mod segment_walk;
+mod task_execution;
 mod truncation;
 mod view;
 mod walk;
 
+pub use backend::SearchBackend;
 pub use boost::EffortBoost;
 pub use driver::Search;
 #[cfg(feature = "test-support")]
@@ -40,11 +44,11 @@ pub use memory::{MemoryIndex, MemoryTraffic};
 pub use paging::{PagedSearch, list_tier_widths};
 pub use parameters::{DEFAULT_EFFORT, MAX_EFFORT, SearchParameters};
 pub use protocol::{ScanQuery, ScanReply, SegmentTask};
-pub use request::{Hit, SearchBackend, SearchOutput, SearchRequest, Strategy};
+pub use request::{Hit, SearchOutput, SearchRequest, Strategy};
 pub(crate) use rotated_queries::RotatedQueries;
 pub(crate) use router::Router;
 pub use scored_range::{RangeScorer, ScoredRange};
-pub use segment_scan::execute_scan;
+pub use task_execution::execute_scan;
 pub(crate) use view::SegmentKey;
 pub use view::{IndexView, RunShards};
 pub use walk::Candidates;

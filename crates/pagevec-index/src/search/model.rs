@@ -5,13 +5,12 @@
 //! the mean margin of the cells in which the nearest rows were found, does: the density of neighbors
 //! falls exponentially with the margin's excess over it. A *score* is the logarithm of that density.
 
-use bytemuck::{Pod, Zeroable};
 use pagevec_vector::CellDistance;
-use serde::{Deserialize, Serialize};
 
 use super::SearchParameters;
 use super::bound::DistanceBound;
 use super::math::compute_logarithm;
+use super::provenance::CellShape;
 
 /// A reference starts from this margin, with the weight of this many rows.
 const PRIOR_MARGIN: f32 = 0.4;
@@ -37,47 +36,6 @@ const RADIUS_WEIGHT: f32 = 0.35;
 #[inline(always)]
 pub(super) fn compute_routing_distance(cell: CellDistance) -> f32 {
     ((cell.squared_distance - cell.error).max(0.0) + RADIUS_WEIGHT * cell.radius * cell.radius).min(f32::MAX)
-}
-
-/// The position of a cell's rows relative to the query.
-#[derive(Clone, Copy, Debug, Default, Pod, Zeroable, Serialize, Deserialize)]
-#[repr(C)]
-pub(super) struct CellShape {
-    mean_distance: f32,
-    inverse_spread: f32,
-}
-
-impl CellShape {
-    #[inline(always)]
-    pub fn new(cell: CellDistance) -> Self {
-        // The share of the radius stands for its variation, which matters for a query near the centroid.
-        let squared_radius = cell.radius * cell.radius;
-        let spread = 2.0 * cell.radius * (cell.squared_distance + 0.1 * squared_radius).sqrt();
-        Self {
-            mean_distance: cell.squared_distance + squared_radius - cell.error,
-            inverse_spread: 1.0 / (spread + 8.0 * cell.error).max(f32::MIN_POSITIVE),
-        }
-    }
-
-    /// Returns about 1 if the query is as far from the centroid as the cell's rows are, and less if it is farther.
-    pub fn compute_relative_spread(&self) -> f32 {
-        1.0 / (self.mean_distance * self.inverse_spread)
-    }
-
-    #[inline(always)]
-    pub fn compute_margin(&self, bound: f32) -> f32 {
-        (self.mean_distance - bound) * self.inverse_spread
-    }
-}
-
-/// The block and the group in which a row was found.
-#[derive(Clone, Copy, Debug, Default, Pod, Zeroable, Serialize, Deserialize)]
-#[repr(C)]
-pub(super) struct Provenance {
-    pub block: CellShape,
-    pub group: CellShape,
-    /// The routing distance of the group.
-    pub group_distance: f32,
 }
 
 /// Scores blocks against the nearest rows found so far.

@@ -6,7 +6,7 @@ use pagevec_vector::ScanLimit;
 use serde::{Deserialize, Serialize};
 
 use super::bound::DistanceBound;
-use super::model::Provenance;
+use super::provenance::Provenance;
 use super::truncation::Truncations;
 use super::{RotatedQueries, SearchParameters};
 use crate::format::Addresses;

@@ -1,12 +1,8 @@
-//! What a search takes, what it needs from its host, and what it returns.
+//! The input and the output of a search.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{RangeScorer, ScanQuery, ScanReply, ScoredRange, SegmentTask};
-use crate::{AttributeColumn, Attributes, Extent, Filter, FormatError, RowId};
+use crate::{Attributes, Filter, RowId};
 
 /// How a search finds its candidates.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,64 +82,5 @@ impl SearchOutput {
         self.scan_stages += other.scan_stages;
         self.segment_task_count += other.segment_task_count;
         self.scanned_code_count += other.scanned_code_count;
-    }
-}
-
-/// The owners of the segments and the object store, as a search sees them.
-pub trait SearchBackend: Sync {
-    type Error: From<FormatError> + Send;
-
-    /// Runs [`execute_scan`](super::execute_scan) on `tasks`, split and ordered in any way.
-    fn scan(
-        &self,
-        query: Arc<ScanQuery>,
-        tasks: Vec<SegmentTask>,
-    ) -> impl Future<Output = Result<Vec<ScanReply>, Self::Error>> + Send;
-
-    /// Reads `extents` in parallel, and returns their bytes in the same order.
-    fn read(&self, extents: Vec<Extent>) -> impl Future<Output = Result<Vec<Bytes>, Self::Error>> + Send;
-
-    /// Reads the records at `extents` in parallel, and returns them scored in the same order. Override it to
-    /// score each range when it arrives, so that the bytes of a round are never held at once.
-    fn read_scored(
-        &self,
-        extents: Vec<Extent>,
-        scorer: Arc<RangeScorer>,
-    ) -> impl Future<Output = Result<Vec<Arc<ScoredRange>>, Self::Error>> + Send {
-        async move {
-            let ranges = extents.iter().zip(self.read(extents.clone()).await?);
-            ranges.map(|(&extent, bytes)| Ok(Arc::new(scorer.score_range(extent, &bytes)?))).collect()
-        }
-    }
-
-    /// Returns the large columns of log objects at `extents`, in the same order. Override it to cache them.
-    fn load_columns(
-        &self,
-        extents: Vec<Extent>,
-    ) -> impl Future<Output = Result<Vec<Arc<AttributeColumn>>, Self::Error>> + Send {
-        async move {
-            let pages = extents.iter().zip(self.read(extents.clone()).await?);
-            pages.map(|(extent, bytes)| Ok(Arc::new(AttributeColumn::decode(extent, bytes)?))).collect()
-        }
-    }
-
-    /// Runs `work`, which takes milliseconds. Override it to keep such work off threads that serve other queries.
-    fn compute<T: Send + 'static>(
-        &self,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> impl Future<Output = T> + Send {
-        async { work() }
-    }
-
-    /// Returns the error for a search that cannot finish within its limits. Override it to distinguish that
-    /// from invalid stored data.
-    fn create_limit_error(&self, message: String) -> Self::Error {
-        FormatError::new(&Extent::default(), message).into()
-    }
-
-    /// Returns whether run `run_index` may have deleted positions. If it has none, a row that was read
-    /// without being a candidate needs no confirmation from its owner, which saves a stage.
-    fn may_have_deletes(&self, _run_index: u32) -> bool {
-        true
     }
 }

@@ -6,7 +6,7 @@ use pagevec_vector::{Metric, convert_to_squared_distance};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bound::DistanceBound;
-use super::finder::{Context, Finder};
+use super::finder::{Context, Finder, is_masked};
 use super::log_scan::estimate_log_rows;
 use super::math::get_sort_key;
 use super::protocol::{Candidate, CodeKey, RowKey, Work};
@@ -14,11 +14,10 @@ use super::read_plan::{compute_probability, plan_reads};
 use super::truncation::Truncations;
 use super::walk::{Candidates, create_row_tasks, run_stage};
 use super::{
-    Hit, RangeScorer, ScanQuery, ScoredRange, SearchBackend, SearchOutput, SearchParameters, SearchRequest,
-    SegmentTask,
+    Hit, RangeScorer, ScanQuery, ScoredRange, SearchBackend, SearchOutput, SearchParameters, SegmentTask,
 };
 use crate::format::{RecordFields, RecordSpace};
-use crate::{Extent, FormatError, LogView, RowId};
+use crate::{Extent, FormatError, RowId};
 
 /// A read plan for more candidates takes over a millisecond.
 const MAX_INLINE_CANDIDATE_COUNT: usize = 1_024;
@@ -425,9 +424,4 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         }
         Ok(self.output)
     }
-}
-
-/// Returns whether the row with `id` is excluded by `request`, or is in a run and hidden by `log`.
-pub(super) fn is_masked(request: &SearchRequest, log: &LogView, is_in_run: bool, id: &RowId) -> bool {
-    request.excluded_id.as_ref() == Some(id) || (is_in_run && log.masks(id))
 }

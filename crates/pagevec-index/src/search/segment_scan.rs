@@ -1,51 +1,19 @@
-//! The owner's side of a search: runs tasks on segments.
+//! Scans the codes of one segment, and collects its candidates.
 
 use std::borrow::Cow;
 
 use pagevec_vector::{Cpu, Estimate, RotatedQuery, ScanLimit, Scanner, TILE_ROW_COUNT};
 
+use super::ScanQuery;
 use super::bound::DistanceBound;
 use super::math::get_sort_key;
-use super::model::Provenance;
-use super::protocol::{Candidate, TaskReply, Work};
-use super::segment_walk::SegmentWalk;
+use super::protocol::Candidate;
+use super::provenance::Provenance;
 use super::truncation::{DropReason, Truncations};
-use super::{ScanQuery, ScanReply, SegmentTask};
 use crate::{BasisId, FormatError, ResolvedFilter, Segment, SegmentData};
 
 /// The most blocks that a flat scan covers with one value of the bound.
 const MAX_BATCH_BLOCK_COUNT: usize = 64;
-
-/// Runs each task on its segment. The result of a task does not depend on the other tasks.
-pub fn execute_scan(
-    query: &ScanQuery,
-    tasks: &[(SegmentTask, SegmentData)],
-) -> Result<ScanReply, FormatError> {
-    let mut scanners = Scanners::new(query);
-    let execute = |(task, data): &(SegmentTask, SegmentData)| {
-        let mut reply =
-            TaskReply { run_index: task.run_index, segment_index: task.segment_index, ..Default::default() };
-        let mut scan = SegmentScan::new(query, data, query.bound.clone(), &mut scanners)?;
-        match &task.work {
-            _ if scan.matches_nothing() => {}
-            Work::ScanAll => scan.scan_all_blocks(),
-            Work::Walk { votes, score_offset, group_count, is_forced } => {
-                reply.votes = SegmentWalk::new(&mut scan, votes, *group_count).run(*score_offset, *is_forced)
-            }
-            Work::Enter => SegmentWalk::new(&mut scan, &[], 0).enter(),
-            Work::Estimate(positions) => scan.scan_positions(positions)?,
-            Work::Confirm(positions) => reply.confirmed_positions = scan.confirm_positions(positions)?,
-        }
-        reply.scanned_code_count = scan.scanned_code_count;
-        reply.matching_row_count = scan.matching_row_count;
-        reply.deleted_count =
-            scan.deleted_estimates.iter().filter(|&&estimate| estimate <= scan.bound.get()).count() as u32;
-        reply.candidates = scan.collect_candidates();
-        reply.truncations = scan.truncations;
-        Ok(reply)
-    };
-    Ok(ScanReply { tasks: tasks.iter().map(execute).collect::<Result<_, _>>()? })
-}
 
 /// Quantizes a query once for consecutive segments with one basis and the zero origin, and anew for each other one.
 pub(super) struct Scanners<'a> {
@@ -241,7 +209,12 @@ impl<'a> SegmentScan<'a> {
         Ok(())
     }
 
-    fn confirm_positions(&self, positions: &[u32]) -> Result<Vec<u32>, FormatError> {
+    /// Returns the number of deleted rows that were found within the bound.
+    pub fn count_deleted_rows(&self) -> u32 {
+        self.deleted_estimates.iter().filter(|&&estimate| estimate <= self.bound.get()).count() as u32
+    }
+
+    pub fn confirm_positions(&self, positions: &[u32]) -> Result<Vec<u32>, FormatError> {
         self.find_rows(positions)?;
         Ok(positions.iter().copied().filter(|&position| !self.data.is_deleted(position)).collect())
     }

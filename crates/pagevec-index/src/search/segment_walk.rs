@@ -6,10 +6,9 @@ use pagevec_vector::prefetch;
 
 use self::nearest_centroids::scan_nearest_centroids;
 use super::math::{get_sort_key, keep_smallest, take_best};
-use super::model::{
-    CellShape, EXIT_DECAY, Provenance, Scorer, compute_routing_distance, compute_voter_weight,
-};
+use super::model::{EXIT_DECAY, Scorer, compute_routing_distance, compute_voter_weight};
 use super::protocol::Vote;
+use super::provenance::{CellShape, Provenance};
 use super::segment_scan::SegmentScan;
 use crate::format::get_offset_range;
 
