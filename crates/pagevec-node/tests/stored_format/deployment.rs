@@ -85,7 +85,9 @@ impl Deployment {
     async fn start_node(&self, role: Role, indexer: IndexerConfig) -> Arc<Node> {
         let seed = self.environment.draw_u64();
         let (environment, address) = (Environment::simulated(seed), format!("node-{seed}:1"));
-        let config = NodeConfig { indexer, ..NodeConfig::new(role, MEMORY_BYTES, address.clone()) };
+        let mut config = NodeConfig { indexer, ..NodeConfig::new(role, MEMORY_BYTES, address.clone()) };
+        // Every lookup calls the key index, which does not cover runs of format 1.
+        config.segments.max_unindexed_task_count = 0;
         let store = Store::new(self.bucket.clone(), environment.clone());
         Node::start(config, store, environment, self.network.bind(&address)).await.unwrap()
     }
