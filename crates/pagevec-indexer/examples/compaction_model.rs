@@ -36,7 +36,8 @@ struct Work {
     /// Rows in log objects, partitions and runs, with their copies.
     written_row_count: u64,
     put_count: u64,
-    publication_count: u64,
+    /// Flushes and compactions.
+    change_count: u64,
 }
 
 struct Model {
@@ -128,7 +129,7 @@ impl Model {
                 compaction.is_push_down,
                 &region_row_counts,
             ));
-            self.work.publication_count += 1;
+            self.work.change_count += 1;
         }
         manifest.runs.retain(|run| !removed_ids.contains(&run.id));
         manifest.runs.append(&mut added_runs);
@@ -142,7 +143,7 @@ impl Model {
         for _ in 0..DAY_MS / STEPS_PER_DAY / flush_ms {
             self.now_ms += flush_ms;
             self.work.written_row_count += row_count;
-            self.work.publication_count += 1;
+            self.work.change_count += 1;
             root.runs.extend(self.build_region(Vec::new(), row_count, false, &region_row_counts));
             self.compact_runs(root);
             descendants.runs.extend(
@@ -204,7 +205,7 @@ impl Model {
             built_row_count / INSERTS_PER_DAY as f64,
             compute_mean(|day| day.written_row_count) / INSERTS_PER_DAY as f64,
             format_mean_and_peak(&terabytes, 1),
-            compute_mean(|day| day.publication_count),
+            compute_mean(|day| day.change_count),
             30.0 * (built_row_count * DOLLARS_PER_BUILT_ROW
                 + compute_mean(|day| day.put_count) * DOLLARS_PER_PUT),
         )
@@ -254,7 +255,7 @@ fn main() {
     println!("Pairs are the mean and the peak over {day_count} days.\n");
     println!(
         "| Deletes per day | Merge percent | Runs | Rows outside base runs, % | Builds per insert \
-         | Write amplification | TB written per day | Publications per day | CPU and PUTs, $ per month |"
+         | Write amplification | TB written per day | Flushes and compactions per day | CPU and PUTs, $ per month |"
     );
     println!("{}|", "|---".repeat(9));
     let mut threads = Vec::new();

@@ -16,6 +16,8 @@ const MIN_CHILD_COUNT: u16 = 4;
 /// However full the query nodes are, a run may take this share of their memory, or this many rows.
 const MIN_FLEET_SHARE: f64 = 1.0 / 16.0;
 const MIN_FLEET_ROW_COUNT: u64 = 16_384;
+/// A batch of compactions has no checkpoints, so this bounds the work that a lost leader wastes.
+const MAX_BATCH_ROW_COUNT: u64 = 4_000_000;
 /// Memory of a row on its owner beside the code: scalars, id, locations and its share of the block layer.
 const ROW_OVERHEAD_BYTES: usize = 56;
 /// Fewer segments mean fewer codes and calls per query. A fleet that is too full for a second replica needs finer
@@ -77,7 +79,7 @@ pub fn compute_capacity(
     let list_members = |role| members.iter().filter(move |member| member.role.includes(role));
     let query_nodes: Vec<_> = list_members(Role::Query).collect();
     let fleet_bytes = query_nodes.iter().map(|member| member.memory_bytes).sum::<u64>() as f64;
-    let row_bytes = (dimension * usize::from(config.code_bits) / 8 + ROW_OVERHEAD_BYTES) as f64;
+    let row_bytes = estimate_row_bytes(config, dimension);
     let run_bytes = manifest.runs.iter().map(|run| run.info.memory_bytes).sum::<u64>() as f64;
     let spare_bytes = fleet_bytes * MEMORY_FILL_RATIO - run_bytes - added_row_count as f64 * row_bytes;
     let fleet_row_count = match query_nodes.is_empty() {
@@ -95,6 +97,17 @@ pub fn compute_capacity(
         segment_row_count: choose_segment_row_count(node_row_count, row_bytes, is_full)
             .max(config.min_segment_row_count),
     }
+}
+
+/// Returns the rows that several compactions may replace in one publication. Like those of one run, they must fit
+/// into the memory of the `query_nodes` beside their replacement.
+pub fn compute_batch_row_count(config: &IndexerConfig, query_nodes: &[Member], dimension: usize) -> u64 {
+    let fleet_bytes = query_nodes.iter().map(|member| member.memory_bytes).sum::<u64>() as f64;
+    MAX_BATCH_ROW_COUNT.min((fleet_bytes * MIN_FLEET_SHARE / estimate_row_bytes(config, dimension)) as u64)
+}
+
+fn estimate_row_bytes(config: &IndexerConfig, dimension: usize) -> f64 {
+    (dimension * usize::from(config.code_bits) / 8 + ROW_OVERHEAD_BYTES) as f64
 }
 
 /// Returns the size of new segments, if each query node has `node_row_count` rows in one replica.

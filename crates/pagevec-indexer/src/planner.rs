@@ -225,6 +225,39 @@ impl Planner<'_> {
     }
 }
 
+/// Returns the runs that `compactions` replace.
+pub fn list_input_runs<'a>(
+    compactions: &'a [Compaction],
+    manifest: &'a Manifest,
+) -> impl Iterator<Item = &'a Run> + Clone {
+    compactions.iter().flat_map(|compaction| &compaction.run_indexes).map(|&index| &manifest.runs[index])
+}
+
+/// Packs consecutive `compactions` into batches of at most `max_row_count` rows, or of one compaction. A batch is one
+/// job. Publications are serial and each has a recall check, so their number limits the rate of compaction.
+pub fn batch_compactions(
+    compactions: Vec<Compaction>,
+    manifest: &Manifest,
+    max_row_count: u64,
+) -> Vec<Vec<Compaction>> {
+    let (mut batches, mut free_row_count) = (Vec::<Vec<Compaction>>::new(), 0);
+    for compaction in compactions {
+        let row_count: u64 =
+            compaction.run_indexes.iter().map(|&index| u64::from(manifest.runs[index].row_count)).sum();
+        // The root must not wait for other builds, and a manifest edit removes the children of one region at most.
+        let is_exclusive = compaction.region.is_empty() || compaction.removes_children;
+        match batches.last_mut().filter(|_| !is_exclusive && row_count <= free_row_count) {
+            Some(batch) => batch.push(compaction),
+            None => {
+                batches.push(vec![compaction]);
+                free_row_count = if is_exclusive { 0 } else { max_row_count };
+            }
+        }
+        free_row_count = free_row_count.saturating_sub(row_count);
+    }
+    batches
+}
+
 /// Returns the merge of the first region that is divided by id hash among far too many children.
 fn plan_hash_region_merge(manifest: &Manifest, capacity: &Capacity) -> Option<Compaction> {
     let mut hash_regions = manifest.regions.iter().filter(|(_, region)| region.splitter_id.is_none());

@@ -19,19 +19,22 @@ use tokio_util::sync::CancellationToken;
 
 use crate::admission::{FlushAdmission, run_admitted};
 use crate::artifact_ids::get_job_number;
+use crate::capacity::compute_batch_row_count;
 use crate::flush_policy::{FlushPlan, FlushState, LogSize};
 use crate::garbage_collector::{GcPass, GcSchedule, TermCause, find_listing_time};
-use crate::jobs::{Job, JobFactory, JobKind, JobServices, run_compaction, run_flush, run_import};
-use crate::planner::CompactionPolicy;
+use crate::jobs::{Job, JobFactory, JobKind, JobServices, run_compactions, run_flush, run_import};
+use crate::planner::{CompactionPolicy, batch_compactions, list_input_runs};
 use crate::publisher::Publisher;
 use crate::run_builder::BuildInput;
 use crate::run_locks::RunLocks;
 use crate::term::Term;
 use crate::validation::ValidationSet;
 
-/// Compactions that may be in progress per indexer. Their inputs and outputs exist side by side.
+/// Compaction jobs that may be in progress per indexer. Their inputs and outputs exist side by side.
 const COMPACTIONS_PER_INDEXER: usize = 4;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Time without batches after a failed compaction, so that a corrupt run does not block other regions.
+const BATCHING_BACKOFF: Duration = Duration::from_secs(600);
 /// The head is read at least this often during a term, in case a notification was lost.
 const MAX_SLEEP: Duration = Duration::from_secs(10);
 
@@ -60,6 +63,8 @@ pub struct Scheduler {
     flush_backoff_end: Instant,
     /// The same for imports and compactions.
     background_backoff_end: Instant,
+    /// Before this time, each compaction is a job of its own.
+    batching_backoff_end: Instant,
 }
 
 impl Scheduler {
@@ -91,6 +96,7 @@ impl Scheduler {
             admission,
             flush_backoff_end: Instant::now(),
             background_backoff_end: Instant::now(),
+            batching_backoff_end: Instant::now(),
             services,
             term,
         })
@@ -246,8 +252,15 @@ impl Scheduler {
         let compactions = self.policy.plan_compactions(&index.manifest, &busy_ids, &capacity, now_ms);
         let indexer_count = self.services.cluster.list_members_with_role(Role::Indexer).len().max(1);
         let free_count = (COMPACTIONS_PER_INDEXER * indexer_count).saturating_sub(self.running_jobs.len());
-        for compaction in compactions.into_iter().take(free_count) {
-            let inputs = compaction.run_indexes.iter().map(|&run_index| &index.manifest.runs[run_index]);
+        let query_nodes = self.services.cluster.list_members_with_role(Role::Query);
+        let max_row_count = match Instant::now() < self.batching_backoff_end {
+            true => 0,
+            false => compute_batch_row_count(&self.services.config, &query_nodes, capacity.dimension),
+        };
+        for batch in
+            batch_compactions(compactions, &index.manifest, max_row_count).into_iter().take(free_count)
+        {
+            let inputs = list_input_runs(&batch, &index.manifest);
             let input_ids = inputs.clone().map(|run| run.id).collect();
             let bitmap_ids = inputs.filter_map(|run| run.deletes.get_stored_id()).collect();
             let number = self.next_job_number.load(Ordering::SeqCst);
@@ -257,7 +270,7 @@ impl Scheduler {
             {
                 let queue = self.services.admission_queues.compactions.clone();
                 self.spawn_job(JobKind::Compaction, |job| {
-                    let task = run_compaction(job, snapshot.clone(), compaction, now_ms).boxed();
+                    let task = run_compactions(job, snapshot.clone(), batch, now_ms).boxed();
                     if index.manifest.regions.is_empty() { run_admitted(queue, task).boxed() } else { task }
                 });
             }
@@ -277,7 +290,12 @@ impl Scheduler {
         self.gc_schedule.record_ended_job(result.is_err());
         match kind {
             JobKind::Flush => {}
-            JobKind::Compaction => self.job_factory.locks.send_modify(|locks| locks.unlock_inputs(number)),
+            JobKind::Compaction => {
+                self.job_factory.locks.send_modify(|locks| locks.unlock_inputs(number));
+                if result.is_err() {
+                    self.batching_backoff_end = Instant::now() + BATCHING_BACKOFF;
+                }
+            }
             JobKind::Import { .. } => {
                 self.running_import = None;
                 self.job_factory.locks.send_modify(RunLocks::release_import_locks);

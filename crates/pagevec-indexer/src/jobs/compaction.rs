@@ -1,4 +1,4 @@
-//! The job that rewrites runs. It has no checkpoints, because its input is a few runs.
+//! The job that rewrites runs. It has no checkpoints, because its input is a few runs of full capacity at most.
 
 use std::sync::Arc;
 
@@ -9,33 +9,41 @@ use pagevec_serving::Snapshot;
 use super::context::Job;
 use crate::candidate::{Base, EditKind, ResolvedEdit};
 use crate::delete_resolver::insert_positions;
-use crate::planner::Compaction;
+use crate::planner::{Compaction, list_input_runs};
 use crate::prefetcher::BACKGROUND_PREFETCH_TIMEOUT;
-use crate::run_builder::BuildInput;
+use crate::run_builder::{BuildInput, BuildOutput};
 use crate::source::Source;
+use crate::step_runner::join_steps;
 
-/// Runs `compaction`, which was planned on `snapshot` at `now_ms` and whose inputs are locked for `job`.
-pub async fn run_compaction(
+/// Runs `compactions` and publishes them together. They were planned on `snapshot` at `now_ms`, and their inputs are
+/// locked for `job`.
+pub async fn run_compactions(
     job: Job,
     snapshot: Arc<Snapshot>,
-    compaction: Compaction,
+    compactions: Vec<Compaction>,
     now_ms: u64,
 ) -> Result<()> {
-    let (job, index, run_indexes) = (&job, &snapshot.index, &compaction.run_indexes);
-    let input_ids = run_indexes.iter().map(|&run_index| index.manifest.runs[run_index].id).collect();
-    let sources =
-        run_indexes.iter().map(|&run_index| Source::from_compaction_input(index, run_index)).collect();
+    let (job, index) = (&job, &snapshot.index);
+    let input_ids = list_input_runs(&compactions, &index.manifest).map(|run| run.id).collect();
     // No delete that reaches the inputs from now on was committed before this time.
     let oldest_ms = snapshot.head.log.first().map_or(now_ms, |entry| entry.time_ms);
-    let removed_region = compaction.removes_children.then(|| compaction.region.clone());
-    let input = BuildInput {
-        region: compaction.region,
-        is_push_down: compaction.is_push_down,
-        removed_region: removed_region.clone(),
-        ..BuildInput::new(&snapshot, job.publisher.get_validation_set())
+    let removed_region =
+        compactions.iter().find(|compaction| compaction.removes_children).map(|merge| merge.region.clone());
+    let validation_set = job.publisher.get_validation_set();
+    let build_compaction = |Compaction { region, run_indexes, is_push_down, .. }| {
+        let sources =
+            run_indexes.iter().map(|&run_index| Source::from_compaction_input(index, run_index)).collect();
+        let input = BuildInput {
+            region,
+            is_push_down,
+            removed_region: removed_region.clone(),
+            ..BuildInput::new(&snapshot, validation_set.clone())
+        };
+        job.run_builder.build_runs(&job.steps, input, sources)
     };
+    let builds = compactions.into_iter().map(build_compaction).collect();
     drop(snapshot);
-    let output = &job.run_builder.build_runs(&job.steps, input, sources).await?;
+    let output = &join_steps(builds).await?.into_iter().reduce(merge_outputs).expect("a batch is not empty");
     let edit = &ManifestEdit { removed_region, ..output.create_edit(EditInput::Runs(input_ids), oldest_ms) };
 
     let (builder, mut preview) = (&job.candidate_builder, None);
@@ -66,4 +74,11 @@ pub async fn run_compaction(
         builder.build_candidate(&base, resolved).await
     };
     job.publisher.publish_candidate(job.ticket, rebase).await
+}
+
+fn merge_outputs(mut output: BuildOutput, other: BuildOutput) -> BuildOutput {
+    output.runs.extend(other.runs);
+    output.regions.extend(other.regions);
+    output.ground_truth.merge_task(&other.ground_truth);
+    output
 }

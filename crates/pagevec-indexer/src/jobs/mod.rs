@@ -7,7 +7,7 @@ mod import;
 mod import_conflicts;
 mod import_publication;
 
-pub use self::compaction::run_compaction;
+pub use self::compaction::run_compactions;
 pub use self::context::{Job, JobFactory, JobKind, JobServices};
 pub use self::flush::run_flush;
 pub use self::import::run_import;

@@ -150,3 +150,17 @@ fn converts_one_outdated_run_at_a_time() {
     manifest.runs[3].deletes.insert_positions(&[0].into(), 0);
     assert_eq!(plan(&manifest, &[]), [(vec![3], false)]);
 }
+
+#[test]
+fn batches_compactions_outside_the_root_up_to_a_row_count() {
+    let mut manifest =
+        create_manifest(&[(&[], 1), (&[0], 300), (&[1], 400), (&[2], 900), (&[3], 50), (&[4], 50)]);
+    manifest.runs.iter_mut().for_each(|run| run.deletes.insert_positions(&[0].into(), 0));
+    let compactions = POLICY.plan_compactions(&manifest, &FxHashSet::default(), &CAPACITY, u64::MAX);
+    let list_batches = |max_row_count| -> Vec<Vec<ArtifactId>> {
+        let batches = batch_compactions(compactions.clone(), &manifest, max_row_count);
+        batches.iter().map(|batch| list_input_runs(batch, &manifest).map(|run| run.id).collect()).collect()
+    };
+    assert_eq!(list_batches(700), [vec![0], vec![1, 2], vec![3], vec![4, 5]]);
+    assert_eq!(list_batches(0).len(), 6);
+}

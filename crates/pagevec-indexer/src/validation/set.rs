@@ -65,6 +65,14 @@ impl TaskGroundTruth {
         self.queries.iter_mut().zip(lists).for_each(|(query, list)| query.exact.neighbors.merge_list(list));
     }
 
+    /// Adds the results of `other`, a task with the same queries.
+    pub fn merge_task(&mut self, other: &Self) {
+        assert_eq!(self.queries.len(), other.queries.len(), "merged tasks must have the same queries");
+        for (query, other_query) in self.queries.iter_mut().zip(&other.queries) {
+            query.exact.neighbors.merge_list(&other_query.exact.neighbors);
+        }
+    }
+
     /// Returns the rows of the task that are neighbors or sources.
     pub fn list_row_ids(&self) -> Vec<RowId> {
         let neighbor_ids =

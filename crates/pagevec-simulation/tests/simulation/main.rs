@@ -5,6 +5,7 @@
 
 mod collection;
 mod commits;
+mod compaction;
 mod head_loss;
 mod head_reads;
 mod import_order;
