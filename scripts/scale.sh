@@ -395,7 +395,7 @@ set-profile) # PROFILE
 start-indexers) # [options of `pagevec serve`]
     if [[ -n $indexer_index ]]; then start_node indexer indexer $indexer_port '' "$@"; fi
     ;;
-start-queries) # NODE_COUNT CORES_PER_NODE [options of `pagevec serve`]; starts those that are not running
+start-queries) # COUNT CORES_PER_NODE [options of `pagevec serve`]; starts those that are not running
     QUERY_NODE_COUNT=$1
     save_settings "QUERY_NODE_COUNT=$1"
     while read -r index port slot; do
