@@ -2,7 +2,6 @@
 
 mod credentials;
 mod directory;
-mod false_suspicions;
 mod frames;
 mod handshake;
 mod member;
@@ -22,6 +21,7 @@ mod view;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -32,7 +32,6 @@ use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::credentials::{Credentials, compute_node_id};
-use self::false_suspicions::FalseSuspicions;
 use self::handshake::Connector;
 pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_score};
 #[cfg(feature = "test-support")]
@@ -87,7 +86,7 @@ pub struct Cluster {
     handlers: Arc<HandlerTable>,
     view: Arc<MembershipView>,
     peers: RwLock<FxHashMap<NodeId, Arc<Peer>>>,
-    false_suspicions: Arc<FalseSuspicions>,
+    has_unreachable_object: AtomicBool,
     tasks: TaskScope,
 }
 
@@ -125,7 +124,7 @@ impl Cluster {
             handlers: Arc::default(),
             view,
             peers: RwLock::default(),
-            false_suspicions: Arc::default(),
+            has_unreachable_object: AtomicBool::new(false),
         });
         cluster.view.list_heartbeats(false).await?;
         cluster
@@ -224,7 +223,7 @@ impl Cluster {
         if let Some(peer) = self.peers.read().get(&member.id) {
             return peer.clone();
         }
-        let create_peer = || Arc::new(Peer::new(member.clone(), self.false_suspicions.clone()));
+        let create_peer = || Arc::new(Peer::new(member.clone()));
         self.peers.write().entry(member.id).or_insert_with(create_peer).clone()
     }
 
@@ -254,17 +253,6 @@ impl Cluster {
 
     pub fn get_health(&self, member: &Member) -> Health {
         self.peers.read().get(&member.id).map_or(Health::Responsive, |peer| peer.get_health())
-    }
-
-    /// The number of peers with an unanswered ping that are not suspected. Peers that fell silent together are
-    /// all counted by the time the first of them is [`Health::Unresponsive`].
-    pub fn count_stalled_peers(&self) -> usize {
-        self.peers.read().values().filter(|peer| peer.is_stalled()).count()
-    }
-
-    /// Whether several peers have recently been silent for long enough to be suspected, and then answered.
-    pub fn has_frequent_false_suspicions(&self) -> bool {
-        self.false_suspicions.are_frequent()
     }
 
     /// The members that do the work of `role`, in rendezvous order for `key`. Members that are joining

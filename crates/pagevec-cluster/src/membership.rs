@@ -43,7 +43,20 @@ impl Cluster {
         self.view.list_heartbeats(false).await?;
         self.announce().await;
         self.spawn(self.clone().send_heartbeats());
+        self.spawn(self.clone().check_failed_reads());
+        self.spawn(self.clone().connect_to_members());
         Ok(())
+    }
+
+    /// Connects to each new member, so that no query waits for a handshake, and every node sees a process end.
+    async fn connect_to_members(self: Arc<Self>) {
+        loop {
+            let members = self.get_members();
+            for member in members.iter().filter(|member| !self.is_local(member)) {
+                self.get_peer(member).open_connection(&self.connector, &self.tasks);
+            }
+            self.wait_for_membership_change(&members).await;
+        }
     }
 
     /// Advances the state of the local node, and tells the peers and the bucket.

@@ -24,6 +24,7 @@ pub struct MemoryNetwork {
     /// Pairs of source and destination address.
     blocked_links: Mutex<BTreeSet<(String, String)>>,
     delivered_bytes: Mutex<BTreeMap<(String, String), u64>>,
+    connection_count: Mutex<usize>,
 }
 
 impl MemoryNetwork {
@@ -34,6 +35,7 @@ impl MemoryNetwork {
             listeners: Mutex::default(),
             blocked_links: Mutex::default(),
             delivered_bytes: Mutex::default(),
+            connection_count: Mutex::default(),
         })
     }
 
@@ -69,6 +71,11 @@ impl MemoryNetwork {
     /// Unblocks every link.
     pub fn heal(&self) {
         self.blocked_links.lock().clear();
+    }
+
+    /// The number of connections attempted so far.
+    pub fn get_connection_count(&self) -> usize {
+        *self.connection_count.lock()
     }
 
     /// The number of bytes delivered so far over all links.
@@ -124,6 +131,7 @@ impl Transport for MemoryTransport {
     }
 
     async fn connect(&self, address: &str) -> io::Result<Stream> {
+        *self.network.connection_count.lock() += 1;
         let outbound = (self.address.clone(), address.to_owned());
         let inbound = (address.to_owned(), self.address.clone());
         self.network.traverse_link(&outbound).await;

@@ -1,8 +1,8 @@
 //! The calling side of the connection to one peer, and the local judgement of that peer's health.
 //!
-//! The connection opens with the first call and closes when it has been idle. While a reply is
-//! awaited, a peer that sends nothing is pinged. That tells a slow handler from a paused process or a
-//! partition in either direction, and costs nothing while replies flow or no call is made.
+//! One connection stays open for as long as the peer is a member. While a reply is awaited, a peer that sends
+//! nothing is pinged. That tells a slow handler from a paused process or a partition in either direction, and costs
+//! nothing while replies flow or no call is made. [`Health`] is a function of the time without a response.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,28 +13,28 @@ use bytes::Bytes;
 use pagevec_error::{Error, ErrorCode};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
-use crate::false_suspicions::FalseSuspicions;
 use crate::frames::{Message, MessageKind, MessageReceiver, MessageSender};
 use crate::handshake::Connector;
 use crate::member::Member;
 use crate::tasks::TaskScope;
 use crate::transport::Stream;
 
-pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
-/// Silence is measured by counting these intervals instead of reading the clock, so that a pause of
-/// the local process counts as one interval.
+/// How often an idle connection checks that its peer is still a member.
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(60);
+/// The time without a response is measured by counting these intervals instead of reading the clock, so that a
+/// pause of the local process counts as one interval.
 const CHECK_INTERVAL: Duration = Duration::from_millis(40);
-const UNRESPONSIVE_SILENCE: Duration = Duration::from_millis(80);
-const SUSPICION_SILENCE: Duration = Duration::from_millis(600);
-/// Replaces [`SUSPICION_SILENCE`] while false suspicions are frequent. A longer silence was a real outage.
-const EXTENDED_SUSPICION_SILENCE: Duration = Duration::from_secs(5);
-/// A call tolerates silence for this fraction of its timeout, so that a short stall does not abort a
+const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_millis(80);
+const SUSPICION_TIMEOUT: Duration = Duration::from_millis(600);
+/// A connection without calls, or an attempt to open one, is replaced after this time without a response. It far
+/// exceeds [`SUSPICION_TIMEOUT`], so that a slow peer gets no additional TLS handshakes.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(5);
+/// A call waits for a suspected peer for this fraction of its timeout, so that a short stall does not abort a
 /// long build task.
-const TIMEOUT_TO_SILENCE_RATIO: u32 = 60;
-const MAX_SILENCE: Duration = Duration::from_secs(15);
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const RESPONSE_TIMEOUT_DIVISOR: u32 = 60;
+const MAX_RESPONSE_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_RECONNECT_DELAY: Duration = Duration::from_millis(20);
 const MAX_RECONNECT_DELAY: Duration = Duration::from_secs(1);
 
@@ -51,7 +51,7 @@ pub enum Health {
 
 struct PendingCall {
     reply: oneshot::Sender<Result<Bytes, Error>>,
-    tolerated_silence: Duration,
+    response_timeout: Duration,
     min_protocol_version: u16,
     /// Present until the protocol version of the connection is known.
     unsent_payload: Option<Bytes>,
@@ -72,31 +72,31 @@ struct PeerState {
     /// peer whose calls all lose to hedges is still found out.
     is_unanswered: bool,
     is_monitor_idle: bool,
-    is_ping_outstanding: bool,
-    /// When the current silence reached [`SUSPICION_SILENCE`].
-    overdue_since: Option<Instant>,
 }
 
 pub struct Peer {
     member: Member,
     state: Mutex<PeerState>,
     call_started: Notify,
-    false_suspicions: Arc<FalseSuspicions>,
 }
 
 impl Peer {
-    pub fn new(member: Member, false_suspicions: Arc<FalseSuspicions>) -> Self {
-        Self { member, state: Mutex::default(), call_started: Notify::new(), false_suspicions }
+    pub fn new(member: Member) -> Self {
+        Self { member, state: Mutex::default(), call_started: Notify::new() }
     }
 
     pub fn get_health(&self) -> Health {
         self.state.lock().health
     }
 
-    /// Whether a ping is unanswered, but not yet for long enough to suspect the peer.
-    pub fn is_stalled(&self) -> bool {
-        let state = self.state.lock();
-        state.is_ping_outstanding && state.health != Health::Suspected
+    /// Starts to open the connection, unless it is open or being attempted.
+    pub fn open_connection(self: &Arc<Self>, connector: &Arc<Connector>, tasks: &TaskScope) {
+        let mut state = self.state.lock();
+        if state.sender.is_none() {
+            state.sender = Some(Arc::default());
+            drop(state);
+            tasks.spawn(self.clone().maintain_connection(connector.clone()));
+        }
     }
 
     /// Whether a connection is open or being attempted.
@@ -114,7 +114,7 @@ impl Peer {
         call_timeout: Duration,
     ) -> Result<Bytes, Error> {
         let (reply, reply_receiver) = oneshot::channel();
-        let tolerated_silence = call_timeout / TIMEOUT_TO_SILENCE_RATIO;
+        let response_timeout = call_timeout / RESPONSE_TIMEOUT_DIVISOR;
         let (sender, call_id, is_first_call, is_connected) = {
             let mut state = self.state.lock();
             if state.health == Health::Suspected {
@@ -128,7 +128,7 @@ impl Peer {
             let is_first_call = state.sender.is_none();
             state.last_call_id += 1;
             let call_id = state.last_call_id;
-            let call = PendingCall { reply, tolerated_silence, min_protocol_version, unsent_payload };
+            let call = PendingCall { reply, response_timeout, min_protocol_version, unsent_payload };
             state.pending_calls.insert(call_id, call);
             state.is_unanswered = true;
             if std::mem::take(&mut state.is_monitor_idle) {
@@ -156,14 +156,14 @@ impl Peer {
     /// Connects, and after a failure probes by reconnecting for as long as the peer is a member.
     async fn maintain_connection(self: Arc<Self>, connector: Arc<Connector>) {
         let mut reconnect_delay = MIN_RECONNECT_DELAY;
+        let is_member = || connector.view.get_members().iter().any(|member| member.id == self.member.id);
         loop {
             let sender = self.state.lock().sender.get_or_insert_default().clone();
             let exchange = async {
-                let connect_timeout = CONNECT_TIMEOUT.max(self.get_suspicion_silence());
                 // A reconnection sends its requests without waiting one round trip for the authorization.
                 let is_authorized = connector.is_authorized(&self.member);
                 let Stream { mut reader, writer } =
-                    timeout(connect_timeout, self.connect(&connector, &sender, is_authorized)).await??;
+                    timeout(CONNECTION_TIMEOUT, self.connect(&connector, &sender, is_authorized)).await??;
                 reconnect_delay = MIN_RECONNECT_DELAY;
                 let receive = async {
                     if is_authorized {
@@ -180,7 +180,7 @@ impl Peer {
             let result = tokio::select! {
                 biased;
                 result = exchange => result,
-                result = self.monitor_silence(&sender) => result,
+                result = self.monitor_responses(&sender, is_member) => result,
             };
             let Err(error) = result else { return };
             // The view changes first, so that `join` returns without the members of another cluster.
@@ -191,13 +191,17 @@ impl Peer {
                     }
                 });
             }
+            if !is_member() {
+                // A node that has left closes its connections, which is neither logged nor counted.
+                self.state.lock().health = Health::Suspected;
+            }
             self.fail_connection(&error);
             if error.kind() == io::ErrorKind::ConnectionRefused {
                 connector.view.update_directory(|directory| directory.mark_stopped(self.member.id));
             }
             sleep(reconnect_delay).await;
             reconnect_delay = (2 * reconnect_delay).min(MAX_RECONNECT_DELAY);
-            if !connector.view.get_members().iter().any(|member| member.id == self.member.id) {
+            if !is_member() {
                 // If the peer becomes a member again, it starts with a clean record.
                 let mut state = self.state.lock();
                 *state = PeerState { last_call_id: state.last_call_id, ..PeerState::default() };
@@ -261,20 +265,15 @@ impl Peer {
             tracing::info!(peer = %self.member.http_address, "peer is reachable again");
         }
         (state.health, state.has_received, state.is_unanswered) = (Health::Responsive, true, false);
-        state.is_ping_outstanding = false;
-        let silence = state.overdue_since.take().map(|time| SUSPICION_SILENCE + time.elapsed());
-        if silence.is_some_and(|silence| silence < EXTENDED_SUSPICION_SILENCE) {
-            self.false_suspicions.record(self.member.id);
-        }
     }
 
-    fn get_suspicion_silence(&self) -> Duration {
-        if self.false_suspicions.are_frequent() { EXTENDED_SUSPICION_SILENCE } else { SUSPICION_SILENCE }
-    }
-
-    /// Returns `Ok` after retiring an idle connection, and an error if the peer stays silent.
-    async fn monitor_silence(&self, sender: &MessageSender) -> io::Result<()> {
-        let mut silence = Duration::ZERO;
+    /// Returns `Ok` after closing the idle connection to a former member, and an error if the peer does not respond.
+    async fn monitor_responses(
+        &self,
+        sender: &MessageSender,
+        is_member: impl Fn() -> bool,
+    ) -> io::Result<()> {
+        let mut wait_duration = Duration::ZERO;
         loop {
             let is_idle = {
                 let mut state = self.state.lock();
@@ -282,7 +281,10 @@ impl Peer {
                 state.is_monitor_idle = state.pending_calls.is_empty() && !state.is_unanswered;
                 state.is_monitor_idle
             };
-            if is_idle && timeout(IDLE_TIMEOUT, self.call_started.notified()).await.is_err() {
+            if is_idle && timeout(MEMBERSHIP_CHECK_INTERVAL, self.call_started.notified()).await.is_err() {
+                if is_member() {
+                    continue;
+                }
                 let mut state = self.state.lock();
                 if state.is_monitor_idle {
                     (state.sender, state.protocol_version) = (None, None);
@@ -292,21 +294,18 @@ impl Peer {
             sleep(CHECK_INTERVAL).await;
 
             let mut state = self.state.lock();
-            silence = if state.has_received { Duration::ZERO } else { silence + CHECK_INTERVAL };
-            let is_overdue = silence >= SUSPICION_SILENCE;
-            if is_overdue {
-                state.overdue_since.get_or_insert_with(Instant::now);
-            }
-            if is_overdue && silence >= self.get_suspicion_silence() {
-                let reason = format!("no response for {} ms", silence.as_millis());
-                self.suspect(&mut state, silence, &reason);
-                if state.pending_calls.is_empty() || silence >= MAX_SILENCE {
+            wait_duration = if state.has_received { Duration::ZERO } else { wait_duration + CHECK_INTERVAL };
+            if wait_duration >= SUSPICION_TIMEOUT {
+                let reason = format!("no response for {} ms", wait_duration.as_millis());
+                self.suspect(&mut state, wait_duration, &reason);
+                let has_calls = !state.pending_calls.is_empty();
+                if wait_duration >= if has_calls { MAX_RESPONSE_TIMEOUT } else { CONNECTION_TIMEOUT } {
                     return Err(io::Error::new(io::ErrorKind::TimedOut, reason));
                 }
-            } else if silence >= UNRESPONSIVE_SILENCE {
+            } else if wait_duration >= UNRESPONSIVE_TIMEOUT {
                 state.health = state.health.max(Health::Unresponsive);
-            } else if silence == CHECK_INTERVAL {
-                (state.is_unanswered, state.is_ping_outstanding) = (true, true);
+            } else if wait_duration == CHECK_INTERVAL {
+                state.is_unanswered = true;
                 sender.send(Message::without_payload(MessageKind::Ping, 0));
             }
         }
@@ -320,13 +319,14 @@ impl Peer {
         state.is_unanswered = false;
     }
 
-    /// Marks the peer as suspected, and fails the calls that do not tolerate `silence`.
-    fn suspect(&self, state: &mut PeerState, silence: Duration, reason: &str) {
+    /// Marks the peer as suspected, and fails the calls whose `response_timeout` is at most `wait_duration`.
+    fn suspect(&self, state: &mut PeerState, wait_duration: Duration, reason: &str) {
         if std::mem::replace(&mut state.health, Health::Suspected) != Health::Suspected {
             tracing::info!(peer = %self.member.http_address, reason, "peer is suspected");
             metrics::counter!("pagevec_peer_suspicions_total").increment(1);
         }
-        for (_, call) in state.pending_calls.extract_if(.., |_, call| call.tolerated_silence <= silence) {
+        for (_, call) in state.pending_calls.extract_if(.., |_, call| call.response_timeout <= wait_duration)
+        {
             call.reply.send(Err(self.create_unreachable_error(reason))).ok();
         }
     }

@@ -13,7 +13,6 @@ use tokio::time::{sleep, timeout};
 
 use crate::frames::{Message, MessageKind, MessageReceiver, MessageSender};
 use crate::handshake::Connector;
-use crate::peer::IDLE_TIMEOUT;
 use crate::rpc::{HandlerTable, encode_error};
 use crate::tasks::TaskScope;
 use crate::transport::Stream;
@@ -76,13 +75,10 @@ async fn receive_requests(
     mut receiver: MessageReceiver,
 ) -> io::Error {
     loop {
-        // A live caller sends pings or closes an idle connection, so a longer silence means that its
-        // machine is gone.
-        let message = match timeout(3 * IDLE_TIMEOUT, receiver.receive_frame()).await {
-            Ok(Ok(Some(message))) => message,
-            Ok(Ok(None)) => continue,
-            Ok(Err(error)) => return error,
-            Err(elapsed) => return elapsed.into(),
+        let message = match receiver.receive_frame().await {
+            Ok(Some(message)) => message,
+            Ok(None) => continue,
+            Err(error) => return error,
         };
         match message.kind {
             MessageKind::Request => start_call(server, connection, message),

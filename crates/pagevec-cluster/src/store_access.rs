@@ -3,8 +3,11 @@
 //! Such a node answers pings, so it would stay elected until its heartbeat expires. It reports itself as
 //! *disconnected* instead, and ranks last until its next heartbeat succeeds. In an outage of the whole store no
 //! peer's probe succeeds, so nobody reports and no election changes.
+//!
+//! Heartbeats use only one of the links to a store with several addresses, so failed range reads are checked too.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pagevec_storage::Priority;
@@ -28,6 +31,15 @@ impl Rpc for ProbeStore {
     type Reply = bool;
 }
 
+/// Asks a peer whether it can read the object with this key.
+#[derive(Clone, Serialize, Deserialize)]
+struct ProbeObject(String);
+
+impl Rpc for ProbeObject {
+    const METHOD: &'static str = "cluster.probe_object";
+    type Reply = bool;
+}
+
 /// Tells a node that the sender, which may be that node, is disconnected.
 #[derive(Clone, Serialize, Deserialize)]
 struct ReportDisconnection(NodeId);
@@ -43,7 +55,15 @@ impl Cluster {
         self.view.is_disconnected(member.id)
     }
 
+    /// Returns false while the local node is disconnected, or cannot read an object that a peer can.
+    pub fn has_store_access(&self) -> bool {
+        !self.view.is_disconnected(self.local_id) && !self.has_unreachable_object.load(Ordering::Relaxed)
+    }
+
     pub(crate) fn register_store_access_handlers(self: &Arc<Self>) {
+        self.register_method(self, async |cluster, ProbeObject(key)| {
+            Ok(cluster.store.probe_object(&key).await)
+        });
         let cluster = self.clone();
         self.register(move |ProbeStore| {
             let cluster = cluster.clone();
@@ -59,16 +79,39 @@ impl Cluster {
     /// Reports the local node as disconnected if a peer's probe succeeds and a later local probe fails. That order
     /// keeps the end of a store outage from causing a report.
     pub(crate) async fn check_store_access(self: &Arc<Self>) {
-        let ranked_members = self.rank(&self.local_id.to_string(), Role::Query).into_iter();
-        let peers = ranked_members.filter(|member| !self.is_local(member)).take(PROBED_PEER_COUNT).collect();
-        let replies = self.broadcast(peers, ProbeStore, PEER_PROBE_TIMEOUT).await;
-        if replies.contains(&true) && !self.probe_store(LOCAL_PROBE_TIMEOUT).await {
+        if self.probe_peers(ProbeStore).await && !self.probe_store(LOCAL_PROBE_TIMEOUT).await {
             tracing::warn!(
                 "this node cannot read or write the store, but its peers can; it withdraws from elections"
             );
             self.broadcast(self.get_members().to_vec(), ReportDisconnection(self.local_id), REPORT_TIMEOUT)
                 .await;
         }
+    }
+
+    /// Once per heartbeat interval, repeats the last failed range read on peers and then locally. It keeps to one
+    /// key for as long as only the local read fails.
+    pub(crate) async fn check_failed_reads(self: Arc<Self>) {
+        let mut unreachable_key = None;
+        loop {
+            tokio::time::sleep(self.heartbeat_interval).await;
+            if let Some(key) = unreachable_key.take().or_else(|| self.store.take_failed_read_key())
+                && self.probe_peers(ProbeObject(key.clone())).await
+                && !tokio::time::timeout(LOCAL_PROBE_TIMEOUT, self.store.probe_object(&key))
+                    .await
+                    .unwrap_or(false)
+            {
+                tracing::warn!(key, "this node cannot read an object that its peers can; it is not ready");
+                unreachable_key = Some(key);
+            }
+            self.has_unreachable_object.store(unreachable_key.is_some(), Ordering::Relaxed);
+        }
+    }
+
+    /// Returns whether `probe` succeeds on any of [`PROBED_PEER_COUNT`] peers.
+    async fn probe_peers(self: &Arc<Self>, probe: impl Rpc<Reply = bool> + Clone + Sync) -> bool {
+        let ranked_members = self.rank(&self.local_id.to_string(), Role::Query).into_iter();
+        let peers = ranked_members.filter(|member| !self.is_local(member)).take(PROBED_PEER_COUNT).collect();
+        self.broadcast(peers, probe, PEER_PROBE_TIMEOUT).await.contains(&true)
     }
 
     async fn probe_store(&self, timeout: Duration) -> bool {

@@ -3,10 +3,14 @@
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 use std::pin::Pin;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
+
+/// TCP keepalive closes the idle connections of a lost machine, and keeps the others in firewalls' tables.
+const KEEPALIVE_IDLE_DURATION: Duration = Duration::from_secs(60);
 
 /// The receiving half of a [`Stream`].
 pub type StreamReader = Pin<Box<dyn AsyncRead + Send>>;
@@ -79,6 +83,8 @@ impl Transport for TcpTransport {
 
 fn split_socket(socket: TcpStream) -> io::Result<Stream> {
     socket.set_nodelay(true)?;
+    socket2::SockRef::from(&socket)
+        .set_tcp_keepalive(&socket2::TcpKeepalive::new().with_time(KEEPALIVE_IDLE_DURATION))?;
     // A small message can overtake a large one only until the kernel has taken the bytes, so the
     // kernel must not queue megabytes of unsent data.
     #[cfg(target_os = "linux")]

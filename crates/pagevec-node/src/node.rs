@@ -59,7 +59,7 @@ impl Node {
 
     /// Returns false while this node cannot read or cannot write the store, although a peer can.
     pub fn has_store_access(&self) -> bool {
-        !self.cluster.is_disconnected(&self.cluster.get_local_member())
+        self.cluster.has_store_access()
     }
 
     /// Returns the live nodes.

@@ -14,6 +14,7 @@ mod namespace;
 mod namespace_listing;
 mod packing;
 mod query;
+mod queue_delay;
 mod request;
 mod segments;
 mod serving;

@@ -119,7 +119,7 @@ impl Serving {
             namespaces: namespaces.clone(),
             snapshot_cache: snapshot_cache.clone(),
             segment_client: segment_client.clone(),
-            admission: Admission::new(limits.max_query_count),
+            admission: Admission::new(limits.max_query_count, segment_client.queue_delay.clone()),
             timeout: limits.query_timeout,
         });
         let metadata_service = MetadataService {

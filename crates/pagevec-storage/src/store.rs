@@ -52,6 +52,7 @@ struct StoreState {
     range_cache: RangeCache,
     sizes: RequestSizes,
     environment: Environment,
+    failed_read_key: Mutex<Option<String>>,
 }
 
 impl Store {
@@ -97,7 +98,14 @@ impl Store {
     ) -> Self {
         let scheduler = Scheduler::new(environment.clone());
         let range_cache = RangeCache::new(block_cache_bytes);
-        Self(Arc::new(StoreState { backend, scheduler, range_cache, sizes, environment }))
+        Self(Arc::new(StoreState {
+            backend,
+            scheduler,
+            range_cache,
+            sizes,
+            environment,
+            failed_read_key: Mutex::default(),
+        }))
     }
 
     /// Returns the environment that the store was created with.
@@ -116,7 +124,23 @@ impl Store {
             return Ok(Bytes::new());
         }
         let request = RangeRequest { key: key.into(), range, priority };
-        self.0.range_cache.get_or_read(request, |request| self.clone().read_chunks(request)).await
+        let result =
+            self.0.range_cache.get_or_read(request, |request| self.clone().read_chunks(request)).await;
+        if let Err(StoreError::Unavailable { .. }) = result {
+            *self.0.failed_read_key.lock() = Some(key.to_owned());
+        }
+        result
+    }
+
+    /// Returns the key of the last range read that has failed as unavailable since the previous call.
+    pub fn take_failed_read_key(&self) -> Option<String> {
+        self.0.failed_read_key.lock().take()
+    }
+
+    /// Returns whether an uncached range read of `key` gets a definite response, which can be that it is absent.
+    pub async fn probe_object(&self, key: &str) -> bool {
+        let request = RangeRequest { key: key.into(), range: 0..1, priority: Priority::Head };
+        !self.clone().read_chunks(request).await.is_err_and(|error| error.is_transient())
     }
 
     async fn read_chunks(

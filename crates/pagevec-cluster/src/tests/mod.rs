@@ -117,8 +117,9 @@ async fn nodes_that_start_together_agree_and_then_stay_silent() {
     sleep(Duration::from_secs(600)).await;
     assert_eq!(fixture.network.get_delivered_bytes(), delivered_bytes);
     assert_eq!(fixture.count_heartbeats().await, 20);
-    // The idle connections have been closed, which must not count as a failure.
-    nodes[0].call(&nodes[1].get_local_member(), create_echo(Duration::ZERO), TIMEOUT).await.unwrap();
+    assert_eq!(fixture.network.get_connection_count(), 20 * 19);
+    assert_one_cluster(&nodes).await;
+    assert_eq!(fixture.network.get_connection_count(), 20 * 19);
 }
 
 #[tokio::test(start_paused = true)]
@@ -279,26 +280,32 @@ async fn a_store_outage_changes_no_election() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_false_suspicions_of_several_peers_delay_the_next_suspicion() {
+async fn a_new_member_is_connected_before_its_first_call() {
+    let fixture = Fixture::new();
+    let mut nodes = fixture.start_nodes(3).await;
+    nodes.push(fixture.start_node("late").await);
+    sleep(Duration::from_millis(100)).await;
+    assert_eq!(fixture.network.get_connection_count(), 4 * 3);
+    assert_one_cluster(&nodes).await;
+    assert_eq!(fixture.network.get_connection_count(), 4 * 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn suspicions_of_stalled_peers_open_no_connection() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(3).await;
-    // Cuts a peer off during a call, and returns whether the call survived.
-    let call_during_outage = async |peer_index: usize, seconds: u64| {
+    for (peer_index, stall_seconds) in [(1, 1), (2, 3), (1, 2), (2, 1)] {
         fixture.network.isolate(&format!("peer{peer_index}:1"));
-        let peer = nodes[peer_index].get_local_member();
-        let heal = async {
-            sleep(Duration::from_secs(seconds)).await;
-            fixture.network.heal();
-            sleep(Duration::from_secs(2)).await;
-        };
-        tokio::join!(nodes[0].call(&peer, create_echo(Duration::ZERO), TIMEOUT), heal).0.is_ok()
-    };
-    // Neither long outages nor the short ones of a single peer count.
-    for (peer_index, seconds) in [(1, 6), (2, 6), (1, 1), (1, 1), (2, 1)] {
-        assert!(!call_during_outage(peer_index, seconds).await);
+        let start = Instant::now();
+        assert_eq!(
+            call_echo(&nodes[0], &nodes[peer_index]).await.unwrap_err().code,
+            ErrorCode::NodeUnreachable
+        );
+        assert!(start.elapsed() < Duration::from_secs(1), "{:?}", start.elapsed());
+        sleep(Duration::from_secs(stall_seconds)).await;
+        fixture.network.heal();
+        sleep(Duration::from_millis(50)).await;
+        assert_one_cluster(&nodes).await;
     }
-    assert!(call_during_outage(1, 3).await);
-    assert!(!call_during_outage(2, 6).await);
-    sleep(Duration::from_secs(10)).await;
-    assert!(!call_during_outage(1, 1).await);
+    assert_eq!(fixture.network.get_connection_count(), 3 * 2);
 }

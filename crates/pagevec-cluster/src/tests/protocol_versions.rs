@@ -70,9 +70,11 @@ async fn two_protocol_versions_share_a_cluster() {
     let (old_member, new_member) = (nodes[1].get_local_member(), nodes[2].get_local_member());
     let reply = nodes[1].call(&new_member, OldRequest { rows: vec![OldRow { id: 5 }] }, TIMEOUT).await;
     assert_eq!(reply.unwrap(), [OldRow { id: 5 }]);
-    // After the delay the connections are closed, so the first call is queued before the version is known.
-    for delay in [Duration::ZERO, 2 * peer::IDLE_TIMEOUT] {
-        sleep(delay).await;
+    // On a new connection, the first call is queued before the version is known.
+    for is_new_connection in [false, true] {
+        if is_new_connection {
+            nodes[0].peers.write().clear();
+        }
         let call = |member, excluded_id| nodes[0].call(member, create_new_request(excluded_id), TIMEOUT);
         let error = call(&old_member, Some(4)).await.unwrap_err();
         assert!(error.message.contains("needs protocol version 3, and the connection has 2"), "{error}");

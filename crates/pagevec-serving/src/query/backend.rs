@@ -1,6 +1,7 @@
 //! Connects the I/O-free search steps to segment owners and to the store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -10,12 +11,18 @@ use pagevec_index::{
     AttributeColumn, Extent, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
 };
 use pagevec_storage::{Priority, SingleFlight};
+use tokio::time::Instant;
 
 use crate::artifacts::Artifacts;
+use crate::queue_delay::Queue;
 use crate::segments::{RunSet, SegmentClient};
 
 /// A larger round would take all of the store client's in-flight bytes, and other queries would queue behind it.
 const MAX_CONCURRENT_READ_COUNT: usize = 640;
+/// The latency of a read beyond this counts as queue delay. An idle store stays well below it.
+const MAX_UNQUEUED_READ_LATENCY: Duration = Duration::from_millis(200);
+/// The reads of a larger round wait for each other, so they are no samples of queue delay.
+const MAX_SAMPLED_READ_COUNT: usize = 32;
 
 type SharedReads<T> = SingleFlight<Extent, Result<T>>;
 
@@ -103,7 +110,16 @@ impl SearchBackend for Backend<'_> {
         extents: Vec<Extent>,
         scorer: Arc<RangeScorer>,
     ) -> Result<Vec<Arc<ScoredRange>>> {
-        let score = move |extent, bytes: Bytes| Ok(Arc::new(scorer.score_range(extent, &bytes)?));
+        let is_sampled =
+            self.reads.artifacts.priority == Priority::Query && extents.len() <= MAX_SAMPLED_READ_COUNT;
+        let queue_delay = is_sampled.then(|| self.segments.queue_delay.clone());
+        let expected_end = Instant::now() + MAX_UNQUEUED_READ_LATENCY;
+        let score = move |extent, bytes: Bytes| {
+            if let Some(queue_delay) = queue_delay {
+                queue_delay.record_delay(Queue::Store, expected_end.elapsed());
+            }
+            Ok(Arc::new(scorer.score_range(extent, &bytes)?))
+        };
         self.reads.read_round(&self.reads.scored_reads, extents, score).await
     }
 

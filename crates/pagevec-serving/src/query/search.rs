@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use pagevec_error::Result;
-use pagevec_index::{PagedSearch, Search, SearchOutput, SearchRequest};
+use pagevec_index::{PagedSearch, Search, SearchOutput, SearchRequest, Strategy};
 use pagevec_storage::Priority;
 use tokio::sync::oneshot;
 
@@ -45,7 +45,11 @@ impl QueryService {
         offset: usize,
     ) -> Result<QueryOutcome> {
         let namespace = self.namespaces.open(name)?;
-        self.run_read(|| self.attempt_query(&namespace, &request, offset)).await
+        tokio::select! {
+            biased;
+            result = self.run_read(|| self.attempt_query(&namespace, &request, offset)) => result,
+            error = self.admission.wait_for_shedding(), if request.strategy == Strategy::LookAhead => Err(error),
+        }
     }
 
     async fn attempt_query(

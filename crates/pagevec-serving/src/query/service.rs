@@ -38,7 +38,7 @@ impl QueryService {
     /// Admits one query, or refuses it because the node or the store is overloaded.
     pub fn admit_query(&self) -> Result<QueryPermit> {
         self.store.check_admission()?;
-        self.admission.admit(&self.cluster)
+        self.admission.admit_query(&self.cluster)
     }
 
     /// Runs a read within the query timeout. It starts again on the current version if it meets corrupt

@@ -12,7 +12,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_catalog::ArtifactId;
 use pagevec_cluster::{Cluster, Role};
-use pagevec_error::Result;
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{Priority, Retention};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashSet;
@@ -27,18 +27,16 @@ use super::run_set::RunSet;
 use super::source::{RunSetChange, RunSetSource};
 
 const WARMING_CONCURRENCY: usize = 8;
+/// After a membership change, a serving node loads one page at a time, which leaves bandwidth for query reads.
+const REBALANCING_CONCURRENCY: usize = 1;
 /// How often a page set is checked for pages that were evicted, or that had no room or failed to load.
-const SHARE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const PAGE_SET_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 /// After a swap, loading waits this long so that it evicts nothing that running queries still need.
 const SWAP_SETTLING_DELAY: Duration = Duration::from_millis(500);
 /// How long a page that has left the page set stays cached at most.
 const RELEASE_DELAY: Duration = Duration::from_secs(20);
-/// How long a page outside the page set is protected after a failover replica has loaded it.
-const FAILOVER_LIFETIME: Duration = Duration::from_secs(60);
 /// How long the pages of a candidate manifest are protected if it is never published.
 const CANDIDATE_LIFETIME: Duration = Duration::from_secs(300);
-/// Under a general shortage of CPU, the slowest node keeps changing, and extra replicas would evict each other.
-const EXTRA_REPLICA_INTERVAL: Duration = Duration::from_secs(1);
 /// The least time between two refreshes of a namespace that subqueries trigger.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -81,7 +79,6 @@ pub struct SegmentCache {
     residency: RwLock<Residency>,
     warming_bytes_per_second: u64,
     next_warming_start: tokio::sync::Mutex<Instant>,
-    next_extra_replica_start: Mutex<Instant>,
 }
 
 impl SegmentCache {
@@ -103,7 +100,6 @@ impl SegmentCache {
             residency: RwLock::default(),
             warming_bytes_per_second,
             next_warming_start: tokio::sync::Mutex::new(Instant::now()),
-            next_extra_replica_start: Mutex::new(Instant::now()),
         });
         let subscriber = cache.clone();
         cache.cluster.spawn(poll_fn(move |context| {
@@ -166,7 +162,7 @@ impl SegmentCache {
             }
             tokio::select! {
                 biased;
-                result = self.load_page_set(&run_set.namespace, &page_set) => return result,
+                result = self.load_page_set(&run_set.namespace, &page_set, WARMING_CONCURRENCY) => return result,
                 () = self.cluster.wait_for_membership_change(&members) => {
                     self.visit_unowned(name, &std::mem::take(&mut *protected_keys), Self::demote);
                 }
@@ -207,7 +203,7 @@ impl SegmentCache {
     }
 
     async fn maintain_page_set(self: Arc<Self>, mut updates: watch::Receiver<Arc<RunSet>>) {
-        let mut is_new_manifest = false;
+        let (mut is_new_manifest, mut concurrency) = (false, WARMING_CONCURRENCY);
         loop {
             let members = self.cluster.get_members();
             let run_set = updates.borrow_and_update().clone();
@@ -220,10 +216,10 @@ impl SegmentCache {
                 }
                 // The mirrors change with the size of the other namespaces.
                 while Arc::ptr_eq(&routes, &self.locator.get_routes(&run_set)) {
-                    if let Err(error) = self.load_page_set(&run_set.namespace, &page_set).await {
+                    if let Err(error) = self.load_page_set(&run_set.namespace, &page_set, concurrency).await {
                         tracing::debug!(%error, namespace = %run_set.namespace.name, "warming failed");
                     }
-                    sleep(SHARE_CHECK_INTERVAL).await;
+                    sleep(PAGE_SET_CHECK_INTERVAL).await;
                 }
             };
             is_new_manifest = tokio::select! {
@@ -232,6 +228,7 @@ impl SegmentCache {
                 () = self.cluster.wait_for_membership_change(&members) => false,
                 () = keep_loaded => false,
             };
+            concurrency = if is_new_manifest { WARMING_CONCURRENCY } else { REBALANCING_CONCURRENCY };
         }
     }
 
@@ -315,7 +312,12 @@ impl SegmentCache {
     }
 
     /// Loads the missing pages of `page set` for which there is room, first replicas first.
-    async fn load_page_set(self: &Arc<Self>, namespace: &NamespaceKey, page_set: &PageSet) -> Result<()> {
+    async fn load_page_set(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        page_set: &PageSet,
+        concurrency: usize,
+    ) -> Result<()> {
         let mut missing_pages: Vec<_> = page_set
             .iter()
             .filter(|(key, _)| !self.loader.cache.contains(key))
@@ -324,7 +326,7 @@ impl SegmentCache {
         missing_pages.sort_by_key(|(_, retention)| std::cmp::Reverse(*retention));
         let loads = futures::stream::iter(missing_pages).map(Ok);
         loads
-            .try_for_each_concurrent(WARMING_CONCURRENCY, |(page, retention)| {
+            .try_for_each_concurrent(concurrency, |(page, retention)| {
                 self.load_page(namespace, page, retention)
             })
             .await
@@ -385,38 +387,31 @@ impl SegmentCache {
         protected_bytes + usage.reserved_bytes + self.loader.get_loading_bytes() + memory_bytes <= limit_bytes
     }
 
-    /// Loads a segment that a subquery waits for. A failover replica for a query may displace second replicas;
-    /// a long operation displaces nothing that is owned.
+    /// Loads a segment that a subquery waits for. Only a first replica can evict an assigned page, which happens if
+    /// the first replicas alone exceed the memory.
     pub(super) fn load_on_demand(
-        self: &Arc<Self>,
+        &self,
         namespace: &NamespaceKey,
         page: SegmentPage,
         priority: Priority,
     ) -> Result<SegmentLoad> {
-        let key = namespace.get_page_key(page.extent);
-        let owned_retention = self.residency.read().get_retention(&namespace.name, &key);
-        let is_failover = owned_retention.is_none() && priority == Priority::Query;
-        let is_new_failover = is_failover && !self.loader.is_loading(&key);
         let retention =
-            owned_retention.unwrap_or(if is_failover { Retention::Secondary } else { Retention::Transient });
-        let load = self.loader.start_segment_load(namespace, page, retention, priority)?;
-        if is_new_failover {
-            self.demote_later(&namespace.name, vec![key], FAILOVER_LIFETIME);
-        }
-        Ok(load)
+            self.residency.read().get_retention(&namespace.name, &namespace.get_page_key(page.extent));
+        let retention = retention.filter(|&retention| {
+            retention == Retention::Primary || self.has_room(page.memory_bytes, retention)
+        });
+        self.loader.start_segment_load(namespace, page, retention.unwrap_or(Retention::Transient), priority)
     }
 
-    /// Loads a hot segment into memory that no owned page needs, one segment at a time.
-    pub(super) fn add_extra_replica(&self, namespace: &NamespaceKey, page: SegmentPage) {
-        let usage = self.loader.cache.get_usage();
-        let owned_bytes = usage.page_bytes - usage.bytes_by_retention[Retention::Transient as usize];
-        let has_room = owned_bytes + usage.reserved_bytes + page.memory_bytes <= usage.capacity_bytes;
-        let (now, mut next_start) = (Instant::now(), self.next_extra_replica_start.lock());
-        if has_room && now >= *next_start && self.loader.get_loading_bytes() == 0 {
-            *next_start = now + EXTRA_REPLICA_INTERVAL;
-            metrics::counter!("pagevec_segment_extra_replicas_total").increment(1);
-            self.loader.start_segment_load(namespace, page, Retention::Transient, Priority::Warming).ok();
+    /// Fails unless `page` is being loaded or fits beside the assigned pages.
+    pub(super) fn check_free_memory(&self, namespace: &NamespaceKey, page: SegmentPage) -> Result<()> {
+        if self.loader.is_loading(&namespace.get_page_key(page.extent))
+            || self.has_room(page.memory_bytes, Retention::Secondary)
+        {
+            return Ok(());
         }
+        let message = format!("the replica has no free memory for a segment of {} bytes", page.memory_bytes);
+        Err(Error::new(ErrorCode::NodeUnreachable, message))
     }
 
     /// Refreshes a namespace if a subquery names a run that is not in its current manifest here. This is

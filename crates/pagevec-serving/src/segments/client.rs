@@ -6,10 +6,11 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::{BoxFuture, Either, try_join_all};
+use futures::future::{BoxFuture, try_join_all};
 use pagevec_cluster::{Cluster, Health};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
@@ -28,6 +29,7 @@ use super::pages::{NamespaceKey, PageLoader, SegmentPage, list_large_columns};
 use super::routing::{Exclusions, Router};
 use super::run_set::{Routes, RunSet, SegmentAddress};
 use super::subquery::{MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem};
+use crate::queue_delay::{Queue, QueueDelayEstimator};
 
 const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -62,6 +64,7 @@ struct Scatter<'a, O: Operation> {
     routes: Arc<Routes>,
     operation: Arc<O>,
     tasks: Vec<(SegmentAddress, O::Task)>,
+    max_service_microseconds: AtomicU64,
 }
 
 /// Executes scans and selects on the replicas of their segments.
@@ -71,6 +74,7 @@ pub struct SegmentClient {
     loader: Arc<PageLoader>,
     key_client: KeyClient,
     hedging: Mutex<HedgeControl>,
+    pub(crate) queue_delay: Arc<QueueDelayEstimator>,
     call_counter: metrics::Counter,
     task_counter: metrics::Counter,
 }
@@ -88,6 +92,7 @@ impl SegmentClient {
             locator,
             loader,
             hedging: Mutex::default(),
+            queue_delay: Arc::default(),
             call_counter: metrics::counter!("pagevec_subqueries_total"),
             task_counter: metrics::counter!("pagevec_segment_tasks_total"),
         }
@@ -179,9 +184,16 @@ impl SegmentClient {
         tasks: Vec<(SegmentAddress, O::Task)>,
     ) -> Result<Vec<O::Output>> {
         let items = (0..tasks.len()).collect();
+        let is_sampled = !tasks.is_empty() && !operation.is_long() && !operation.is_background();
+        let (routes, start) = (self.locator.get_routes(run_set), Instant::now());
         let scatter =
-            Scatter { client: self, run_set, routes: self.locator.get_routes(run_set), operation, tasks };
-        scatter.dispatch(items, Exclusions::default()).await
+            Scatter { client: self, run_set, routes, operation, tasks, max_service_microseconds: 0.into() };
+        let outputs = scatter.dispatch(items, Exclusions::default()).await?;
+        if is_sampled {
+            let service_time = Duration::from_micros(scatter.max_service_microseconds.into_inner());
+            self.queue_delay.record_delay(Queue::Replicas, start.elapsed().saturating_sub(service_time));
+        }
+        Ok(outputs)
     }
 }
 
@@ -194,8 +206,9 @@ impl<O: Operation> Scatter<'_, O> {
                 .flatten()
                 .ok_or_else(|| {
                     let (segment_count, node_count) = (items.len(), exclusions.failed.len());
-                    let message =
-                        format!("no reachable node for {segment_count} segments; {node_count} calls failed");
+                    let message = format!(
+                        "one of {segment_count} segments has no live replica; {node_count} calls failed"
+                    );
                     Error::new(ErrorCode::NodeUnreachable, message)
                 })?;
             let calls = groups.into_iter().map(|mut group| {
@@ -222,29 +235,31 @@ impl<O: Operation> Scatter<'_, O> {
         group: Vec<(usize, MissPolicy)>,
         exclusions: &Exclusions,
     ) -> Result<Vec<O::Output>> {
-        let exclude_owner = || {
+        let exclude_owner = |is_hedge: bool| {
             let mut exclusions = exclusions.clone();
             exclusions.failed.push(owner.member.id);
+            exclusions.is_hedge |= is_hedge;
             exclusions
         };
         let repeat_elsewhere =
-            || self.dispatch(group.iter().map(|&(item, _)| item).collect(), exclude_owner());
-        let call = pin!(self.call(owner, &group).map(Either::Left));
-        let trigger = self.wait_until_hedge(owner, &group, exclude_owner);
+            |is_hedge| self.dispatch(group.iter().map(|&(item, _)| item).collect(), exclude_owner(is_hedge));
+        let mut incomplete_result = None;
+        let call = self.call(owner, &group).map(|result| match result {
+            Ok((outputs, missed)) if missed.is_empty() => Some(outputs),
+            result => {
+                incomplete_result = Some(result);
+                None
+            }
+        });
+        let trigger = self.wait_until_hedge(owner, &group, exclusions.is_hedge, || exclude_owner(true));
         let start_hedge = || {
             metrics::counter!("pagevec_subquery_hedges_total").increment(1);
-            repeat_elsewhere().map(Either::Right)
+            repeat_elsewhere(true).map(Result::ok)
         };
-        let result = send_hedged(call, trigger, start_hedge, |result| match result {
-            Either::Left(call_result) => call_result.as_ref().is_ok_and(|(_, missed)| missed.is_empty()),
-            Either::Right(hedge_result) => hedge_result.is_ok(),
-        });
-        let first_result = match result.await {
-            Either::Left(call_result) => call_result,
-            Either::Right(hedge_result) => return hedge_result,
-        };
-        match first_result {
-            Ok((outputs, missed)) if missed.is_empty() => Ok(outputs),
+        if let Some(outputs) = send_hedged(pin!(call), trigger, start_hedge, Option::is_some).await {
+            return Ok(outputs);
+        }
+        match incomplete_result.expect("send_hedged awaits the call unless the hedge succeeds") {
             Ok((mut outputs, missed)) => {
                 metrics::counter!("pagevec_subquery_misses_total").increment(1);
                 let mut exclusions = exclusions.clone();
@@ -254,42 +269,33 @@ impl<O: Operation> Scatter<'_, O> {
             }
             Err(error) if error.code == ErrorCode::NodeUnreachable => {
                 metrics::counter!("pagevec_subquery_failovers_total").increment(1);
-                repeat_elsewhere().await
+                repeat_elsewhere(false).await
             }
             Err(error) => Err(error),
         }
     }
 
-    /// A slow call is hedged within a budget, and only to nodes that hold its segments. A call to a node
-    /// that has stopped answering pings is hedged even if a stand-in has to load segments, unless
-    /// other nodes have stopped too.
+    /// A slow call is hedged once, within a budget, and only to responsive replicas. If the budget is exhausted or the
+    /// call `is_hedge` itself, it is repeated only after the failure detector has reported `owner`.
     async fn wait_until_hedge(
         &self,
         owner: &Owner,
         group: &[(usize, MissPolicy)],
-        exclude_owner: impl Fn() -> Exclusions,
+        is_hedge: bool,
+        exclude_owner: impl FnOnce() -> Exclusions,
     ) {
-        let hedging = &self.client.hedging;
+        let SegmentClient { hedging, cluster, .. } = self.client;
         let delay = hedging.lock().latency.compute_hedge_delay(&HEDGE_POLICY);
         sleep(delay).await;
+        let exclusions = exclude_owner();
         let has_replicas = || {
-            let exclusions = exclude_owner();
             let mut router = self.create_router(&exclusions);
             group.iter().all(|&(item, _)| router.has_replica(self.tasks[item].0))
         };
-        if !self.operation.is_long() {
-            owner.observations.lock().stalled_at = Some(Instant::now());
-            if has_replicas() && hedging.lock().budget.try_spend() {
-                return;
-            }
+        if !is_hedge && !self.operation.is_long() && has_replicas() && hedging.lock().budget.try_spend() {
+            return;
         }
-        let cluster = &self.client.cluster;
-        // After false suspicions, the suspicion that would move the call to a replica takes seconds.
-        let can_hedge = || {
-            !self.create_router(&Exclusions::default()).is_stall_widespread()
-                || cluster.has_frequent_false_suspicions() && has_replicas()
-        };
-        while cluster.get_health(&owner.member) < self.get_avoided_health() || !can_hedge() {
+        while cluster.get_health(&owner.member) < self.get_avoided_health() || !has_replicas() {
             sleep(HEALTH_POLL_INTERVAL).await;
         }
     }
@@ -318,6 +324,7 @@ impl<O: Operation> Scatter<'_, O> {
         let reply = self.client.cluster.call(&owner.member, self.build_subquery(group), timeout).await?;
 
         let now = Instant::now();
+        self.max_service_microseconds.fetch_max(reply.service_microseconds, Ordering::Relaxed);
         *is_sample &= !reply.has_loaded;
         if *is_sample {
             let mut hedging = self.client.hedging.lock();
@@ -329,9 +336,8 @@ impl<O: Operation> Scatter<'_, O> {
         let missed: Vec<usize> = reply.missed_indexes.iter().map(|&index| group[index].0).collect();
         let get_key = |item: usize| self.run_set.get_page_key(self.tasks[item].0);
         let mut observations = owner.observations.lock();
-        observations.stalled_at = None;
         missed.iter().for_each(|&item| observations.record_miss(get_key(item), now));
-        for &(item, _) in group.iter().filter(|(_, policy)| *policy == MissPolicy::Load) {
+        for &(item, _) in group.iter().filter(|(_, policy)| *policy != MissPolicy::Report) {
             observations.record_hit(&get_key(item));
         }
         Ok((reply.outputs, missed))

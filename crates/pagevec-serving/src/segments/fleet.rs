@@ -16,11 +16,9 @@ use super::placement::Placer;
 const LATENCY_SAMPLE_WEIGHT: f32 = 0.1;
 /// A latency estimate halves in this time without a sample, so that an avoided node is tried again.
 const LATENCY_HALF_LIFE: Duration = Duration::from_millis(500);
-/// A call is stalled after this multiple of the average latency, but not before the minimum.
-const STALL_LATENCY_RATIO: u32 = 4;
-const MIN_STALL_LATENCY: Duration = Duration::from_millis(15);
-/// How long a node is avoided after a stalled call, unless it replies. By then its pings tell its health.
-const STALL_LIFETIME: Duration = Duration::from_millis(150);
+/// A sample counts as at most this multiple of the average latency, or as the minimum bound if that is more.
+const MAX_SAMPLE_RATIO: u32 = 4;
+const MIN_SAMPLE_BOUND: Duration = Duration::from_millis(15);
 /// How long a node is assumed to lack a page after it has said so.
 const MISS_LIFETIME: Duration = Duration::from_millis(500);
 /// When a coordinator has counted this many tasks, it halves the count of each node.
@@ -39,14 +37,9 @@ impl LatencyAverage {
         Duration::from_secs_f32(self.seconds * (-age.div_duration_f32(LATENCY_HALF_LIFE)).exp2())
     }
 
-    /// Returns the latency beyond which a call counts as stalled.
-    pub fn get_stall_latency(&self, now: Instant) -> Duration {
-        MIN_STALL_LATENCY.max(self.get(now) * STALL_LATENCY_RATIO)
-    }
-
-    /// A sample counts as at most the stall latency, so that only sustained slowness raises the average much.
+    /// A sample is bounded, so that only sustained slowness raises the average much.
     pub fn record(&mut self, latency: Duration, now: Instant) {
-        let latency = latency.min(self.get_stall_latency(now));
+        let latency = latency.min(MIN_SAMPLE_BOUND.max(self.get(now) * MAX_SAMPLE_RATIO));
         let average = self.get(now).as_secs_f32();
         self.seconds = average + LATENCY_SAMPLE_WEIGHT * (latency.as_secs_f32() - average);
         self.updated_at = Some(now);
@@ -66,18 +59,19 @@ pub struct Owner {
 pub struct Observations {
     pub latency: LatencyAverage,
     pub outstanding_call_count: u32,
-    /// When a call last stalled, if no reply has arrived since.
-    pub stalled_at: Option<Instant>,
+    last_miss_at: Option<Instant>,
     /// The pages that the node has reported as not resident, with the time of the report.
     misses: FxHashMap<PageKey, Instant>,
 }
 
 impl Observations {
-    pub fn is_stalled(&self, now: Instant) -> bool {
-        self.stalled_at.is_some_and(|stalled_at| now - stalled_at < STALL_LIFETIME)
+    /// Whether [`Self::is_missing`] can be true for any page.
+    pub fn has_recent_miss(&self, now: Instant) -> bool {
+        self.last_miss_at.is_some_and(|reported_at| now - reported_at < MISS_LIFETIME)
     }
 
     pub fn record_miss(&mut self, page: PageKey, now: Instant) {
+        self.last_miss_at = Some(now);
         if self.misses.len() == self.misses.capacity() {
             self.misses.retain(|_, reported_at| now - *reported_at < MISS_LIFETIME);
         }
@@ -97,17 +91,20 @@ impl Observations {
 pub struct Fleet {
     pub owners: Vec<Arc<Owner>>,
     pub placer: Placer,
+    /// The index of the local node in `owners`.
+    pub local_index: Option<usize>,
     memory_bytes: u64,
     /// The sum over `owners`. Concurrent updates make it approximate, until it is next halved.
     recent_task_count: AtomicU32,
 }
 
 impl Fleet {
-    fn new(owners: Vec<Arc<Owner>>, placer: Placer) -> Self {
+    fn new(owners: Vec<Arc<Owner>>, placer: Placer, local: &Member) -> Self {
+        let local_index = owners.iter().position(|owner| owner.member.id == local.id);
         let memory_bytes = owners.iter().map(|owner| owner.member.memory_bytes.max(1)).sum();
         let task_count: u32 =
             owners.iter().map(|owner| owner.recent_task_count.load(Ordering::Relaxed)).sum();
-        Self { owners, placer, memory_bytes, recent_task_count: task_count.into() }
+        Self { owners, placer, local_index, memory_bytes, recent_task_count: task_count.into() }
     }
 
     pub fn record_tasks(&self, owner: &Owner, task_count: u32) {
@@ -183,8 +180,11 @@ impl Fleets {
                 };
                 owners_by_id.entry(member.id).or_insert_with(create_owner).clone()
             });
-            let fleet =
-                Arc::new(Fleet::new(owners.collect(), Placer::new(&nodes, replica_count, mirror_count)));
+            let fleet = Arc::new(Fleet::new(
+                owners.collect(),
+                Placer::new(&nodes, replica_count, mirror_count),
+                &local,
+            ));
             known_fleets.push(fleet.clone());
             fleet
         };

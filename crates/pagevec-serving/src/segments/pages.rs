@@ -22,6 +22,8 @@ use crate::artifacts::Artifacts;
 const MAX_COLD_BYTES: u64 = 1 << 30;
 /// The buffers of the running reads take at most this fraction of the cache's capacity.
 const READ_BUFFER_DIVISOR: u64 = 4;
+/// A larger page is read at [`Priority::Warming`] even if a query waits, so that record reads do not queue behind it.
+const MAX_QUERY_PRIORITY_BYTES: u64 = 4 << 20;
 
 /// Identifies a cached page.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -77,7 +79,8 @@ pub struct PageLoader {
     cluster: Arc<Cluster>,
     pub store: Store,
     loading_bytes: AtomicU64,
-    max_cold_bytes: u64,
+    /// The limit on `loading_bytes` for loads at [`Priority::Query`].
+    pub max_cold_bytes: u64,
     /// One permit per byte.
     read_buffers: Semaphore,
     read_buffer_bytes: u64,
@@ -193,6 +196,8 @@ impl PageLoader {
         priority: Priority,
         decode: fn(&Extent, Bytes) -> Result<T>,
     ) -> Result<T> {
+        let priority =
+            if extent.length > MAX_QUERY_PRIORITY_BYTES { priority.max(Priority::Warming) } else { priority };
         let _buffer = self.read_buffers.acquire_many(extent.length.min(self.read_buffer_bytes) as u32).await;
         let decode = |bytes| self.store.get_environment().compute(move || decode(&extent, bytes));
         Artifacts::new(&self.store, &namespace, priority).read_decoded(extent, decode).await

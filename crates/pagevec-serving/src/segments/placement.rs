@@ -65,8 +65,6 @@ pub struct Placement {
     replicas: Vec<Replicas>,
     /// Whether the first replica of every segment is within its node's memory limit.
     pub is_within_memory: bool,
-    /// Whether the configured number of replicas is too.
-    pub has_all_replicas: bool,
 }
 
 impl Placement {
@@ -156,15 +154,7 @@ impl Placer {
         let run_offsets = (runs.iter())
             .scan(0, |offset, run| Some(std::mem::replace(offset, *offset + run.segment_bytes.len())))
             .collect();
-        Placement { run_offsets, replicas: all_replicas, is_within_memory, has_all_replicas }
-    }
-
-    /// All node indexes in rendezvous order for one segment. Failover replicas follow this order, so that all
-    /// coordinators choose the same ones.
-    pub fn rank_nodes(&self, run: &RunShape, segment_index: usize) -> Vec<usize> {
-        let mut nodes: Vec<usize> = (0..self.slots.len()).collect();
-        nodes.sort_by_cached_key(|&node| self.compute_score(node, run.hash_key(segment_index)));
-        nodes
+        Placement { run_offsets, replicas: all_replicas, is_within_memory }
     }
 
     fn find_best_node(&self, key_hash: u64, is_eligible: impl Fn(usize) -> bool) -> Option<usize> {

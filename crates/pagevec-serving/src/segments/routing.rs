@@ -1,8 +1,10 @@
 //! Chooses the node for each segment of a query: few nodes, lightly loaded, with the segment resident.
+//!
+//! Only a node that placement assigns a segment to is asked to load it, and never because another one is slow.
 
 use std::time::Duration;
 
-use pagevec_cluster::{Cluster, Health, NodeId, Role};
+use pagevec_cluster::{Cluster, Health, NodeId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -17,19 +19,12 @@ const COST_PER_OUTSTANDING_CALL: f32 = 0.25;
 /// The cost of a node that has received twice its share of the recent tasks. Segments differ in popularity, which
 /// does not average out on a node that holds few. See `journal/placement.md`.
 const EXCESS_LOAD_COST: f32 = 1.0;
-/// A node with a stalled call gets only the segments that no other node holds.
-const STALL_COST: f32 = 1000.0;
 /// A local call needs no serialization and no system call.
 const LOCAL_COST_RATIO: f32 = 0.5;
-/// A segment is hot if all of its owners are slower than this.
-const CONGESTION_LATENCY: Duration = Duration::from_millis(10);
-/// An extra replica goes only to a node that is this many times faster than the owners, so that an
-/// overload of the whole fleet replicates nothing.
-const EXTRA_REPLICA_SPEED_RATIO: u32 = 4;
-/// How far down a segment's rendezvous order extra replicas go.
-const EXTRA_REPLICA_DEPTH: usize = 8;
-/// Stand-ins replace unresponsive owners only if those are one node, or at most this fraction of the fleet.
-const STALLED_FLEET_DIVISOR: usize = 10;
+/// For a segment with more replicas, only the nodes of [`Router::mark_preferred_nodes`] are compared.
+const MAX_COMPARED_REPLICA_COUNT: usize = 32;
+/// The number of nodes, from the local one on, that are always preferred.
+const PREFERRED_NEIGHBOR_COUNT: usize = 4;
 
 /// The nodes that earlier attempts at the same segments have ruled out.
 #[derive(Clone, Default)]
@@ -38,6 +33,8 @@ pub struct Exclusions {
     pub failed: Vec<NodeId>,
     /// Reported them as not resident.
     pub missed: Vec<NodeId>,
+    /// Whether another call for them is running. That rules out loads and unresponsive nodes.
+    pub is_hedge: bool,
 }
 
 /// The segments that go to one node, as indexes into the routed list.
@@ -51,7 +48,7 @@ struct Node<'a> {
     owner: &'a Owner,
     health: Health,
     is_failed: bool,
-    latency: Duration,
+    has_recent_miss: bool,
     cost: f32,
 }
 
@@ -66,7 +63,6 @@ pub struct Router<'a, 'b> {
     exclusions: &'b Exclusions,
     /// Nodes in this or a worse state are avoided.
     avoided_health: Health,
-    is_stall_widespread: Option<bool>,
     now: Instant,
     nodes: Vec<Node<'a>>,
     node_indexes: FxHashMap<NodeId, usize>,
@@ -88,7 +84,6 @@ impl<'a, 'b> Router<'a, 'b> {
             routes,
             exclusions,
             avoided_health,
-            is_stall_widespread: None,
             now: Instant::now(),
             nodes,
             node_indexes,
@@ -97,18 +92,20 @@ impl<'a, 'b> Router<'a, 'b> {
 
     /// Whether a node that is expected to hold the segment is available.
     pub fn has_replica(&mut self, address: SegmentAddress) -> bool {
-        !self.find_replicas(address, self.routes.serving.get_owners(address)).is_empty()
+        !self.find_replicas(address, self.routes.serving.get_owners(address), self.avoided_health).is_empty()
     }
 
     /// Groups `addresses` by node, the local node last. With `should_pack`, the number of groups is
-    /// minimized; without, the work is spread. Returns `None` if some segment has no reachable node.
+    /// minimized; without, the work is spread. Returns `None` if some segment has no available replica.
     pub fn route(
         mut self,
-        addresses: impl Iterator<Item = SegmentAddress>,
+        addresses: impl Iterator<Item = SegmentAddress> + Clone,
         should_pack: bool,
     ) -> Option<Vec<Group<'a>>> {
-        let (choices, policies): (Vec<Choices>, Vec<MissPolicy>) =
-            addresses.map(|address| self.list_choices(address)).collect::<Option<_>>()?;
+        let is_preferred = should_pack.then(|| self.mark_preferred_nodes(addresses.clone())).flatten();
+        let (choices, policies): (Vec<Choices>, Vec<MissPolicy>) = addresses
+            .map(|address| self.list_choices(address, is_preferred.as_deref()))
+            .collect::<Option<_>>()?;
         let is_selected =
             if should_pack { self.select_cover(&choices) } else { vec![true; self.nodes.len()] };
         let mut groups: Vec<_> =
@@ -155,80 +152,89 @@ impl<'a, 'b> Router<'a, 'b> {
         }
     }
 
-    fn list_choices(&mut self, address: SegmentAddress) -> Option<(Choices, MissPolicy)> {
-        let routes = self.routes;
-        let replicas = self.find_replicas(address, routes.serving.get_owners(address));
-        if let Some(latency) = replicas.iter().map(|&node| self.nodes[node].latency).min() {
-            let extra_replicas = if latency > CONGESTION_LATENCY && routes.target.has_spare_memory() {
-                self.find_extra_replicas(address, latency)
-            } else {
-                Choices::new()
-            };
-            return Some(if extra_replicas.is_empty() {
-                (replicas, MissPolicy::Report)
-            } else {
-                (extra_replicas, MissPolicy::Replicate)
-            });
-        }
-        let other_assignments = [Some(&routes.target), routes.previous.as_ref()].into_iter().flatten();
-        let replicas =
-            self.find_replicas(address, other_assignments.flat_map(|other| other.get_owners(address)));
-        if !replicas.is_empty() {
-            return Some((replicas, MissPolicy::Report));
-        }
-        Some((Choices::from_elem(self.find_loading_node(address)?, 1), MissPolicy::Load))
+    fn has_many_replicas(&self, address: SegmentAddress) -> bool {
+        self.routes.serving.get_owner_indexes(address).nth(MAX_COMPARED_REPLICA_COUNT).is_some()
     }
 
-    /// Those of `owners` that are available and not known to lack the segment.
-    fn find_replicas(&mut self, address: SegmentAddress, owners: impl Iterator<Item = &'a Owner>) -> Choices {
-        let key = self.run_set.get_page_key(address);
-        let mut choices = Choices::new();
-        for owner in owners {
-            let node = self.observe_node(owner);
-            if self.is_available(node, self.avoided_health)
-                && !choices.contains(&node)
-                && !self.exclusions.missed.contains(&owner.member.id)
-                && !owner.observations.lock().is_missing(&key, self.now)
-            {
-                choices.push(node);
+    /// Marks the local node, its neighbors and the nodes that are compared for other segments anyway. Returns `None`
+    /// if no segment has many replicas.
+    fn mark_preferred_nodes(
+        &self,
+        addresses: impl Iterator<Item = SegmentAddress> + Clone,
+    ) -> Option<Vec<bool>> {
+        addresses.clone().find(|&address| self.has_many_replicas(address))?;
+        let serving = &self.routes.serving;
+        let node_count = serving.fleet.owners.len();
+        let neighbors =
+            serving.fleet.local_index.into_iter().flat_map(|index| index..index + PREFERRED_NEIGHBOR_COUNT);
+        let other_addresses = addresses.filter(|&address| !self.has_many_replicas(address));
+        let mut is_preferred = vec![false; node_count];
+        for index in neighbors.chain(other_addresses.flat_map(|address| serving.get_owner_indexes(address))) {
+            is_preferred[index % node_count] = true;
+        }
+        Some(is_preferred)
+    }
+
+    fn list_choices(
+        &mut self,
+        address: SegmentAddress,
+        is_preferred: Option<&[bool]>,
+    ) -> Option<(Choices, MissPolicy)> {
+        let Routes { serving, target, previous, .. } = self.routes;
+        if let Some(is_preferred) = is_preferred.filter(|_| self.has_many_replicas(address)) {
+            let indexes = serving.get_owner_indexes(address).filter(|&index| is_preferred[index]);
+            let owners = indexes.map(|index| &*serving.fleet.owners[index]);
+            let replicas = self.find_replicas(address, owners, self.avoided_health);
+            if replicas.len() > 1 {
+                return Some((replicas, MissPolicy::Report));
             }
         }
-        choices
+        let mut replicas = self.find_replicas(address, serving.get_owners(address), self.avoided_health);
+        // Around a membership change, the next or the previous replicas may hold the segment.
+        for other in [target].into_iter().chain(previous) {
+            if replicas.is_empty() {
+                replicas = self.find_replicas(address, other.get_owners(address), self.avoided_health);
+            }
+        }
+        if replicas.is_empty() {
+            if self.exclusions.is_hedge {
+                return None;
+            }
+            replicas = self.find_replicas(address, serving.get_owners(address), Health::Suspected);
+        }
+        if replicas.is_empty() {
+            self.find_loading_replica(address)
+        } else {
+            Some((replicas, MissPolicy::Report))
+        }
     }
 
-    /// The first much faster node in rendezvous order. Once that is congested too, the next one follows.
-    fn find_extra_replicas(&mut self, address: SegmentAddress, owner_latency: Duration) -> Choices {
-        let ranked_owners = self.run_set.rank_owners(self.routes, address).take(EXTRA_REPLICA_DEPTH);
-        let is_fast = |owner: &&'a Owner| {
+    /// Those of `owners` that are in a better state than `avoided_health`, and not known to lack the segment.
+    fn find_replicas(
+        &mut self,
+        address: SegmentAddress,
+        owners: impl Iterator<Item = &'a Owner>,
+        avoided_health: Health,
+    ) -> Choices {
+        let key = self.run_set.get_page_key(address);
+        let check_replica = |owner: &'a Owner| {
             let node = self.observe_node(owner);
-            self.nodes[node].latency * EXTRA_REPLICA_SPEED_RATIO < owner_latency
+            let is_missing = self.exclusions.missed.contains(&owner.member.id)
+                || self.nodes[node].has_recent_miss && owner.observations.lock().is_missing(&key, self.now);
+            (self.is_available(node, avoided_health) && !is_missing).then_some(node)
         };
-        let fast_owner = { ranked_owners }.find(is_fast);
-        self.find_replicas(address, fast_owner.into_iter())
+        owners.filter_map(check_replica).collect()
     }
 
-    /// The node that should load a segment that no available node holds: an owner, else a stand-in.
-    fn find_loading_node(&mut self, address: SegmentAddress) -> Option<usize> {
-        let (run_set, routes) = (self.run_set, self.routes);
-        let avoided_health = if self.is_stall_widespread() { Health::Suspected } else { self.avoided_health };
-        let cluster = self.cluster;
-        let stand_ins = std::iter::once(())
-            .filter(|()| can_use_stand_ins(cluster, run_set))
-            .flat_map(|()| run_set.rank_owners(routes, address));
-        let owners = routes.target.get_owners(address).chain(routes.serving.get_owners(address));
-        owners.chain(stand_ins).find_map(|owner| {
+    /// The first assigned replica that has not failed, for a segment that is resident on none.
+    fn find_loading_replica(&mut self, address: SegmentAddress) -> Option<(Choices, MissPolicy)> {
+        let assignments = [&self.routes.target, &self.routes.serving];
+        let mut owners =
+            assignments.into_iter().flat_map(|assignment| assignment.get_owners(address).enumerate());
+        owners.find_map(|(rank, owner)| {
             let node = self.observe_node(owner);
-            self.is_available(node, avoided_health).then_some(node)
-        })
-    }
-
-    /// Whether several nodes are unresponsive at once, or recently were. The cause is then likely to be an
-    /// overloaded network or the local node, and stand-ins that load segments would make it worse.
-    pub fn is_stall_widespread(&mut self) -> bool {
-        *self.is_stall_widespread.get_or_insert_with(|| {
-            self.cluster.has_frequent_false_suspicions()
-                || self.cluster.count_stalled_peers()
-                    > (self.cluster.get_members().len() / STALLED_FLEET_DIVISOR).max(1)
+            let policy = if rank == 0 { MissPolicy::Load } else { MissPolicy::LoadWithoutEviction };
+            self.is_available(node, Health::Suspected).then(|| (Choices::from_elem(node, 1), policy))
         })
     }
 
@@ -249,22 +255,11 @@ impl<'a, 'b> Router<'a, 'b> {
             };
             let cost = base_cost
                 + latency.div_duration_f32(COST_DOUBLING_LATENCY)
-                + observations.outstanding_call_count as f32 * COST_PER_OUTSTANDING_CALL
-                + if observations.is_stalled(self.now) { STALL_COST } else { 0.0 };
+                + observations.outstanding_call_count as f32 * COST_PER_OUTSTANDING_CALL;
+            let has_recent_miss = observations.has_recent_miss(self.now);
             let is_failed = self.exclusions.failed.contains(&owner.member.id);
-            self.nodes.push(Node { owner, health, is_failed, latency, cost });
+            self.nodes.push(Node { owner, health, is_failed, has_recent_miss, cost });
             self.nodes.len() - 1
         })
     }
-}
-
-/// A node to which most of the fleet is silent is probably cut off or congested itself. It would stand in for every
-/// owner, which helps only if all segments fit into its memory.
-fn can_use_stand_ins(cluster: &Cluster, run_set: &RunSet) -> bool {
-    let members = cluster.get_members();
-    let query_nodes = || members.iter().filter(|member| member.role.includes(Role::Query));
-    let silent_nodes = query_nodes().filter(|member| cluster.get_health(member) != Health::Responsive);
-    2 * silent_nodes.count() <= query_nodes().count()
-        || run_set.get_runs().iter().map(|run| run.info.memory_bytes).sum::<u64>()
-            <= cluster.get_local_member().memory_bytes
 }

@@ -45,12 +45,6 @@ pub struct Assignment {
 }
 
 impl Assignment {
-    /// Whether memory suffices for the configured number of replicas. If not, what is free is needed for
-    /// stand-ins and publications, and extra replicas of hot segments would only evict each other.
-    pub fn has_spare_memory(&self) -> bool {
-        self.placement.has_all_replicas
-    }
-
     /// The replicas of a segment, the primary first.
     pub fn get_owners(&self, address: SegmentAddress) -> impl Iterator<Item = &Owner> {
         self.get_owner_indexes(address).map(|index| &*self.fleet.owners[index])
@@ -102,7 +96,7 @@ impl RunSet {
         self.shapes.iter().flat_map(|shape| &shape.segment_bytes).sum()
     }
 
-    pub(super) fn list_segments(&self) -> impl Iterator<Item = SegmentAddress> {
+    pub(super) fn list_segments(&self) -> impl Iterator<Item = SegmentAddress> + Clone {
         self.shapes.iter().enumerate().flat_map(|(run_index, shape)| {
             (0..shape.segment_bytes.len())
                 .map(move |segment_index| SegmentAddress { run_index, segment_index })
@@ -120,17 +114,6 @@ impl RunSet {
     pub(super) fn get_pending_deletes(&self, run_index: usize) -> Option<Arc<RoaringBitmap>> {
         let pending = self.runs[run_index].deletes.get_pending();
         (!pending.is_empty()).then(|| pending.clone())
-    }
-
-    /// Every node of the target fleet, in rendezvous order for one segment.
-    pub(super) fn rank_owners<'a>(
-        &self,
-        routes: &'a Routes,
-        address: SegmentAddress,
-    ) -> impl Iterator<Item = &'a Owner> + use<'a> {
-        let fleet = &routes.target.fleet;
-        let indexes = fleet.placer.rank_nodes(&self.shapes[address.run_index], address.segment_index);
-        indexes.into_iter().map(|index| &*fleet.owners[index])
     }
 
     pub(super) fn get_routes(&self, fleets: Arc<Fleets>) -> Arc<Routes> {

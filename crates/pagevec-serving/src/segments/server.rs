@@ -1,6 +1,7 @@
 //! Executes subqueries. Any node can do so for any segment: ownership is only a cache policy.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -9,6 +10,7 @@ use pagevec_error::Result;
 use pagevec_index::{ScanQuery, Segment, SegmentData, SelectQuery};
 use pagevec_storage::{Environment, Priority, Retention};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
@@ -71,35 +73,52 @@ impl SegmentServer {
     ) -> Result<SubqueryReply<O::Output>> {
         self.segment_cache.observe_runs(&namespace, items.iter().map(|item| item.page.extent.artifact_id));
         self.served_task_counter.increment(items.len() as u64);
-        let mut reply = SubqueryReply { outputs: Vec::new(), missed_indexes: Vec::new(), has_loaded: false };
+        let mut reply = SubqueryReply {
+            outputs: Vec::new(),
+            missed_indexes: Vec::new(),
+            has_loaded: false,
+            service_microseconds: 0,
+        };
+        let (start, mut compute_delay) = (Instant::now(), Duration::ZERO);
         let mut accepted = Vec::with_capacity(items.len());
         for (index, item) in items.into_iter().enumerate() {
             let segment = self.loader.cache.get::<Segment>(&namespace.get_page_key(item.page.extent));
-            if segment.is_some() || item.miss_policy == MissPolicy::Load {
-                reply.has_loaded |= segment.is_none();
-                accepted.push((item, segment));
-                continue;
+            match (&segment, item.miss_policy) {
+                (None, MissPolicy::Report) => {
+                    reply.missed_indexes.push(index);
+                    continue;
+                }
+                (None, MissPolicy::LoadWithoutEviction) => {
+                    self.segment_cache.check_free_memory(&namespace, item.page)?
+                }
+                _ => {}
             }
-            reply.missed_indexes.push(index);
-            if item.miss_policy == MissPolicy::Replicate {
-                self.segment_cache.add_extra_replica(&namespace, item.page);
-            }
+            reply.has_loaded |= segment.is_none();
+            accepted.push((item, segment));
         }
         let context = Context { namespace, operation, runs };
         let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();
         let is_long =
             context.operation.is_long() && (segment_bytes > self.config.max_inline_bytes || reply.has_loaded);
-        if is_long || (context.operation.is_background() && reply.has_loaded) {
+        let cold_items = accepted.iter().filter(|(_, segment)| segment.is_none());
+        // Without batches, a subquery whose own loads exceed `max_cold_bytes` would be refused on every attempt.
+        let is_large =
+            cold_items.map(|(item, _)| item.page.memory_bytes).sum::<u64>() > self.loader.max_cold_bytes;
+        if is_long || is_large || (context.operation.is_background() && reply.has_loaded) {
             reply.outputs = self.execute_in_batches(&context, accepted).await?;
         } else if !accepted.is_empty() {
             let inputs = self.load_inputs(&context, accepted, Priority::Query).await?;
             let is_short = inputs.len().saturating_mul(context.operation.estimate_task_cost())
                 <= self.config.max_inline_task_count;
             self.environment.count_event_if(!is_short, "subquery on a compute thread");
-            let execute = move || context.operation.execute(inputs);
+            let submitted_at = Instant::now();
+            let execute = move || (submitted_at.elapsed(), context.operation.execute(inputs));
             // A short scan takes less time than a handoff to another thread and back.
-            reply.outputs.push(if is_short { execute() } else { self.environment.compute(execute).await }?);
+            let (delay, output) = if is_short { execute() } else { self.environment.compute(execute).await };
+            compute_delay = delay;
+            reply.outputs.push(output?);
         }
+        reply.service_microseconds = start.elapsed().saturating_sub(compute_delay).as_micros() as u64;
         Ok(reply)
     }
 

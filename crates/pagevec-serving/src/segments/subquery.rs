@@ -95,10 +95,10 @@ impl Operation for SelectQuery {
 pub enum MissPolicy {
     /// Report it, so that the coordinator tries another replica.
     Report,
-    /// Report it, and load it into free memory as an extra replica of a hot segment.
-    Replicate,
-    /// Load it and then execute.
+    /// Load it and then execute. The receiver is its first replica.
     Load,
+    /// The same, but fail unless it fits beside the assigned pages. The first replica has failed.
+    LoadWithoutEviction,
 }
 
 /// Names immutable pages and the deletes to apply, so an owner needs to know no version.
@@ -135,6 +135,8 @@ pub struct SubqueryReply<T> {
     pub missed_indexes: Vec<usize>,
     /// Whether the owner waited for a segment, in which case the latency says nothing about its load.
     pub has_loaded: bool,
+    /// The time that the owner took to load and to execute, without the wait for a compute thread.
+    pub service_microseconds: u64,
 }
 
 impl<O: Operation> Rpc for Subquery<O> {

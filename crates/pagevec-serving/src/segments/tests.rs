@@ -154,6 +154,15 @@ impl TestNode {
     }
 }
 
+/// Returns the segments that each node holds or is loading.
+fn list_resident_segments(nodes: &[TestNode]) -> Vec<Vec<pages::PageKey>> {
+    let list_keys = |TestNode { run_set, loader, .. }: &TestNode| {
+        let keys = run_set.list_segments().map(|address| run_set.get_page_key(address));
+        keys.filter(|key| loader.cache.contains(key) || loader.is_loading(key)).collect()
+    };
+    nodes.iter().map(list_keys).collect()
+}
+
 struct Fixture {
     network: Arc<MemoryNetwork>,
     store: Store,
@@ -273,12 +282,25 @@ async fn a_second_replica_hides_a_node_that_is_cut_off() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn stand_ins_replace_a_single_replica() {
+async fn a_segment_without_a_live_replica_fails_quickly_and_moves_after_expiry() {
     let fixture = Fixture::new(0.5, 1).await;
     let nodes = fixture.start_warm_nodes(5).await;
     let (expected, _) = nodes[0].run_searches().await;
+    let resident_segments = list_resident_segments(&nodes);
     fixture.network.isolate("peer3:1");
-    assert_eq!(nodes[0].run_searches().await.0, expected);
+    nodes[3].cluster.stop();
+    for max_latency_ms in [700, 10, 10] {
+        let start = Instant::now();
+        let error = nodes[0].search(0, Strategy::LookAhead).await.unwrap_err();
+        assert!(
+            error.code == ErrorCode::NodeUnreachable && error.message.contains("no live replica"),
+            "{error}"
+        );
+        assert!(start.elapsed() < Duration::from_millis(max_latency_ms), "{:?}", start.elapsed());
+        sleep(Duration::from_secs(3)).await;
+    }
+    assert_eq!(list_resident_segments(&nodes), resident_segments);
+    sleep(Duration::from_secs(30)).await;
     nodes[0].assert_warm_searches(&expected).await;
 }
 
@@ -343,10 +365,15 @@ async fn a_select_applies_deletes_on_nodes_smaller_than_the_run() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn excess_cold_bytes_are_refused() {
+async fn excess_cold_bytes_are_refused_unless_one_subquery_needs_them() {
     let fixture = Fixture::new(0.05, 1).await;
     let node = fixture.start_node(0, Role::Query).await;
-    let error = node.search(0, Strategy::LookAhead).await.unwrap_err();
+    node.search(0, Strategy::LookAhead).await.unwrap();
+    let start_load = |address| {
+        let page = node.run_set.get_segment(address).into();
+        node.cache.load_on_demand(&node.run_set.namespace, page, Priority::Query).map(drop)
+    };
+    let error = node.run_set.list_segments().try_for_each(start_load).unwrap_err();
     assert_eq!(error.code, ErrorCode::Overloaded, "{error}");
 }
 
@@ -361,8 +388,8 @@ async fn a_collected_run_is_an_explicit_error() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_an_uneven_congestion_adds_replicas() {
-    for (congested_count, expects_replicas) in [(4, false), (1, true)] {
+async fn congestion_adds_no_replica() {
+    for congested_count in [4, 1] {
         let nodes = Fixture::new(1.0, 1).await.start_warm_nodes(4).await;
         let (expected, _) = nodes[0].run_searches().await;
         let fleet = nodes[0].locator.get_routes(&nodes[0].run_set).serving.fleet.clone();
@@ -385,14 +412,15 @@ async fn only_an_uneven_congestion_adds_replicas() {
             () = search => {}
         }
         let extra_bytes: u64 = nodes.iter().map(|node| node.get_cached_bytes(Retention::Transient)).sum();
-        assert_eq!(extra_bytes > 0, expects_replicas);
+        assert_eq!(extra_bytes, 0);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_short_stall_of_the_network_loads_no_stand_in() {
+async fn a_short_stall_of_the_network_loads_no_segment() {
     let fixture = Fixture::new(1.0, 1).await;
     let nodes = fixture.start_warm_nodes(5).await;
+    let resident_segments = list_resident_segments(&nodes);
     let (expected, _) = nodes[0].run_searches().await;
     fixture.network.isolate("peer0:1");
     let searches = join_all((0..20).map(|seed| nodes[0].search(seed, Strategy::LookAhead)));
@@ -403,7 +431,7 @@ async fn a_short_stall_of_the_network_loads_no_stand_in() {
     let results: Result<Vec<_>> = tokio::join!(searches, heal).0.into_iter().collect();
     assert_eq!(results.unwrap(), expected);
     sleep(Duration::from_secs(1)).await;
-    assert!(nodes.iter().all(|node| node.get_cached_bytes(Retention::Secondary) == 0));
+    assert_eq!(list_resident_segments(&nodes), resident_segments);
 }
 
 #[tokio::test(start_paused = true)]
@@ -479,21 +507,50 @@ async fn count_loads_after_stall(stall_duration: Duration) -> [(usize, usize); 3
 
 /// The loads once fed each other, at over 1,000 per period. See `journal/stand-ins.md`.
 #[tokio::test(start_paused = true)]
-async fn loads_that_stall_their_nodes_come_to_an_end() {
-    let counts = count_loads_after_stall(Duration::from_millis(800)).await;
-    assert!(counts[0].0 < 150 && counts[1..] == [(0, 0); 2], "loads and failures: {counts:?}");
+async fn stalls_load_no_segment_and_cause_no_later_failure() {
+    for stall_ms in [800, 2000] {
+        let counts = count_loads_after_stall(Duration::from_millis(stall_ms)).await;
+        assert!(counts[0].0 == 0 && counts[1..] == [(0, 0); 2], "loads and failures: {counts:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_node_that_is_cut_off_stands_in_for_the_fleet_only_if_all_segments_fit() {
-    for (memory_ratio, is_available) in [(1.1, true), (0.5, false)] {
+async fn a_node_that_is_cut_off_loads_no_segment() {
+    for memory_ratio in [1.1, 0.5] {
         let fixture = Fixture::new(memory_ratio, 1).await;
         let nodes = fixture.start_warm_nodes(5).await;
+        let resident_segments = list_resident_segments(&nodes);
         fixture.network.isolate("peer0:1");
         for seed in 0..5 {
-            assert_eq!(nodes[0].search(seed, Strategy::LookAhead).await.is_ok(), is_available);
+            let error = nodes[0].search(seed, Strategy::LookAhead).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::NodeUnreachable, "{error}");
         }
-        assert_eq!(nodes[0].get_cached_bytes(Retention::Secondary) > 0, is_available);
+        assert_eq!(list_resident_segments(&nodes), resident_segments);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_replicas_serve_a_cold_namespace_while_a_node_is_cut_off() {
+    let fixture = Fixture::new(1.0, 2).await;
+    let nodes = join_all((0..4).map(|index| fixture.start_node(index, Role::Query))).await;
+    fixture.network.isolate("peer2:1");
+    let (results, _) = nodes[0].run_searches().await;
+    fixture.network.heal();
+    assert_eq!(nodes[1].run_searches().await.0, results);
+}
+
+#[tokio::test(start_paused = true)]
+async fn segments_with_a_replica_on_every_node_take_one_call() {
+    let nodes = Fixture::new(1.5, 36).await.start_warm_nodes(36).await;
+    let TestNode { cluster, locator, run_set, .. } = &nodes[7];
+    let (routes, mut exclusions) = (locator.get_routes(run_set), routing::Exclusions::default());
+    // The failures exhaust the preferred nodes, and then all others.
+    for failed_count in 0..nodes.len() {
+        let router = routing::Router::new(cluster, run_set, &routes, &exclusions, Health::Unresponsive);
+        let groups = router.route(run_set.list_segments(), true).unwrap();
+        assert_eq!((groups.len(), cluster.is_local(&groups[0].owner.member)), (1, failed_count == 0));
+        assert!(!exclusions.failed.contains(&groups[0].owner.member.id));
+        exclusions.failed.push(groups[0].owner.member.id);
     }
 }
 
@@ -518,17 +575,9 @@ async fn owners_of_a_popular_segment_get_fewer_other_tasks() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_second_replica_hides_a_lost_node_after_false_suspicions() {
+async fn a_second_replica_hides_a_lost_node_beyond_the_hedge_budget() {
     let fixture = Fixture::new(1.0, 2).await;
     let nodes = fixture.start_warm_nodes(5).await;
-    for address in ["peer1:1", "peer2:1"] {
-        fixture.network.isolate(address);
-        nodes[0].run_searches().await;
-        sleep(Duration::from_secs(1)).await;
-        fixture.network.heal();
-        sleep(Duration::from_secs(1)).await;
-    }
-    assert!(nodes[0].cluster.has_frequent_false_suspicions());
     fixture.network.isolate("peer3:1");
     let start = Instant::now();
     // More calls stall than the budget of hedges covers.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagevec_simulation::{StoreFaults, Topology, run_scenario};
+use pagevec_simulation::{Query, StoreFaults, Topology, run_scenario};
 use tokio::time::{Instant, sleep};
 
 use super::*;
@@ -91,6 +91,29 @@ fn store_that_is_read_only_for_all_nodes_leaves_them_ready_for_queries() {
             sleep(DETECTION_DELAY).await;
             assert!(list_unready_nodes(&simulation).await.is_empty());
             assert_eq!(simulation.count_rows(committer, NAME, None).await, Ok(12));
+        }
+    });
+}
+
+#[test]
+fn node_whose_heartbeats_work_but_whose_reads_fail_is_unready_unless_all_do() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..12).await;
+        type RequestFilter = fn(usize, Access, &str) -> bool;
+        let cases: [(RequestFilter, _); 2] =
+            [(|node, _, key| node == 1 && is_data_key(key), vec![1]), (|_, _, key| is_data_key(key), vec![])];
+        for (is_failing, expected_nodes) in cases {
+            simulation.query(1, NAME, Query::exact(5)).await.unwrap();
+            let failing_requests = Some((is_failing, Duration::ZERO));
+            simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+            simulation.query(1, NAME, Query::exact(5)).await.unwrap_err();
+            for _ in 0..4 {
+                sleep(DETECTION_DELAY).await;
+                assert_eq!(list_unready_nodes(&simulation).await, expected_nodes);
+            }
+            simulation.set_store_faults(StoreFaults::default());
+            sleep(DETECTION_DELAY).await;
+            assert!(list_unready_nodes(&simulation).await.is_empty());
         }
     });
 }

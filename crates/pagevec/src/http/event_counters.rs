@@ -3,7 +3,7 @@
 //! Prometheus computes a rate from two samples, so it would miss the first event of a counter that is not
 //! served as zero beforehand.
 
-const EVENT_COUNTERS: [(&str, &str); 18] = [
+const EVENT_COUNTERS: [(&str, &str); 17] = [
     ("pagevec_built_rows_total", "Rows written into runs, including by compaction"),
     ("pagevec_collected_objects_total", "Objects deleted by garbage collection"),
     ("pagevec_head_check_failures_total", "Reads that found a head missing, corrupt or rolled back"),
@@ -16,7 +16,6 @@ const EVENT_COUNTERS: [(&str, &str); 18] = [
     ("pagevec_query_restarts_total", "Queries restarted because an object of their version was collected"),
     ("pagevec_recall_alarms_total", "Recall checks that raised an alarm"),
     ("pagevec_recall_refusals_total", "Index changes that the recall check refused"),
-    ("pagevec_segment_extra_replicas_total", "Extra replicas taken of busy segments"),
     ("pagevec_segment_loads_refused_total", "On-demand segment loads beyond the budget"),
     ("pagevec_store_corrupt_reads_total", "Store reads that failed verification"),
     ("pagevec_subquery_failovers_total", "Subqueries repeated on another node after a failure"),

@@ -118,7 +118,7 @@ fn further_replicas_take_only_the_memory_that_is_left() {
     {
         let (replicas, placement) = place_runs(&create_runs(run_count), &hosts, 40, 5);
         assert_eq!(
-            (placement.is_within_memory, placement.has_all_replicas),
+            (placement.is_within_memory, replicas.iter().all(|hosts| hosts.len() >= 2)),
             (is_within_memory, has_all_replicas)
         );
         match is_within_memory {
