@@ -28,7 +28,7 @@ const TOTAL_SERIES: [(&str, &str); 4] = [
     ("suspicions", "pagevec_peer_suspicions_total"),
     ("demand_loads", "pagevec_segment_loads_total{cause=\"demand\"}"),
     ("background_loads", "pagevec_segment_loads_total{cause=\"background\"}"),
-    ("extra_replicas", "pagevec_segment_extra_replicas_total"),
+    ("evictions", "pagevec_page_cache_evictions_total"),
 ];
 
 /// The counters of the query nodes at one time, by node index.

@@ -18,6 +18,7 @@ mod codec;
 mod disk;
 mod error;
 mod limits;
+mod link;
 mod listing;
 mod options;
 mod partitions;

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 
 use crate::disk::Disk;
 use crate::limits::Limiter;
+use crate::link::Links;
 use crate::partitions::Partitioner;
 use crate::shards::Shards;
 use crate::uploads::MultipartUploads;
@@ -23,6 +24,7 @@ pub(crate) struct Service {
     pub partitioner: Mutex<Partitioner>,
     pub settings: watch::Sender<Arc<Settings>>,
     pub limiter: Mutex<Limiter>,
+    pub links: Links,
     pub stats: Mutex<Stats>,
 }
 
@@ -37,6 +39,7 @@ impl Service {
             partitioner: Mutex::default(),
             settings: watch::Sender::new(Arc::new(Settings::new(options.profile))),
             limiter: Mutex::new(Limiter::new(Instant::now())),
+            links: Links::default(),
             stats: Mutex::default(),
         })
     }

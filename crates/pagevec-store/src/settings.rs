@@ -1,5 +1,6 @@
 //! Settings that can change at run time: the latency profile, rate limits and faults.
 
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -77,6 +78,10 @@ impl Access {
 pub struct Settings {
     /// Latency and default limits.
     pub profile: Profile,
+    /// Added to the latency of every request.
+    pub added_latency_ms: u32,
+    /// The bandwidth that the object GETs of one access key id share.
+    pub client_bytes_per_second: Option<NonZeroU64>,
     /// Reads per second and prefix. `None` selects the profile's limit.
     pub prefix_read_limit: Option<u32>,
     /// Writes and deletes per second and prefix. `None` selects the profile's limit.
@@ -112,6 +117,8 @@ impl Settings {
     pub fn new(profile: Profile) -> Self {
         Self {
             profile,
+            added_latency_ms: 0,
+            client_bytes_per_second: None,
             prefix_read_limit: None,
             prefix_write_limit: None,
             split_interval_ms: None,

@@ -47,6 +47,7 @@ define_scenario_tests! {
     new_bucket,
     store_errors,
     overload,
+    congestion,
     hot_topic,
     growth,
     duplicates,

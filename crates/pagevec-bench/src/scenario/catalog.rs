@@ -5,7 +5,7 @@ use futures::future::LocalBoxFuture;
 
 use super::node_faults::{self, Fault};
 use super::run::Run;
-use super::{store_faults, workloads};
+use super::{congestion, store_faults, workloads};
 
 /// The conditions of every scenario.
 pub const COMMON_ARGUMENTS: &str =
@@ -50,9 +50,9 @@ pub const SCENARIOS: &[Scenario] = &[
         .with_arguments("--proxies", ""),
     Scenario::new("kill-only-replica", "kill-node with one replica", |run| Box::pin(node_faults::lose_one_node(run, Fault::Kill)))
         .with_arguments("--serve-arg=--replicas=1", ""),
-    Scenario::new("pause-only-replica", "pause-node with one replica", |run| Box::pin(node_faults::lose_one_node(run, Fault::Pause)))
+    Scenario::new("pause-only-replica", "pause-node with one replica", |run| Box::pin(node_faults::lose_only_replica(run, Fault::Pause)))
         .with_arguments("--serve-arg=--replicas=1", ""),
-    Scenario::new("cut-off-only-replica", "cut-off-node with one replica", |run| Box::pin(node_faults::lose_one_node(run, Fault::CutOff)))
+    Scenario::new("cut-off-only-replica", "cut-off-node with one replica", |run| Box::pin(node_faults::lose_only_replica(run, Fault::CutOff)))
         .with_arguments("--proxies --serve-arg=--replicas=1", ""),
     Scenario::new("stall-nodes", "every node is paused for 50 to 300 ms at random times", |run| Box::pin(node_faults::stall_nodes(run))),
     Scenario::new("lose-third", "a third of the nodes is killed", |run| Box::pin(node_faults::lose_third_of_nodes(run))),
@@ -67,6 +67,11 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("new-bucket", "the bucket is one partition that splits slowly", |run| Box::pin(store_faults::split_bucket_slowly(run))),
     Scenario::new("store-errors", "errors, cut and corrupt bodies, misreported PUTs and outages", |run| Box::pin(store_faults::inject_store_errors(run))),
     Scenario::new("overload", "three times the capacity is offered; pin the nodes with --query-cpus", |run| Box::pin(workloads::offer_triple_capacity(run))),
+    Scenario::new("congestion", "stalls, a slow store and overload, with limited bandwidth", |run| Box::pin(congestion::congest_cluster(run)))
+        .with_arguments(
+            "--query-nodes 8 --rate 100 --write-rate 20 --write-request-rate 5 --serve-arg=--flush-interval=30m",
+            "--rate 20 --write-rate 20 --serve-arg=--flush-interval=30m",
+        ),
     Scenario::new("hot-topic", "most queries have one topic, which changes", |run| Box::pin(workloads::move_hot_topic(run)))
         .with_arguments("--traffic hot-topic", ""),
     Scenario::new("growth", "7,000 rows/s for 10 minutes from 1,000 rows, with drift and a late topic", |run| Box::pin(workloads::grow_namespace(run)))

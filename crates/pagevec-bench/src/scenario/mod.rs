@@ -1,6 +1,7 @@
 //! Named scenarios: a local cluster under load, a script of faults, and requirements on the history.
 
 mod catalog;
+mod congestion;
 mod node_faults;
 mod recall_sample;
 mod run;

@@ -8,12 +8,14 @@ use rand::prelude::*;
 
 use super::run::{P99_LIMIT_MS, Run};
 use crate::cluster::Role;
-use crate::history::{History, get_time};
+use crate::history::{History, Window, get_time};
 use crate::load::sleep_window;
 
 /// The time that a load balancer takes to notice that a node is gone.
 const HEALTH_CHECK_SECONDS: f64 = 1.0;
 const MIN_REFUSED_WRITE_COUNT: usize = 5;
+/// A heartbeat expires after 25 s at most, and then the new replicas load their segments.
+const EXPIRY_RECOVERY_SECONDS: f64 = 30.0;
 const STALL_SECONDS: Range<f64> = 0.05..0.3;
 /// The time between two stalls of one node, which is then stalled 4% of the time.
 const STALL_GAP_SECONDS: Range<f64> = 0.4..8.0;
@@ -107,26 +109,65 @@ pub async fn lose_one_node(run: &mut Run, fault: Fault) -> Result<()> {
     Ok(())
 }
 
-/// Every query node stalls briefly at random times, as virtual machines on a busy host do.
-pub async fn stall_nodes(run: &mut Run) -> Result<()> {
-    let window = get_time()..get_time() + 3.0 * run.options.load.seconds;
+/// Like [`lose_one_node`], for a fault that peers cannot tell from slowness. Queries that need the node's segments
+/// must fail quickly until its heartbeat expires, and then succeed without it.
+pub async fn lose_only_replica(run: &mut Run, fault: Fault) -> Result<()> {
+    let (baseline, phase_count) = (run.run_phases(0.5).await, 2.25);
+    let mut windows = Vec::new();
+    for (description, offset) in [("other node", 1), ("committer", 0)] {
+        let node = (find_committer(run).await? + offset) % usize::from(run.options.cluster.query_nodes);
+        let start = get_time();
+        inject_fault(run, fault, &[node], description, phase_count).await?;
+        windows.push((description, start..run.run_phases(0.5).await.end));
+    }
+    run.stop_load().await?;
+    run.add_measurement("normal p99 ms", run.measure(&baseline).p99_ms);
+    for (description, window) in windows {
+        let expiry = window.end.min(window.start + EXPIRY_RECOVERY_SECONDS);
+        let (before, after) = (run.measure(&(window.start..expiry)), run.measure(&(expiry..window.end)));
+        for (name, value, maximum) in [
+            ("p99 ms of successful queries before the expiry", before.successful_p99_ms, P99_LIMIT_MS),
+            ("p99 ms of errors before the expiry", before.refusal_p99_ms, 1000.0),
+            ("p99 ms after the expiry", after.p99_ms, P99_LIMIT_MS),
+            ("failed queries in % after the expiry", after.failed_query_percent, 0.1),
+        ] {
+            run.require_at_most(&format!("{name}, {description}"), value, maximum);
+        }
+    }
+    Ok(())
+}
+
+/// Pauses each query node for `stall_seconds` after every `gap_seconds`, until `window` and the last pause end.
+pub async fn stall_nodes_at_random(
+    run: &mut Run,
+    window: &Window,
+    stall_seconds: Range<f64>,
+    gap_seconds: Range<f64>,
+) -> Result<()> {
     let (recorder, cluster) = (run.recorder.clone(), &*run.get_cluster()?);
     let stall_node = async |node: usize| {
         let mut random = StdRng::seed_from_u64(node as u64);
-        let mut start = window.start + random.random_range(STALL_GAP_SECONDS);
+        let mut start = window.start + random.random_range(gap_seconds.clone());
         while start < window.end {
-            let end = start + random.random_range(STALL_SECONDS);
+            let end = start + random.random_range(stall_seconds.clone());
             for (time, is_paused) in [(start, true), (end, false)] {
                 sleep_window(time - get_time()).await;
                 cluster.set_paused(node, is_paused)?;
             }
             recorder.history.lock().outages.push((node, start..get_time()));
-            start = end + random.random_range(STALL_GAP_SECONDS);
+            start = end + random.random_range(gap_seconds.clone());
         }
         anyhow::Ok(())
     };
     try_join_all(cluster.list_nodes(Role::Query).into_iter().map(stall_node)).await?;
     sleep_window(window.end - get_time()).await;
+    Ok(())
+}
+
+/// Every query node stalls briefly at random times, as virtual machines on a busy host do.
+pub async fn stall_nodes(run: &mut Run) -> Result<()> {
+    let window = get_time()..get_time() + 3.0 * run.options.load.seconds;
+    stall_nodes_at_random(run, &window, STALL_SECONDS, STALL_GAP_SECONDS).await?;
     run.stop_load().await?;
     let figures = run.measure(&window);
     run.require_at_most("p99 ms", figures.p99_ms, P99_LIMIT_MS);

@@ -25,7 +25,7 @@ const RAMP_FACTOR: f64 = 1.25;
 const MAX_RAMP_RATE: f64 = 20_000.0;
 /// Connections, request buffers and allocator slack, which `--memory` does not cover.
 const NODE_OVERHEAD_MEGABYTES: f64 = 256.0;
-const DEMAND_LOAD_METRIC: &str = r#"pagevec_segment_loads_total{cause="demand"}"#;
+pub const DEMAND_LOAD_METRIC: &str = r#"pagevec_segment_loads_total{cause="demand"}"#;
 const DELETED_NEIGHBOR_COUNT: usize = 1000;
 
 fn list_files(directory: &Path) -> Vec<(PathBuf, u64)> {
@@ -135,8 +135,8 @@ pub async fn offer_triple_capacity(run: &mut Run) -> Result<()> {
     run.require_at_most("failures without Retry-After", figures.failures_without_retry_after, 0.0);
     let budget_megabytes = run.get_cluster()?.node_memory_bytes as f64 / 1e6 + NODE_OVERHEAD_MEGABYTES;
     run.require_at_most("peak RSS of a query node in MB", figures.query_peak_megabytes, budget_megabytes);
-    run.add_measurement("p99 ms of successful queries", figures.successful_p99_ms);
-    run.add_measurement("seconds until normal p99", run.measure_recovery_seconds(&baseline, &after));
+    run.require_at_most("p99 ms of successful queries", figures.successful_p99_ms, 1000.0);
+    run.require_at_most("seconds until normal p99", run.measure_recovery_seconds(&baseline, &after), 10.0);
     Ok(())
 }
 

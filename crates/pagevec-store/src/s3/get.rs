@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use super::{Exchange, wait_until};
 use crate::body::{Body, Response};
 use crate::error::{ErrorCode, Result};
+use crate::link::Link;
 use crate::sendfile::{CHUNK_BYTES, FileQueue, load_range, read_chunk};
 use crate::settings::Access;
 use crate::{Codec, Profile};
@@ -85,6 +86,7 @@ impl Exchange<'_> {
             loaded_end: if self.service.disk.is_in_memory() { range.end } else { range.start },
             remaining: range,
             profile: self.admission.settings.profile,
+            link: self.service.links.open_link(&self.admission.settings, &self.admission.client),
             send_time: self.response_time,
         };
         transfer.load_next_chunk().await?;
@@ -108,6 +110,7 @@ struct Transfer {
     /// The bytes of `remaining` before this offset are in the page cache.
     loaded_end: u64,
     profile: Profile,
+    link: Option<Link>,
     /// When the bytes before `remaining` were due.
     send_time: Instant,
     cut_offset: Option<u64>,
@@ -147,6 +150,9 @@ impl Transfer {
         let end = self.compute_chunk_end();
         self.remaining.start = end;
         self.send_time += self.profile.compute_transfer_time(end - start);
+        if let Some(link) = &self.link {
+            self.send_time = self.send_time.max(link.enqueue_bytes(end - start, Instant::now()));
+        }
         wait_until(self.send_time).await;
         let length = (end - start) as usize;
         let corrupt_offset = self.corrupt_offset.filter(|offset| (start..end).contains(offset));
