@@ -37,6 +37,7 @@ async fn start_node(store: &Store, environment: &Environment) -> Arc<Node> {
     config.limits.idempotency = LIMITS;
     config.limits.retained_receipt_count = 8;
     config.limits.max_filter_delete_count = 1000;
+    config.indexer.flush_interval = Some(Duration::from_secs(3));
     config.indexer.gc_grace = Duration::ZERO;
     let transport = MemoryNetwork::new(Duration::from_millis(1)).bind(&address);
     Node::start(config, store.clone(), environment.clone(), transport).await.unwrap()
