@@ -19,7 +19,7 @@ use crate::config::IndexerConfig;
 /// The log is indexed at once when it reaches this fraction of the size at which writes are refused.
 const FLUSH_FRACTION: u64 = 6;
 /// A small log waits for at most this fraction of the erasure deadline. The rewrite of a run follows by one half.
-const MAX_DEFERRAL_FRACTION: u64 = 4;
+const MAX_DEFERRAL_FRACTION: u32 = 4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum LogSize {
@@ -59,16 +59,18 @@ impl FlushPolicy {
         let (first, now, config) = (head.log.first()?, Instant::now(), &self.config);
         let mut first_entry = state.first_entry.lock();
         first_entry.take_if(|(id, _)| *id != first.id);
-        let start_time = first_entry.get_or_insert((first.id, now)).1 + config.get_flush_interval();
+        let arrival_time = first_entry.get_or_insert((first.id, now)).1;
+        let start_time = arrival_time + config.get_flush_interval();
         let mut plan = FlushPlan { log_size: self.classify_log(head), start_time, is_deferred: false };
         if plan.log_size == LogSize::Large
             || list_committed_imports(head).any(|(_, commit)| commit.is_blocked_by_log(head))
         {
             plan.start_time = now;
         } else if config.flush_interval.is_none() {
-            // The wall clock counts here, so that restarts of the indexer do not postpone an erasure.
-            let limit_ms = first.time_ms + config.erasure_deadline.as_millis() as u64 / MAX_DEFERRAL_FRACTION;
-            let limit = now + Duration::from_millis(limit_ms.saturating_sub(now_ms));
+            // Both clocks count, so that neither a restart nor a fast committer clock postpones an erasure.
+            let max_delay = config.erasure_deadline / MAX_DEFERRAL_FRACTION;
+            let age = Duration::from_millis(now_ms.saturating_sub(first.time_ms));
+            let limit = (arrival_time + max_delay).min(now + max_delay.saturating_sub(age));
             let is_requested = get_epoch(first.id) <= state.requested_version.load(Ordering::SeqCst);
             plan.is_deferred =
                 plan.log_size == LogSize::Small && !is_requested && limit > start_time.max(now);

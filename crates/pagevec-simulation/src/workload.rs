@@ -21,10 +21,22 @@ const CLIENT_COUNT: usize = 4;
 const DRAIN_DURATION: Duration = Duration::from_secs(70);
 const MAX_IMPORT_WAIT: Duration = Duration::from_secs(8);
 const IDLE_DURATION: Duration = Duration::from_secs(30);
+/// One seed in this many defers small logs and listings, for as long as [`SHORT_ERASURE_DEADLINE`] allows.
+const DEFERRING_SEED_PERIOD: u64 = 10;
+const SHORT_ERASURE_DEADLINE: Duration = Duration::from_secs(100);
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
-    run_in_virtual_time(seed, draw_topology, async |simulation| {
+    let create_topology = |random: &_| {
+        let mut topology = draw_topology(random);
+        if seed.is_multiple_of(DEFERRING_SEED_PERIOD) {
+            topology.indexer.flush_interval = None;
+            topology.indexer.erasure_deadline = SHORT_ERASURE_DEADLINE;
+            topology.indexer.max_listing_delay = SHORT_ERASURE_DEADLINE;
+        }
+        topology
+    };
+    run_in_virtual_time(seed, create_topology, async |simulation| {
         let random = &simulation.random;
         let end = Instant::now() + random.draw_duration(4000..=40_000);
         let max_id = random.choose(&[8, 60, 150]);
@@ -154,6 +166,7 @@ impl Simulation {
             }
             // An upload that arrives after the last collection stays until the next write.
             self.write(index, name, self.choose_shape(name), Write::default()).await.unwrap();
+            sleep(self.topology.indexer.max_listing_delay).await;
             self.wait_until_settled(name).await;
             self.assert_no_garbage(name);
         }

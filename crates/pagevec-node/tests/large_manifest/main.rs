@@ -27,6 +27,8 @@ async fn only_the_leader_reads_a_new_manifest() {
         // Two stored rows, and no derived query.
         max_probe_count: 3,
         max_pending_delete_count: 1024,
+        flush_interval: Some(Duration::from_secs(15)),
+        max_listing_delay: Duration::ZERO,
         gc_grace: Duration::from_secs(2),
         ..IndexerConfig::default()
     };

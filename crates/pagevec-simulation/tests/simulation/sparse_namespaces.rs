@@ -104,10 +104,15 @@ fn creation_isolated_writes_and_their_flushes_list_no_artifacts() {
 }
 
 #[test]
-fn searches_or_its_size_have_a_small_log_indexed() {
+fn a_log_above_the_byte_threshold_is_indexed_without_a_request() {
     let mut topology = create_production_topology();
     topology.indexer.max_small_log_bytes = 10_000;
-    run_scenario(topology, async |simulation| {
+    run_scenario(topology, async |simulation| index_rows(&simulation, 0, 0..400).await);
+}
+
+#[test]
+fn searches_have_a_small_log_indexed_once_they_cost_as_much() {
+    run_scenario(create_production_topology(), async |simulation| {
         for id in 0..8 {
             upsert_rows(&simulation, 0, id..id + 1).await;
         }
@@ -118,7 +123,6 @@ fn searches_or_its_size_have_a_small_log_indexed() {
             sleep(WRITE_INTERVAL).await;
             assert_eq!(simulation.get_head(NAME).log.len(), expected_entry_count);
         }
-        index_rows(&simulation, 0, 0..400).await;
     });
 }
 
