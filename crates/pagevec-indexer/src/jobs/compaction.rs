@@ -79,6 +79,7 @@ pub async fn run_compactions(
 fn merge_outputs(mut output: BuildOutput, other: BuildOutput) -> BuildOutput {
     output.runs.extend(other.runs);
     output.regions.extend(other.regions);
+    output.lost_splitter_ids.extend(other.lost_splitter_ids);
     output.ground_truth.merge_task(&other.ground_truth);
     output
 }
