@@ -19,6 +19,8 @@ pub struct ManifestDelta<R> {
     /// The changed assignments of kept runs, by the run's index in the base.
     shard_changes: BTreeMap<u32, ShardAssignment>,
     shard_slots: Vec<u64>,
+    /// Likewise, the changed descriptions.
+    info_changes: BTreeMap<u32, R>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -28,15 +30,17 @@ enum RunChange {
     ReplaceDeletes(DeleteSet),
 }
 
-impl<R: Clone> ManifestDelta<R> {
-    /// Returns the delta from `base` to `target`. Runs with equal ids may differ only in deletes and shards.
+impl<R: Clone + PartialEq> ManifestDelta<R> {
+    /// Returns the delta from `base` to `target`. Runs with equal ids may differ only in deletes, shards and info.
     pub fn compute(base: &Manifest<R>, target: &Manifest<R>) -> Self {
         let mut target_runs = target.runs.iter().peekable();
         let (mut run_changes, mut shard_changes) = (BTreeMap::new(), BTreeMap::new());
+        let mut info_changes = BTreeMap::new();
         for (index, old) in (0..).zip(&base.runs) {
             let new = target_runs.next_if(|new| new.id == old.id);
             shard_changes
                 .extend(new.filter(|new| new.shards != old.shards).map(|new| (index, new.shards.clone())));
+            info_changes.extend(new.filter(|new| new.info != old.info).map(|new| (index, new.info.clone())));
             let change = match new {
                 None => RunChange::Remove,
                 Some(new) if new.deletes == old.deletes => continue,
@@ -49,6 +53,7 @@ impl<R: Clone> ManifestDelta<R> {
             run_changes,
             appended_runs: target_runs.cloned().collect(),
             shard_changes,
+            info_changes,
             shard_slots: target.shard_slots.clone(),
             regions,
         }
@@ -63,7 +68,8 @@ impl<R: Clone> ManifestDelta<R> {
                 Some(RunChange::ReplaceDeletes(deletes)) => deletes.toggle_pending(&run.deletes),
             };
             let shards = self.shard_changes.get(&index).unwrap_or(&run.shards).clone();
-            Some(Run { deletes, shards, ..run.clone() })
+            let info = self.info_changes.get(&index).unwrap_or(&run.info).clone();
+            Some(Run { info, deletes, shards, ..run.clone() })
         });
         Manifest {
             runs: kept_runs.chain(self.appended_runs.iter().cloned()).collect(),

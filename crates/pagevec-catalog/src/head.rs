@@ -71,6 +71,20 @@ pub struct IndexPointer {
     pub alignment_threshold: f32,
     /// Number of live rows when `effort` was last calibrated.
     pub calibrated_row_count: u64,
+    /// Lets an indexer tell without the manifest whether a change of the fleet concerns the namespace.
+    #[serde(default)]
+    pub width_thresholds: WidthThresholds,
+}
+
+/// The sizes of one replica at which the resident width of some run's codes changes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WidthThresholds {
+    /// The top layers, which every node holds beside its part of the replicas.
+    pub top_bytes: u64,
+    /// With less memory than this, a run gets narrower codes.
+    pub narrowing_bytes: u64,
+    /// With this much, a run gets wider codes.
+    pub widening_bytes: Option<u64>,
 }
 
 /// A committed log object. The epoch of its id is the version that committed it.

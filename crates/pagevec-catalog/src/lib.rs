@@ -25,7 +25,9 @@ pub use creation_markers::{backfill_creation_markers, read_creation_marker};
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use garbage::{GarbageCollector, ListingStatistics, find_proven_version, list_artifacts};
-pub use head::{Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind, RecallAlarm};
+pub use head::{
+    Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind, RecallAlarm, WidthThresholds,
+};
 pub use head_copy::HeadCopy;
 pub use head_store::{StoredHead, list_namespace_names, list_recent_namespace_names};
 pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity};

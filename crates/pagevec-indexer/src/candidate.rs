@@ -14,8 +14,9 @@ use pagevec_serving::{Artifacts, Derivation, IndexChange, LoadedIndex, SegmentLo
 use tokio::time::Instant;
 
 use crate::artifact_ids::IdAllocator;
+use crate::code_width::{CodeWidthChanges, apply_width_changes};
 use crate::config::IndexerConfig;
-use crate::prefetcher::Prefetcher;
+use crate::prefetcher::{BACKGROUND_PREFETCH_TIMEOUT, Prefetcher};
 use crate::shard_assigner::{assign_runs, copy_shards};
 use crate::validation::{TaskGroundTruth, ValidationSet};
 use crate::validation_cache::ValidationCache;
@@ -34,6 +35,7 @@ pub struct Base {
 pub struct ResolvedEdit<'a> {
     pub kind: EditKind,
     pub edit: ManifestEdit<RunInfo>,
+    pub width_changes: CodeWidthChanges,
     pub ground_truth: &'a TaskGroundTruth,
     /// The rows that `edit` deletes from the base: at least those in the validation set and in compaction inputs.
     pub deleted_rows: Vec<SelectMatch>,
@@ -52,7 +54,15 @@ pub enum EditKind {
 impl<'a> ResolvedEdit<'a> {
     pub fn new(kind: EditKind, edit: ManifestEdit<RunInfo>, ground_truth: &'a TaskGroundTruth) -> Self {
         let validation_cache = ValidationCache::default();
-        Self { kind, edit, ground_truth, deleted_rows: Vec::new(), preview: None, validation_cache }
+        Self {
+            kind,
+            edit,
+            width_changes: CodeWidthChanges::new(),
+            ground_truth,
+            deleted_rows: Vec::new(),
+            preview: None,
+            validation_cache,
+        }
     }
 }
 
@@ -93,8 +103,20 @@ impl CandidateBuilder {
         self.store_and_prefetch_manifest(base, preview_edit(&base.index.manifest, edit), None, timeout).await
     }
 
+    /// Returns `base` with `changes`, once the query nodes have loaded it. It is never published.
+    pub async fn prefetch_width_changes(
+        &self,
+        base: &Snapshot,
+        changes: &CodeWidthChanges,
+    ) -> Result<Arc<LoadedIndex>> {
+        let mut manifest = base.index.manifest.clone();
+        apply_width_changes(&mut manifest, changes);
+        self.store_and_prefetch_manifest(base, manifest, None, BACKGROUND_PREFETCH_TIMEOUT).await
+    }
+
     pub async fn build_candidate(&self, base: &Base, resolved: ResolvedEdit<'_>) -> Result<Candidate> {
-        let ResolvedEdit { kind, edit, ground_truth, deleted_rows, preview, validation_cache } = resolved;
+        let ResolvedEdit { kind, edit, width_changes, ground_truth, deleted_rows, preview, validation_cache } =
+            resolved;
         let (start, snapshot, added_run_count) = (Instant::now(), &*base.snapshot, edit.added_runs.len());
         let (kind, flushed_version, import_id) = match kind {
             EditKind::Flush { flushed_version } => (PublicationKind::Flush, flushed_version, None),
@@ -105,8 +127,9 @@ impl CandidateBuilder {
         let flushed_entries = snapshot.head.log.iter().filter(|entry| get_epoch(entry.id) <= flushed_version);
         let written_row_count =
             added_row_count.max(flushed_entries.map(|entry| u64::from(entry.row_count)).sum());
-        let manifest = apply_edit(&snapshot.index.manifest, edit)
+        let mut manifest = apply_edit(&snapshot.index.manifest, edit)
             .map_err(|error| Error::new(ErrorCode::Internal, format!("invalid manifest edit: {error}")))?;
+        let resized_row_count = apply_width_changes(&mut manifest, &width_changes);
         let index = self
             .store_and_prefetch_manifest(snapshot, manifest, preview, self.config.prefetch_timeout)
             .await?;
@@ -114,6 +137,7 @@ impl CandidateBuilder {
 
         let prefetch_end = Instant::now();
         let mut validation_set = ValidationSet::clone(&base.validation_set);
+        validation_set.changed_row_count += resized_row_count;
         validation_set.remove_rows(&deleted_rows.iter().map(|row| &row.id).collect());
         let searcher =
             CandidateIndex::new(&self.validator, &self.artifacts, snapshot, &index, validation_cache);

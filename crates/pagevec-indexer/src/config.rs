@@ -9,6 +9,10 @@ use pagevec_index::RunOptions;
 pub struct IndexerConfig {
     /// Bits per dimension in the codes of new runs: 1 or 2.
     pub code_bits: u8,
+    /// Rows from which a namespace gets a basis. Runs below a sixteenth of this have none, since each stores a copy.
+    pub min_basis_row_count: u64,
+    /// Time for which the memory of the query nodes must have changed before the width of the codes follows it.
+    pub fleet_resize_delay: Duration,
     /// Copies of each row that a large run stores next to the row's neighbors.
     pub copy_count: usize,
     /// Upper bound on the rows of one run. Indexer and fleet memory can lower it.
@@ -84,6 +88,8 @@ impl Default for IndexerConfig {
         let run = RunOptions::default();
         Self {
             code_bits: 2,
+            min_basis_row_count: 16_384,
+            fleet_resize_delay: Duration::from_secs(120),
             copy_count: 3,
             max_run_row_count: 2_000_000,
             min_segment_row_count: 4096,

@@ -9,6 +9,7 @@ use pagevec_storage::Store;
 use crate::admission::AdmissionQueues;
 use crate::config::IndexerConfig;
 use crate::export_service::ExportService;
+use crate::fleet_memory::FleetMemory;
 use crate::flush_policy::FlushPolicy;
 use crate::import_service::ImportService;
 use crate::jobs::JobServices;
@@ -101,6 +102,9 @@ impl Indexer {
             admission_queues: AdmissionQueues::new(member.memory_bytes),
             worker_pool: Arc::new(WorkerPool::new(cluster.clone())),
             run_builder: Arc::new(RunBuilder {
+                replica_count: serving.segment_locator.get_replica_count(),
+                fleet_memory: Arc::new(FleetMemory::new(config.fleet_resize_delay)),
+                basis_selector: Arc::default(),
                 config,
                 cluster: cluster.clone(),
                 validator: validator.clone(),
@@ -114,6 +118,7 @@ impl Indexer {
             namespaces: namespaces.clone(),
             catalog,
             services,
+            width_thresholds: Default::default(),
             states: Default::default(),
         });
         cluster.register_method(&supervisor, async |supervisor, request: Wake| {
@@ -134,6 +139,7 @@ impl Indexer {
     pub fn start_maintenance(&self) {
         if let Some(supervisor) = &self.supervisor {
             supervisor.cluster.spawn(supervisor.clone().watch_for_orphaned_namespaces());
+            supervisor.cluster.spawn(supervisor.clone().watch_fleet_memory());
         }
     }
 }

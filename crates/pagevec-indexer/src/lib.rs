@@ -5,13 +5,16 @@
 
 mod admission;
 mod artifact_ids;
+mod basis_selector;
 mod candidate;
 mod capacity;
 mod checkpoints;
+mod code_width;
 mod config;
 mod deduplication;
 mod delete_resolver;
 mod export_service;
+mod fleet_memory;
 mod flush_policy;
 mod garbage_collector;
 mod import_service;

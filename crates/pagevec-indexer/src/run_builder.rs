@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use pagevec_catalog::{ArtifactId, DeleteSet, EditInput, ManifestEdit, Region, RegionPath, RunPositions};
-use pagevec_cluster::Cluster;
+use pagevec_cluster::{Cluster, Role};
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::build::{LayoutOptions, Splitter};
 use pagevec_index::{ExactQuery, RunInfo, RunOptions, Schema};
@@ -15,14 +15,17 @@ use pagevec_serving::{LoadedIndex, Snapshot};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::basis_selector::BasisSelector;
 use crate::capacity::{Capacity, choose_child_count, choose_copy_count, compute_capacity};
+use crate::code_width::choose_initial_width;
 use crate::config::IndexerConfig;
+use crate::fleet_memory::{FleetMemory, ReplicaBudget};
 use crate::progress::BuildProgress;
 use crate::source::{Size, Source, group_sources};
 use crate::step_runner::{StepMode, StepRunner, join_steps};
 use crate::validation::{TaskGroundTruth, ValidationSet};
 use crate::validator::Validator;
-use crate::worker::{BuildRun, PartitionRows, TrainPartitioner};
+use crate::worker::{BuildRun, PartitionRows, SampleRequest, TrainPartitioner};
 
 /// What a job builds, apart from the rows.
 pub struct BuildInput {
@@ -89,13 +92,20 @@ struct BuildPlan {
     /// Bytes of rows that one step partitions.
     chunk_bytes: u64,
     options: RunOptions,
+    /// See [`RunInfo::basis_row_count`].
+    basis_row_count: u64,
     ground_truth: TaskGroundTruth,
 }
 
+#[derive(Clone)]
 pub struct RunBuilder {
     pub config: Arc<IndexerConfig>,
     pub cluster: Arc<Cluster>,
     pub validator: Arc<Validator>,
+    pub replica_count: usize,
+    pub fleet_memory: Arc<FleetMemory>,
+    /// Each term has its own.
+    pub basis_selector: Arc<BasisSelector>,
 }
 
 impl RunBuilder {
@@ -115,6 +125,7 @@ impl RunBuilder {
         };
         let build = Build {
             steps,
+            min_basis_run_row_count: self.config.min_basis_row_count / 16,
             max_child_count: self.config.max_region_child_count,
             validation_queries: plan.ground_truth.list_exact_queries(),
             output: Mutex::new(output),
@@ -122,7 +133,18 @@ impl RunBuilder {
             plan,
         };
         build.build_region(sources, build.input.region.clone(), build.input.is_push_down).await?;
-        Ok(build.output.into_inner())
+        let (mut output, input) = (build.output.into_inner(), build.input);
+        // The output of a compaction replaces about as many bytes.
+        let runs =
+            input.index.manifest.runs.iter().chain(output.runs.iter().filter(|_| input.added_row_count > 0));
+        let width = choose_initial_width(runs, self.measure_replica_budget());
+        output.runs.iter_mut().for_each(|run| run.info.set_code_width(width.min(run.info.code_width)));
+        Ok(output)
+    }
+
+    pub fn measure_replica_budget(&self) -> ReplicaBudget {
+        let query_nodes = self.cluster.list_members_with_role(Role::Query);
+        self.fleet_memory.record_nodes(&query_nodes, self.replica_count)
     }
 
     /// Returns the limits on new runs when `added_row_count` rows join those of `index`.
@@ -146,12 +168,21 @@ impl RunBuilder {
             .await?;
         let capacity = self.compute_capacity(index, *added_row_count);
         let chunk_bytes = self.config.max_partition_input_bytes.min(capacity.build_bytes / 3);
-        Ok(BuildPlan {
-            capacity,
-            chunk_bytes,
-            options: self.choose_run_options(input, &capacity),
-            ground_truth,
-        })
+        let sample = SampleRequest {
+            sources: sources.to_vec(),
+            dimension: input.schema.dimension,
+            max_chunk_bytes: chunk_bytes,
+        };
+        let trained = self
+            .basis_selector
+            .select_basis(steps, index, sample, *added_row_count, self.config.min_basis_row_count)
+            .await?;
+        let basis_row_count = trained.as_ref().map_or(0, |trained| trained.row_count);
+        let options = RunOptions {
+            basis: trained.map(|trained| trained.basis),
+            ..self.choose_run_options(input, &capacity)
+        };
+        Ok(BuildPlan { capacity, chunk_bytes, options, basis_row_count, ground_truth })
     }
 
     /// Returns the options of all runs of a job. A run that is small for its region gets fewer copies.
@@ -180,6 +211,7 @@ struct Build<'a> {
     steps: &'a StepRunner,
     input: BuildInput,
     plan: BuildPlan,
+    min_basis_run_row_count: u64,
     max_child_count: u16,
     validation_queries: Arc<[ExactQuery]>,
     output: Mutex<BuildOutput>,
@@ -298,19 +330,24 @@ impl Build<'_> {
         let needed_child_count = choose_child_count(load, self.max_child_count);
         let create_request = |header| TrainPartitioner {
             header,
-            sources: sources.to_vec(),
-            dimension: self.input.schema.dimension,
+            sample: SampleRequest {
+                sources: sources.to_vec(),
+                dimension: self.input.schema.dimension,
+                max_chunk_bytes: self.plan.chunk_bytes,
+            },
             metric: self.input.schema.metric,
             child_count: published.map_or(needed_child_count, |region| region.child_count),
-            max_chunk_bytes: self.plan.chunk_bytes,
         };
         self.steps.call_worker(create_request).await
     }
 
     async fn build_run(&self, sources: Vec<Source>, region: RegionPath) -> Result<()> {
         let mut options = self.plan.options.clone();
+        let row_count = Size::from_sources(&sources).row_count;
+        options.basis.take_if(|_| row_count < self.min_basis_run_row_count);
+        let basis_row_count = options.basis.as_ref().map_or(0, |_| self.plan.basis_row_count);
         options.layout.copy_count = choose_copy_count(
-            Size::from_sources(&sources).row_count,
+            row_count,
             self.input.index.manifest.count_live_rows(&region),
             options.layout.copy_count,
         );
@@ -330,7 +367,7 @@ impl Build<'_> {
                 shards: Default::default(),
                 id: info.id,
                 row_count: info.row_count,
-                info,
+                info: RunInfo { basis_row_count, ..info },
                 logical_bytes,
                 region,
                 deletes,

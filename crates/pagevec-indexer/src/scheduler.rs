@@ -20,12 +20,15 @@ use tokio_util::sync::CancellationToken;
 use crate::admission::{FlushAdmission, run_admitted};
 use crate::artifact_ids::get_job_number;
 use crate::capacity::compute_batch_row_count;
+use crate::code_width::plan_width_changes;
 use crate::flush_policy::{FlushPlan, FlushState, LogSize};
 use crate::garbage_collector::{GcPass, GcSchedule, TermCause, find_listing_time};
-use crate::jobs::{Job, JobFactory, JobKind, JobServices, run_compactions, run_flush, run_import};
+use crate::jobs::{
+    Job, JobFactory, JobKind, JobServices, run_compactions, run_flush, run_import, run_width_change,
+};
 use crate::planner::{CompactionPolicy, batch_compactions, list_input_runs};
 use crate::publisher::Publisher;
-use crate::run_builder::BuildInput;
+use crate::run_builder::{BuildInput, RunBuilder};
 use crate::run_locks::RunLocks;
 use crate::term::Term;
 use crate::validation::ValidationSet;
@@ -83,10 +86,20 @@ impl Scheduler {
         let validation_set = ValidationSet::read(&term.open_artifacts(Priority::Warming), head).await?;
         let (term, locks) = (Arc::new(term), watch::Sender::new(RunLocks::new(head.get_manifest_id())));
         let publisher = Arc::new(Publisher::new(term.clone(), locks.clone(), validation_set));
+        let run_builder = Arc::new(RunBuilder {
+            basis_selector: Arc::default(),
+            ..RunBuilder::clone(&services.run_builder)
+        });
         Ok(Self {
             policy: CompactionPolicy::new(&services.config, &term.namespace.name),
             environment: term.catalog.store.get_environment().clone(),
-            job_factory: JobFactory { services: services.clone(), term: term.clone(), locks, publisher },
+            job_factory: JobFactory {
+                run_builder,
+                services: services.clone(),
+                term: term.clone(),
+                locks,
+                publisher,
+            },
             running_jobs: BTreeMap::new(),
             next_job_number: Arc::default(),
             running_import: None,
@@ -151,6 +164,7 @@ impl Scheduler {
                 flush_time = self.start_flush(snapshot, plan);
             }
             if now >= self.background_backoff_end {
+                self.start_width_change(snapshot);
                 self.start_import(snapshot);
                 self.start_compactions(snapshot, now_ms);
             }
@@ -244,6 +258,14 @@ impl Scheduler {
         }
     }
 
+    fn start_width_change(&mut self, snapshot: &Snapshot) {
+        let budget = self.services.run_builder.measure_replica_budget();
+        let changes = plan_width_changes(&snapshot.index.manifest.runs, budget);
+        if !changes.is_empty() && !self.running_jobs.values().any(|&kind| kind == JobKind::WidthChange) {
+            self.spawn_job(JobKind::WidthChange, |job| run_width_change(job, changes).boxed());
+        }
+    }
+
     fn start_compactions(&mut self, snapshot: &Arc<Snapshot>, now_ms: u64) {
         let (index, locks) = (&snapshot.index, self.job_factory.locks.clone());
         let capacity = self.services.run_builder.compute_capacity(index, 0);
@@ -289,7 +311,7 @@ impl Scheduler {
         let kind = self.running_jobs.remove(&number).expect("each job ends once");
         self.gc_schedule.record_ended_job(result.is_err());
         match kind {
-            JobKind::Flush => {}
+            JobKind::Flush | JobKind::WidthChange => {}
             JobKind::Compaction => {
                 self.job_factory.locks.send_modify(|locks| locks.unlock_inputs(number));
                 if result.is_err() {

@@ -11,7 +11,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagevec_catalog::{ArtifactId, find_proven_version, get_epoch, list_namespace_names, read_manifest};
+use pagevec_catalog::{
+    ArtifactId, WidthThresholds, find_proven_version, get_epoch, list_namespace_names, read_manifest,
+};
 use pagevec_cluster::{Cluster, Member, Role};
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
 use pagevec_serving::state::{Head, Manifest, StoredHead, list_committed_imports};
@@ -24,6 +26,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::admission::{FlushAdmission, run_admitted};
+use crate::code_width::needs_width_change;
 use crate::flush_policy::{FlushState, LogSize};
 use crate::garbage_collector::{TermCause, find_listing_time};
 use crate::jobs::JobServices;
@@ -85,6 +88,8 @@ pub struct Supervisor {
     /// The wall-clock time at which this node started.
     pub start_ms: u64,
     pub states: Mutex<BTreeMap<Arc<str>, Arc<SupervisorState>>>,
+    /// From the last head that this node has read of each namespace with an index.
+    pub width_thresholds: Mutex<BTreeMap<String, WidthThresholds>>,
 }
 
 impl Supervisor {
@@ -196,7 +201,12 @@ impl Supervisor {
             }
             let stored_ms =
                 log_only_until_ms.or(head.maintenance_due_ms).filter(|&time_ms| time_ms != u64::MAX);
-            let due_ms = self.find_maintenance_time(namespace, state, &head, stored_ms).await?;
+            let thresholds = self.record_width_thresholds(&namespace.name, &head);
+            let due_ms =
+                match needs_width_change(thresholds, self.services.run_builder.measure_replica_budget()) {
+                    true => Some(0),
+                    false => self.find_maintenance_time(namespace, state, &head, stored_ms).await?,
+                };
             let now_ms = self.environment.get_unix_time_ms();
             let flush = self.services.flush_policy.plan_flush(&state.flush, &head, now_ms);
             let flush_time =
@@ -301,6 +311,30 @@ impl Supervisor {
         }
     }
 
+    fn record_width_thresholds(&self, name: &str, head: &Head) -> WidthThresholds {
+        let thresholds = head.index.map(|index| index.width_thresholds);
+        match thresholds {
+            Some(thresholds) => self.width_thresholds.lock().insert(name.to_owned(), thresholds),
+            None => self.width_thresholds.lock().remove(name),
+        };
+        thresholds.unwrap_or_default()
+    }
+
+    /// Records the memory of the query nodes, and wakes the namespaces whose code width no longer suits it.
+    pub(crate) async fn watch_fleet_memory(self: Arc<Self>) {
+        let interval = (self.services.config.fleet_resize_delay / 8).max(RETRY_DELAY);
+        loop {
+            let (known, budget) =
+                (self.cluster.get_members(), self.services.run_builder.measure_replica_budget());
+            for (name, _) in
+                self.width_thresholds.lock().iter().filter(|entry| needs_width_change(*entry.1, budget))
+            {
+                self.wake_namespace(Wake { namespace: name.as_str().into(), flush_version: 0 }).ok();
+            }
+            timeout(interval, self.cluster.wait_for_membership_change(&known)).await.ok();
+        }
+    }
+
     async fn wait_for_departure(&self, mut known: Arc<Vec<Member>>) {
         let list_ids = |members: &[Member]| members.iter().map(|member| member.id).collect::<BTreeSet<_>>();
         loop {
@@ -327,7 +361,8 @@ impl Supervisor {
             self.cluster.rank(name, Role::Indexer).iter().take(2).any(|member| self.cluster.is_local(member))
         });
         let check_head = |name: String| async move {
-            match StoredHead::read(&self.catalog.store, &name, Priority::Background).await {
+            let result = StoredHead::read(&self.catalog.store, &name, Priority::Background).await;
+            match result.inspect(|stored| _ = self.record_width_thresholds(&name, &stored.head)) {
                 Ok(stored) if stored.head.maintenance_due_ms.is_none() => {}
                 Err(error) if !error.is_corrupt() => return Err(error.into()),
                 // The supervisor retries a corrupt head, which must not keep the scan from the other namespaces.

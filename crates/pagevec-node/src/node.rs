@@ -72,6 +72,12 @@ impl Node {
         self.serving.get_index_memory_bytes()
     }
 
+    /// Returns the fraction of the query nodes' usable memory that one replica of the open namespaces takes at the
+    /// smallest code width.
+    pub fn get_capacity_used_ratio(&self) -> f64 {
+        self.serving.get_capacity_used_ratio()
+    }
+
     /// Describes the current version of a namespace.
     pub async fn describe_namespace(&self, name: &str) -> Result<NamespaceDescription> {
         self.serving.metadata_service.describe_namespace(name).await

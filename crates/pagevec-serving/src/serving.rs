@@ -27,6 +27,7 @@ pub struct Serving {
     pub head_reader: Arc<HeadReader>,
     pub snapshot_cache: Arc<SnapshotCache>,
     pub segment_locator: Arc<SegmentLocator>,
+    segment_cache: Arc<SegmentCache>,
     pub segment_client: Arc<SegmentClient>,
     pub query_service: Arc<QueryService>,
     pub commit_client: Arc<CommitClient>,
@@ -107,7 +108,7 @@ impl Serving {
             cluster: cluster.clone(),
             store: store.clone(),
             locator: locator.clone(),
-            segment_cache,
+            segment_cache: segment_cache.clone(),
             source: snapshot_cache.clone(),
             config,
         });
@@ -182,6 +183,7 @@ impl Serving {
             head_reader,
             snapshot_cache,
             segment_locator: locator,
+            segment_cache,
             segment_client,
             query_service,
             commit_client,
@@ -195,6 +197,12 @@ impl Serving {
     pub fn get_index_memory_bytes(&self) -> u64 {
         let usage = self.page_loader.cache.get_usage();
         usage.page_bytes + usage.reserved_bytes
+    }
+
+    /// Returns the fraction of the query nodes' usable memory that one replica of the open namespaces takes at the
+    /// smallest code width.
+    pub fn get_capacity_used_ratio(&self) -> f64 {
+        self.segment_cache.get_capacity_used_ratio()
     }
 }
 

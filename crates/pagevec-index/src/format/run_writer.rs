@@ -86,6 +86,32 @@ pub struct RunInfo {
     /// The [`FORMAT_VERSION`] of the run's frames. It is 0 for a run of format 1, whose manifest did not record it.
     #[serde(default)]
     pub frame_version: u8,
+    /// The prefix of the codes that is in memory, and that `memory_bytes` counts.
+    #[serde(default)]
+    pub code_width: CodeWidth,
+    /// For each of [`CodeWidth::ALL`], the bytes of each row's stored code that it omits.
+    #[serde(default)]
+    pub omitted_row_bytes: [u16; 3],
+    /// The size of the namespace when the run's basis was trained, which the indexer sets. It is 0 without a basis.
+    #[serde(default)]
+    pub basis_row_count: u64,
+}
+
+impl RunInfo {
+    pub fn get_omitted_row_bytes(&self, code_width: CodeWidth) -> u64 {
+        self.omitted_row_bytes[code_width as usize].into()
+    }
+
+    /// Returns what `memory_bytes` would be at `code_width`.
+    pub fn compute_memory_bytes(&self, code_width: CodeWidth) -> u64 {
+        let count_omitted_bytes = |width| self.get_omitted_row_bytes(width) * u64::from(self.row_count);
+        (self.memory_bytes + count_omitted_bytes(self.code_width))
+            .saturating_sub(count_omitted_bytes(code_width))
+    }
+
+    pub fn set_code_width(&mut self, code_width: CodeWidth) {
+        (self.memory_bytes, self.code_width) = (self.compute_memory_bytes(code_width), code_width);
+    }
 }
 
 /// Builds a run from `rows`, of which there is at least one, on the ambient thread pool.
@@ -201,6 +227,12 @@ pub async fn stream_run<F: Future<Output = ()>>(
         memory_bytes: top.segments.iter().map(|segment| segment.memory_bytes).sum(),
         stored_bytes: top.record_part_lengths[..last_part].iter().sum::<u64>() + pages.emitted_bytes,
         frame_version: FORMAT_VERSION,
+        code_width,
+        omitted_row_bytes: CodeWidth::ALL.map(|width| {
+            code_width.get_row_bytes(rows.dimension).saturating_sub(width.get_row_bytes(rows.dimension))
+                as u16
+        }),
+        basis_row_count: 0,
     }
 }
 
@@ -269,6 +301,7 @@ impl PageWriter {
             row_count: segment.get_row_count(),
             first_block: segment.first_block,
             memory_bytes: segment.get_memory_bytes() as u64,
+            code_width: CodeWidth::Full,
         }
     }
 

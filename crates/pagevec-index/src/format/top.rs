@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_vector::{Basis, CentroidTable, MAX_DIMENSION, PodVec, get_rotated_dimension};
+use pagevec_vector::{Basis, CentroidTable, CodeWidth, MAX_DIMENSION, PodVec, get_rotated_dimension};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameKind, decode_next_page, decode_next_versioned_page};
@@ -24,6 +24,9 @@ pub struct SegmentInfo {
     pub first_block: u32,
     /// The size of the decoded segment.
     pub memory_bytes: u64,
+    /// The prefix of the codes to decode. The manifest sets it.
+    #[serde(skip)]
+    pub code_width: CodeWidth,
 }
 
 /// The centroids of a run, its segments and its groups, and the directory of its pages.
@@ -90,6 +93,16 @@ impl RunTop {
             "the segments are malformed",
         )?;
         Ok(top)
+    }
+
+    /// Makes the segments of a freshly decoded top have `code_width`, which omits `omitted_row_bytes` of each code.
+    pub fn with_code_width(mut self, code_width: CodeWidth, omitted_row_bytes: u64) -> Self {
+        for segment in &mut self.segments {
+            segment.code_width = code_width;
+            segment.memory_bytes =
+                segment.memory_bytes.saturating_sub(omitted_row_bytes * u64::from(segment.row_count));
+        }
+        self
     }
 
     /// Returns the basis that [`Self::set_basis`] must supply before the run can be searched.

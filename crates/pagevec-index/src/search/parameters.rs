@@ -101,8 +101,8 @@ impl SearchParameters {
             min_block_yield: 0.07,
             read_cost: (0.3 * tolerance).min(0.4),
             // A large `top_k` would otherwise read most of the rows near the query several times over.
-            bytes_per_read: 2e6 / top_k_factor,
-            max_range_bytes: 800_000,
+            bytes_per_read: 3e6 / top_k_factor,
+            max_range_bytes: 1_200_000,
             max_miss_share: miss_factor * (0.04 * tolerance).min(0.1),
             min_hop_share: hop_factor * (0.2 * tolerance).min(0.3),
         };

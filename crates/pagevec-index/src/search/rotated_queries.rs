@@ -97,3 +97,17 @@ impl<'a> TopQueries<'a> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_call_carries_under_one_kibibyte_unless_the_nearest_rows_are_near_duplicates() {
+        let vector = pagevec_dataset::Generator::new(0).generate_queries(0..1);
+        let queries = RotatedQueries::new(&IndexView::new(Metric::Cosine, 768, Vec::new()), &vector);
+        let count_bytes = |bound| postcard::to_stdvec(&queries.select_bases(&[None], bound)).unwrap().len();
+        assert!(count_bytes(Some(0.3)) < 1_024);
+        assert!(count_bytes(Some(1e-4)) > 4 * 768 && count_bytes(None) > 4 * 768);
+    }
+}

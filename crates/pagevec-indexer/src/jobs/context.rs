@@ -35,6 +35,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub enum JobKind {
     Flush,
     Compaction,
+    WidthChange,
     Import { import_id: u64 },
 }
 
@@ -54,6 +55,7 @@ pub struct JobServices {
 /// Creates the jobs of one term.
 pub struct JobFactory {
     pub services: Arc<JobServices>,
+    pub run_builder: Arc<RunBuilder>,
     pub term: Arc<Term>,
     pub locks: watch::Sender<RunLocks>,
     pub publisher: Arc<Publisher>,
@@ -80,7 +82,7 @@ impl JobFactory {
         let ids = Arc::new(IdAllocator::for_job(term.id, number, environment));
         let (output_ids, mode) = match kind {
             JobKind::Flush => (ids.clone(), StepMode::Urgent),
-            JobKind::Compaction => (ids.clone(), StepMode::Background),
+            JobKind::Compaction | JobKind::WidthChange => (ids.clone(), StepMode::Background),
             JobKind::Import { import_id } => (
                 Arc::new(IdAllocator::for_import(import_id, environment)),
                 StepMode::Stored(Checkpoints::new(artifacts.clone(), import_id)),
@@ -92,7 +94,7 @@ impl JobFactory {
             term: term.clone(),
             locks: self.locks.clone(),
             steps: StepRunner::new(services.worker_pool.clone(), artifacts, output_ids, mode),
-            run_builder: services.run_builder.clone(),
+            run_builder: self.run_builder.clone(),
             resolver: DeleteResolver {
                 segments: services.segment_client.clone(),
                 artifacts: term.open_artifacts(Priority::Warming),

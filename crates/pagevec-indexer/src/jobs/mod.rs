@@ -6,8 +6,10 @@ mod flush;
 mod import;
 mod import_conflicts;
 mod import_publication;
+mod width_change;
 
 pub use self::compaction::run_compactions;
 pub use self::context::{Job, JobFactory, JobKind, JobServices};
 pub use self::flush::run_flush;
 pub use self::import::run_import;
+pub use self::width_change::run_width_change;

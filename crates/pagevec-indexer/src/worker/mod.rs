@@ -18,12 +18,13 @@ pub use self::deduplicate::{
     DescribeParts, FindDuplicates, ID_BYTES, IdBlock, IdLocation, PartPositions, PartitionIds,
 };
 pub use self::partition::PartitionRows;
-pub use self::train::TrainPartitioner;
+pub use self::train::{SampleRequest, TrainBasis, TrainPartitioner};
 
 pub fn register_worker(cluster: &Cluster, worker: Worker) {
     let worker = &Arc::new(worker);
     cluster.register_method(worker, build::build_run);
     cluster.register_method(worker, partition::partition_rows);
+    cluster.register_method(worker, train::train_basis);
     cluster.register_method(worker, train::train_partitioner);
     cluster.register_method(worker, deduplicate::describe_parts);
     cluster.register_method(worker, deduplicate::partition_ids);

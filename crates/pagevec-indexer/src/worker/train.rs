@@ -1,12 +1,12 @@
-//! The step that chooses the children of a region from a sample of its rows.
+//! The steps that train on a sample of rows: the children of a region, and the basis of the codes.
 
 use std::sync::Arc;
 
 use pagevec_catalog::Region;
 use pagevec_cluster::Rpc;
 use pagevec_error::Result;
-use pagevec_index::Metric;
 use pagevec_index::build::Splitter;
+use pagevec_index::{Basis, Metric};
 use pagevec_serving::Artifacts;
 use serde::{Deserialize, Serialize};
 
@@ -25,13 +25,44 @@ const MAX_CHILD_FRACTION: f64 = 0.75;
 #[derive(Serialize, Deserialize)]
 pub struct TrainPartitioner {
     pub header: StepHeader,
-    /// Each has one extent.
-    pub sources: Vec<Source>,
-    pub dimension: usize,
+    pub sample: SampleRequest,
     pub metric: Metric,
     pub child_count: u16,
+}
+
+/// The rows that a sample is drawn from.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SampleRequest {
+    pub sources: Vec<Source>,
+    pub dimension: usize,
     /// Bytes of rows that are read at once.
     pub max_chunk_bytes: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct TrainBasis {
+    pub header: StepHeader,
+    pub sample: SampleRequest,
+    pub metric: Metric,
+}
+
+impl Rpc for TrainBasis {
+    const METHOD: &'static str = "indexer.train_basis";
+    /// `None` if the sample has no live row.
+    type Reply = Option<Basis>;
+}
+
+pub async fn train_basis(worker: Arc<Worker>, request: TrainBasis) -> Result<Option<Basis>> {
+    let TrainBasis { header, sample: request @ SampleRequest { dimension, .. }, metric } = request;
+    // Training copies the rows, and holds three matrices that are smaller than a full sample together.
+    let row_bytes = 10 * dimension as u64;
+    let (sample, memory) =
+        draw_sample(&worker, &header, request, Basis::MAX_SAMPLE_ROW_COUNT as u64, row_bytes).await?;
+    let train = move || {
+        let _memory = memory;
+        (!sample.is_empty()).then(|| Basis::train(&sample, dimension, metric))
+    };
+    Ok(worker.run_computation(&header, train).await)
 }
 
 impl Rpc for TrainPartitioner {
@@ -40,22 +71,11 @@ impl Rpc for TrainPartitioner {
 }
 
 pub async fn train_partitioner(worker: Arc<Worker>, request: TrainPartitioner) -> Result<Region> {
-    let TrainPartitioner { header, sources, dimension, metric, child_count, max_chunk_bytes } = request;
-    let (artifacts, budget) = (worker.open_artifacts(&header), &worker.budget);
+    let TrainPartitioner { header, sample: request @ SampleRequest { dimension, .. }, metric, child_count } =
+        request;
+    let sample_count = (SAMPLE_ROWS_PER_CHILD * u64::from(child_count)).max(MIN_SAMPLE_ROW_COUNT);
     // A sampled row is held as `f32` and, during training, as 8-bit codes.
-    let row_bytes = 5 * dimension as u64;
-    let memory_row_count = (budget.memory_bytes as f64 * SAMPLE_MEMORY_FRACTION) as u64 / row_bytes;
-    let sample_count =
-        (SAMPLE_ROWS_PER_CHILD * u64::from(child_count)).max(MIN_SAMPLE_ROW_COUNT).min(memory_row_count);
-    let chunks = group_sources(
-        choose_sampled_sources(sources, sample_count),
-        max_chunk_bytes.min(budget.memory_bytes / 16),
-    );
-    let estimate_chunk_bytes =
-        |chunk: &Vec<Source>| Size::from_sources(chunk).byte_count + worker.reader.estimate_read_bytes(chunk);
-    let chunk_bytes = chunks.iter().map(estimate_chunk_bytes).max().unwrap_or(0);
-    let memory = budget.reserve_memory(sample_count * row_bytes + chunk_bytes, header.is_urgent).await;
-    let sample = sample_vectors(&worker.reader, &artifacts, chunks, dimension, sample_count).await?;
+    let (sample, memory) = draw_sample(&worker, &header, request, sample_count, 5 * dimension as u64).await?;
     let train = move || {
         let _memory = memory;
         let sample_count = sample.len() / dimension;
@@ -72,8 +92,30 @@ pub async fn train_partitioner(worker: Arc<Worker>, request: TrainPartitioner) -
     let Some(partitioner) = worker.run_computation(&header, train).await else {
         return Ok(Region { splitter_id: None, child_count });
     };
-    artifacts.put_sealed(header.output_id, 0, &partitioner).await?;
+    worker.open_artifacts(&header).put_sealed(header.output_id, 0, &partitioner).await?;
     Ok(Region { splitter_id: Some(header.output_id), child_count: partitioner.get_child_count() as u16 })
+}
+
+/// Returns at most `max_row_count` vectors, and the reservation of `row_bytes` for each.
+async fn draw_sample(
+    worker: &Worker,
+    header: &StepHeader,
+    SampleRequest { sources, dimension, max_chunk_bytes }: SampleRequest,
+    max_row_count: u64,
+    row_bytes: u64,
+) -> Result<(Vec<f32>, impl Send + use<>)> {
+    let (artifacts, budget) = (worker.open_artifacts(header), &worker.budget);
+    let sample_count =
+        max_row_count.min((budget.memory_bytes as f64 * SAMPLE_MEMORY_FRACTION) as u64 / row_bytes);
+    let chunks = group_sources(
+        choose_sampled_sources(sources.iter().flat_map(Source::split).collect(), sample_count),
+        max_chunk_bytes.min(budget.memory_bytes / 16),
+    );
+    let estimate_chunk_bytes =
+        |chunk: &Vec<Source>| Size::from_sources(chunk).byte_count + worker.reader.estimate_read_bytes(chunk);
+    let chunk_bytes = chunks.iter().map(estimate_chunk_bytes).max().unwrap_or(0);
+    let memory = budget.reserve_memory(sample_count * row_bytes + chunk_bytes, header.is_urgent).await;
+    Ok((sample_vectors(&worker.reader, &artifacts, chunks, dimension, sample_count).await?, memory))
 }
 
 /// Returns evenly spaced `sources` with at least `sample_count` rows.

@@ -202,6 +202,15 @@ impl SegmentCache {
         self.residency.read().namespaces.values().map(|active| active.run_set.borrow().clone()).collect()
     }
 
+    /// Returns the fraction of the query nodes' usable memory that the active namespaces need at least.
+    pub fn get_capacity_used_ratio(self: &Arc<Self>) -> f64 {
+        let nodes = self.cluster.list_members_with_role(Role::Query);
+        let min_bytes: u64 =
+            self.list_active_run_sets().iter().map(|run_set| run_set.compute_min_bytes(nodes.len())).sum();
+        min_bytes as f64
+            / (MEMORY_FILL_RATIO * nodes.iter().map(|node| node.memory_bytes as f64).sum::<f64>()).max(1.0)
+    }
+
     async fn maintain_page_set(self: Arc<Self>, mut updates: watch::Receiver<Arc<RunSet>>) {
         let (mut is_new_manifest, mut concurrency) = (false, WARMING_CONCURRENCY);
         loop {
@@ -349,7 +358,7 @@ impl SegmentCache {
                     .map(drop);
             }
         };
-        let key = namespace.get_page_key(page.extent);
+        let key = namespace.get_segment_key(page);
         let is_needed = || {
             !self.loader.is_loading(&key)
                 && !self.loader.cache.contains(&key)
@@ -396,7 +405,7 @@ impl SegmentCache {
         priority: Priority,
     ) -> Result<SegmentLoad> {
         let retention =
-            self.residency.read().get_retention(&namespace.name, &namespace.get_page_key(page.extent));
+            self.residency.read().get_retention(&namespace.name, &namespace.get_segment_key(page));
         let retention = retention.filter(|&retention| {
             retention == Retention::Primary || self.has_room(page.memory_bytes, retention)
         });
@@ -405,7 +414,7 @@ impl SegmentCache {
 
     /// Fails unless `page` is being loaded or fits beside the assigned pages.
     pub(super) fn check_free_memory(&self, namespace: &NamespaceKey, page: SegmentPage) -> Result<()> {
-        if self.loader.is_loading(&namespace.get_page_key(page.extent))
+        if self.loader.is_loading(&namespace.get_segment_key(page))
             || self.has_room(page.memory_bytes, Retention::Secondary)
         {
             return Ok(());

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{AttributeColumn, Extent, Filter, Segment, SegmentInfo};
+use pagevec_index::{AttributeColumn, CodeWidth, Extent, Filter, Segment, SegmentInfo};
 use pagevec_storage::{PageCache, Priority, Retention, SharedLoad, Store};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,8 @@ const MAX_QUERY_PRIORITY_BYTES: u64 = 4 << 20;
 pub struct PageKey {
     namespace_hash: u64,
     extent: Extent,
+    /// Answers depend on the width of a segment, so each width is a page of its own.
+    code_width: CodeWidth,
 }
 
 /// The name of a namespace, with its hash.
@@ -45,7 +47,11 @@ impl NamespaceKey {
     }
 
     pub fn get_page_key(&self, extent: Extent) -> PageKey {
-        PageKey { namespace_hash: self.hash, extent }
+        PageKey { namespace_hash: self.hash, extent, code_width: CodeWidth::Full }
+    }
+
+    pub fn get_segment_key(&self, page: SegmentPage) -> PageKey {
+        PageKey { code_width: page.code_width, ..self.get_page_key(page.extent) }
     }
 
     /// A stored bitmap is a whole object of unknown length, so its extent is empty.
@@ -59,11 +65,12 @@ impl NamespaceKey {
 pub struct SegmentPage {
     pub extent: Extent,
     pub memory_bytes: u64,
+    pub code_width: CodeWidth,
 }
 
 impl From<&SegmentInfo> for SegmentPage {
     fn from(segment: &SegmentInfo) -> Self {
-        Self { extent: segment.page, memory_bytes: segment.memory_bytes }
+        Self { extent: segment.page, memory_bytes: segment.memory_bytes, code_width: segment.code_width }
     }
 }
 
@@ -122,7 +129,7 @@ impl PageLoader {
         retention: Retention,
         priority: Priority,
     ) -> Result<SegmentLoad> {
-        let key = namespace.get_page_key(page.extent);
+        let key = namespace.get_segment_key(page);
         let mut is_new = false;
         let start_load = || {
             let (loading_bytes, limit) = (self.get_loading_bytes(), self.max_cold_bytes);
@@ -139,12 +146,16 @@ impl PageLoader {
             let registration = scopeguard::guard(self.clone(), move |loader| {
                 loader.loading_bytes.fetch_sub(page.memory_bytes, Ordering::Relaxed);
             });
-            let read =
-                self.clone().read_page(namespace.name.clone(), page.extent, priority, |extent, bytes| {
-                    let segment = Segment::decode(extent, bytes)?;
+            let read = self.clone().read_page(
+                namespace.name.clone(),
+                page.extent,
+                priority,
+                move |extent, bytes| {
+                    let segment = Segment::decode_with_width(extent, bytes, page.code_width)?;
                     let memory_bytes = segment.get_memory_bytes() as u64;
                     Ok((segment, memory_bytes))
-                });
+                },
+            );
             Ok(read.inspect(move |_| drop(registration)))
         };
         let load = self.cache.try_join_load(key, retention, page.memory_bytes, start_load)?.boxed().shared();
@@ -194,7 +205,7 @@ impl PageLoader {
         namespace: Arc<str>,
         extent: Extent,
         priority: Priority,
-        decode: fn(&Extent, Bytes) -> Result<T>,
+        decode: impl Fn(&Extent, Bytes) -> Result<T> + Copy + Send + 'static,
     ) -> Result<T> {
         let priority =
             if extent.length > MAX_QUERY_PRIORITY_BYTES { priority.max(Priority::Warming) } else { priority };

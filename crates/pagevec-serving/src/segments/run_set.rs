@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pagevec_catalog::{DeleteSet, ShardAssignment};
-use pagevec_index::{RunInfo, RunTop, SegmentInfo};
+use pagevec_index::{CodeWidth, RunInfo, RunTop, SegmentInfo};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
@@ -69,11 +69,16 @@ pub struct Routes {
 
 impl RunSet {
     pub fn new(namespace: &str, runs: Vec<RunState>, shard_slots: Vec<u64>) -> Self {
+        let mut basis_ids = rustc_hash::FxHashSet::default();
+        let mut count_new_basis_bytes = |top: &RunTop| {
+            let is_new = top.get_basis_info().is_some_and(|info| basis_ids.insert(info.id));
+            top.get_basis().filter(|_| is_new).map_or(0, |basis| basis.get_memory_bytes())
+        };
         let describe_run = |run: &RunState| RunShape {
             // An artifact id is unique only within its namespace.
             id: run.info.id ^ xxhash_rust::xxh3::xxh3_128(namespace.as_bytes()),
             shards: run.shards.clone(),
-            top_bytes: run.top.get_memory_bytes() as u64,
+            top_bytes: (run.top.get_memory_bytes() + count_new_basis_bytes(&run.top)) as u64,
             segment_bytes: run.top.get_segments().iter().map(|segment| segment.memory_bytes).collect(),
         };
         let run_id_bytes: Vec<u8> = runs.iter().flat_map(|run| run.info.id.to_le_bytes()).collect();
@@ -89,6 +94,13 @@ impl RunSet {
 
     pub fn get_runs(&self) -> &[RunState] {
         &self.runs
+    }
+
+    /// Returns the memory of one replica at the smallest code width, and of the top layers on `node_count` nodes.
+    pub(super) fn compute_min_bytes(&self, node_count: usize) -> u64 {
+        let top_bytes: u64 = self.shapes.iter().map(|shape| shape.top_bytes).sum();
+        let segment_bytes = self.runs.iter().map(|run| run.info.compute_memory_bytes(CodeWidth::Narrow));
+        top_bytes * node_count as u64 + segment_bytes.sum::<u64>()
     }
 
     /// Returns the size of one replica.
@@ -108,7 +120,7 @@ impl RunSet {
     }
 
     pub(super) fn get_page_key(&self, address: SegmentAddress) -> PageKey {
-        self.namespace.get_page_key(self.get_segment(address).page)
+        self.namespace.get_segment_key(self.get_segment(address).into())
     }
 
     pub(super) fn get_pending_deletes(&self, run_index: usize) -> Option<Arc<RoaringBitmap>> {

@@ -82,7 +82,7 @@ impl SegmentServer {
         let (start, mut compute_delay) = (Instant::now(), Duration::ZERO);
         let mut accepted = Vec::with_capacity(items.len());
         for (index, item) in items.into_iter().enumerate() {
-            let segment = self.loader.cache.get::<Segment>(&namespace.get_page_key(item.page.extent));
+            let segment = self.loader.cache.get::<Segment>(&namespace.get_segment_key(item.page));
             match (&segment, item.miss_policy) {
                 (None, MissPolicy::Report) => {
                     reply.missed_indexes.push(index);
@@ -135,7 +135,7 @@ impl SegmentServer {
         let execute_batch = |batch: Vec<SubqueryItem<O::Task>>| async move {
             let _permit = self.batch_permits.acquire().await;
             let look_up = |item: SubqueryItem<O::Task>| {
-                let segment = self.loader.cache.get(&context.namespace.get_page_key(item.page.extent));
+                let segment = self.loader.cache.get(&context.namespace.get_segment_key(item.page));
                 (item, segment)
             };
             let inputs = self

@@ -9,15 +9,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{ArtifactId, LogEntry, ManifestDelta};
 use pagevec_cluster::{Cluster, Role, Rpc};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{IndexView, LogIndex, LogView, Metric, RunInfo, RunTop, Schema};
+use pagevec_index::{IndexView, LogIndex, LogView, Metric, RunInfo, Schema};
 use pagevec_storage::{Priority, Store};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::loaded::{LoadedIndex, ReservedLog, ReservedTop, Snapshot};
 use super::recent_logs::LogFetcher;
+use super::tops::load_tops;
 use crate::artifacts::Artifacts;
 use crate::fallback::race_with_fallback;
 use crate::head::HeadReader;
@@ -238,28 +238,7 @@ impl SnapshotCache {
             (None, Some(id)) => artifacts.read_manifest(id).await?,
             (None, None) => Manifest::default(),
         };
-        let loaded_tops: FxHashMap<_, _> = loaded
-            .iter()
-            .flat_map(|index| index.manifest.runs.iter().map(|run| run.id).zip(&index.tops))
-            .collect();
-        let loads: Vec<_> = manifest
-            .runs
-            .iter()
-            .map(|run| (run.info.top, loaded_tops.get(&run.id).copied().cloned()))
-            .collect();
-        let tops: Vec<_> = stream::iter(loads)
-            .map(|(extent, loaded_top)| async move {
-                if let Some(top) = loaded_top {
-                    return Ok(top);
-                }
-                let decode = |bytes| ready(RunTop::decode(&extent, bytes).map_err(Error::from));
-                let top = Arc::new(artifacts.read_decoded(extent, decode).await?);
-                let _reservation = self.page_loader.cache.reserve(top.get_memory_bytes() as u64);
-                Ok::<_, Error>(Arc::new(ReservedTop { top, _reservation }))
-            })
-            .buffered(LOAD_CONCURRENCY)
-            .try_collect()
-            .await?;
+        let tops = load_tops(artifacts, &self.page_loader, &manifest.runs, &loaded).await?;
         let run_states = manifest.runs.iter().zip(&tops).map(|(run, reserved)| RunState {
             top: reserved.top.clone(),
             info: run.info.clone(),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pagevec_catalog::ArtifactId;
-use pagevec_index::{DEFAULT_EFFORT, EffortBoost, IndexView, LogIndex, LogView, RunTop, Schema};
+use pagevec_index::{Basis, DEFAULT_EFFORT, EffortBoost, IndexView, LogIndex, LogView, RunTop, Schema};
 use pagevec_storage::Reservation;
 
 use crate::segments::RunSet;
@@ -22,6 +22,12 @@ pub struct LoadedIndex {
 /// A top layer that counts toward the memory budget for as long as any version uses it.
 pub struct ReservedTop {
     pub top: Arc<RunTop>,
+    pub(super) basis: Option<Arc<ReservedBasis>>,
+    pub(super) _reservation: Reservation,
+}
+
+pub(super) struct ReservedBasis {
+    pub basis: Arc<Basis>,
     pub(super) _reservation: Reservation,
 }
 

@@ -3,6 +3,7 @@
 mod cache;
 mod loaded;
 mod recent_logs;
+mod tops;
 
 pub use self::cache::{Derivation, Prepare, Refresh, SnapshotCache};
 pub use self::loaded::{LoadedIndex, Snapshot};

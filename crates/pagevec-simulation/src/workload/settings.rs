@@ -57,6 +57,7 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.6, &mut indexer.max_partition_input_bytes, &[1, 4000]);
     lower_setting(random, 0.6, &mut indexer.partition_object_bytes, &[1, 500]);
     lower_setting(random, 0.5, &mut indexer.max_region_child_count, &[4]);
+    lower_setting(random, 0.6, &mut indexer.min_basis_row_count, &[2, 40]);
     lower_setting(random, 0.4, &mut segments.max_inline_task_count, &[0, 2]);
     lower_setting(random, 0.4, &mut segments.max_inline_bytes, &[0]);
     lower_setting(random, 0.4, &mut segments.max_batch_bytes, &[1, 8000]);

@@ -71,9 +71,9 @@ fn leader_panic_starts_another_term() {
         upsert_rows(&simulation, 0, 0..20).await;
         let run_upload = simulation.intercept(|_, access, key| access == Access::Put && is_data_key(key));
         let run_id = parse_artifact_id(&run_upload.await.key).unwrap();
-        // A task's second artifact is the manifest, which the leader stores from the supervisor's task.
+        // After the run and an unstored draft comes the manifest, which the leader stores from the supervisor's task.
         let has_panicked = inject_panic(&simulation, move |access, key| {
-            access == Access::Put && parse_artifact_id(key) == Some(run_id + 1)
+            access == Access::Put && parse_artifact_id(key) == Some(run_id + 2)
         });
         simulation.wait_until_settled(NAME).await;
         assert!(has_panicked.load(Ordering::Relaxed));

@@ -8,6 +8,8 @@ use comfy_table::{Table, presets};
 use crate::client::{Client, ClientArguments};
 use crate::wire::Status;
 
+const CAPACITY_WARNING_RATIO: f64 = 0.7;
+
 #[derive(Debug, clap::Args)]
 pub struct StatusArguments {
     #[command(flatten)]
@@ -66,7 +68,18 @@ fn format_tables(status: &Status) -> String {
             Some(format!("\nALARM {}: {}", namespace.id, namespace.recall_alarm?.get_description()))
         })
         .collect();
-    format!("{members}\n\n{namespaces}{alarms}")
+    let warning = format_capacity_warning(status.capacity_used_ratio).unwrap_or_default();
+    format!("{members}\n\n{namespaces}{alarms}{warning}")
+}
+
+fn format_capacity_warning(used_ratio: f64) -> Option<String> {
+    (used_ratio >= CAPACITY_WARNING_RATIO).then(|| {
+        format!(
+            "\nWARNING: one replica with the narrowest codes takes {:.0}% of the query nodes' usable memory. \
+             Add nodes before it reaches 100%.",
+            100.0 * used_ratio
+        )
+    })
 }
 
 fn format_table<const N: usize>(header: [&str; N], rows: impl Iterator<Item = [String; N]>) -> String {

@@ -11,6 +11,9 @@ pub struct Status {
     pub version: String,
     /// Index pages that the answering node holds in memory.
     pub index_memory_bytes: u64,
+    /// The fraction of the query nodes' usable memory that one replica takes at the smallest code width.
+    #[serde(default)]
+    pub capacity_used_ratio: f64,
     pub members: Vec<MemberStatus>,
     /// One page of the namespaces.
     pub namespaces: Vec<NamespaceStatus>,

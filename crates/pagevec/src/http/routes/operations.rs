@@ -41,6 +41,7 @@ pub async fn render_metrics(
 ) -> Result<impl IntoResponse, ApiError> {
     // Labels name namespaces.
     principal.require_all_namespaces()?;
+    metrics::gauge!("pagevec_capacity_used_ratio").set(state.node.get_capacity_used_ratio());
     metrics::gauge!("pagevec_index_memory_bytes").set(state.node.get_index_memory_bytes() as f64);
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], state.metrics.render()))
 }
@@ -61,6 +62,7 @@ pub async fn get_status(
     Ok(Json(Status {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         index_memory_bytes: node.get_index_memory_bytes(),
+        capacity_used_ratio: node.get_capacity_used_ratio(),
         members: node.list_members().iter().map(MemberStatus::from).collect(),
         namespaces: namespaces.into_iter().flatten().collect(),
         next_cursor: page.next_cursor,

@@ -1,0 +1,93 @@
+# Bits along the spectrum, and a width that follows the memory
+
+## Problem
+
+0.1.0 gave every dimension two bits after one random rotation. The six bands of 128 principal components of real embeddings
+(all-mpnet-base-v2) hold 65%, 23%, 7%, 2.6%, 1.4% and 0.7% of the residual variance, so most bits described noise. The width was also
+fixed at build time, so an index that outgrew the query nodes had to be rebuilt.
+
+## Design
+
+- A namespace has one PCA basis, with a random rotation inside each band. The matrix has 16-bit entries and takes 1.2 MB.
+- A *plane* is one bit per dimension of one band. Each segment orders its planes greedily from its own residuals. At 768 dimensions the
+  first pass reads 3 planes (48 bytes, before 96), and the widths have 6, 9 and 12.
+- The estimator is RaBitQ's, with a code that is zero in bands without planes. It stays exact for a query equal to the row.
+- Each block stores its measured error variance per band, and the scan multiplies it by the query's energy in that band. So the
+  reported error assumes no spectrum. A block that the allocation does not fit gets equal bits in all bands.
+- Centroids keep the leading bands: 256 or 384 dimensions for blocks, and 128 or 256 for groups.
+- After the first stage, a call carries the query at 10 bits per dimension, under 1 KiB. Near duplicates it stays `f32`.
+
+## Errors
+
+`code_study --row-count 50000 --query-count 300`, real rows. Root mean square error of the squared distance of the true top 10, for
+held-out / short queries. In parentheses, the standard deviation of error over reported error for held-out queries.
+
+| Codes | 96 B | 144 B | 192 B |
+|---|---|---|---|
+| No basis | 0.034 / 0.038 (0.94) | 0.025 / 0.028 (0.93) | 0.016 / 0.018 (0.92) |
+| Least-squares weights per band | 0.037 / 0.042 (1.36) | 0.021 / 0.024 (1.32) | 0.012 / 0.014 (1.16) |
+| Unbiased weights per band | 0.034 / 0.039 (1.34) | 0.016 / 0.019 (1.12) | 0.009 / 0.011 (1.02) |
+| **And a band's first plane counts 5 times, not 1.8** | 0.025 / 0.028 (0.98) | 0.014 / 0.016 (0.96) | 0.009 / 0.010 (0.94) |
+| 20 times | 0.028 / 0.032 (0.98) | 0.016 / 0.018 (0.97) | 0.011 / 0.013 (0.97) |
+| Chosen, with a basis from the 16,384 rows of one topic | 0.051 / 0.048 (0.83) | 0.025 / 0.025 (0.88) | 0.017 / 0.017 (0.88) |
+
+The first pass leaves 92 rows instead of 37, and loses 0.1% of the neighbors in both cases.
+
+Wrong guesses:
+
+- Water-filling predicted 0.4 times the old error at 192 B. The first version had 0.9 times on 200,000 rows, and understated it.
+  A neighbor correlates with the query far more in the first band than in the others. Least-squares weights shrink the coarse bands,
+  the row's factor then amplifies the first band, and that error is not random. Unbiased weights and earlier first planes removed most of it.
+- Full-length centroids were worse than truncated ones: 0.016 instead of 0.009, with a bias of 1.3 errors. Their 4-bit quantizer had no
+  zero, so it added noise to the last bands that query and residual shared. Zero is now a code.
+- Leaving the bands without planes out of the factor biased 96 B by 2.5 errors. Leaving out half of them gained up to 11%,
+  but is not exact for duplicates and lost 0.8% of the neighbors in the first pass.
+- An exhaustive search must allow for a query that matches a row only in bands without planes. With that worst case on both the row and
+  the bound, and the first weights, it made 115 reads instead of 23. With half on each and the final weights it makes 20.
+
+## Searches
+
+2M generated rows in 8 runs, `scale_study`. Times are single runs on a heavily loaded machine, and vary by 25%.
+
+| Variant | Effort | Recall | Reads | KB | Owner µs | Bytes per row |
+|---|---|---|---|---|---|---|
+| No basis | 10 | 0.9725 | 3.55 | 834 | 721 | 250 |
+| No basis | 12 | 0.9825 | 3.75 | 860 | 988 | 250 |
+| Basis | 8 | 0.9707 | 3.34 | 713 | 448 | 247 |
+| Basis | 10 | 0.9791 | 3.42 | 711 | 625 | 247 |
+| Basis | 12 | 0.9857 | 3.55 | 727 | 776 | 247 |
+| **Basis, ranges of 1.2 MB instead of 0.8** | 10 | 0.9799 | 3.27 | 885 | | 247 |
+| Basis, ranges of 1.6 MB | 10 | 0.9805 | 3.16 | 1,054 | | 247 |
+| Basis, 1.2 MB, `read_cost` 0.55 | 12 | 0.9809 | 3.19 | 860 | | 247 |
+| 144 B | 11 | 0.9795 | 3.61 | 796 | | 199 |
+| 96 B | 12 | 0.9784 | 4.13 | 981 | | 151 |
+
+At equal recall the codes save 7% of the reads, 16% of the bytes and about 30% of the owners' time. The projection adds about 40 µs
+on the coordinator. The saved bytes went into longer ranges, for 11% fewer reads in all. With TLS, a read costs about as much CPU
+as 250 KB, and 400 KB more take 4 ms, so 1.6 MB would cost both CPU and latency.
+
+The remaining reads are set by the layout, not by the codes. On 300,000 real rows in 8 runs, effort 4 with a basis had recall 0.984 with 3.50
+reads; without one, effort 12 had 0.988 with 3.79. Six copies instead of three saved 4% of the reads for 74% more storage.
+A `read_cost` of 0.8 saved 4% and gave 3% of the queries a second round. Scaling the centroids' error by 0.4, or truncating
+block centroids more, changed nothing beyond the noise. Shorter centroids and the shorter first pass were not timed separately.
+
+Subtracting the center before the rotation took a run with a constant timestamp component to under 4 reads; its test allowed 50.
+But with log-normal norms, 1.5% of the rows were not found by their own vector, so such rows keep the center zero.
+
+## Width
+
+The width is a field of each run in the manifest, not one of the namespace. Answers depend on it, so a node holds both widths while
+one replaces the other, and a fleet that needs narrower codes has no room for that. One publication changes a sixteenth of a replica.
+
+The indexer takes the largest width at which all replicas fit: 96 B cost 1.2 times the reads, but a missing replica costs failed queries.
+It narrows by the most memory that the fleet has had for two minutes, and widens by the least, with a margin of 10%.
+A first version read all manifests two minutes after a start, which the simulation reported as requests for idle namespaces. The
+head now has the two sizes at which a change is due.
+
+Each run stores a copy of the basis, so garbage collection and recovery need no new kind of artifact.
+
+## Open
+
+- Each namespace measures itself against the whole fleet. Several large ones can fill it without narrowing.
+- A basis is trained again after growth by 32 times, not when the topics drift. The last row of the first table is the price.
+- Only one real model was measured.
