@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Projection;
 use super::kernels::{compute_nibble_dot, compute_nibble_dots, prefetch};
 use super::query::{QuantizedQuery, round_to_integer};
-use super::rotation::{BAND_DIMENSION, get_rotated_dimension, list_band_norms};
+use super::rotation::{BAND_DIMENSION, get_rotated_dimension, is_rotated_dimension, list_band_norms};
 use crate::{Cpu, PodVec, compute_dot_product, compute_squared_distance};
 
 /// Truncation removes from the centroids at most this fraction of their rows' squared norms, on average.
@@ -182,7 +182,7 @@ impl CentroidTable {
 
     /// Returns whether the table is well formed for rotated vectors of `dimension`.
     pub fn is_valid(&self, dimension: usize) -> bool {
-        super::is_rotated_dimension(self.dimension)
+        is_rotated_dimension(self.dimension)
             && self.dimension <= dimension
             && self.codes.len() == self.len() * self.dimension / 2
     }

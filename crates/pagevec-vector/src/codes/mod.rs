@@ -44,7 +44,7 @@ pub use kernels::{TILE_ROW_COUNT, prefetch};
 use level::Level;
 pub use query::QuantizedQuery;
 pub use rotated_query::{CompactQuery, RotatedQuery};
-use rotation::{BAND_DIMENSION, sum_band_norms};
+use rotation::{BAND_DIMENSION, is_rotated_dimension, sum_band_norms};
 pub use rotation::{MAX_DIMENSION, convert_to_squared_distance, get_rotated_dimension};
 pub use scan::{Estimate, ScanLimit, Scanner};
 use serde::{Deserialize, Serialize};
@@ -93,10 +93,6 @@ pub struct BlockCodes {
     tiles: PodVec<u32>,
     /// The other planes, row-major, each row followed by its scalars in the other levels.
     refinements: PodVec<u32>,
-}
-
-fn is_rotated_dimension(dimension: usize) -> bool {
-    (1..=MAX_DIMENSION).contains(&dimension) && dimension.is_multiple_of(BAND_DIMENSION)
 }
 
 /// Returns each band's fraction of the variance of the rotated `rows`, unless they are all equal.

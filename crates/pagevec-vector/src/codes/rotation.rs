@@ -32,6 +32,10 @@ pub fn get_rotated_dimension(dimension: usize) -> usize {
     dimension.next_multiple_of(BAND_DIMENSION)
 }
 
+pub(super) fn is_rotated_dimension(dimension: usize) -> bool {
+    (1..=MAX_DIMENSION).contains(&dimension) && dimension.is_multiple_of(BAND_DIMENSION)
+}
+
 /// Returns the squared norm of each band of `rotated`.
 pub(super) fn list_band_norms(rotated: &[f32]) -> impl Iterator<Item = f32> {
     rotated.chunks(BAND_DIMENSION).map(|band| compute_dot_product(band, band))
