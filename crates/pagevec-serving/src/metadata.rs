@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use pagevec_cluster::Cluster;
 use pagevec_error::Result;
 use pagevec_storage::Store;
 
 use crate::election::Election;
 use crate::head::HeadReader;
+use crate::indexer_notifier::IndexerNotifier;
 use crate::namespace::{NamespaceRegistry, check_namespace_name};
 use crate::namespace_listing::list_existing_namespaces;
 use crate::query::QueryService;
@@ -16,10 +18,12 @@ use crate::state::{Head, JobKind, create_missing_namespace_error};
 
 /// Answers the requests about namespaces as a whole.
 pub struct MetadataService {
+    pub(crate) cluster: Arc<Cluster>,
     pub(crate) store: Store,
     pub(crate) namespaces: Arc<NamespaceRegistry>,
     pub(crate) election: Arc<Election>,
     pub(crate) head_reader: Arc<HeadReader>,
+    pub(crate) indexer_notifier: Arc<IndexerNotifier>,
     pub(crate) snapshot_cache: Arc<SnapshotCache>,
     pub(crate) query_service: Arc<QueryService>,
 }
@@ -84,12 +88,12 @@ impl MetadataService {
             .into_iter()
             .flatten()
             .try_for_each(check_namespace_name)?;
-        list_existing_namespaces(&self.election.cluster, &self.store, prefix, cursor, page_size).await
+        list_existing_namespaces(&self.cluster, &self.store, prefix, cursor, page_size).await
     }
 
     /// Has the writes that this node has seen indexed, even if the log is small.
     pub fn request_flush(&self, name: &str) -> Result<()> {
-        self.head_reader.indexer_notifier.request_flush(&self.namespaces.open(name)?);
+        self.indexer_notifier.request_flush(&self.namespaces.open(name)?);
         Ok(())
     }
 

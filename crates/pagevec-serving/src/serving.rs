@@ -120,10 +120,13 @@ impl Serving {
             namespaces: namespaces.clone(),
             snapshot_cache: snapshot_cache.clone(),
             segment_client: segment_client.clone(),
+            indexer_notifier: indexer_notifier.clone(),
             admission: Admission::new(limits.max_query_count, segment_client.queue_delay.clone()),
             timeout: limits.query_timeout,
         });
         let metadata_service = MetadataService {
+            cluster: cluster.clone(),
+            indexer_notifier: indexer_notifier.clone(),
             store: store.clone(),
             namespaces: namespaces.clone(),
             election: election.clone(),

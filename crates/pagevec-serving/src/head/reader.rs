@@ -82,7 +82,7 @@ pub struct HeadReader {
     cluster: Arc<Cluster>,
     namespaces: Arc<NamespaceRegistry>,
     election: Arc<Election>,
-    pub(crate) indexer_notifier: Arc<IndexerNotifier>,
+    indexer_notifier: Arc<IndexerNotifier>,
     copier: Arc<HeadCopier>,
     guard: HeadGuard,
 }

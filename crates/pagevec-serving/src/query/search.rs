@@ -61,11 +61,7 @@ impl QueryService {
         let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query));
         let (snapshot, output) = self.search_confirmed_version(namespace, request, offset, &reads).await?;
         let statistics = collect_statistics(&snapshot, &reads, output.read_rounds, output.scanned_code_count);
-        self.snapshot_cache.head_reader.indexer_notifier.record_search(
-            namespace,
-            &snapshot.head,
-            statistics.store_reads as usize,
-        );
+        self.indexer_notifier.record_search(namespace, &snapshot.head, statistics.store_reads as usize);
         Ok(QueryOutcome { version: snapshot.head.version, hits: output.hits, statistics })
     }
 

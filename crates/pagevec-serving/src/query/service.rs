@@ -9,6 +9,7 @@ use pagevec_storage::{Environment, Store, retry_on_corruption};
 
 use super::admission::{Admission, QueryPermit};
 use super::backend::ReadSet;
+use crate::indexer_notifier::IndexerNotifier;
 use crate::namespace::NamespaceRegistry;
 use crate::request::QueryStatistics;
 use crate::segments::SegmentClient;
@@ -23,6 +24,7 @@ pub struct QueryService {
     pub(crate) store: Store,
     pub(crate) environment: Environment,
     pub(crate) namespaces: Arc<NamespaceRegistry>,
+    pub(crate) indexer_notifier: Arc<IndexerNotifier>,
     pub(crate) snapshot_cache: Arc<SnapshotCache>,
     pub(crate) segment_client: Arc<SegmentClient>,
     pub(crate) admission: Arc<Admission>,
