@@ -122,6 +122,11 @@ impl LogIndex {
         Ok(Self { segment: Arc::new(segment), deletes, records })
     }
 
+    /// Returns the location of the index section.
+    pub fn get_extent(&self) -> Extent {
+        self.segment.page
+    }
+
     /// Returns the upserted rows. There may be none.
     pub fn get_segment(&self) -> &Arc<Segment> {
         &self.segment

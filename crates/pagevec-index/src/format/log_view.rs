@@ -5,14 +5,19 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
-use super::LogIndex;
+use super::{Extent, LogIndex};
 use crate::RowId;
 
 /// A level merges into the one before unless that is this many times larger.
 const LEVEL_SIZE_RATIO: usize = 4;
 
-/// The entry index and position of an id's newest row, or `None` if its newest change is a delete.
-type NewestRow = Option<(u32, u32)>;
+#[derive(Clone, Copy, Debug)]
+struct IdState {
+    /// The index of the first entry that upserts or deletes the id.
+    first_entry_index: u32,
+    /// The entry index and position of the id's newest row, or `None` if its newest change is a delete.
+    newest_row: Option<(u32, u32)>,
+}
 
 /// One log object in a [`LogView`].
 #[derive(Clone, Debug)]
@@ -27,7 +32,7 @@ pub struct LogEntry {
 pub struct LogView {
     entries: Arc<Vec<LogEntry>>,
     /// Every id in the log, in maps of geometrically falling size. Later maps take precedence.
-    levels: Arc<Vec<Arc<FxHashMap<RowId, NewestRow>>>>,
+    levels: Arc<Vec<Arc<FxHashMap<RowId, IdState>>>>,
     live_row_count: u64,
 }
 
@@ -37,9 +42,15 @@ impl LogView {
         let (entry_index, segment) = (self.entries.len() as u32, index.get_segment());
         let upserts = (0..segment.get_row_count())
             .map(|row| (segment.get_ids().get(row as usize), Some((entry_index, row))));
-        let mut level: FxHashMap<RowId, NewestRow> =
-            index.get_deletes().iter().map(|id| (id.clone(), None)).chain(upserts).collect();
-        let superseded: Vec<(u32, u32)> = level.keys().filter_map(|id| self.find_id(id).flatten()).collect();
+        let mut superseded = Vec::new();
+        let apply_change = |(id, newest_row)| {
+            let previous = self.find_id(&id);
+            superseded.extend(previous.and_then(|state| state.newest_row));
+            let first_entry_index = previous.map_or(entry_index, |state| state.first_entry_index);
+            (id, IdState { first_entry_index, newest_row })
+        };
+        let deletes = index.get_deletes().iter().map(|id| (id.clone(), None));
+        let mut level: FxHashMap<RowId, IdState> = deletes.chain(upserts).map(apply_change).collect();
         self.live_row_count =
             self.live_row_count + u64::from(segment.get_row_count()) - superseded.len() as u64;
         let entries = Arc::make_mut(&mut self.entries);
@@ -56,13 +67,28 @@ impl LogView {
         levels.push(Arc::new(level));
     }
 
-    fn find_id(&self, id: &RowId) -> Option<NewestRow> {
+    fn find_id(&self, id: &RowId) -> Option<IdState> {
         self.levels.iter().rev().find_map(|level| level.get(id).copied())
     }
 
     /// Returns whether the log upserts or deletes `id`, which hides any row with that id in the runs.
     pub fn masks(&self, id: &RowId) -> bool {
-        self.find_id(id).is_some()
+        self.find_first_entry(id).is_some()
+    }
+
+    /// Returns the index of the first entry that upserts or deletes `id`.
+    #[inline]
+    pub(crate) fn find_first_entry(&self, id: &RowId) -> Option<usize> {
+        Some(self.levels.iter().find_map(|level| level.get(id))?.first_entry_index as usize)
+    }
+
+    /// Returns how many leading entries have the index sections at the leading `extents`.
+    pub fn count_common_entries(&self, extents: &[Extent]) -> usize {
+        self.entries
+            .iter()
+            .zip(extents)
+            .take_while(|(entry, extent)| entry.index.get_extent() == **extent)
+            .count()
     }
 
     /// Returns each id that [`Self::masks`] once, in ascending order.
@@ -76,6 +102,15 @@ impl LogView {
     /// Returns the log objects in commit order.
     pub fn get_entries(&self) -> &[LogEntry] {
         &self.entries
+    }
+
+    /// Returns about how many bytes the objects and the maps of ids occupy.
+    pub fn get_memory_bytes(&self) -> usize {
+        let index_bytes: usize = self.entries.iter().map(|entry| entry.index.get_memory_bytes()).sum();
+        let ids = self.levels.iter().flat_map(|level| level.keys());
+        let heap_bytes: usize = ids.map(|id| id.get_memory_bytes() - size_of::<RowId>()).sum();
+        let slot_count: usize = self.levels.iter().map(|level| level.capacity()).sum();
+        index_bytes + heap_bytes + slot_count * size_of::<(RowId, IdState)>()
     }
 
     /// Returns the number of log rows that are not superseded.

@@ -24,6 +24,12 @@ const MIN_HOP_PROBABILITY: f32 = 0.03;
 const RECOVERY_ROW_COUNT: usize = 90;
 /// The query is in a deleted region if this many deleted rows per neighbor are within the bound.
 const MIN_DELETED_RATIO: usize = 8;
+/// There, the read plan gains one row per candidate beyond this many per neighbor, up to `MAX_EXCESS_ROW_COUNT`.
+const TYPICAL_CANDIDATE_RATIO: usize = 3;
+const MAX_EXCESS_ROW_COUNT: usize = 512;
+/// From each number of such candidates on, the walk repeats for the given number of further rows. With few distinct
+/// widths, a newer log rarely needs another walk.
+const WIDENINGS: [(usize, usize); 2] = [(40, 30), (240, RECOVERY_ROW_COUNT)];
 
 /// One search on one manifest. It can be run again on a newer log at little cost.
 #[derive(Debug)]
@@ -195,12 +201,19 @@ async fn search_ahead<B: SearchBackend>(
     let row_count = top_k.max(MIN_WALK_ROW_COUNT);
     let Candidates { rows: mut candidates, hidden_count, .. } =
         reranker.find_candidates(finder, row_count).await?;
-    let (mut planned_count, min_gain) = (top_k, parameters.min_hop_share * row_count as f32);
-    if hidden_count / row_count >= MIN_DELETED_RATIO {
-        // At the edge of a deleted region the codes cannot tell the nearest rows from many others.
-        planned_count = row_count + RECOVERY_ROW_COUNT.min(hidden_count / MIN_DELETED_RATIO);
-        candidates.extend(reranker.find_candidates(finder, planned_count).await?.rows);
+    let min_gain = parameters.min_hop_share * row_count as f32;
+    // At a sharp edge of a deleted region the codes cannot tell the nearest rows from many others.
+    let excess_count = match hidden_count / row_count >= MIN_DELETED_RATIO {
+        true => {
+            candidates.len().saturating_sub(TYPICAL_CANDIDATE_RATIO * row_count).min(MAX_EXCESS_ROW_COUNT)
+        }
+        false => 0,
+    };
+    let widening = WIDENINGS.into_iter().rfind(|&(min_excess_count, _)| excess_count >= min_excess_count);
+    if let Some((_, extra_row_count)) = widening {
+        candidates.extend(reranker.find_candidates(finder, row_count + extra_row_count).await?.rows);
     }
+    let planned_count = top_k.saturating_add(excess_count);
     candidates = reranker.read_likely(candidates, planned_count).await?;
 
     for hop_index in 0..MAX_HOP_COUNT {
@@ -212,7 +225,7 @@ async fn search_ahead<B: SearchBackend>(
         if estimate_gain(&mut candidates, reranker) >= min_gain {
             // The rows that were read are much farther than estimated. That happens where many rows are about
             // equally far, as behind a region that a filter excludes. Then the candidates were too few as well.
-            if hop_index == 0 && planned_count == top_k {
+            if hop_index == 0 && widening.is_none() {
                 let wider =
                     reranker.find_candidates(finder, row_count.saturating_add(RECOVERY_ROW_COUNT)).await?;
                 candidates.extend(wider.rows);

@@ -9,11 +9,12 @@ use super::log_scan::LogScan;
 use super::protocol::Candidate;
 use super::walk::{Candidates, walk_runs};
 use super::{
-    IndexView, RotatedQueries, ScanQuery, SearchBackend, SearchOutput, SearchParameters, SearchRequest,
+    IndexView, LogMask, RotatedQueries, ScanQuery, SearchBackend, SearchOutput, SearchParameters,
+    SearchRequest,
 };
 use crate::{Filter, LogView, RowId};
 
-/// When the log masks too many candidates, the walk repeats for this many times as many rows.
+/// When too few candidates remain and the log masks a minority of them, the walk repeats for this many times as many rows.
 const WIDENING_FACTOR: usize = 4;
 /// The walk is not repeated if this share of the required rows is within its bound and not masked.
 const MIN_UNMASKED_SHARE: f32 = 0.8;
@@ -31,6 +32,7 @@ pub(super) struct Context<'a, B> {
 #[derive(Debug)]
 pub(super) struct CachedWalk {
     parameters: SearchParameters,
+    log_mask: Option<Arc<LogMask>>,
     pub runs: Candidates,
     log: Option<LogScan>,
 }
@@ -65,7 +67,13 @@ impl Finder {
     /// Returns the query for the `width` nearest rows, with an empty bound.
     pub fn create_query(&self, parameters: SearchParameters, width: usize) -> ScanQuery {
         let bound = DistanceBound::new(width, self.limit, parameters.get_bound_error_multiple());
-        ScanQuery { rotated: self.rotated.clone(), filter: self.filter.clone(), parameters, bound }
+        ScanQuery {
+            rotated: self.rotated.clone(),
+            filter: self.filter.clone(),
+            log_mask: None,
+            parameters,
+            bound,
+        }
     }
 
     /// Returns the walk over the runs for `query`, which is done only once.
@@ -76,23 +84,28 @@ impl Finder {
         backend: &B,
     ) -> Result<&mut CachedWalk, B::Error> {
         let (parameters, width) = (query.parameters, query.get_width());
-        let is_cached =
-            |walk: &CachedWalk| walk.parameters == parameters && walk.runs.bound.get_width() == width;
+        let is_cached = |walk: &CachedWalk| {
+            walk.parameters == parameters
+                && walk.runs.bound.get_width() == width
+                && walk.log_mask == query.log_mask
+        };
         let walk_index = self.walks.iter().position(is_cached).unwrap_or(self.walks.len());
         if walk_index == self.walks.len() {
             let runs = walk_runs(index, query, backend).await?;
-            self.walks.push(CachedWalk { parameters, runs, log: None });
+            self.walks.push(CachedWalk { parameters, log_mask: query.log_mask.clone(), runs, log: None });
         }
         Ok(&mut self.walks[walk_index])
     }
 
     /// Returns the unmasked candidates for the `row_count` nearest rows, and adds the cost to `work`.
     ///
-    /// Owners do not know the log, so the walk widens until its masks leave enough candidates.
+    /// A walk without a `log_mask` holds for any log. If the log masks most of its candidates, it is repeated with a
+    /// `log_mask` that covers them, and if necessary once more with the whole log.
     pub async fn find_candidates<B: SearchBackend>(
         &mut self,
         context: &Context<'_, B>,
         parameters: SearchParameters,
+        log_mask: &mut Option<Arc<LogMask>>,
         row_count: usize,
         work: &mut SearchOutput,
     ) -> Result<Candidates, B::Error> {
@@ -100,8 +113,9 @@ impl Finder {
         let share = if parameters.is_exhaustive { 1.0 } else { MIN_UNMASKED_SHARE };
         let required_count = (f64::from(share) * row_count as f64).round() as usize;
         let mut width = get_initial_width(request, row_count);
+        let is_in_run = |row: &Candidate| (row.source as usize) < index.get_runs().len();
         loop {
-            let query = self.create_query(parameters, width);
+            let query = ScanQuery { log_mask: log_mask.clone(), ..self.create_query(parameters, width) };
             let walk = self.walk_runs(index, &query, backend).await?;
             walk.log.take_if(|scan| !scan.is_prefix_of(log));
             let scan = walk.log.get_or_insert_with(|| LogScan::new(walk.runs.clone()));
@@ -111,9 +125,7 @@ impl Finder {
             work.add_scan_work(&found.work);
             found.prune(&query);
             let is_cut = found.rows.len() >= parameters.get_max_candidate_count(width);
-            let is_visible = |row: &Candidate| {
-                !is_masked(request, log, (row.source as usize) < index.get_runs().len(), &row.id)
-            };
+            let is_visible = |row: &Candidate| !is_masked(request, log, is_in_run(row), &row.id);
             // Duplicates are cut off at `width` rows, so masking some of those may hide others that are live.
             let mut ties = found
                 .rows
@@ -122,8 +134,8 @@ impl Finder {
                 && ties.any(|rows| {
                     rows.len() >= width && rows.iter().filter(|row| is_visible(row)).count() < request.top_k
                 });
-            let masked = found.rows.extract_if(.., |row| !is_visible(row));
-            found.hidden_count += masked.filter(|row| row.estimate <= found.bound.get()).count();
+            let masked: Vec<Candidate> = found.rows.extract_if(.., |row| !is_visible(row)).collect();
+            found.hidden_count += masked.iter().filter(|row| row.estimate <= found.bound.get()).count();
             let is_within =
                 |row: &&Candidate| found.bound.pad_estimate(row.estimate, row.error) <= found.bound.get();
             let has_enough = found.rows.len() >= request.top_k
@@ -131,7 +143,17 @@ impl Finder {
             if !hides_duplicates && (has_enough || (!found.bound.is_full() && !is_cut)) {
                 return Ok(found);
             }
-            width = width.saturating_mul(WIDENING_FACTOR);
+            let masking_entries =
+                masked.iter().filter(|row| is_in_run(row)).filter_map(|row| log.find_first_entry(&row.id));
+            match masking_entries.clone().max().filter(|_| masking_entries.count() > found.rows.len()) {
+                Some(last_index) => {
+                    let entry_count =
+                        if log_mask.is_some() { log.get_entries().len() } else { last_index + 1 };
+                    *log_mask = Some(Arc::new(LogMask::new(log, entry_count)));
+                    width = get_initial_width(request, row_count);
+                }
+                None => width = width.saturating_mul(WIDENING_FACTOR),
+            }
         }
     }
 }

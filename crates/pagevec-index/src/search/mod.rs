@@ -8,11 +8,13 @@ mod backend;
 mod beam;
 mod boost;
 mod bound;
+mod deleted_rows;
 mod density;
 mod descent;
 mod driver;
 mod exhaustive;
 mod finder;
+mod log_mask;
 mod log_scan;
 mod math;
 #[cfg(feature = "test-support")]
@@ -39,6 +41,7 @@ mod walk;
 pub use backend::SearchBackend;
 pub use boost::EffortBoost;
 pub use driver::Search;
+pub use log_mask::LogMask;
 #[cfg(feature = "test-support")]
 pub use memory::{MemoryIndex, MemoryTraffic};
 pub use paging::{PagedSearch, list_tier_widths};

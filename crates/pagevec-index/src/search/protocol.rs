@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::bound::DistanceBound;
 use super::provenance::Provenance;
 use super::truncation::Truncations;
-use super::{RotatedQueries, SearchParameters};
+use super::{LogMask, RotatedQueries, SearchParameters};
 use crate::format::Addresses;
 use crate::{Filter, RowId};
 
@@ -17,6 +17,8 @@ use crate::{Filter, RowId};
 pub struct ScanQuery {
     pub(super) rotated: Arc<RotatedQueries>,
     pub(super) filter: Option<Arc<Filter>>,
+    /// Applies to the segments of runs.
+    pub(super) log_mask: Option<Arc<LogMask>>,
     pub(super) parameters: SearchParameters,
     /// The nearest rows of the earlier stages.
     pub(super) bound: DistanceBound,
@@ -26,6 +28,11 @@ impl ScanQuery {
     /// Returns the filter, whose large columns the segments' data must include.
     pub fn get_filter(&self) -> Option<&Filter> {
         self.filter.as_deref()
+    }
+
+    /// Returns the mask, whose log the owner must supply.
+    pub fn get_log_mask(&self) -> Option<&LogMask> {
+        self.log_mask.as_deref()
     }
 
     /// Returns this query with [`SearchParameters::is_background`] set.

@@ -14,7 +14,8 @@ use super::read_plan::{compute_probability, plan_reads};
 use super::truncation::Truncations;
 use super::walk::{Candidates, create_row_tasks, run_stage};
 use super::{
-    Hit, RangeScorer, ScanQuery, ScoredRange, SearchBackend, SearchOutput, SearchParameters, SegmentTask,
+    Hit, LogMask, RangeScorer, ScanQuery, ScoredRange, SearchBackend, SearchOutput, SearchParameters,
+    SegmentTask,
 };
 use crate::format::{RecordFields, RecordSpace};
 use crate::{Extent, FormatError, RowId};
@@ -42,7 +43,7 @@ const MAX_CACHED_ESTIMATION_COUNT: usize = 2;
 
 #[derive(Debug)]
 struct Estimation {
-    input: (Vec<RowKey>, f32, SearchParameters),
+    input: (Vec<RowKey>, f32, SearchParameters, Option<Arc<LogMask>>),
     candidates: Vec<Candidate>,
     work: SearchOutput,
 }
@@ -112,8 +113,15 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         finder: &mut Finder,
         row_count: usize,
     ) -> Result<Candidates, B::Error> {
-        let mut found =
-            finder.find_candidates(&self.context, self.query.parameters, row_count, &mut self.output).await?;
+        let mut found = finder
+            .find_candidates(
+                &self.context,
+                self.query.parameters,
+                &mut self.query.log_mask,
+                row_count,
+                &mut self.output,
+            )
+            .await?;
         self.truncations = std::mem::take(&mut found.truncations);
         Ok(Candidates { rows: self.register_candidates(found.rows), ..found })
     }
@@ -345,7 +353,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     /// Returns the candidates within the squared distance `limit` among the rows of runs at `keys`.
     pub async fn estimate_rows(&mut self, keys: Vec<RowKey>, limit: f32) -> Result<Vec<Candidate>, B::Error> {
         let Context { index, backend, .. } = self.context;
-        let input = (keys, limit, self.query.parameters);
+        let input = (keys, limit, self.query.parameters, self.query.log_mask.clone());
         let estimations = &mut self.cache.estimations;
         let cached_index = estimations.iter().position(|estimation| estimation.input == input);
         if cached_index.is_none() {

@@ -6,6 +6,7 @@ use pagevec_vector::{Cpu, Estimate, RotatedQuery, ScanLimit, Scanner, TILE_ROW_C
 
 use super::ScanQuery;
 use super::bound::DistanceBound;
+use super::deleted_rows::DeletedRows;
 use super::math::get_sort_key;
 use super::protocol::Candidate;
 use super::provenance::Provenance;
@@ -59,12 +60,11 @@ pub(super) struct SegmentScan<'a> {
     pub query: &'a ScanQuery,
     pub segment: &'a Segment,
     pub scanner: &'a mut Scanner,
-    data: &'a SegmentData,
+    deleted: DeletedRows<'a>,
     filter: Option<ResolvedFilter<'a>>,
     pub bound: DistanceBound,
     /// Live rows that match the filter and were near the bound when they were scanned.
     pub pool: Vec<(Estimate, Provenance)>,
-    deleted_estimates: Vec<f32>,
     ties: TieLimit,
     /// Their source is 0, since only the coordinator numbers sources.
     pub truncations: Truncations,
@@ -89,14 +89,13 @@ impl<'a> SegmentScan<'a> {
             query,
             segment,
             scanner,
-            data,
+            deleted: DeletedRows::new(data, query.get_log_mask())?,
             filter,
             ties: TieLimit::new(bound.get_width()),
             truncations: Truncations::default(),
             bound,
             pool: Vec::new(),
             estimates: Vec::new(),
-            deleted_estimates: Vec::new(),
             scanned_code_count: 0,
             matching_row_count: 0,
         })
@@ -135,10 +134,15 @@ impl<'a> SegmentScan<'a> {
         select_rows: impl Fn(u32, u32) -> u64,
     ) {
         let (start, limit) = (self.pool.len(), self.get_limit());
+        let (has_bound, skips_deleted) =
+            (self.bound.is_full(), self.deleted.should_skip(self.bound.is_full()));
         let select_matching_rows = |first_row: u32, row_count: u32| {
             let evaluate =
                 |filter: &ResolvedFilter| filter.evaluate_word(first_row as usize, row_count as usize);
-            let mask = self.filter.as_ref().map_or(u64::MAX >> (64 - row_count), evaluate);
+            let mut mask = self.filter.as_ref().map_or(u64::MAX >> (64 - row_count), evaluate);
+            if skips_deleted {
+                mask = self.deleted.skip_rows(first_row, mask, has_bound);
+            }
             self.matching_row_count += u64::from(mask.count_ones());
             mask & select_rows(first_row, row_count)
         };
@@ -151,8 +155,8 @@ impl<'a> SegmentScan<'a> {
         );
         let first_position = self.segment.get_first_position();
         for row in self.estimates.drain(..) {
-            if self.data.is_deleted(first_position + row.row) {
-                self.deleted_estimates.push(row.squared_distance);
+            if !skips_deleted && self.deleted.contains(row.row) {
+                self.deleted.record_estimate(row.squared_distance);
             } else if self.ties.admits((row.squared_distance, row.error)) || self.query.is_exhaustive() {
                 self.pool.push((row, provenances.get(row.block_index as usize).copied().unwrap_or_default()));
                 // The last retained tie is recorded, so that the result does not depend on the dropped ones.
@@ -211,12 +215,12 @@ impl<'a> SegmentScan<'a> {
 
     /// Returns the number of deleted rows that were found within the bound.
     pub fn count_deleted_rows(&self) -> u32 {
-        self.deleted_estimates.iter().filter(|&&estimate| estimate <= self.bound.get()).count() as u32
+        self.deleted.count_within(self.bound.get())
     }
 
     pub fn confirm_positions(&self, positions: &[u32]) -> Result<Vec<u32>, FormatError> {
-        self.find_rows(positions)?;
-        Ok(positions.iter().copied().filter(|&position| !self.data.is_deleted(position)).collect())
+        let rows = self.find_rows(positions)?.into_iter().filter(|&row| !self.deleted.contains(row));
+        Ok(rows.map(|row| self.segment.get_first_position() + row).collect())
     }
 
     /// Returns the rows of the pool that are within the limit, with their ids and locations.

@@ -3,6 +3,7 @@
 mod distributions;
 mod layers;
 mod model;
+mod unindexed_writes;
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;

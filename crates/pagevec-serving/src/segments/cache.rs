@@ -74,7 +74,7 @@ pub struct SegmentCache {
     cluster: Arc<Cluster>,
     locator: Arc<SegmentLocator>,
     loader: Arc<PageLoader>,
-    source: Arc<dyn RunSetSource>,
+    pub(super) source: Arc<dyn RunSetSource>,
     changes: Mutex<UnboundedReceiver<RunSetChange>>,
     residency: RwLock<Residency>,
     warming_bytes_per_second: u64,

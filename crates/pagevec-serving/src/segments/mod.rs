@@ -24,6 +24,7 @@ pub use self::client::SegmentClient;
 pub use self::config::SegmentsConfig;
 pub use self::handover::Handover;
 pub use self::locator::SegmentLocator;
+pub(crate) use self::pages::NamespaceKey;
 pub use self::pages::PageLoader;
 pub use self::placement::{MEMORY_FILL_RATIO, match_shards};
 pub use self::run_set::{RunSet, RunState};

@@ -96,6 +96,11 @@ impl SegmentServer {
             reply.has_loaded |= segment.is_none();
             accepted.push((item, segment));
         }
+        self.environment.count_event_if(operation.get_log_mask().is_some(), "scan with a log mask");
+        if let Some(mask) = operation.get_log_mask().filter(|mask| !mask.has_log()) {
+            let source = self.segment_cache.source.clone();
+            mask.set_log(source.load_log_prefix(namespace.name.clone(), mask.get_extents()).await?)?;
+        }
         let context = Context { namespace, operation, runs };
         let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();
         let is_long =

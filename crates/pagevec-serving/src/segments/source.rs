@@ -1,8 +1,10 @@
-//! How the segment cache learns the current runs of a namespace.
+//! How the owners of segments learn the runs and the log of a namespace.
 
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
+use pagevec_error::Result;
+use pagevec_index::{Extent, LogView};
 
 use super::run_set::RunSet;
 
@@ -18,4 +20,8 @@ pub enum RunSetChange {
 pub trait RunSetSource: Send + Sync {
     /// Reads the current manifest of the namespace `name`, and sends any change before it returns.
     fn refresh_run_set<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ()>;
+
+    /// Returns a log of the namespace `name` that starts with the objects whose index sections are at `extents`.
+    fn load_log_prefix(self: Arc<Self>, name: Arc<str>, extents: &[Extent])
+    -> BoxFuture<'_, Result<LogView>>;
 }

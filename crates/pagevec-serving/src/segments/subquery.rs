@@ -6,7 +6,7 @@ use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Rpc;
 use pagevec_error::Result;
 use pagevec_index::{
-    Filter, IdProbe, ScanQuery, ScanReply, SegmentData, SegmentTask, SelectQuery, SelectReply,
+    Filter, IdProbe, LogMask, ScanQuery, ScanReply, SegmentData, SegmentTask, SelectQuery, SelectReply,
     execute_probed_select, execute_scan,
 };
 use roaring::RoaringBitmap;
@@ -27,6 +27,11 @@ pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
     fn get_filter(&self) -> Option<&Filter>;
+
+    /// The unindexed deletes and overwrites to apply, whose log the owner supplies.
+    fn get_log_mask(&self) -> Option<&LogMask> {
+        None
+    }
 
     /// Whether it reads whole segments. Such work runs in batches on the compute pool.
     fn is_long(&self) -> bool;
@@ -51,6 +56,10 @@ impl Operation for ScanQuery {
 
     fn get_filter(&self) -> Option<&Filter> {
         self.get_filter()
+    }
+
+    fn get_log_mask(&self) -> Option<&LogMask> {
+        self.get_log_mask()
     }
 
     fn is_long(&self) -> bool {

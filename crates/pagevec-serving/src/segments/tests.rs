@@ -83,6 +83,14 @@ impl TestSource {
 }
 
 impl RunSetSource for TestSource {
+    fn load_log_prefix(
+        self: Arc<Self>,
+        _: Arc<str>,
+        _: &[pagevec_index::Extent],
+    ) -> BoxFuture<'_, pagevec_error::Result<pagevec_index::LogView>> {
+        unreachable!("the namespaces of these tests have no log")
+    }
+
     fn refresh_run_set<'a>(&'a self, _name: &'a str) -> BoxFuture<'a, ()> {
         if let Some(run_set) = self.unsent_run_set.lock().take() {
             self.sender.send(RunSetChange::Replaced(run_set)).unwrap();

@@ -5,17 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{ArtifactId, LogEntry, ManifestDelta};
 use pagevec_cluster::{Cluster, Role, Rpc};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{IndexView, LogIndex, LogView, Metric, RunInfo, Schema};
+use pagevec_index::{Extent, IndexView, LogIndex, LogView, Metric, RunInfo, Schema};
 use pagevec_storage::{Priority, Store};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
 
 use super::loaded::{LoadedIndex, ReservedLog, ReservedTop, Snapshot};
+use super::log_prefix::load_log_prefix;
 use super::recent_logs::LogFetcher;
 use super::tops::load_tops;
 use crate::artifacts::Artifacts;
@@ -271,17 +272,16 @@ impl SnapshotCache {
         };
         let mut indexes: Vec<_> = entries.iter().map_while(find_loaded).collect();
         let loads = stream::iter(entries[indexes.len()..].to_vec())
-            .map(|entry| self.load_log_index(namespace, entry));
+            .map(|entry| self.load_log_index(namespace, get_log_index_extent(&entry)));
         indexes.extend(loads.buffered(LOAD_CONCURRENCY).try_collect::<Vec<_>>().await?);
         Ok(indexes)
     }
 
-    async fn load_log_index(&self, namespace: &Namespace, entry: LogEntry) -> Result<Arc<ReservedLog>> {
-        let extent = get_log_index_extent(&entry);
+    async fn load_log_index(&self, namespace: &Namespace, extent: Extent) -> Result<Arc<ReservedLog>> {
         let decode = |bytes| ready(LogIndex::decode(&extent, bytes).map_err(Error::from));
         let artifacts = Artifacts::new(&self.store, &namespace.name, Priority::Head);
         let store_read = artifacts.read_decoded(extent, decode);
-        let fetch = async { decode(self.log_fetcher.fetch_log(namespace, entry.id).await?).await };
+        let fetch = async { decode(self.log_fetcher.fetch_log(namespace, extent.artifact_id).await?).await };
         let index = race_with_fallback(fetch, LOG_READ_DELAY, store_read).await?;
         let _reservation = self.page_loader.cache.reserve(index.get_memory_bytes() as u64);
         Ok(Arc::new(ReservedLog { index: Arc::new(index), _reservation }))
@@ -289,6 +289,23 @@ impl SnapshotCache {
 }
 
 impl RunSetSource for SnapshotCache {
+    fn load_log_prefix(
+        self: Arc<Self>,
+        name: Arc<str>,
+        extents: &[Extent],
+    ) -> BoxFuture<'_, Result<LogView>> {
+        Box::pin(async move {
+            let (namespace, loader) = (self.namespaces.open(&name)?, self.page_loader.clone());
+            let known_log =
+                self.get_snapshot(&namespace).map(|snapshot| snapshot.log.clone()).unwrap_or_default();
+            let load_index = move |extent| {
+                let (cache, namespace) = (self.clone(), namespace.clone());
+                async move { Ok(cache.load_log_index(&namespace, extent).await?.index.clone()) }.boxed()
+            };
+            load_log_prefix(loader, &name, known_log, extents, load_index).await
+        })
+    }
+
     fn refresh_run_set<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ()> {
         Box::pin(async move {
             if let Err(error) = self.refresh_namespace(name).await {

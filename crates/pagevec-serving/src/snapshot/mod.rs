@@ -2,6 +2,7 @@
 
 mod cache;
 mod loaded;
+mod log_prefix;
 mod recent_logs;
 mod tops;
 

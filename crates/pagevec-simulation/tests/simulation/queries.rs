@@ -241,3 +241,24 @@ fn backlog_of_tasks_limits_admission_until_it_is_gone() {
         assert_eq!(count_admissions(0).await, Ok(500));
     });
 }
+
+#[test]
+fn owners_apply_unindexed_deletes_whichever_version_they_hold() {
+    run_scenario(create_large_topology(), async |simulation| {
+        index_rows(&simulation, 0, 0..3_000).await;
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        upsert_rows(&simulation, 0, 2_990..3_020).await;
+        query_approximately(&simulation, 1, Query::exact(10)).await;
+        assert_eq!(simulation.get_event_count("scan with a log mask"), 0);
+        for ids in [0..2_700, 2_700..2_940, 2_940..3_015] {
+            delete_rows(&simulation, ids).await;
+            // The owners are behind the first coordinator, and hold the version of the last one.
+            for index in QUERY_NODES {
+                let initial_count = simulation.get_event_count("scan with a log mask");
+                query_approximately(&simulation, index, Query::exact(10)).await;
+                assert!(simulation.get_event_count("scan with a log mask") > initial_count);
+            }
+            assert!(measure_recall(&simulation, None).await >= 0.95);
+        }
+    });
+}

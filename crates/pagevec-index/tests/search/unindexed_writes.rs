@@ -1,0 +1,63 @@
+//! The work of queries near rows that the log deletes, overwrites or duplicates.
+
+use pagevec_index::SearchOutput;
+
+use super::*;
+
+/// Returns the mean recall and the outputs of `template` with each of the row-major `queries`.
+fn run_queries(model: &Model, queries: &[f32], template: &SearchRequest) -> (f64, Vec<SearchOutput>) {
+    let search =
+        |query: &[f32]| model.check_search(&SearchRequest { vector: query.to_vec(), ..template.clone() });
+    let (outputs, recalls): (Vec<_>, Vec<_>) = queries.chunks(DIMENSION).map(search).unzip();
+    (recalls.iter().sum::<f64>() / recalls.len() as f64, outputs)
+}
+
+fn compute_mean(outputs: &[SearchOutput], get_count: fn(&SearchOutput) -> u32) -> f64 {
+    f64::from(outputs.iter().map(get_count).sum::<u32>()) / outputs.len() as f64
+}
+
+#[test]
+fn unindexed_deletes_and_overwrites_cost_few_further_stages() {
+    let mut model = Model::new(Metric::Cosine, DIMENSION);
+    model.add_run(0, &GENERATOR.generate_rows(0..ROW_COUNT));
+    let topic_ids: Vec<u64> = (0..ROW_COUNT).filter(|&id| GENERATOR.get_row_topic(id) < 16).collect();
+    let queries: Vec<f32> = topic_ids[..50].iter().flat_map(|&id| GENERATOR.generate_row(id)).collect();
+    topic_ids.chunks(700).for_each(|ids| model.add_log(0, &[], ids));
+    let (recall, outputs) = run_queries(&model, &queries, &Default::default());
+    let stage_count = compute_mean(&outputs, |output| output.scan_stages);
+    let read_count = compute_mean(&outputs, |output| output.read_count);
+    assert!(
+        recall >= 0.95 && stage_count <= 4.5 && read_count <= 8.0,
+        "{recall}, {stage_count}, {read_count}"
+    );
+
+    let mut search = Search::new(
+        model.index.get_view().clone(),
+        create_request(&queries[..DIMENSION], 10),
+        DEFAULT_EFFORT,
+    );
+    block_on(search.run(model.index.get_log(), &model.index)).unwrap();
+    let opposite: Vec<f32> = queries[..DIMENSION].iter().map(|value| -value).collect();
+    model.add_log(80_000, &opposite, &[90_000]);
+    let call_count = model.index.traffic.call_count.load(Ordering::Relaxed);
+    let output = block_on(search.run(model.index.get_log(), &model.index)).unwrap();
+    assert_eq!(model.index.traffic.call_count.load(Ordering::Relaxed), call_count);
+    assert_eq!(output, model.check_search(&create_request(&queries[..DIMENSION], 10)).0);
+
+    // The rows that match the filter are overwritten or deleted in writes too small to count as bulk deletes.
+    for first_id in (0..12_000).step_by(200) {
+        model.add_log(first_id, &opposite.repeat(40), &Vec::from_iter(first_id + 40..first_id + 200));
+    }
+    let filter = Some(Filter::compare("text", Operator::Lt, format!("{:040}", 12_004).as_str()));
+    for (strategy, min_recall, max_stage_count) in
+        [(Strategy::LookAhead, 0.95, 7.0), (Strategy::Exhaustive, 1.0, 3.0)]
+    {
+        let template = SearchRequest { strategy, filter: filter.clone(), ..Default::default() };
+        let (recall, outputs) = run_queries(&model, &queries[..10 * DIMENSION], &template);
+        let stage_count = compute_mean(&outputs, |output| output.scan_stages);
+        assert!(
+            recall >= min_recall && stage_count <= max_stage_count,
+            "{strategy:?}: {recall}, {stage_count}"
+        );
+    }
+}
