@@ -24,6 +24,8 @@ const TABLE_DIMENSION: usize = 768;
 const TABLE_ROW_COUNT: usize = 65536;
 const TABLE_CHUNK_ROW_COUNT: usize = 512;
 const TERM_COUNT: usize = 41;
+const PATH_COUNT: u64 = 6;
+const PATH_EDGE_COUNT: u64 = 4;
 /// Coordinates whose sums stay in registers while all terms are added.
 const TILE_LENGTH: usize = 64;
 const CACHE_LINE_BYTES: usize = 64;
@@ -32,6 +34,13 @@ const DOMAIN_COUNT: u64 = 10;
 const TOPICS_PER_DOMAIN: u64 = 16;
 const FIRST_QUERY_INDEX: u64 = 1 << 62;
 const DUPLICATE_SOURCE_COUNT: u32 = 1000;
+/// The weight of the unrelated vector in a near-duplicate is between these values, mostly near the lower one.
+const EDIT_WEIGHT_RANGE: Range<f64> = 0.02..0.3;
+/// A short query keeps the leading concept paths of a row, and this many leading edges of each.
+const SHORT_QUERY_PATH_COUNT: usize = 3;
+const SHORT_QUERY_EDGE_COUNT: usize = 2;
+/// The weight of the term that a short query shares with no row.
+const SHORT_QUERY_NOISE_WEIGHT: f64 = 0.7;
 
 /// The topic that no row has before [`GeneratorOptions::late_topic_first_row`]. Other topics are lower.
 pub const LATE_TOPIC: u16 = (DOMAIN_COUNT * TOPICS_PER_DOMAIN) as u16;
@@ -45,6 +54,12 @@ pub struct GeneratorOptions {
     pub dimension: usize,
     /// Fraction of rows that are exact copies of a Zipf-distributed row among the first 1,000.
     pub duplicate_fraction: f64,
+    /// Fraction of rows that are such a copy plus a small multiple of an unrelated row.
+    #[serde(default)]
+    pub near_duplicate_fraction: f64,
+    /// Fraction of queries that have only a few general concepts, and so are far from every row.
+    #[serde(default)]
+    pub short_query_fraction: f64,
     /// If set, the domain frequencies rotate gradually by one domain per this many rows.
     pub drift_row_count: Option<u64>,
     /// If set, [`LATE_TOPIC`] appears from this row index on.
@@ -62,6 +77,8 @@ impl Default for GeneratorOptions {
             seed: 0,
             dimension: TABLE_DIMENSION,
             duplicate_fraction: 0.0,
+            near_duplicate_fraction: 0.0,
+            short_query_fraction: 0.0,
             drift_row_count: None,
             late_topic_first_row: None,
             late_topic_fraction: 0.2,
@@ -156,9 +173,7 @@ impl Generator {
 
     /// Returns the held-out queries in `indices`, row-major, distributed like row 0.
     pub fn generate_queries(&self, indices: Range<u64>) -> Vec<f32> {
-        self.generate_range(indices, |index, query| {
-            self.sum_terms(&self.draw_query_identity(index, 0), query)
-        })
+        self.generate_range(indices, |index, query| self.write_query(index, 0, query))
     }
 
     /// Returns one row.
@@ -171,14 +186,19 @@ impl Generator {
     /// Returns one held-out query with the topic distribution of row `row_index`.
     pub fn generate_query(&self, index: u64, row_index: u64) -> Vec<f32> {
         let mut query = vec![0.0; self.get_dimension()];
-        self.sum_terms(&self.draw_query_identity(index, row_index), &mut query);
+        self.write_query(index, row_index, &mut query);
         query
     }
 
     /// Returns the topic of a row without generating its vector.
     pub fn get_row_topic(&self, index: u64) -> u16 {
-        let index = self.resolve_duplicate(index);
+        let index = self.find_near_duplicate_source(index).unwrap_or(self.resolve_duplicate(index));
         self.draw_identity(index, index).get_topic()
+    }
+
+    /// Returns whether row `index` is a duplicate or a near-duplicate.
+    pub fn is_derived_row(&self, index: u64) -> bool {
+        self.resolve_duplicate(index) != index || self.find_near_duplicate_source(index).is_some()
     }
 
     /// Returns the topic of `generate_query(index, row_index)` without generating its vector.
@@ -199,18 +219,53 @@ impl Generator {
 
     fn write_row(&self, index: u64, row: &mut [f32]) {
         let index = self.resolve_duplicate(index);
-        self.sum_terms(&self.draw_identity(index, index), row);
+        let identity = self.draw_identity(index, index);
+        self.sum_terms(&self.draw_terms(&identity), row);
+        if let Some(source_index) = self.find_near_duplicate_source(index) {
+            let (Range { start, end }, uniform) = (EDIT_WEIGHT_RANGE, draw_uniform(identity.row_key, 210));
+            let weight = (start + (end - start) * uniform * uniform) as f32;
+            row.iter_mut()
+                .zip(self.generate_row(source_index))
+                .for_each(|(value, source)| *value = source + weight * *value);
+            let norm = sum_squares_in_lanes(row).sqrt() as f32;
+            row.iter_mut().for_each(|value| *value /= norm);
+        }
         if self.options.marks_rows {
             write_mark(row, index);
         }
     }
 
+    fn write_query(&self, index: u64, row_index: u64, query: &mut [f32]) {
+        let identity = self.draw_query_identity(index, row_index);
+        let mut terms = self.draw_terms(&identity);
+        if draw_uniform(identity.row_key, 211) < self.options.short_query_fraction {
+            for (path_index, path) in
+                terms.chunks_mut(PATH_EDGE_COUNT as usize).take(PATH_COUNT as usize).enumerate()
+            {
+                let kept_count = if path_index < SHORT_QUERY_PATH_COUNT { SHORT_QUERY_EDGE_COUNT } else { 0 };
+                path[kept_count..].iter_mut().for_each(|(_, weight)| *weight = 0.0);
+            }
+            terms[TERM_COUNT - 1].1 = SHORT_QUERY_NOISE_WEIGHT;
+        }
+        self.sum_terms(&terms, query);
+    }
+
     /// Returns the index of the row that row `index` copies, or `index` if it is no duplicate.
     fn resolve_duplicate(&self, index: u64) -> u64 {
+        self.draw_source_row(index, 0.0..self.options.duplicate_fraction).unwrap_or(index)
+    }
+
+    /// Returns the index of the row of which row `index` is a near-duplicate, if any.
+    fn find_near_duplicate_source(&self, index: u64) -> Option<u64> {
+        let start = self.options.duplicate_fraction;
+        self.draw_source_row(index, start..start + self.options.near_duplicate_fraction)
+    }
+
+    /// Returns a source row if the uniform sample of row `index` is in `sample_range`.
+    fn draw_source_row(&self, index: u64, sample_range: Range<f64>) -> Option<u64> {
         let key = hash_counter(hash_counter(self.root_key, 7), index);
-        let is_duplicate = index >= u64::from(DUPLICATE_SOURCE_COUNT)
-            && draw_uniform(key, 0) < self.options.duplicate_fraction;
-        if is_duplicate { draw_zipf(key, 1, 1, DUPLICATE_SOURCE_COUNT + 1) } else { index }
+        (index >= u64::from(DUPLICATE_SOURCE_COUNT) && sample_range.contains(&draw_uniform(key, 0)))
+            .then(|| draw_zipf(key, 1, 1, DUPLICATE_SOURCE_COUNT + 1))
     }
 
     fn draw_query_identity(&self, index: u64, row_index: u64) -> Identity {
@@ -245,7 +300,7 @@ impl Generator {
         let topic = hash_counter(domain, identity.subtopic_index + 1000);
         let choose_source = |counter| if draw_uniform(row, counter) < 0.72 { document } else { row };
         let mut terms = Vec::with_capacity(TERM_COUNT);
-        for path_index in 0..6 {
+        for path_index in 0..PATH_COUNT {
             let path = hash_counter(choose_source(10 + path_index), 20 + path_index);
             let tree = match draw_uniform(path, 0) {
                 scope if scope < 0.58 && path_index > 0 => root,
@@ -254,7 +309,7 @@ impl Generator {
             };
             let mut node = hash_counter(tree, 6);
             let mut weight = 0.8f64.powi(path_index as i32) * (0.8 * draw_jitter(path, 1)).exp();
-            for depth in 0..4 {
+            for depth in 0..PATH_EDGE_COUNT {
                 let sample = draw_sample(path, 2 + depth);
                 let edge = if depth == 0 {
                     self.root_edges.get_rank(sample)
@@ -283,8 +338,7 @@ impl Generator {
 
     /// Adds the terms to `vector`, which must be zero, and normalizes it. The order of operations is
     /// fixed, so every instruction set gives the same bits.
-    fn sum_terms(&self, identity: &Identity, vector: &mut [f32]) {
-        let terms = self.draw_terms(identity);
+    fn sum_terms(&self, terms: &[(u64, f64)], vector: &mut [f32]) {
         let dimension = vector.len();
         let terms: [(&[i8], f32); TERM_COUNT] = std::array::from_fn(|index| {
             let (key, weight) = terms[index];
@@ -473,6 +527,36 @@ mod tests {
         let copy_count =
             generator.generate_rows(1000..21_000).chunks(16).filter(|row| *row == source).count();
         assert!((800..1200).contains(&copy_count), "copy_count is {copy_count}");
+    }
+
+    fn compute_cosine(left: &[f32], right: &[f32]) -> f32 {
+        left.iter().zip(right).map(|(left, right)| left * right).sum()
+    }
+
+    #[test]
+    fn near_duplicates_are_close_to_their_source_and_distinct() {
+        let options = GeneratorOptions { dimension: 96, near_duplicate_fraction: 0.5, ..Default::default() };
+        let generator = Generator::with_options(options);
+        let (source, rows) = (generator.generate_row(0), generator.generate_rows(1000..21_000));
+        let near_count = rows.chunks(96).filter(|row| compute_cosine(row, &source) > 0.95).count();
+        assert!((800..1200).contains(&near_count), "near_count is {near_count}");
+        assert!(rows.chunks(96).all(|row| row != source && (compute_cosine(row, row) - 1.0).abs() < 1e-5));
+    }
+
+    #[test]
+    fn short_queries_are_farther_from_their_nearest_rows() {
+        let [long, short] = [0.0, 1.0].map(|short_query_fraction| {
+            let generator = Generator::with_options(GeneratorOptions {
+                dimension: 96,
+                short_query_fraction,
+                ..Default::default()
+            });
+            let rows = generator.generate_rows(0..5000);
+            let find_max_cosine =
+                |query| rows.chunks(96).map(|row| compute_cosine(row, query)).fold(0.0, f32::max);
+            generator.generate_queries(0..100).chunks(96).map(find_max_cosine).sum::<f32>() / 100.0
+        });
+        assert!(short < long - 0.05, "the mean cosine is {short} for short queries and {long} for others");
     }
 
     #[test]
