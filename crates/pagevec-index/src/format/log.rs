@@ -14,7 +14,7 @@ use super::log_blocks::cluster_log_rows;
 use super::record::RecordContent;
 use super::segment_writer::{EncodedSegment, SegmentContent};
 use super::version_1::LogPageV1;
-use super::{Extent, FormatError, RecordSpace, Segment};
+use super::{Extent, FormatError, QuantizedRows, RecordSpace, Segment};
 use crate::{RowBatch, RowId};
 
 /// Each log row that a query cannot rule out costs a read of its own, so its code has all planes.
@@ -27,12 +27,20 @@ pub(super) struct LogPage {
     pub segment: Segment,
     pub deletes: Vec<RowId>,
     pub record_bytes: u64,
+    pub quantized_rows: QuantizedRows,
 }
 
 /// Encodes part 0 of a log object, and returns it with the length of the index section that starts it.
 ///
-/// The ids of `rows` are unique and disjoint from `deletes`. Either may be empty.
-pub fn write_log(id: u128, rows: &RowBatch, deletes: &[RowId], metric: Metric) -> (Vec<u8>, u64) {
+/// The ids of `rows` are unique and disjoint from `deletes`. Either may be empty. The rows at the ascending
+/// indexes `near_duplicates` can each add one byte per dimension to the index section.
+pub fn write_log(
+    id: u128,
+    rows: &RowBatch,
+    deletes: &[RowId],
+    metric: Metric,
+    near_duplicates: &[u32],
+) -> (Vec<u8>, u64) {
     let placeholder = RowBatch::new(1);
     let rows = if rows.is_empty() { &placeholder } else { rows };
     let blocks = cluster_log_rows(rows, metric);
@@ -59,10 +67,12 @@ pub fn write_log(id: u128, rows: &RowBatch, deletes: &[RowId], metric: Metric) -
     }
     let mut group_offsets = vec![0, block_offsets.len() as u32 - 1];
     group_offsets.dedup();
+    let projection = Projection { metric, dimension: rows.dimension, basis: None };
+    let quantized_rows = QuantizedRows::encode(rows, projection, &blocks, near_duplicates);
     let content = SegmentContent {
         rows,
         unfilterable_names: &Default::default(),
-        projection: Projection { metric, dimension: rows.dimension, basis: None },
+        projection,
         code_width: CODE_WIDTH,
         space,
         order: &order,
@@ -80,8 +90,8 @@ pub fn write_log(id: u128, rows: &RowBatch, deletes: &[RowId], metric: Metric) -
         column_frames.push(frame);
     }
 
-    let capacity = segment.get_memory_bytes() + body_bytes as usize;
-    let page = LogPage { segment, deletes: deletes.to_vec(), record_bytes };
+    let capacity = segment.get_memory_bytes() + quantized_rows.get_memory_bytes() + body_bytes as usize;
+    let page = LogPage { segment, deletes: deletes.to_vec(), record_bytes, quantized_rows };
     let mut bytes = encode_page(FrameKind::LogIndex, &page, capacity);
     space.base_offset = bytes.len() as u64;
     let index_section = Extent { artifact_id: id, part: 0, offset: 0, length: space.base_offset };
@@ -105,21 +115,27 @@ pub struct LogIndex {
     segment: Arc<Segment>,
     deletes: Vec<RowId>,
     records: Extent,
+    pub(crate) quantized_rows: QuantizedRows,
 }
 
 impl LogIndex {
     /// Verifies and decodes the index section, which `extent` covers exactly.
     pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
-        let LogPage { mut segment, deletes, record_bytes } =
+        let LogPage { mut segment, deletes, record_bytes, quantized_rows } =
             decode_versioned_page::<_, LogPageV1>(FrameKind::LogIndex, extent, &bytes)?;
         segment.finish_decoding(extent)?;
         FormatError::ensure(segment.first_position == 0, extent, "the first position is not 0")?;
+        FormatError::ensure(
+            quantized_rows.is_valid(segment.codes.get_dimension()),
+            extent,
+            "quantized_rows does not match the dimension",
+        )?;
         segment.space.base_offset = extent.get_end();
         for (_, column) in &mut segment.large_columns {
             column.offset = column.offset.saturating_add(extent.get_end());
         }
         let records = Extent { offset: extent.get_end(), length: record_bytes, ..*extent };
-        Ok(Self { segment: Arc::new(segment), deletes, records })
+        Ok(Self { segment: Arc::new(segment), deletes, records, quantized_rows })
     }
 
     /// Returns the location of the index section.
@@ -149,6 +165,8 @@ impl LogIndex {
 
     /// Returns the bytes that the decoded index section occupies.
     pub fn get_memory_bytes(&self) -> usize {
-        self.segment.get_memory_bytes() + self.deletes.iter().map(RowId::get_memory_bytes).sum::<usize>()
+        self.segment.get_memory_bytes()
+            + self.quantized_rows.get_memory_bytes()
+            + self.deletes.iter().map(RowId::get_memory_bytes).sum::<usize>()
     }
 }

@@ -1,11 +1,13 @@
 //! The stored form of runs and log objects, and their decoded form in memory. See `docs/format.md`.
 
 mod basis;
+mod duplicate_detector;
 mod frame;
 mod locations;
 mod log;
 mod log_blocks;
 mod log_view;
+mod quantized_rows;
 mod record;
 mod run_writer;
 mod segment;
@@ -16,12 +18,14 @@ mod top;
 mod version_1;
 
 pub use basis::{BasisId, BasisInfo};
+pub use duplicate_detector::DuplicateDetector;
 pub use frame::{Extent, FORMAT_VERSION, FormatError};
 pub(crate) use frame::{FrameKind, decode_pages};
 pub(crate) use locations::{Addresses, RecordSpace};
 pub use log::{LogIndex, write_log};
 pub use log_view::{LogEntry, LogView};
 pub use pagevec_vector::{Basis, CodeWidth};
+pub(crate) use quantized_rows::QuantizedRows;
 pub(crate) use record::{RecordFields, read_records};
 pub use record::{decode_primary_rows, decode_rows};
 pub use run_writer::{RunInfo, RunOptions, RunParts, stream_run, write_run};

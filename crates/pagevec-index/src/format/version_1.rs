@@ -89,6 +89,6 @@ pub(super) struct LogPageV1 {
 
 impl From<LogPageV1> for LogPage {
     fn from(LogPageV1 { segment, deletes, record_bytes }: LogPageV1) -> Self {
-        Self { segment: segment.into(), deletes, record_bytes }
+        Self { segment: segment.into(), deletes, record_bytes, quantized_rows: Default::default() }
     }
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::beam::{BEAM_LIST_FACTOR, search_beam};
 use super::boost::{EffortBoost, compute_alignment};
+use super::duplicates::defer_log_duplicates;
 use super::exhaustive::{get_round_row_count, read_truncated_rows, search_exhaustively};
 use super::finder::{Context, Finder, get_initial_width};
 use super::protocol::Candidate;
@@ -214,7 +215,9 @@ async fn search_ahead<B: SearchBackend>(
         candidates.extend(reranker.find_candidates(finder, row_count + extra_row_count).await?.rows);
     }
     let planned_count = top_k.saturating_add(excess_count);
+    let deferred = defer_log_duplicates(&mut candidates, top_k, reranker.context.index.get_runs().len());
     candidates = reranker.read_likely(candidates, planned_count).await?;
+    candidates.extend(deferred);
 
     for hop_index in 0..MAX_HOP_COUNT {
         let bound = reranker.get_exact_bound();

@@ -47,7 +47,11 @@ impl LogScan {
         for (entry, data) in entries.iter().zip(segments) {
             let mut positions = Vec::new();
             if data.segment.get_row_count() > 0 {
+                let rotated = query.rotated.get_query(None, &data.segment.page)?;
                 let mut scan = SegmentScan::new(query, &data, self.found.bound.clone(), &mut scanners)?;
+                // An exhaustive search needs error bounds that hold for any data.
+                scan.refinement =
+                    (!query.is_exhaustive()).then(|| (&entry.index.quantized_rows, rotated.get_values()));
                 scan.scan_all_blocks();
                 positions.extend(scan.pool.iter().map(|(row, _)| row.row));
                 let mut candidates = scan.collect_candidates();

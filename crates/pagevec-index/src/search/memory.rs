@@ -13,8 +13,8 @@ use super::{
     execute_scan,
 };
 use crate::{
-    AttributeColumn, Extent, FormatError, LogIndex, LogView, RowBatch, RowId, RunInfo, RunOptions, RunTop,
-    Segment, SegmentData, write_log, write_run,
+    AttributeColumn, DuplicateDetector, Extent, FormatError, LogIndex, LogView, RowBatch, RowId, RunInfo,
+    RunOptions, RunTop, Segment, SegmentData, write_log, write_run,
 };
 
 /// What searches have asked of a [`MemoryIndex`].
@@ -37,6 +37,7 @@ pub struct MemoryIndex {
     view: Arc<IndexView>,
     runs: Vec<MemoryRun>,
     log: LogView,
+    detector: DuplicateDetector,
     parts: FxHashMap<(u128, u32), Bytes>,
     artifact_count: u128,
     /// The number of simulated owners over which each stage is split.
@@ -51,6 +52,7 @@ impl MemoryIndex {
             view: Arc::new(IndexView::new(metric, dimension, Vec::new())),
             runs: Vec::new(),
             log: LogView::default(),
+            detector: DuplicateDetector::default(),
             parts: FxHashMap::default(),
             artifact_count: 0,
             owner_count: 1,
@@ -100,7 +102,9 @@ impl MemoryIndex {
     /// Appends a log object.
     pub fn add_log(&mut self, rows: &RowBatch, deletes: &[RowId]) -> Result<(), FormatError> {
         self.artifact_count += 1;
-        let (bytes, length) = write_log(self.artifact_count, rows, deletes, self.view.get_metric());
+        let near_duplicates = self.detector.find_near_duplicates(rows, self.view.get_metric());
+        let (bytes, length) =
+            write_log(self.artifact_count, rows, deletes, self.view.get_metric(), &near_duplicates);
         let extent = Extent { artifact_id: self.artifact_count, part: 0, offset: 0, length };
         self.parts.insert((extent.artifact_id, 0), bytes.into());
         self.log.push(Arc::new(LogIndex::decode(&extent, self.get_bytes(&extent)?)?));

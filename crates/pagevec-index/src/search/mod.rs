@@ -12,6 +12,7 @@ mod deleted_rows;
 mod density;
 mod descent;
 mod driver;
+mod duplicates;
 mod exhaustive;
 mod finder;
 mod log_mask;

@@ -11,6 +11,7 @@ use super::math::get_sort_key;
 use super::protocol::Candidate;
 use super::provenance::Provenance;
 use super::truncation::{DropReason, Truncations};
+use crate::format::QuantizedRows;
 use crate::{BasisId, FormatError, ResolvedFilter, Segment, SegmentData};
 
 /// The most blocks that a flat scan covers with one value of the bound.
@@ -62,6 +63,8 @@ pub(super) struct SegmentScan<'a> {
     pub scanner: &'a mut Scanner,
     deleted: DeletedRows<'a>,
     filter: Option<ResolvedFilter<'a>>,
+    /// The 8-bit rows of a log object, and the rotated query.
+    pub refinement: Option<(&'a QuantizedRows, &'a [f32])>,
     pub bound: DistanceBound,
     /// Live rows that match the filter and were near the bound when they were scanned.
     pub pool: Vec<(Estimate, Provenance)>,
@@ -91,6 +94,7 @@ impl<'a> SegmentScan<'a> {
             scanner,
             deleted: DeletedRows::new(data, query.get_log_mask())?,
             filter,
+            refinement: None,
             ties: TieLimit::new(bound.get_width()),
             truncations: Truncations::default(),
             bound,
@@ -153,6 +157,9 @@ impl<'a> SegmentScan<'a> {
             select_matching_rows,
             &mut self.estimates,
         );
+        if let Some((quantized_rows, rotated)) = self.refinement {
+            self.estimates.iter_mut().for_each(|row| quantized_rows.refine_estimate(rotated, row));
+        }
         let first_position = self.segment.get_first_position();
         for row in self.estimates.drain(..) {
             if !skips_deleted && self.deleted.contains(row.row) {

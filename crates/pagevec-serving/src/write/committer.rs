@@ -319,6 +319,7 @@ impl Committer {
                 .delete_matcher
                 .match_delete_filter(namespace, &base.head, &group[0].request.operation)
                 .await,
+            duplicate_detector: Arc::clone(namespace.get_state()),
             log_nonce: self.environment.draw_u64(),
             log_byte_limit: self.limits.get_log_byte_limit(&self.cluster),
             now_ms: self.environment.get_unix_time_ms(),

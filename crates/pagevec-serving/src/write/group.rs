@@ -5,13 +5,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagevec_catalog::{LogEntry, make_artifact_id};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{RowBatch, RowId, Schema, WriteRequest, write_log};
+use pagevec_index::{DuplicateDetector, RowBatch, RowId, Schema, WriteRequest, write_log};
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 
 use super::operation::{Control, Operation, adopt_schema};
 use crate::later_writes::append_delete_filter;
 use crate::limits::Limits;
 use crate::state::{Head, list_committed_imports};
+
+/// The 8-bit vector of a near-duplicate is padded to at least this length.
+const MIN_QUANTIZED_ROW_BYTES: usize = 128;
 
 /// The inputs of one swap.
 pub struct Group {
@@ -22,6 +26,7 @@ pub struct Group {
     /// The ids that the first write's delete filter matches at `base`. No other write has a filter. For the
     /// publication of an import, the ids of its rows that late delete filters match.
     pub matched_ids: Result<Vec<RowId>>,
+    pub duplicate_detector: Arc<Mutex<DuplicateDetector>>,
     pub log_nonce: u64,
     pub log_byte_limit: u64,
     pub now_ms: u64,
@@ -107,7 +112,11 @@ impl Group {
             return None;
         }
         let id = make_artifact_id(self.base.version + 1, self.log_nonce);
-        let (mut bytes, index_length) = write_log(id, &rows, &deletes, schema.metric);
+        let mut near_duplicates = self.duplicate_detector.lock().find_near_duplicates(&rows, schema.metric);
+        // Their 8-bit vectors only save reads, so they must not bring the log near its limit.
+        let spare_bytes = (self.log_byte_limit / 2).saturating_sub(self.base.get_log_index_bytes());
+        near_duplicates.truncate(spare_bytes as usize / schema.dimension.max(MIN_QUANTIZED_ROW_BYTES));
+        let (mut bytes, index_length) = write_log(id, &rows, &deletes, schema.metric, &near_duplicates);
         if let Some(mut filter) = delete_filter {
             // `check_range_delete` cannot see the imported rows, so those that lack the attribute are kept.
             filter.exclude_missing_from_ranges();
