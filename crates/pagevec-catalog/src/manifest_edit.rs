@@ -59,7 +59,8 @@ pub fn preview_edit<R: Clone>(base: &Manifest<R>, edit: &ManifestEdit<R>) -> Man
     if let EditInput::Runs(input_ids) = &edit.input {
         manifest.runs.retain(|run| !input_ids.contains(&run.id));
     }
-    if manifest.runs.is_empty() {
+    // An edit can replace every run and still keep the rows in their regions.
+    if manifest.runs.is_empty() && edit.added_runs.iter().all(|run| run.region.is_empty()) {
         manifest.regions.clear();
     }
     if let Some(removed_path) = &edit.removed_region {
