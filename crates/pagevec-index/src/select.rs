@@ -6,7 +6,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::rows::{Key, iterate_set_bits, retain_set_bits};
+use crate::format::IdLimit;
+use crate::rows::{Key, RowMask, iterate_set_bits, retain_set_bits};
 use crate::summary::KEY_BLOCK_ROW_COUNT;
 use crate::{
     Extent, Filter, FormatError, ID_FIELD, IdColumn, RequiredKeys, ResolvedFilter, RowId, SegmentData,
@@ -32,6 +33,29 @@ pub struct SelectQuery {
     /// `None` matches every row.
     pub filter: Option<Filter>,
     pub mode: SelectMode,
+}
+
+impl SelectQuery {
+    /// Returns the pages that must be added to the `columns` of `data`, which has those of the filter, for the ids
+    /// in the reply.
+    pub fn list_id_pages(&self, data: &SegmentData) -> Result<Vec<Extent>, FormatError> {
+        let (limit, mut rows) = (self.get_id_limit(), RowMask::default());
+        // The pages that verify a set of ids have all of its matches.
+        let is_id_set = matches!(self.filter, Some(Filter::IdIn(_)));
+        if limit.limit == 0 || is_id_set || data.segment.get_resident_ids().is_some() {
+            return Ok(Vec::new());
+        }
+        compute_live_matches(data, self.filter.as_ref(), &[], &mut rows.words)?;
+        Ok(data.list_id_pages(&rows, limit))
+    }
+
+    fn get_id_limit(&self) -> IdLimit {
+        match self.mode {
+            SelectMode::Count => IdLimit { limit: 0, descending: false },
+            SelectMode::Positions => IdLimit::UNLIMITED,
+            SelectMode::FirstById { limit, descending } => IdLimit { limit, descending },
+        }
+    }
 }
 
 /// An id that a key index reports for one key block of a segment.
@@ -111,21 +135,25 @@ pub fn execute_probed_select(
     segments: &[SegmentData],
     probes: &[Vec<IdProbe>],
 ) -> Result<SelectReply, FormatError> {
-    let (mut counts_by_run, mut mask) = (BTreeMap::new(), Vec::new());
+    let (mut counts_by_run, mut mask) = (BTreeMap::new(), RowMask::default());
     let mut candidates: Vec<Candidate> = Vec::new();
     // Once `limit` candidates are known, no id beyond the last of them can be in the answer.
     let mut cutoff = None;
     for (segment_index, data) in segments.iter().enumerate() {
         let probes = probes.get(segment_index).map_or(&[][..], Vec::as_slice);
-        compute_live_matches(data, query.filter.as_ref(), probes, &mut mask)?;
-        if let count @ 1.. = count_set_bits(&mask) {
+        compute_live_matches(data, query.filter.as_ref(), probes, &mut mask.words)?;
+        if let count @ 1.. = count_set_bits(&mask.words) {
             *counts_by_run.entry(data.segment.get_run_id()).or_default() += count;
         }
-        if matches!(query.mode, SelectMode::Count | SelectMode::FirstById { limit: 0, .. }) {
+        if query.get_id_limit().limit == 0 {
             continue;
         }
-        let ids = data.segment.get_ids();
-        for (word_index, &word) in mask.iter().enumerate().filter(|(_, word)| **word != 0) {
+        let Some(ids) = data.segment.get_resident_ids() else {
+            let entries = data.list_paged_ids(&mask, query.get_id_limit())?;
+            candidates.extend(entries.into_iter().map(|(key, row)| (key, segment_index, row)));
+            continue;
+        };
+        for (word_index, &word) in mask.words.iter().enumerate().filter(|(_, word)| **word != 0) {
             let rows = word_index * 64..ids.len().min(word_index * 64 + 64);
             let within_cutoff = match (query.mode, cutoff) {
                 (SelectMode::FirstById { descending, .. }, Some(cutoff)) => {
@@ -146,11 +174,11 @@ pub fn execute_probed_select(
             }
         }
     }
-    let matches = candidates.into_iter().map(|(_, segment_index, row)| {
+    let matches = candidates.into_iter().map(|(key, segment_index, row)| {
         let segment = &segments[segment_index].segment;
         let position = segment.get_first_position() + row as u32;
         SelectMatch {
-            id: segment.get_ids().get(row),
+            id: key.to_id(segment.get_id_type()),
             run_id: segment.get_run_id(),
             position,
             record: segment.get_record(row),
@@ -191,8 +219,10 @@ fn compute_live_matches(
     let all_rows = Filter::And(Vec::new());
     let filter = data.resolve_filter(filter.unwrap_or(&all_rows))?;
     let max_probe_count = MAX_PROBES_PER_BLOCK * row_count.div_ceil(KEY_BLOCK_ROW_COUNT) as usize;
-    if (1..=max_probe_count).contains(&probes.len()) {
-        evaluate_probes(&filter, data.segment.get_ids(), probes, mask);
+    if let Some(ids) = data.segment.get_resident_ids()
+        && (1..=max_probe_count).contains(&probes.len())
+    {
+        evaluate_probes(&filter, ids, probes, mask);
     } else {
         filter.evaluate(0..if filter.matches_nothing() { 0 } else { row_count as usize }, mask);
     }

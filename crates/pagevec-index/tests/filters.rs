@@ -150,7 +150,9 @@ impl StoredRun {
         };
         let parts = Mutex::new(BTreeMap::new());
         let emit = |part, bytes: Vec<u8>| drop(parts.lock().unwrap().insert(part, Bytes::from(bytes)));
-        let options = RunOptions { layout, ..RunOptions::default() };
+        // Probes apply to resident ids only.
+        let key_pages = pagevec_index::KeyPageOptions { page_bytes: usize::MAX, ..Default::default() };
+        let options = RunOptions { layout, key_pages, ..RunOptions::default() };
         let page = write_run(1, &batch, Metric::EuclideanSquared, &options, &emit).top;
         let parts = parts.into_inner().unwrap();
         let top = RunTop::decode(&page, read_extent(&parts, &page)).unwrap();

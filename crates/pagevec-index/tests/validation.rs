@@ -69,7 +69,7 @@ fn invalid_rows_are_refused_with_their_cause() {
         (json!([{"id": 1}, {"id": 1}]), json!({}), "duplicate id 1"),
         (json!([{"id": 1}, {"id": "x"}]), json!({}), "namespace has uint ids"),
         (json!([{"id": "x"}]), json!({"id": "uuid"}), "expected a UUID"),
-        (json!([{"id": "x".repeat(65)}]), json!({}), "65 bytes"),
+        (json!([{"id": "x".repeat(513)}]), json!({}), "513 bytes"),
         (json!([{"$a": 1}]), json!({}), "reserved"),
         (json!([{"a".repeat(129): 1}]), json!({}), "got 129"),
         (json!([many_attributes]), json!({}), "limit of 128 attributes"),

@@ -27,6 +27,8 @@ pub struct IndexerConfig {
     pub max_run_part_bytes: usize,
     /// Size above which an attribute column of a run is never stored inside its segment.
     pub max_inline_column_bytes: usize,
+    /// Which ids and dictionaries of a run are loaded only for the requests that need them.
+    pub key_pages: pagevec_index::KeyPageOptions,
     /// Upper bound on the validation queries of a namespace. Half of them are stored rows.
     pub max_probe_count: usize,
     /// Bytes of older runs that one publication reads for the ground truth of new validation queries.
@@ -97,6 +99,7 @@ impl Default for IndexerConfig {
             block_row_count: run.layout.block_row_count,
             max_run_part_bytes: run.max_part_bytes,
             max_inline_column_bytes: run.max_inline_column_bytes,
+            key_pages: run.key_pages,
             max_probe_count: 512,
             ground_truth_scan_bytes: 128 << 20,
             max_pending_delete_count: 128,

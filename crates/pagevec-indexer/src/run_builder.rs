@@ -201,6 +201,7 @@ impl RunBuilder {
             max_part_bytes: self.config.max_run_part_bytes,
             max_inline_column_bytes: self.config.max_inline_column_bytes,
             unfilterable_names: unfilterable.map(|(name, _)| name.clone()).collect(),
+            key_pages: self.config.key_pages,
             ..RunOptions::default()
         }
     }

@@ -80,7 +80,7 @@ async fn read_logged_writes(
     let mut ids = Vec::new();
     for (entry, loaded) in snapshot.head.log.iter().zip(snapshot.log.get_entries()) {
         if is_later(entry) {
-            let upserted_ids = loaded.index.get_segment().get_ids();
+            let upserted_ids = loaded.index.get_upserted_ids();
             ids.extend((0..upserted_ids.len()).map(|position| upserted_ids.get(position)));
             ids.extend_from_slice(loaded.index.get_deletes());
         }

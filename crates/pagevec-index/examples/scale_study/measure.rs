@@ -206,7 +206,8 @@ fn find_neighbor_records<'a>(
     let ids: &FxHashSet<RowId> =
         &queries.flat_map(|query| &query.neighbor_ids).map(|&id| id.into()).collect();
     let records = segments.par_iter().flatten().flat_map_iter(|segment| {
-        let rows = (0..segment.get_row_count() as usize).map(|row| (segment.get_ids().get(row), row));
+        let segment_ids = segment.get_resident_ids().expect("integer ids are resident");
+        let rows = (0..segment_ids.len()).map(|row| (segment_ids.get(row), row));
         rows.filter(|(id, _)| ids.contains(id)).map(|(id, row)| (id, segment.list_records(row).collect()))
     });
     records.collect()

@@ -75,6 +75,7 @@ pub(crate) enum FrameKind {
     RunSummary = 16,
     KeySlice = 17,
     SequentialCopy = 18,
+    SortedKeys = 20,
 }
 
 /// Appends a header whose length and checksum [`seal_frame`] fills in later.

@@ -1,17 +1,16 @@
 //! Where the records of each row are stored.
 
-use std::ops::Range;
-
 use pagevec_vector::{PodVec, prefetch};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Extent;
+use crate::rows::PackedIntegers;
 
 /// The addresses of the records of one row, the primary record first.
 pub(crate) type Addresses = SmallVec<[u32; 8]>;
 
-/// The number of rows that share one entry of `RecordLocations::checkpoints`.
+/// The number of rows that share one entry of `LocationIndex::checkpoints`.
 const CHECKPOINT_ROW_COUNT: usize = 32;
 
 /// Maps 32-bit record addresses to bytes: the high bits are the part, the low bits an offset in units.
@@ -58,34 +57,68 @@ pub(crate) struct RecordLocations {
     counts: PodVec<u8>,
     /// For each row, its record length in units and then its addresses.
     entries: PodVec<u32>,
-    /// The index in `entries` of every `CHECKPOINT_ROW_COUNT`-th row.
-    #[serde(skip)]
-    checkpoints: Vec<u32>,
 }
 
 impl RecordLocations {
-    /// Appends a row. [`Self::index_rows`] must follow before any lookup.
+    /// Appends a row.
     pub(super) fn push(&mut self, unit_count: u32, addresses: &[u32]) {
         self.counts
             .push(u8::try_from(addresses.len()).expect("a row has at most MAX_RECORDS_PER_ROW records"));
         self.entries.push(unit_count);
         self.entries.extend(addresses);
     }
+}
 
-    /// Prepares lookups, and returns whether the entries are well formed for `row_count` rows.
-    pub(super) fn index_rows(&mut self, row_count: usize) -> bool {
-        let mut entry_count = 0;
-        let chunks = self.counts.chunks(CHECKPOINT_ROW_COUNT);
-        let checkpoints = chunks.map(|counts| {
-            let checkpoint = entry_count as u32;
-            entry_count += count_entries(counts);
-            checkpoint
-        });
-        self.checkpoints = checkpoints.collect();
-        self.counts.len() == row_count && entry_count == self.entries.len() && !self.counts.contains(&0)
+/// [`RecordLocations`] in memory, where a record length takes only the bytes that the segment's lengths need.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "RecordLocations", into = "RecordLocations")]
+pub(crate) struct LocationIndex {
+    counts: PodVec<u8>,
+    unit_counts: PackedIntegers,
+    addresses: Vec<u32>,
+    /// The index in `addresses` of every `CHECKPOINT_ROW_COUNT`-th row.
+    checkpoints: Vec<u32>,
+}
+
+impl TryFrom<RecordLocations> for LocationIndex {
+    type Error = &'static str;
+
+    fn try_from(RecordLocations { counts, entries }: RecordLocations) -> Result<Self, Self::Error> {
+        let address_count = count_addresses(&counts);
+        if counts.contains(&0) || counts.len() + address_count != entries.len() {
+            return Err("the record counts do not match the record locations");
+        }
+        let (mut unit_counts, mut addresses) =
+            (Vec::with_capacity(counts.len()), Vec::with_capacity(address_count));
+        let mut checkpoints = Vec::with_capacity(counts.len().div_ceil(CHECKPOINT_ROW_COUNT));
+        for (row, &count) in counts.iter().enumerate() {
+            if row % CHECKPOINT_ROW_COUNT == 0 {
+                checkpoints.push(addresses.len() as u32);
+            }
+            let row_entries = &entries[row + addresses.len()..][..=usize::from(count)];
+            unit_counts.push(u64::from(row_entries[0]));
+            addresses.extend_from_slice(&row_entries[1..]);
+        }
+        Ok(Self { counts, unit_counts: PackedIntegers::new(&unit_counts), addresses, checkpoints })
+    }
+}
+
+impl From<LocationIndex> for RecordLocations {
+    fn from(index: LocationIndex) -> Self {
+        let mut locations = Self::default();
+        for (unit_count, addresses) in (0..index.get_row_count()).map(|row| index.get(row)) {
+            locations.push(unit_count, addresses);
+        }
+        locations
+    }
+}
+
+impl LocationIndex {
+    pub(super) fn get_row_count(&self) -> usize {
+        self.counts.len()
     }
 
-    /// Starts loading what [`Self::find_entries`] reads.
+    /// Starts loading what [`Self::get`] needs to find the addresses.
     #[inline]
     pub fn prefetch_row(&self, row: usize) {
         prefetch(&self.counts[row - row % CHECKPOINT_ROW_COUNT..=row]);
@@ -95,25 +128,20 @@ impl RecordLocations {
     /// Returns the record length in units and the addresses of `row`.
     #[inline]
     pub fn get(&self, row: usize) -> (u32, &[u32]) {
-        let entries = &self.entries[self.find_entries(row)];
-        (entries[0], &entries[1..])
-    }
-
-    #[inline]
-    fn find_entries(&self, row: usize) -> Range<usize> {
         let checkpoint = self.checkpoints[row / CHECKPOINT_ROW_COUNT] as usize;
-        let start = checkpoint + count_entries(&self.counts[row - row % CHECKPOINT_ROW_COUNT..row]);
-        start..start + 1 + usize::from(self.counts[row])
+        let start = checkpoint + count_addresses(&self.counts[row - row % CHECKPOINT_ROW_COUNT..row]);
+        (self.unit_counts.get(row) as u32, &self.addresses[start..][..usize::from(self.counts[row])])
     }
 
     pub(super) fn get_memory_bytes(&self) -> usize {
         self.counts.get_memory_bytes()
-            + self.entries.get_memory_bytes()
-            + 4 * self.counts.len().div_ceil(CHECKPOINT_ROW_COUNT)
+            + self.unit_counts.get_memory_bytes()
+            + size_of_val(self.addresses.as_slice())
+            + size_of_val(self.checkpoints.as_slice())
     }
 }
 
 #[inline]
-fn count_entries(counts: &[u8]) -> usize {
-    counts.iter().map(|&count| 1 + usize::from(count)).sum()
+fn count_addresses(counts: &[u8]) -> usize {
+    counts.iter().copied().map(usize::from).sum()
 }

@@ -15,7 +15,7 @@ use super::record::RecordContent;
 use super::segment_writer::{EncodedSegment, SegmentContent};
 use super::version_1::LogPageV1;
 use super::{Extent, FormatError, QuantizedRows, RecordSpace, Segment};
-use crate::{RowBatch, RowId};
+use crate::{IdColumn, RowBatch, RowId};
 
 /// Each log row that a query cannot rule out costs a read of its own, so its code has all planes.
 const CODE_WIDTH: CodeWidth = CodeWidth::Full;
@@ -130,6 +130,7 @@ impl LogIndex {
             extent,
             "quantized_rows does not match the dimension",
         )?;
+        FormatError::ensure(segment.paged_ids.is_none(), extent, "the ids are not resident")?;
         segment.space.base_offset = extent.get_end();
         for (_, column) in &mut segment.large_columns {
             column.offset = column.offset.saturating_add(extent.get_end());
@@ -146,6 +147,11 @@ impl LogIndex {
     /// Returns the upserted rows. There may be none.
     pub fn get_segment(&self) -> &Arc<Segment> {
         &self.segment
+    }
+
+    /// Returns the id of each upserted row.
+    pub fn get_upserted_ids(&self) -> &IdColumn {
+        &self.segment.ids
     }
 
     /// Returns the deleted ids.

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 
 use super::{Extent, LogIndex};
 use crate::RowId;
+use crate::rows::{IdHash, IdHashTables, NumberSet};
 
 /// A level merges into the one before unless that is this many times larger.
 const LEVEL_SIZE_RATIO: usize = 4;
@@ -17,6 +18,13 @@ struct IdState {
     first_entry_index: u32,
     /// The entry index and position of the id's newest row, or `None` if its newest change is a delete.
     newest_row: Option<(u32, u32)>,
+}
+
+/// The ids of consecutive log objects.
+#[derive(Debug)]
+struct Level {
+    rows: FxHashMap<RowId, IdState>,
+    hashes: IdHashTables,
 }
 
 /// One log object in a [`LogView`].
@@ -32,7 +40,7 @@ pub struct LogEntry {
 pub struct LogView {
     entries: Arc<Vec<LogEntry>>,
     /// Every id in the log, in maps of geometrically falling size. Later maps take precedence.
-    levels: Arc<Vec<Arc<FxHashMap<RowId, IdState>>>>,
+    levels: Arc<Vec<Arc<Level>>>,
     live_row_count: u64,
 }
 
@@ -41,7 +49,7 @@ impl LogView {
     pub fn push(&mut self, index: Arc<LogIndex>) {
         let (entry_index, segment) = (self.entries.len() as u32, index.get_segment());
         let upserts = (0..segment.get_row_count())
-            .map(|row| (segment.get_ids().get(row as usize), Some((entry_index, row))));
+            .map(|row| (index.get_upserted_ids().get(row as usize), Some((entry_index, row))));
         let mut superseded = Vec::new();
         let apply_change = |(id, newest_row)| {
             let previous = self.find_id(&id);
@@ -59,16 +67,17 @@ impl LogView {
         }
         entries.push(LogEntry { index, superseded: Arc::default() });
         let levels = Arc::make_mut(&mut self.levels);
-        while let Some(older) = levels.pop_if(|older| older.len() <= LEVEL_SIZE_RATIO * level.len()) {
-            let mut merged = Arc::unwrap_or_clone(older);
+        while let Some(older) = levels.pop_if(|older| older.rows.len() <= LEVEL_SIZE_RATIO * level.len()) {
+            let mut merged =
+                Arc::try_unwrap(older).map_or_else(|older| older.rows.clone(), |older| older.rows);
             merged.extend(level);
             level = merged;
         }
-        levels.push(Arc::new(level));
+        levels.push(Arc::new(Level { rows: level, hashes: IdHashTables::default() }));
     }
 
     fn find_id(&self, id: &RowId) -> Option<IdState> {
-        self.levels.iter().rev().find_map(|level| level.get(id).copied())
+        self.levels.iter().rev().find_map(|level| level.rows.get(id).copied())
     }
 
     /// Returns whether the log upserts or deletes `id`, which hides any row with that id in the runs.
@@ -79,7 +88,7 @@ impl LogView {
     /// Returns the index of the first entry that upserts or deletes `id`.
     #[inline]
     pub(crate) fn find_first_entry(&self, id: &RowId) -> Option<usize> {
-        Some(self.levels.iter().find_map(|level| level.get(id))?.first_entry_index as usize)
+        Some(self.levels.iter().find_map(|level| level.rows.get(id))?.first_entry_index as usize)
     }
 
     /// Returns how many leading entries have the index sections at the leading `extents`.
@@ -91,9 +100,19 @@ impl LogView {
             .count()
     }
 
+    /// Returns whether [`Self::masks`] is true for any id with `hash`.
+    pub(crate) fn may_mask(&self, hash: IdHash) -> bool {
+        self.list_hash_tables(hash.bit_count).any(|hashes| hashes.contains(hash.value.into()))
+    }
+
+    /// Returns sets whose union is the hashes of the masked ids.
+    pub(super) fn list_hash_tables(&self, bit_count: u8) -> impl Iterator<Item = Arc<NumberSet>> {
+        self.levels.iter().map(move |level| level.hashes.get_or_build(bit_count, level.rows.keys()))
+    }
+
     /// Returns each id that [`Self::masks`] once, in ascending order.
     pub fn list_masked_ids(&self) -> Vec<RowId> {
-        let mut ids: Vec<RowId> = self.levels.iter().flat_map(|level| level.keys().cloned()).collect();
+        let mut ids: Vec<RowId> = self.levels.iter().flat_map(|level| level.rows.keys().cloned()).collect();
         ids.sort_unstable();
         ids.dedup();
         ids
@@ -107,9 +126,9 @@ impl LogView {
     /// Returns about how many bytes the objects and the maps of ids occupy.
     pub fn get_memory_bytes(&self) -> usize {
         let index_bytes: usize = self.entries.iter().map(|entry| entry.index.get_memory_bytes()).sum();
-        let ids = self.levels.iter().flat_map(|level| level.keys());
+        let ids = self.levels.iter().flat_map(|level| level.rows.keys());
         let heap_bytes: usize = ids.map(|id| id.get_memory_bytes() - size_of::<RowId>()).sum();
-        let slot_count: usize = self.levels.iter().map(|level| level.capacity()).sum();
+        let slot_count: usize = self.levels.iter().map(|level| level.rows.capacity()).sum();
         index_bytes + heap_bytes + slot_count * size_of::<(RowId, IdState)>()
     }
 

@@ -3,14 +3,18 @@
 mod basis;
 mod duplicate_detector;
 mod frame;
+mod key_pages;
 mod locations;
 mod log;
 mod log_blocks;
 mod log_view;
+mod maskable_ids;
+mod paged_ids;
 mod quantized_rows;
 mod record;
 mod run_writer;
 mod segment;
+mod segment_data;
 mod segment_writer;
 #[cfg(test)]
 mod tests;
@@ -21,15 +25,19 @@ pub use basis::{BasisId, BasisInfo};
 pub use duplicate_detector::DuplicateDetector;
 pub use frame::{Extent, FORMAT_VERSION, FormatError};
 pub(crate) use frame::{FrameKind, decode_pages};
+pub use key_pages::{KeyPageOptions, SortedKeyPage};
 pub(crate) use locations::{Addresses, RecordSpace};
 pub use log::{LogIndex, write_log};
 pub use log_view::{LogEntry, LogView};
+pub(crate) use maskable_ids::MaskableIds;
+pub(crate) use paged_ids::IdLimit;
 pub use pagevec_vector::{Basis, CodeWidth};
 pub(crate) use quantized_rows::QuantizedRows;
 pub(crate) use record::{RecordFields, read_records};
 pub use record::{decode_primary_rows, decode_rows};
 pub use run_writer::{RunInfo, RunOptions, RunParts, stream_run, write_run};
-pub use segment::{Segment, SegmentData};
+pub use segment::Segment;
+pub use segment_data::{ColumnPage, SegmentData};
 pub use top::{RunTop, SegmentInfo};
 
 /// Returns whether `offsets` start at zero, never decrease and end at `end`.

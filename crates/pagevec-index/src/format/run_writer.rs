@@ -12,14 +12,16 @@ use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::frame::{FORMAT_VERSION, FrameKind, encode_page, seal_frame};
+use super::key_pages::{KeyPageOptions, PageDirectory, SortedKeyPage};
 use super::locations::RecordLocations;
+use super::paged_ids::PagedIds;
 use super::record::RecordContent;
 use super::segment::ExitBlocks;
 use super::segment_writer::{EncodedSegment, MIN_SHARED_ORIGIN_RATIO, SegmentContent, choose_origin};
 use super::{Addresses, BasisInfo, Extent, RecordSpace, RunTop, SegmentInfo, get_offset_range};
 use crate::build::{Layout, LayoutOptions, build_layout};
 use crate::summary::build_summary;
-use crate::{AttributeColumn, RowBatch};
+use crate::{AttributeColumn, IdColumn, RowBatch};
 
 /// A small `buffer_bytes` lowers the size of a part to no less than this.
 const MIN_PART_BYTES: usize = 1 << 20;
@@ -47,6 +49,7 @@ pub struct RunOptions {
     /// The attributes that no filter will name. They get no column, summary or key index.
     #[serde(default)]
     pub unfilterable_names: BTreeSet<String>,
+    pub key_pages: KeyPageOptions,
 }
 
 impl Default for RunOptions {
@@ -59,6 +62,7 @@ impl Default for RunOptions {
             max_part_bytes: 32 << 20,
             max_inline_column_bytes: usize::MAX,
             unfilterable_names: BTreeSet::new(),
+            key_pages: KeyPageOptions::default(),
         }
     }
 }
@@ -181,6 +185,7 @@ pub async fn stream_run<F: Future<Output = ()>>(
             let is_large =
                 |column: &mut AttributeColumn| column.get_memory_bytes() > options.max_inline_column_bytes;
             encoded.large_columns.extend(encoded.segment.columns.extract_if(.., is_large));
+            pages.append_key_pages(&mut encoded, &options.key_pages);
             segments.push(pages.append_segment(encoded));
             pages.emit_full_batch(emit).await;
         }
@@ -284,6 +289,25 @@ impl PageWriter {
     fn append_basis(&mut self, basis: &Basis) -> BasisInfo {
         let id = xxh3_64(&encode_page(FrameKind::Basis, basis, basis.get_memory_bytes()));
         BasisInfo { id, page: self.append_page(FrameKind::Basis, basis, basis.get_memory_bytes()) }
+    }
+
+    /// Moves the long ids and the large dictionaries of `encoded` into pages.
+    fn append_key_pages(&mut self, encoded: &mut EncodedSegment, options: &KeyPageOptions) {
+        let EncodedSegment { segment, large_columns, .. } = encoded;
+        let encode = |page: &SortedKeyPage| encode_page(FrameKind::SortedKeys, page, page.get_memory_bytes());
+        let mut sink = |pages: &[SortedKeyPage]| self.append_frames(pages.iter().map(encode).collect());
+        if let Some(ids) = PagedIds::write_pages(&segment.ids, options, &mut sink) {
+            (segment.ids, segment.paged_ids) = (IdColumn::build([]), Some(Box::new(ids)));
+        }
+        for column in large_columns {
+            let max_bytes = options.max_dictionary_bytes_per_row.saturating_mul(column.len());
+            if let Some(keys) = column.take_large_dictionary(max_bytes.saturating_add(options.page_bytes)) {
+                let keys: Vec<_> = (0..keys.len()).map(|index| keys.get(index)).collect();
+                let directory =
+                    PageDirectory::write_pages(column.get_name(), &keys, &[], options.page_bytes, &mut sink);
+                segment.paged_dictionaries.push(directory);
+            }
+        }
     }
 
     fn append_segment(

@@ -3,18 +3,19 @@
 //! The order of fields and variants is the stored format: see `docs/format.md`.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use pagevec_vector::{BlockCodes, CentroidTable, CodeWidth, PodVec};
-use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use super::frame::{FrameKind, decode_page, decode_versioned_page};
-use super::locations::RecordLocations;
+use super::frame::{FrameKind, decode_versioned_page};
+use super::key_pages::PageDirectory;
+use super::locations::LocationIndex;
+use super::paged_ids::PagedIds;
 use super::version_1::SegmentV1;
 use super::{BasisId, Extent, FormatError, RecordSpace, are_valid_offsets};
-use crate::{AttributeColumn, Filter, IdColumn, ResolvedFilter};
+use crate::rows::IdHash;
+use crate::{AttributeColumn, Filter, IdColumn, IdType, RowId};
 
 /// The bottom layer's edges condensed to scan blocks: for each row, the first other blocks that they reach.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -60,15 +61,21 @@ pub struct Segment {
     pub(crate) group_offsets: PodVec<u32>,
     pub(crate) codes: BlockCodes,
     pub(crate) exits: ExitBlocks,
-    pub(crate) locations: RecordLocations,
+    pub(crate) locations: LocationIndex,
     /// The address and unit count of each storage block that holds a primary record of this segment.
     pub(super) storage_blocks: PodVec<[u32; 2]>,
+    /// Empty if there are `paged_ids`.
     pub(super) ids: IdColumn,
     pub(super) columns: Vec<AttributeColumn>,
     /// The attributes whose columns are pages of their own.
     pub(super) large_columns: Vec<(String, Extent)>,
     /// The basis of the rotated vectors; `None` for the fixed rotation.
     pub(crate) basis_id: Option<BasisId>,
+    #[serde(default)]
+    pub(super) paged_ids: Option<Box<PagedIds>>,
+    /// The pages of those large columns' dictionaries that are not stored with their column.
+    #[serde(default)]
+    pub(super) paged_dictionaries: Vec<PageDirectory>,
 }
 
 impl Segment {
@@ -105,9 +112,15 @@ impl Segment {
         ensure(has_valid_offsets && has_valid_centroids, "the groups are malformed")?;
         let exit_count = row_count * usize::from(self.exits.count_per_row);
         ensure(self.exits.entries.len() == exit_count, "the exit blocks do not match the rows")?;
-        ensure(self.locations.index_rows(row_count), "the record locations do not match the rows")?;
+        ensure(self.locations.get_row_count() == row_count, "the record locations do not match the rows")?;
         let has_valid_columns = self.columns.iter().all(|column| column.len() == row_count);
-        ensure(self.ids.len() == row_count && has_valid_columns, "a column does not match the rows")
+        let has_valid_ids =
+            self.paged_ids.as_ref().map_or(self.ids.len() == row_count, |ids| ids.is_well_formed(row_count));
+        ensure(
+            self.paged_dictionaries.iter().all(PageDirectory::is_well_formed),
+            "a page directory is malformed",
+        )?;
+        ensure(has_valid_ids && has_valid_columns, "a column does not match the rows")
     }
 
     /// Returns the id of the run or log object.
@@ -125,9 +138,18 @@ impl Segment {
         self.codes.get_row_count()
     }
 
-    /// Returns the id of each row.
-    pub fn get_ids(&self) -> &IdColumn {
-        &self.ids
+    /// Returns the id of each row, or `None` if the ids are stored in pages.
+    pub fn get_resident_ids(&self) -> Option<&IdColumn> {
+        self.paged_ids.is_none().then_some(&self.ids)
+    }
+
+    /// Returns the id of `row`, or as the error its hash if the ids are stored in pages.
+    pub(crate) fn get_id_or_hash(&self, row: usize) -> Result<RowId, IdHash> {
+        self.paged_ids.as_ref().map_or_else(|| Ok(self.ids.get(row)), |ids| Err(ids.get_hash(row)))
+    }
+
+    pub(crate) fn get_id_type(&self) -> IdType {
+        self.paged_ids.as_ref().map_or(self.ids.get_id_type(), |ids| ids.id_type)
     }
 
     /// Returns the primary record of row `row_index` of this segment.
@@ -147,12 +169,35 @@ impl Segment {
         self.storage_blocks[..end].last().copied()
     }
 
-    /// Returns the pages of the columns that `filter` needs and that are not part of the segment.
+    /// Returns the pages of columns, dictionaries and ids that `filter` needs and that are not part of the segment.
     pub fn list_large_columns(&self, filter: &Filter) -> Vec<Extent> {
-        self.select_large_columns(filter).map(|(_, extent)| *extent).collect()
+        let key_pages =
+            self.list_key_pages(filter).flat_map(|(directory, indexes)| directory.plan_reads(&indexes));
+        self.select_large_columns(filter).map(|(_, extent)| *extent).chain(key_pages).collect()
     }
 
-    fn select_large_columns<'a>(&'a self, filter: &'a Filter) -> impl Iterator<Item = &'a (String, Extent)> {
+    /// Returns each directory with the indexes of the pages that `filter` needs.
+    pub(super) fn list_key_pages<'a>(
+        &'a self,
+        filter: &'a Filter,
+    ) -> impl Iterator<Item = (&'a PageDirectory, BTreeSet<usize>)> {
+        let id_pages = self.paged_ids.iter().map(|ids| {
+            let conditions = filter.list_conditions().into_iter().filter_map(Filter::to_id_condition);
+            (&ids.directory, conditions.flat_map(|condition| ids.list_condition_pages(&condition)).collect())
+        });
+        id_pages.chain(self.paged_dictionaries.iter().map(|directory| {
+            let keys = filter
+                .list_conditions()
+                .into_iter()
+                .flat_map(|node| node.list_operand_keys(&directory.field));
+            (directory, keys.map(|key| directory.find_page(key)).collect())
+        }))
+    }
+
+    pub(super) fn select_large_columns<'a>(
+        &'a self,
+        filter: &'a Filter,
+    ) -> impl Iterator<Item = &'a (String, Extent)> {
         let names =
             if self.large_columns.is_empty() { BTreeSet::new() } else { filter.list_attribute_names() };
         self.large_columns.iter().filter(move |(name, _)| names.contains(name.as_str()))
@@ -165,54 +210,12 @@ impl Segment {
             + self.group_offsets.get_memory_bytes();
         let row_bytes = self.codes.get_memory_bytes()
             + self.exits.entries.get_memory_bytes()
-            + self.ids.get_memory_bytes();
+            + self.ids.get_memory_bytes()
+            + self.paged_ids.as_ref().map_or(0, |ids| ids.get_memory_bytes());
         let location_bytes = self.locations.get_memory_bytes() + self.storage_blocks.get_memory_bytes();
         let column_bytes: usize = self.columns.iter().map(AttributeColumn::get_memory_bytes).sum();
-        let directory_bytes = size_of_val(self.large_columns.as_slice());
+        let directory_bytes = size_of_val(self.large_columns.as_slice())
+            + self.paged_dictionaries.iter().map(PageDirectory::get_memory_bytes).sum::<usize>();
         size_of::<Self>() + group_bytes + row_bytes + location_bytes + column_bytes + directory_bytes
-    }
-}
-
-impl AttributeColumn {
-    /// Verifies and decodes a page that [`Segment::list_large_columns`] names.
-    pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
-        decode_page(FrameKind::Column, extent, &bytes)
-    }
-}
-
-/// A segment with what one request needs besides.
-#[derive(Clone, Debug)]
-pub struct SegmentData {
-    pub segment: Arc<Segment>,
-    /// Deleted positions of the run; a row is deleted if any bitmap has it.
-    pub deleted: Vec<Arc<RoaringBitmap>>,
-    /// The decoded [`Segment::list_large_columns`] of the request's filter.
-    pub columns: Vec<Arc<AttributeColumn>>,
-}
-
-impl SegmentData {
-    /// Returns `segment` with no deleted rows and no large columns.
-    pub fn new(segment: Arc<Segment>) -> Self {
-        Self { segment, deleted: Vec::new(), columns: Vec::new() }
-    }
-
-    /// Returns whether the row at `position` of the run is deleted.
-    #[inline]
-    pub fn is_deleted(&self, position: u32) -> bool {
-        self.deleted.iter().any(|bitmap| bitmap.contains(position))
-    }
-
-    /// Binds `filter` to the columns. Fails if a large column that it needs is absent or malformed.
-    pub fn resolve_filter<'a>(&'a self, filter: &'a Filter) -> Result<ResolvedFilter<'a>, FormatError> {
-        let segment = &self.segment;
-        let find_column = |name: &str| {
-            let mut columns = segment.columns.iter().chain(self.columns.iter().map(Arc::as_ref));
-            columns
-                .find(|column| column.get_name() == name && column.len() == segment.get_row_count() as usize)
-        };
-        match segment.select_large_columns(filter).find(|(name, _)| find_column(name).is_none()) {
-            Some((name, extent)) => Err(FormatError::new(extent, format!("column {name:?} is not loaded"))),
-            None => Ok(filter.resolve(&segment.ids, find_column)),
-        }
     }
 }

@@ -94,12 +94,14 @@ impl SegmentContent<'_> {
             group_offsets: PodVec(self.group_offsets),
             codes,
             exits: ExitBlocks::default(),
-            locations: self.locations,
+            locations: self.locations.try_into().expect("every row has a record"),
             storage_blocks: PodVec::default(),
             ids: IdColumn::build(self.order.iter().map(|&row_index| &self.rows.ids[row_index as usize])),
             columns,
             large_columns: Vec::new(),
             basis_id: None,
+            paged_ids: None,
+            paged_dictionaries: Vec::new(),
         };
         EncodedSegment { segment, large_columns, groups }
     }

@@ -83,13 +83,16 @@ fn a_run_of_several_parts_round_trips() {
             let (positions, rows) = decode_rows(&record, &run.get_bytes(&record), DIMENSION).unwrap();
             assert_eq!(
                 (positions, &rows.ids[0]),
-                (vec![info.first_position + row], &segment.get_ids().get(row as usize))
+                (vec![info.first_position + row], &segment.get_resident_ids().unwrap().get(row as usize))
             );
         }
         let filter = Filter::compare("text", Operator::Eq, "absent");
         assert!(SegmentData::new(segment.clone()).resolve_filter(&filter).is_err());
         let page = segment.list_large_columns(&filter)[0];
-        assert_eq!(AttributeColumn::decode(&page, run.get_bytes(&page)).unwrap().get_name(), "text");
+        assert_eq!(
+            ColumnPage::decode(&page, run.get_bytes(&page)).unwrap().get_attribute().unwrap().get_name(),
+            "text"
+        );
     }
 }
 
@@ -160,7 +163,7 @@ proptest! {
             prop_assert_eq!(view.get_live_row_count() as usize, newest.values().flatten().count());
             for (entry_index, entry) in view.get_entries().iter().enumerate() {
                 for position in 0..entry.index.get_segment().get_row_count() {
-                    let is_newest = newest[&entry.index.get_segment().get_ids().get(position as usize)] == Some((entry_index, position));
+                    let is_newest = newest[&entry.index.get_upserted_ids().get(position as usize)] == Some((entry_index, position));
                     prop_assert_eq!(entry.superseded.contains(position), !is_newest);
                 }
             }

@@ -3,7 +3,7 @@
 use pagevec_vector::{BlockCodesV1, CentroidTableV1, PodVec};
 use serde::Deserialize;
 
-use super::locations::RecordLocations;
+use super::locations::LocationIndex;
 use super::log::LogPage;
 use super::segment::ExitBlocks;
 use super::{Extent, RecordSpace, RunTop, Segment, SegmentInfo};
@@ -19,7 +19,7 @@ pub(super) struct SegmentV1 {
     group_offsets: PodVec<u32>,
     codes: BlockCodesV1,
     exits: ExitBlocks,
-    locations: RecordLocations,
+    locations: LocationIndex,
     storage_blocks: PodVec<[u32; 2]>,
     ids: IdColumn,
     columns: Vec<AttributeColumn>,
@@ -44,6 +44,8 @@ impl From<SegmentV1> for Segment {
             columns: stored.columns,
             large_columns: stored.large_columns,
             basis_id: None,
+            paged_ids: None,
+            paged_dictionaries: Vec::new(),
         }
     }
 }

@@ -7,7 +7,7 @@ pub const MAX_VECTOR_NORM: f32 = 1e15;
 /// Smallest vector norm under the cosine metric. Squared norms stay far from `f32` underflow.
 pub const MIN_COSINE_VECTOR_NORM: f32 = 1e-15;
 /// Bytes of a string id.
-pub const MAX_ID_BYTES: usize = 64;
+pub const MAX_ID_BYTES: usize = 512;
 /// Attributes of a namespace, excluding the id and the vector.
 pub const MAX_ATTRIBUTE_COUNT: usize = 128;
 /// Bytes of an attribute name.

@@ -14,9 +14,12 @@ mod write;
 pub use attributes::Attributes;
 pub use batch::RowBatch;
 pub use columns::{AttributeColumn, IdColumn};
-pub(crate) use columns::{Key, iterate_set_bits, retain_set_bits};
-pub(crate) use filter::Test;
+pub(crate) use columns::{
+    IdHash, IdHashTables, Key, KeyArray, NumberSet, PackedIntegers, RowMask, iterate_set_bits,
+    retain_set_bits,
+};
 pub use filter::{Filter, IdSet, Operator, ResolvedFilter};
+pub(crate) use filter::{IdCondition, PagedKeys, Test};
 pub use id::{IdType, RowId};
 pub use pagevec_vector::Metric;
 pub use schema::{AttributeSchema, Schema, SchemaUpdate, format_metric, parse_metric};

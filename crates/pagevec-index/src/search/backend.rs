@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{RangeScorer, ScanQuery, ScanReply, ScoredRange, SegmentTask};
-use crate::{AttributeColumn, Extent, FormatError};
+use crate::{ColumnPage, Extent, FormatError};
 
 /// The owners of the segments and the object store, as a search sees them.
 pub trait SearchBackend: Sync {
@@ -38,10 +38,10 @@ pub trait SearchBackend: Sync {
     fn load_columns(
         &self,
         extents: Vec<Extent>,
-    ) -> impl Future<Output = Result<Vec<Arc<AttributeColumn>>, Self::Error>> + Send {
+    ) -> impl Future<Output = Result<Vec<Arc<ColumnPage>>, Self::Error>> + Send {
         async move {
             let pages = extents.iter().zip(self.read(extents.clone()).await?);
-            pages.map(|(extent, bytes)| Ok(Arc::new(AttributeColumn::decode(extent, bytes)?))).collect()
+            pages.map(|(extent, bytes)| Ok(Arc::new(ColumnPage::decode(extent, bytes)?))).collect()
         }
     }
 

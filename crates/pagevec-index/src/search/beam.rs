@@ -3,7 +3,7 @@
 use rustc_hash::FxHashSet;
 
 use super::SearchBackend;
-use super::finder::Context;
+use super::context::Context;
 use super::log_scan::LogScan;
 use super::math::{get_sort_key, keep_smallest};
 use super::protocol::Work;

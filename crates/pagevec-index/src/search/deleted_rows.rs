@@ -1,7 +1,7 @@
 //! The deleted and masked rows that the scan of one segment meets.
 
 use super::LogMask;
-use crate::{FormatError, SegmentData};
+use crate::{FormatError, MaskableIds, SegmentData};
 
 /// The estimates of deleted rows serve only to detect a deleted region, for which this many suffice.
 const MAX_ESTIMATE_COUNT: usize = 2_048;
@@ -9,7 +9,7 @@ const MAX_ESTIMATE_COUNT: usize = 2_048;
 /// Rows are indexes in the segment.
 pub(super) struct DeletedRows<'a> {
     data: &'a SegmentData,
-    log_mask: Option<&'a LogMask>,
+    log_mask: Option<(&'a LogMask, MaskableIds<'a>)>,
     estimates: Vec<f32>,
     /// The rows that were skipped before the scan had a bound. They are assumed to be within it.
     skipped_count: u32,
@@ -19,11 +19,11 @@ impl<'a> DeletedRows<'a> {
     /// Ignores `log_mask` if `data` is a log object.
     pub fn new(data: &'a SegmentData, log_mask: Option<&'a LogMask>) -> Result<Self, FormatError> {
         let log_mask = log_mask.filter(|_| !data.segment.space.is_log());
-        FormatError::ensure(
-            log_mask.is_none_or(LogMask::has_log),
-            &data.segment.page,
-            "the log of log_mask is not loaded",
-        )?;
+        let load_ids = |mask: &'a LogMask| match mask.get_log() {
+            Some(log) => Ok((mask, MaskableIds::new(data, log)?)),
+            None => Err(FormatError::new(&data.segment.page, "the log of log_mask is not loaded")),
+        };
+        let log_mask = log_mask.map(load_ids).transpose()?;
         Ok(Self { data, log_mask, estimates: Vec::new(), skipped_count: 0 })
     }
 
@@ -31,7 +31,8 @@ impl<'a> DeletedRows<'a> {
     pub fn contains(&self, row: u32) -> bool {
         let segment = &self.data.segment;
         self.data.is_deleted(segment.get_first_position() + row)
-            || self.log_mask.is_some_and(|mask| mask.contains(&segment.get_ids().get(row as usize)))
+            || (self.log_mask.as_ref())
+                .is_some_and(|(mask, ids)| ids.get_id(row as usize).is_some_and(|id| mask.contains(&id)))
     }
 
     /// Returns whether rows are to be tested before their codes are scanned, instead of only the near ones afterwards.

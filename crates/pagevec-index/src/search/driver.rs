@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use super::beam::{BEAM_LIST_FACTOR, search_beam};
 use super::boost::{EffortBoost, compute_alignment};
+use super::context::Context;
 use super::duplicates::defer_log_duplicates;
 use super::exhaustive::{get_round_row_count, read_truncated_rows, search_exhaustively};
-use super::finder::{Context, Finder, get_initial_width};
+use super::finder::{Finder, get_initial_width};
 use super::protocol::Candidate;
 use super::rerank::{RerankCache, Reranker};
 use super::walk::Candidates;

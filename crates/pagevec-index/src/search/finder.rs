@@ -5,6 +5,8 @@ use std::sync::Arc;
 use pagevec_vector::convert_to_squared_distance;
 
 use super::bound::DistanceBound;
+use super::context::Context;
+use super::id_resolver::IdResolver;
 use super::log_scan::LogScan;
 use super::protocol::Candidate;
 use super::walk::{Candidates, walk_runs};
@@ -18,15 +20,6 @@ use crate::{Filter, LogView, RowId};
 const WIDENING_FACTOR: usize = 4;
 /// The walk is not repeated if this share of the required rows is within its bound and not masked.
 const MIN_UNMASKED_SHARE: f32 = 0.8;
-
-/// What stays the same during one run of a search.
-pub(super) struct Context<'a, B> {
-    pub index: &'a IndexView,
-    pub log: &'a LogView,
-    /// Its filter has moved to the [`ScanQuery`].
-    pub request: &'a SearchRequest,
-    pub backend: &'a B,
-}
 
 /// A walk over the runs for one width, and the scan of the log that continues it.
 #[derive(Debug)]
@@ -45,6 +38,7 @@ pub(super) struct Finder {
     /// The request's limit as a squared distance.
     limit: f32,
     walks: Vec<CachedWalk>,
+    id_resolver: IdResolver,
 }
 
 impl Finder {
@@ -57,6 +51,7 @@ impl Finder {
             filter: request.filter.take().map(Arc::new),
             limit,
             walks: Vec::new(),
+            id_resolver: IdResolver::default(),
         }
     }
 
@@ -124,8 +119,11 @@ impl Finder {
             let mut found = scan.found.clone();
             work.add_scan_work(&found.work);
             found.prune(&query);
+            self.id_resolver.resolve_matching_hashes(context, &query, &mut found.rows, work).await?;
             let is_cut = found.rows.len() >= parameters.get_max_candidate_count(width);
-            let is_visible = |row: &Candidate| !is_masked(request, log, is_in_run(row), &row.id);
+            let is_visible = |row: &Candidate| {
+                row.id.get_known().is_none_or(|id| !is_masked(request, log, is_in_run(row), id))
+            };
             // Duplicates are cut off at `width` rows, so masking some of those may hide others that are live.
             let mut ties = found
                 .rows
@@ -143,8 +141,10 @@ impl Finder {
             if !hides_duplicates && (has_enough || (!found.bound.is_full() && !is_cut)) {
                 return Ok(found);
             }
-            let masking_entries =
-                masked.iter().filter(|row| is_in_run(row)).filter_map(|row| log.find_first_entry(&row.id));
+            let masking_entries = masked
+                .iter()
+                .filter(|row| is_in_run(row))
+                .filter_map(|row| log.find_first_entry(row.id.get_known()?));
             match masking_entries.clone().max().filter(|_| masking_entries.count() > found.rows.len()) {
                 Some(last_index) => {
                     let entry_count =

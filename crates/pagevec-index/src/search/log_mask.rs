@@ -48,6 +48,11 @@ impl LogMask {
         self.log.get().is_some()
     }
 
+    /// Returns the log, which may continue beyond [`Self::get_extents`].
+    pub(super) fn get_log(&self) -> Option<&LogView> {
+        self.log.get()
+    }
+
     /// Supplies the ids. Fails unless `log` starts with the objects of [`Self::get_extents`].
     pub fn set_log(&self, log: LogView) -> Result<(), FormatError> {
         if let Some(extent) = self.extents.get(log.count_common_entries(&self.extents)) {

@@ -13,8 +13,9 @@ use super::{
     execute_scan,
 };
 use crate::{
-    AttributeColumn, DuplicateDetector, Extent, FormatError, LogIndex, LogView, RowBatch, RowId, RunInfo,
-    RunOptions, RunTop, Segment, SegmentData, write_log, write_run,
+    ColumnPage, DuplicateDetector, Extent, FormatError, LogIndex, LogView, RowBatch, RowId, RunInfo,
+    RunOptions, RunTop, Segment, SegmentData, SelectMode, SelectQuery, SelectReply, execute_select,
+    write_log, write_run,
 };
 
 /// What searches have asked of a [`MemoryIndex`].
@@ -23,6 +24,9 @@ pub struct MemoryTraffic {
     /// Calls to owners: one per stage and owner with a task.
     pub call_count: AtomicU64,
     pub read_count: AtomicU64,
+    /// Reads of column pages, none of which is cached.
+    pub page_read_count: AtomicU64,
+    pub page_bytes: AtomicU64,
 }
 
 struct MemoryRun {
@@ -113,13 +117,31 @@ impl MemoryIndex {
 
     /// Marks the rows of the runs whose id satisfies `is_deleted` as deleted, as a flush of the log does.
     pub fn delete_from_runs(&mut self, is_deleted: impl Fn(&RowId) -> bool) {
-        for run in &mut self.runs {
-            for segment in &run.segments {
-                let rows = (0..segment.get_row_count())
-                    .filter(|&row| is_deleted(&segment.get_ids().get(row as usize)));
-                Arc::make_mut(&mut run.deleted).extend(rows.map(|row| segment.get_first_position() + row));
+        let all_rows = self.select(&SelectQuery { filter: None, mode: SelectMode::Positions });
+        for row in all_rows.expect("the pages are intact").matches.iter().filter(|row| is_deleted(&row.id)) {
+            for run in self.runs.iter_mut().filter(|run| run.top.page.artifact_id == row.run_id) {
+                Arc::make_mut(&mut run.deleted).insert(row.position);
             }
         }
+    }
+
+    /// Runs `query` on all segments of the runs.
+    pub fn select(&self, query: &SelectQuery) -> Result<SelectReply, FormatError> {
+        let load_segment = |(run_index, segment_index)| {
+            let mut data = self.load_segment(run_index, segment_index, query.filter.as_ref())?;
+            self.load_pages(query.list_id_pages(&data)?, &mut data)?;
+            Ok(data)
+        };
+        execute_select(query, &self.view.list_segments().map(load_segment).collect::<Result<Vec<_>, _>>()?)
+    }
+
+    fn load_pages(&self, extents: Vec<Extent>, data: &mut SegmentData) -> Result<(), FormatError> {
+        for extent in extents {
+            self.traffic.page_read_count.fetch_add(1, Ordering::Relaxed);
+            self.traffic.page_bytes.fetch_add(extent.length, Ordering::Relaxed);
+            data.columns.push(Arc::new(ColumnPage::decode(&extent, self.get_bytes(&extent)?)?));
+        }
+        Ok(())
     }
 
     /// Returns the stored bytes at `extent`.
@@ -147,9 +169,10 @@ impl MemoryIndex {
         let run = &self.runs[run_index as usize];
         let mut data = SegmentData::new(run.segments[segment_index as usize].clone());
         data.deleted.push(run.deleted.clone());
-        for page in filter.map_or(Vec::new(), |filter| data.segment.list_large_columns(filter)) {
-            data.columns.push(Arc::new(AttributeColumn::decode(&page, self.get_bytes(&page)?)?));
-        }
+        self.load_pages(
+            filter.map_or(Vec::new(), |filter| data.segment.list_large_columns(filter)),
+            &mut data,
+        )?;
         Ok(data)
     }
 }
@@ -164,7 +187,8 @@ impl SearchBackend for MemoryIndex {
     ) -> Result<Vec<ScanReply>, FormatError> {
         let mut owners = vec![Vec::new(); self.owner_count as usize];
         for task in tasks.into_iter().rev() {
-            let data = self.load_segment(task.run_index, task.segment_index, query.get_filter())?;
+            let mut data = self.load_segment(task.run_index, task.segment_index, query.get_filter())?;
+            self.load_pages(query.list_id_pages(&task, &data), &mut data)?;
             owners[((task.run_index * 7 + task.segment_index) % self.owner_count) as usize]
                 .push((task, data));
         }

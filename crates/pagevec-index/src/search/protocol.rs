@@ -10,7 +10,8 @@ use super::provenance::Provenance;
 use super::truncation::Truncations;
 use super::{LogMask, RotatedQueries, SearchParameters};
 use crate::format::Addresses;
-use crate::{Filter, RowId};
+use crate::rows::IdHash;
+use crate::{Filter, RowId, Segment};
 
 /// What all tasks of one stage share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -98,6 +99,8 @@ pub(super) enum Work {
     Estimate(Vec<u32>),
     /// Finds which of these positions are not deleted.
     Confirm(Vec<u32>),
+    /// Returns the ids of these positions, which the segment stores in pages.
+    Identify(Vec<u32>),
 }
 
 /// Evidence from the graph that a block holds a neighbor: near rows have edges into it.
@@ -108,6 +111,30 @@ pub(super) struct Vote {
     pub weight: f32,
 }
 
+/// A segment with paged ids reports hashes, and an id only for [`Work::Identify`].
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(super) enum CandidateId {
+    Known(RowId),
+    Hashed(IdHash),
+}
+
+impl CandidateId {
+    pub fn from_row(segment: &Segment, row: usize) -> Self {
+        segment.get_id_or_hash(row).map_or_else(Self::Hashed, Self::Known)
+    }
+
+    pub fn get_known(&self) -> Option<&RowId> {
+        if let Self::Known(id) = self { Some(id) } else { None }
+    }
+
+    pub fn may_match(&self, id: &RowId) -> bool {
+        match self {
+            Self::Known(known) => known == id,
+            Self::Hashed(hash) => hash.may_match(id),
+        }
+    }
+}
+
 /// A live row that matches the filter and may be among the nearest.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Candidate {
@@ -115,7 +142,7 @@ pub(super) struct Candidate {
     #[serde(skip)]
     pub source: u32,
     pub position: u32,
-    pub id: RowId,
+    pub id: CandidateId,
     /// The estimated squared distance between the rotated vectors, and its standard error.
     pub estimate: f32,
     pub error: f32,
@@ -155,6 +182,8 @@ pub(super) struct TaskReply {
     /// The number of deleted rows that were found within the bound.
     pub deleted_count: u32,
     pub confirmed_positions: Vec<u32>,
+    /// The positions of [`Work::Identify`] with their ids.
+    pub ids: Vec<(u32, RowId)>,
     pub scanned_code_count: u64,
     /// The number of scanned rows that match the filter.
     pub matching_row_count: u64,

@@ -6,7 +6,9 @@ use pagevec_vector::{Metric, convert_to_squared_distance};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::bound::DistanceBound;
-use super::finder::{Context, Finder, is_masked};
+use super::context::Context;
+use super::finder::{Finder, is_masked};
+use super::id_resolver::IdResolver;
 use super::log_scan::estimate_log_rows;
 use super::math::get_sort_key;
 use super::protocol::{Candidate, CodeKey, RowKey, Work};
@@ -34,6 +36,7 @@ pub(super) struct RerankCache {
     ranges: FxHashMap<(u128, u32), Vec<Arc<ScoredRange>>>,
     /// Whether a row of a run is live.
     confirmations: FxHashMap<RowKey, bool>,
+    id_resolver: IdResolver,
     /// The last results of [`Reranker::estimate_rows`], the newest first.
     estimations: Vec<Estimation>,
 }
@@ -131,7 +134,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         let Context { request, log, .. } = self.context;
         self.candidate_codes.reserve(candidates.len());
         candidates.retain(|row| {
-            !is_masked(request, log, self.is_run(row.source), &row.id)
+            row.id.get_known().is_none_or(|id| !is_masked(request, log, self.is_run(row.source), id))
                 && self.candidate_codes.insert(row.get_key(), row.get_code_key()).is_none()
         });
         candidates
@@ -399,7 +402,12 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     ) -> Result<Vec<Candidate>, B::Error> {
         let replies =
             run_stage(self.context.index, query, tasks, self.context.backend, &mut self.output).await?;
-        Ok(self.register_candidates(replies.into_iter().flat_map(|reply| reply.candidates).collect()))
+        let mut candidates: Vec<_> = replies.into_iter().flat_map(|reply| reply.candidates).collect();
+        let id_resolver = &mut self.cache.id_resolver;
+        id_resolver
+            .resolve_matching_hashes(&self.context, &self.query, &mut candidates, &mut self.output)
+            .await?;
+        Ok(self.register_candidates(candidates))
     }
 
     fn get_record(&self, row: &ScoredRow) -> RecordFields<'_> {

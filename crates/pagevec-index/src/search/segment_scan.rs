@@ -8,7 +8,7 @@ use super::ScanQuery;
 use super::bound::DistanceBound;
 use super::deleted_rows::DeletedRows;
 use super::math::get_sort_key;
-use super::protocol::Candidate;
+use super::protocol::{Candidate, CandidateId};
 use super::provenance::Provenance;
 use super::truncation::{DropReason, Truncations};
 use crate::format::QuantizedRows;
@@ -260,7 +260,7 @@ impl<'a> SegmentScan<'a> {
             Candidate {
                 source: 0,
                 position: segment.get_first_position() + row.row,
-                id: segment.get_ids().get(row.row as usize),
+                id: CandidateId::from_row(segment, row.row as usize),
                 estimate: row.squared_distance,
                 error: row.error,
                 provenance,
@@ -304,7 +304,7 @@ pub(super) fn sort_candidates(candidates: &mut [Candidate]) {
     candidates.sort_unstable_by(|left, right| {
         get_key(left)
             .cmp(&get_key(right))
-            .then_with(|| (&left.id, left.source).cmp(&(&right.id, right.source)))
+            .then_with(|| (&left.id, left.get_key()).cmp(&(&right.id, right.get_key())))
     });
 }
 

@@ -4,7 +4,9 @@ use super::protocol::{TaskReply, Work};
 use super::segment_scan::{Scanners, SegmentScan};
 use super::segment_walk::SegmentWalk;
 use super::{ScanQuery, ScanReply, SegmentTask};
-use crate::{FormatError, SegmentData};
+use crate::format::IdLimit;
+use crate::rows::RowMask;
+use crate::{Extent, FormatError, MaskableIds, RowId, Segment, SegmentData};
 
 /// Runs each task on its segment. The result of a task does not depend on the other tasks.
 pub fn execute_scan(
@@ -25,6 +27,7 @@ pub fn execute_scan(
             Work::Enter => SegmentWalk::new(&mut scan, &[], 0).enter(),
             Work::Estimate(positions) => scan.scan_positions(positions)?,
             Work::Confirm(positions) => reply.confirmed_positions = scan.confirm_positions(positions)?,
+            Work::Identify(positions) => reply.ids = identify_positions(data, positions)?,
         }
         reply.scanned_code_count = scan.scanned_code_count;
         reply.matching_row_count = scan.matching_row_count;
@@ -34,4 +37,37 @@ pub fn execute_scan(
         Ok(reply)
     };
     Ok(ScanReply { tasks: tasks.iter().map(execute).collect::<Result<_, _>>()? })
+}
+
+impl ScanQuery {
+    /// Returns the pages that must be added to the `columns` of `data` before `task` is executed.
+    pub fn list_id_pages(&self, task: &SegmentTask, data: &SegmentData) -> Vec<Extent> {
+        let log = self.log_mask.as_ref().and_then(|mask| mask.get_log());
+        let mut extents = log.map(|log| MaskableIds::list_pages(data, log)).unwrap_or_default();
+        if let Work::Identify(positions) = &task.work {
+            extents
+                .extend(data.list_id_pages(&create_row_mask(&data.segment, positions), IdLimit::UNLIMITED));
+        }
+        extents
+    }
+}
+
+/// Returns the position and the id of each of `positions`, in a segment with paged ids.
+pub(super) fn identify_positions(
+    data: &SegmentData,
+    positions: &[u32],
+) -> Result<Vec<(u32, RowId)>, FormatError> {
+    let segment = &data.segment;
+    let entries = data.list_paged_ids(&create_row_mask(segment, positions), IdLimit::UNLIMITED)?.into_iter();
+    Ok(entries
+        .map(|(key, row)| (segment.get_first_position() + row as u32, key.to_id(segment.get_id_type())))
+        .collect())
+}
+
+fn create_row_mask(segment: &Segment, positions: &[u32]) -> RowMask {
+    let mut rows = RowMask::from_words(segment.get_row_count() as usize, |_| 0);
+    for position in positions {
+        rows.insert_row(position.wrapping_sub(segment.get_first_position()) as usize);
+    }
+    rows
 }

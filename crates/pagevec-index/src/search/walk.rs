@@ -37,9 +37,9 @@ impl Candidates {
         }
     }
 
-    /// Returns whether the row with `id` is a candidate.
+    /// Returns whether a candidate has `id`, or its hash if the ids are stored in pages.
     pub fn contains(&self, id: &RowId) -> bool {
-        self.rows.iter().any(|row| row.id == *id)
+        self.rows.iter().any(|row| row.id.may_match(id))
     }
 
     /// Drops the rows that the bound rules out, and sorts the others.

@@ -20,10 +20,7 @@ const MAX_SHARD_BITS: u32 = 6;
 const MIN_SLICE_ENTRY_COUNT: u64 = 256;
 
 pub(super) fn compute_hash(key: Key<'_>) -> u64 {
-    match key {
-        Key::Number(number) => xxhash_rust::xxh3::xxh3_64(&number.to_le_bytes()),
-        Key::Bytes(bytes) => xxhash_rust::xxh3::xxh3_64(bytes),
-    }
+    key.compute_hash()
 }
 
 pub(super) fn create_entry(hash: u64, block: u32) -> u64 {

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
-    AttributeColumn, Extent, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
+    ColumnPage, Extent, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
 };
 use pagevec_storage::{Priority, SingleFlight};
 use tokio::time::Instant;
@@ -123,7 +123,7 @@ impl SearchBackend for Backend<'_> {
         self.reads.read_round(&self.reads.scored_reads, extents, score).await
     }
 
-    async fn load_columns(&self, extents: Vec<Extent>) -> Result<Vec<Arc<AttributeColumn>>> {
+    async fn load_columns(&self, extents: Vec<Extent>) -> Result<Vec<Arc<ColumnPage>>> {
         self.segments.load_columns(&self.reads.artifacts.namespace, extents).await
     }
 

@@ -14,7 +14,7 @@ use futures::future::{BoxFuture, try_join_all};
 use pagevec_cluster::{Cluster, Health};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
-    AttributeColumn, Extent, Filter, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask, SelectQuery,
+    ColumnPage, Extent, Filter, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask, SelectQuery,
     SelectReply,
 };
 use pagevec_storage::{Budget, HedgePolicy, LatencyTracker, send_hedged};
@@ -169,11 +169,7 @@ impl SegmentClient {
     }
 
     /// Loads large attribute columns through the cache.
-    pub async fn load_columns(
-        &self,
-        namespace: &str,
-        extents: Vec<Extent>,
-    ) -> Result<Vec<Arc<AttributeColumn>>> {
+    pub async fn load_columns(&self, namespace: &str, extents: Vec<Extent>) -> Result<Vec<Arc<ColumnPage>>> {
         self.loader.load_columns(&NamespaceKey::new(namespace), extents).await
     }
 

@@ -9,7 +9,7 @@ use futures::future::try_join_all;
 use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{AttributeColumn, CodeWidth, Extent, Filter, Segment, SegmentInfo};
+use pagevec_index::{CodeWidth, ColumnPage, Extent, Filter, Segment, SegmentInfo};
 use pagevec_storage::{PageCache, Priority, Retention, SharedLoad, Store};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -187,11 +187,11 @@ impl PageLoader {
         self: &Arc<Self>,
         namespace: &NamespaceKey,
         extents: Vec<Extent>,
-    ) -> Result<Vec<Arc<AttributeColumn>>> {
+    ) -> Result<Vec<Arc<ColumnPage>>> {
         try_join_all(extents.into_iter().map(|extent| {
             let read =
                 self.clone().read_page(namespace.name.clone(), extent, Priority::Query, |extent, bytes| {
-                    let column = AttributeColumn::decode(extent, bytes)?;
+                    let column = ColumnPage::decode(extent, bytes)?;
                     let memory_bytes = column.get_memory_bytes() as u64;
                     Ok((column, memory_bytes))
                 });

@@ -170,7 +170,22 @@ impl SegmentServer {
             let loads = incomplete_items.into_iter().map(|item| self.load_input(context, item, priority));
             inputs.extend(try_join_all(loads).await?);
         }
+        self.load_id_pages(context, &mut inputs).await?;
         Ok(inputs)
+    }
+
+    /// Adds the pages of the ids that the operation returns, which depend on the filter and the deletes.
+    async fn load_id_pages<O: Operation>(&self, context: &Context<O>, inputs: &mut [Input<O>]) -> Result<()> {
+        let mut loads = Vec::new();
+        for (task, data) in inputs {
+            let extents = context.operation.list_id_pages(task, data)?;
+            if !extents.is_empty() {
+                let load = self.loader.load_columns(&context.namespace, extents);
+                loads.push(async move { load.await.map(|pages| data.columns.extend(pages)) });
+            }
+        }
+        self.environment.count_event_if(!loads.is_empty(), "ids outside their segment");
+        try_join_all(loads).await.map(drop)
     }
 
     /// The common case, without the cost of one future per segment.

@@ -6,8 +6,8 @@ use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Rpc;
 use pagevec_error::Result;
 use pagevec_index::{
-    Filter, IdProbe, LogMask, ScanQuery, ScanReply, SegmentData, SegmentTask, SelectQuery, SelectReply,
-    execute_probed_select, execute_scan,
+    Extent, Filter, IdProbe, LogMask, ScanQuery, ScanReply, SegmentData, SegmentTask, SelectQuery,
+    SelectReply, execute_probed_select, execute_scan,
 };
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
@@ -46,6 +46,9 @@ pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
         1
     }
 
+    /// The pages of the ids in the output. `data` has the deletes and the pages of the filter.
+    fn list_id_pages(&self, task: &Self::Task, data: &SegmentData) -> Result<Vec<Extent>>;
+
     fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<Self::Output>;
 }
 
@@ -74,6 +77,10 @@ impl Operation for ScanQuery {
         (self.get_width() / ROWS_PER_TASK_COST).max(1)
     }
 
+    fn list_id_pages(&self, task: &SegmentTask, data: &SegmentData) -> Result<Vec<Extent>> {
+        Ok(self.list_id_pages(task, data))
+    }
+
     fn execute(&self, inputs: Vec<(SegmentTask, SegmentData)>) -> Result<ScanReply> {
         Ok(execute_scan(self, &inputs)?)
     }
@@ -91,6 +98,10 @@ impl Operation for SelectQuery {
 
     fn is_long(&self) -> bool {
         true
+    }
+
+    fn list_id_pages(&self, _: &Self::Task, data: &SegmentData) -> Result<Vec<Extent>> {
+        Ok(self.list_id_pages(data)?)
     }
 
     fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<SelectReply> {

@@ -67,6 +67,10 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.5, &mut segments.min_key_shard_row_count, &[4, 16]);
     lower_setting(random, 0.7, &mut limits.idempotency.max_inline_record_count, &[1, 3]);
     lower_setting(random, 0.5, &mut limits.idempotency.max_archive_record_count, &[2, 6]);
+    lower_setting(random, 0.5, &mut indexer.key_pages.max_id_bytes_per_row, &[0]);
+    lower_setting(random, 0.5, &mut indexer.key_pages.max_dictionary_bytes_per_row, &[0]);
+    lower_setting(random, 0.9, &mut indexer.key_pages.page_bytes, &[1, 40]);
+    lower_setting(random, 0.8, &mut indexer.key_pages.id_hash_bit_count, &[0, 2, 5]);
 }
 
 fn lower_setting<T: Clone>(random: &Random, probability: f64, setting: &mut T, values: &[T]) {

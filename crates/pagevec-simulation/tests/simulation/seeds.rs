@@ -26,6 +26,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "approximate search",
         "archived idempotency key",
         "column outside its segment",
+        "ids outside their segment",
         "compaction publication",
         "complete export",
         "error OutcomeUnknown",

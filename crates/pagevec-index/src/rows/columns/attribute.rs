@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::dictionary::Dictionary;
 use super::packed::PackedIntegers;
-use super::{Key, NumberSet, iterate_set_bits};
+use super::{Key, KeyArray, NumberSet, iterate_set_bits};
 use crate::rows::limits::MAX_FILTERABLE_STRING_BYTES;
 use crate::rows::{Attributes, Value};
 
@@ -141,9 +141,25 @@ impl AttributeColumn {
             + size_of_val(self.checkpoints.as_slice())
     }
 
+    /// Removes and returns the sorted keys if they take more than `max_bytes`. The caller stores them in pages.
+    pub(crate) fn take_large_dictionary(&mut self, max_bytes: usize) -> Option<KeyArray> {
+        let length = self.dictionary.len();
+        let Dictionary::Listed(keys) = &mut self.dictionary else { return None };
+        let keys =
+            (keys.get_memory_bytes() > max_bytes).then(|| std::mem::replace(keys, KeyArray::new(&[])))?;
+        self.dictionary = Dictionary::Paged { length };
+        Some(keys)
+    }
+
     /// Returns the code of `key`, or as the error the code of the next larger key.
-    pub(in crate::rows) fn search_code(&self, key: Key<'_>) -> Result<u64, u64> {
-        self.dictionary.search_key(key).map(|index| index + 1).map_err(|index| index + 1)
+    /// `paged_search` is the result of searching the pages of a paged dictionary.
+    pub(in crate::rows) fn search_code(
+        &self,
+        key: Key<'_>,
+        paged_search: Option<Result<u64, u64>>,
+    ) -> Result<u64, u64> {
+        let search = paged_search.unwrap_or_else(|| self.dictionary.search_key(key));
+        search.map(|index| index + 1).map_err(|index| index + 1)
     }
 
     /// The outcome of a range test if it is the same for all rows and known without reading them.

@@ -14,6 +14,8 @@ pub enum Dictionary {
     /// The numbers `first + i * step` for `i < length`. This takes no memory, which suits columns of mostly
     /// distinct numbers: timestamps in whole seconds have a step of 1,000 and fit 4-byte codes.
     Linear { first: u64, step: u64, length: u64 },
+    /// The distinct keys are in pages, which the segment lists.
+    Paged { length: u64 },
 }
 
 impl Dictionary {
@@ -39,26 +41,23 @@ impl Dictionary {
     pub fn len(&self) -> u64 {
         match self {
             Self::Listed(keys) => keys.len() as u64,
-            Self::Linear { length, .. } => *length,
+            Self::Linear { length, .. } | Self::Paged { length } => *length,
         }
     }
 
     pub fn get_memory_bytes(&self) -> usize {
         match self {
             Self::Listed(keys) => keys.get_memory_bytes(),
-            Self::Linear { .. } => 0,
+            Self::Linear { .. } | Self::Paged { .. } => 0,
         }
     }
 
-    /// Returns the index of `key`, or as the error the number of smaller keys.
+    /// Returns the index of `key`, or as the error the number of smaller keys. It does not search pages.
     pub fn search_key(&self, key: Key<'_>) -> Result<u64, u64> {
         match *self {
+            Self::Paged { .. } => Err(0),
             Self::Listed(ref keys) => {
-                let (mut low, mut high) = (0, keys.len());
-                while low < high {
-                    let middle = low.midpoint(high);
-                    if keys.get(middle) < key { low = middle + 1 } else { high = middle }
-                }
+                let low = keys.find_partition_point(|other| other < key);
                 if low < keys.len() && keys.get(low) == key { Ok(low as u64) } else { Err(low as u64) }
             }
             Self::Linear { first, step, length } => {
@@ -74,6 +73,7 @@ impl Dictionary {
         match self {
             Self::Listed(keys) => keys.is_well_formed(),
             Self::Linear { step, length, .. } => *step > 0 && *length < u64::MAX,
+            Self::Paged { length } => *length < u64::MAX,
         }
     }
 }

@@ -60,13 +60,11 @@ impl IdColumn {
     }
 
     pub fn get(&self, index: usize) -> RowId {
-        match self.keys.get(index) {
-            Key::Number(id) => RowId::Integer(id),
-            Key::Bytes(bytes) => match (self.id_type, bytes.try_into()) {
-                (IdType::Uuid, Ok(bytes)) => RowId::Uuid(Uuid::from_bytes(bytes)),
-                _ => RowId::Text(String::from_utf8_lossy(bytes).into_owned()),
-            },
-        }
+        self.keys.get(index).to_id(self.id_type)
+    }
+
+    pub fn get_id_type(&self) -> IdType {
+        self.id_type
     }
 
     pub fn get_memory_bytes(&self) -> usize {

@@ -2,9 +2,11 @@
 
 use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::packed::PackedIntegers;
-use crate::rows::{RowId, Value};
+use crate::rows::{IdType, RowId, Value};
 
 const SIGN_BIT: u64 = 1 << 63;
 
@@ -41,11 +43,34 @@ impl<'a> Key<'a> {
         })
     }
 
+    /// The inverse of [`Self::from_id`].
+    pub fn to_id(self, id_type: IdType) -> RowId {
+        match self {
+            Self::Number(id) => RowId::Integer(id),
+            Self::Bytes(bytes) => match (id_type, bytes.try_into()) {
+                (IdType::Uuid, Ok(bytes)) => RowId::Uuid(Uuid::from_bytes(bytes)),
+                _ => RowId::Text(String::from_utf8_lossy(bytes).into_owned()),
+            },
+        }
+    }
+
+    pub fn get_byte_count(self) -> usize {
+        self.as_bytes().map_or(size_of::<u64>(), <[u8]>::len)
+    }
+
+    /// The hash of the stored format.
+    pub fn compute_hash(self) -> u64 {
+        match self {
+            Self::Number(number) => xxh3_64(&number.to_le_bytes()),
+            Self::Bytes(bytes) => xxh3_64(bytes),
+        }
+    }
+
     /// A number itself, or a 32-bit hash of a byte string.
     pub fn compute_fingerprint(self) -> u64 {
         match self {
             Self::Number(number) => number,
-            Self::Bytes(bytes) => xxhash_rust::xxh3::xxh3_64(bytes) >> 32,
+            Self::Bytes(_) => self.compute_hash() >> 32,
         }
     }
 
@@ -110,6 +135,16 @@ impl KeyArray {
                 Key::Bytes(&bytes[offsets.get(index) as usize..offsets.get(index + 1) as usize])
             }
         }
+    }
+
+    /// Returns the number of keys that satisfy `is_before`, all of which must precede the others.
+    pub fn find_partition_point(&self, is_before: impl Fn(Key<'_>) -> bool) -> usize {
+        let (mut low, mut high) = (0, self.len());
+        while low < high {
+            let middle = low.midpoint(high);
+            if is_before(self.get(middle)) { low = middle + 1 } else { high = middle }
+        }
+        low
     }
 
     pub fn get_memory_bytes(&self) -> usize {

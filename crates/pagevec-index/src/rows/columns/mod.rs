@@ -9,15 +9,20 @@
 mod attribute;
 mod dictionary;
 mod id;
+mod id_hash;
 mod key;
 mod packed;
+mod row_mask;
 mod set;
 
 pub use attribute::AttributeColumn;
 pub(super) use attribute::CodeTest;
 pub use id::IdColumn;
-pub(crate) use key::Key;
-pub(super) use set::NumberSet;
+pub(crate) use id_hash::{IdHash, IdHashTables};
+pub(crate) use key::{Key, KeyArray};
+pub(crate) use packed::PackedIntegers;
+pub(crate) use row_mask::RowMask;
+pub(crate) use set::NumberSet;
 
 /// A mask of the lowest `count` bits, for `count` from 1 to 64.
 pub(super) fn fill_low_bits(count: usize) -> u64 {

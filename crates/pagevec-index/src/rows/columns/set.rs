@@ -42,6 +42,16 @@ impl NumberSet {
         Self::Bitmap { base, words }
     }
 
+    pub fn contains(&self, number: u64) -> bool {
+        match self {
+            Self::Bitmap { base, words } => {
+                let offset = number.wrapping_sub(*base);
+                words.get((offset / 64) as usize).is_some_and(|word| word >> (offset % 64) & 1 == 1)
+            }
+            Self::Hashed { members, .. } => members.contains(&number),
+        }
+    }
+
     /// Returns a mask that includes every member among `numbers`. It has no branches, so its cache misses overlap.
     #[inline(always)]
     pub fn find_candidates(&self, numbers: &[u64; 64]) -> u64 {

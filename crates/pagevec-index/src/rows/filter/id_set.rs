@@ -2,27 +2,29 @@
 
 use std::fmt;
 use std::ops::Range;
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::rows::columns::{Key, NumberSet};
+use crate::rows::columns::{IdHashTables, Key, NumberSet};
 use crate::rows::{IdColumn, RowId};
 
-/// Sorted distinct ids. The lookup table is built on first use and is not serialized.
+/// Sorted distinct ids. The lookup tables are built on first use and are not serialized.
 #[derive(Serialize)]
 #[serde(transparent)]
 pub struct IdSet {
     ids: Vec<RowId>,
     #[serde(skip)]
     fingerprints: OnceLock<NumberSet>,
+    #[serde(skip)]
+    hashes: IdHashTables,
 }
 
 impl IdSet {
     pub fn new(mut ids: Vec<RowId>) -> Self {
         ids.sort_unstable();
         ids.dedup();
-        Self { ids, fingerprints: OnceLock::new() }
+        Self { ids, fingerprints: OnceLock::new(), hashes: IdHashTables::default() }
     }
 
     pub fn get_ids(&self) -> &[RowId] {
@@ -31,6 +33,11 @@ impl IdSet {
 
     pub fn contains(&self, id: &RowId) -> bool {
         self.ids.binary_search(id).is_ok()
+    }
+
+    /// Returns the `IdHash` values of the ids.
+    pub(crate) fn get_hashes(&self, bit_count: u8) -> Arc<NumberSet> {
+        self.hashes.get_or_build(bit_count, self.ids.iter())
     }
 
     /// The ids from `first` to `last`, inclusive.

@@ -6,6 +6,7 @@
 mod conform;
 mod delete_guard;
 mod id_set;
+mod paged;
 mod resolve;
 
 use std::cmp::Ordering;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use id_set::IdSet;
+pub(crate) use paged::{IdCondition, PagedKeys};
 pub use resolve::ResolvedFilter;
 
 use super::{Attributes, ID_FIELD, InvalidInput, RowId, Value, abbreviate_text};

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use super::{Filter, IdSet, Test};
-use crate::rows::columns::{CodeTest, Key, NumberSet, fill_low_bits};
+use super::{Filter, IdSet, PagedKeys, Test};
+use crate::rows::columns::{CodeTest, Key, NumberSet, RowMask, fill_low_bits};
 use crate::rows::{AttributeColumn, ID_FIELD, IdColumn, Value};
 
 /// Up to this many values, one vectorized comparison per value is faster than a table lookup per row.
@@ -23,6 +23,8 @@ enum Node<'a> {
     /// One id and its fingerprint.
     Id(&'a IdColumn, Key<'a>, u64),
     IdSet(&'a IdColumn, &'a IdSet),
+    /// The result of a condition on paged ids.
+    Rows(RowMask),
 }
 
 impl Filter {
@@ -32,37 +34,42 @@ impl Filter {
         ids: &'a IdColumn,
         get_column: impl Fn(&str) -> Option<&'a AttributeColumn>,
     ) -> ResolvedFilter<'a> {
-        ResolvedFilter(if ids.is_empty() {
-            Node::Constant(false)
-        } else {
-            self.resolve_node(ids, &get_column)
-        })
+        self.resolve_paged(Some(ids), &get_column, None)
     }
 
-    fn resolve_node<'a>(
+    /// Like [`Self::resolve`], for a segment that may store keys in `pages`. `ids` is `None` if it stores them there.
+    pub(crate) fn resolve_paged<'a>(
         &'a self,
-        ids: &'a IdColumn,
+        ids: Option<&'a IdColumn>,
         get_column: &dyn Fn(&str) -> Option<&'a AttributeColumn>,
-    ) -> Node<'a> {
-        let resolve_child = |child: &'a Self| child.resolve_node(ids, get_column);
-        match self {
+        pages: Option<&dyn PagedKeys>,
+    ) -> ResolvedFilter<'a> {
+        let resolve_child = |child: &'a Self| child.resolve_paged(ids, get_column, pages).0;
+        let resolve_paged_ids = || {
+            let rows = self.to_id_condition().and_then(|condition| pages?.match_ids(&condition));
+            rows.filter(|rows| rows.iterate_rows().next().is_some()).map_or(Node::Constant(false), Node::Rows)
+        };
+        ResolvedFilter(match self {
+            _ if ids.is_some_and(IdColumn::is_empty) => Node::Constant(false),
             Self::And(children) => Node::combine_all(children.iter().map(resolve_child), true),
             Self::Or(children) => Node::combine_all(children.iter().map(resolve_child), false),
             Self::Not(child) => resolve_child(child).negate_if(true),
-            Self::IdIn(set) => resolve_id_set(ids, set),
+            Self::IdIn(set) => ids.map_or_else(resolve_paged_ids, |ids| resolve_id_set(ids, set)),
             Self::Compare { attribute, operator, value } => {
                 let (test, is_negated) = operator.decompose();
                 let node = match (attribute.as_str(), value) {
                     (ID_FIELD, None) => Node::Constant(false),
-                    (ID_FIELD, Some(operand)) => resolve_id_test(ids, test, operand),
+                    (ID_FIELD, Some(operand)) => {
+                        ids.map_or_else(resolve_paged_ids, |ids| resolve_id_test(ids, test, operand))
+                    }
                     (_, operand) => match get_column(attribute) {
-                        Some(column) => resolve_attribute_test(column, test, operand.as_ref()),
+                        Some(column) => resolve_attribute_test(column, test, operand.as_ref(), pages),
                         None => Node::Constant(test != Test::Member || operand.is_none()),
                     },
                 };
                 node.negate_if(is_negated)
             }
-        }
+        })
     }
 }
 
@@ -95,7 +102,12 @@ fn resolve_id_test<'a>(column: &'a IdColumn, test: Test, operand: &'a Value) -> 
     Node::combine_all(nodes, false)
 }
 
-fn resolve_attribute_test<'a>(column: &'a AttributeColumn, test: Test, operand: Option<&Value>) -> Node<'a> {
+fn resolve_attribute_test<'a>(
+    column: &'a AttributeColumn,
+    test: Test,
+    operand: Option<&Value>,
+    pages: Option<&dyn PagedKeys>,
+) -> Node<'a> {
     let create_range = |low: u64, high: u64| match column.classify_code_range(low, high) {
         Some(outcome) => Node::Constant(outcome),
         None => Node::Attribute(column, CodeTest::Range(low, high)),
@@ -103,8 +115,9 @@ fn resolve_attribute_test<'a>(column: &'a AttributeColumn, test: Test, operand: 
     let Some(operand) = operand else {
         return create_range(AttributeColumn::MISSING_CODE, AttributeColumn::MISSING_CODE);
     };
-    let searches =
-        operand.get_elements().iter().filter_map(Key::from_value).map(|key| column.search_code(key));
+    let searches = operand.get_elements().iter().filter_map(Key::from_value).map(|key| {
+        column.search_code(key, pages.and_then(|pages| pages.search_dictionary(column.get_name(), key)))
+    });
     if test != Test::Member {
         let nodes = searches.map(|search| match search {
             Ok(code) if test == Test::LessOrEqual => create_range(AttributeColumn::MISSING_CODE, code),
@@ -163,6 +176,7 @@ impl<'a> Node<'a> {
             Self::IdRange(column, low, high) => column.match_range(rows, *low, *high),
             Self::Id(column, key, fingerprint) => column.match_key(rows, *key, *fingerprint),
             Self::IdSet(column, set) => set.match_rows(column, rows),
+            Self::Rows(mask) => mask.get_bits(rows),
         }
     }
 }

@@ -1,0 +1,176 @@
+//! Sorted keys that are too large to keep in memory: long ids, and the dictionaries of text attributes.
+//!
+//! They are stored in pages. A resident directory maps a key to the one page that can have it.
+//!
+//! The order of fields is the stored format: see `docs/format.md`.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use super::Extent;
+use crate::rows::{IdHash, Key, KeyArray, PackedIntegers};
+
+/// A page index takes one byte per row.
+const MAX_PAGE_COUNT: usize = 256;
+/// This many consecutive pages are adjacent in one part, so that one read can cover them.
+const GROUP_PAGE_COUNT: usize = 16;
+/// A whole group is read if that takes at most this many bytes per read that it saves.
+const MAX_BYTES_PER_SAVED_READ: u64 = 512 << 10;
+
+/// Which keys of a run's segments are stored in pages. See `journal/row-memory.md`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyPageOptions {
+    /// The ids of a segment stay in memory if they take at most this many bytes per row, plus one page.
+    pub max_id_bytes_per_row: usize,
+    /// The dictionary of a large column is loaded whole if it takes at most this many bytes per row, plus one page.
+    pub max_dictionary_bytes_per_row: usize,
+    /// The size of a page, unless a segment would then have more than 256 of one field.
+    pub page_bytes: usize,
+    /// The width of the resident hash of a paged id, up to 32. A collision costs a page load, and changes no answer.
+    pub id_hash_bit_count: u8,
+}
+
+impl Default for KeyPageOptions {
+    fn default() -> Self {
+        Self {
+            max_id_bytes_per_row: 16,
+            max_dictionary_bytes_per_row: 64,
+            page_bytes: 32 << 10,
+            id_hash_bit_count: IdHash::MAX_BIT_COUNT,
+        }
+    }
+}
+
+/// Consecutive keys of one field of one segment, in ascending order.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SortedKeyPage {
+    pub(super) field: String,
+    pub(super) page_index: usize,
+    /// The number of keys in the earlier pages.
+    first_rank: u64,
+    pub(super) keys: KeyArray,
+    /// For ids, the row of each. Empty for a dictionary.
+    pub(super) rows: PackedIntegers,
+}
+
+impl SortedKeyPage {
+    pub(super) fn is_well_formed(&self) -> bool {
+        self.keys.is_well_formed() && (self.field != crate::ID_FIELD || self.rows.len() == self.keys.len())
+    }
+
+    /// Returns the indexes of the keys that equal `key`. The range starts after all smaller keys.
+    pub(super) fn find_equal_range(&self, key: Key<'_>) -> Range<usize> {
+        self.keys.find_partition_point(|other| other < key)
+            ..self.keys.find_partition_point(|other| other <= key)
+    }
+
+    /// Returns the id of `row` if this page has it.
+    pub(super) fn find_row_key(&self, row: u64) -> Option<Key<'_>> {
+        (0..self.rows.len()).step_by(64).find_map(|start| {
+            let word = self.rows.match_range(start..self.rows.len().min(start + 64), row, row);
+            (word != 0).then(|| self.keys.get(start + word.trailing_zeros() as usize))
+        })
+    }
+
+    /// Returns the index of `key` among the keys of all pages, or as the error the number of smaller keys.
+    pub(super) fn search_rank(&self, key: Key<'_>) -> Result<u64, u64> {
+        let range = self.find_equal_range(key);
+        let rank = self.first_rank.wrapping_add(range.start as u64);
+        if range.is_empty() { Err(rank) } else { Ok(rank) }
+    }
+
+    pub(super) fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>() + self.field.len() + self.keys.get_memory_bytes() + self.rows.get_memory_bytes()
+    }
+}
+
+/// Stores pages as adjacent frames, and returns the extent of each.
+pub(super) type PageSink<'a> = &'a mut dyn FnMut(&[SortedKeyPage]) -> Vec<Extent>;
+
+/// The pages of one field of one segment.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct PageDirectory {
+    pub field: String,
+    /// For each page but the first, a key that is above all earlier keys and at most the page's first key.
+    separators: KeyArray,
+    pub extents: Vec<Extent>,
+}
+
+impl PageDirectory {
+    /// Stores `sorted_keys`, of which there is at least one. `rows` is empty or has one entry per key.
+    pub fn write_pages(
+        field: &str,
+        sorted_keys: &[Key<'_>],
+        rows: &[u64],
+        page_bytes: usize,
+        sink: PageSink<'_>,
+    ) -> Self {
+        let total_bytes: usize = sorted_keys.iter().map(|key| key.get_byte_count()).sum();
+        let page_count = total_bytes.div_ceil(page_bytes.max(1)).clamp(1, MAX_PAGE_COUNT);
+        // Equal keys must share a page.
+        let mut offsets: Vec<usize> = (0..sorted_keys.len())
+            .step_by(sorted_keys.len().div_ceil(page_count))
+            .filter(|&start| start == 0 || sorted_keys[start - 1] < sorted_keys[start])
+            .collect();
+        let separators: Vec<Key> = offsets[1..]
+            .iter()
+            .map(|&start| shorten_separator(sorted_keys[start - 1], sorted_keys[start]))
+            .collect();
+        offsets.push(sorted_keys.len());
+        let create_page = |page_index: usize| {
+            let range = offsets[page_index]..offsets[page_index + 1];
+            SortedKeyPage {
+                field: field.to_owned(),
+                page_index,
+                first_rank: range.start as u64,
+                keys: KeyArray::new(&sorted_keys[range.clone()]),
+                rows: PackedIntegers::new(rows.get(range).unwrap_or_default()),
+            }
+        };
+        let mut extents = Vec::new();
+        while extents.len() <= separators.len() {
+            let page_indexes = (extents.len()..=separators.len()).take(GROUP_PAGE_COUNT);
+            extents.extend(sink(&page_indexes.map(create_page).collect::<Vec<_>>()));
+        }
+        Self { field: field.to_owned(), separators: KeyArray::new(&separators), extents }
+    }
+
+    pub fn is_well_formed(&self) -> bool {
+        self.separators.is_well_formed() && self.separators.len() + 1 == self.extents.len()
+    }
+
+    /// Returns the index of the only page that can have `key`.
+    pub fn find_page(&self, key: Key<'_>) -> usize {
+        self.separators.find_partition_point(|separator| separator <= key)
+    }
+
+    /// Returns ranges that cover `page_indexes`. Each is one page or one whole group, so requests share them in a cache.
+    pub fn plan_reads(&self, page_indexes: &BTreeSet<usize>) -> Vec<Extent> {
+        let mut reads = Vec::new();
+        for (group, start) in self.extents.chunks(GROUP_PAGE_COUNT).zip((0..).step_by(GROUP_PAGE_COUNT)) {
+            let pages = page_indexes.range(start..start + group.len()).map(|&index| self.extents[index]);
+            let length = group[group.len() - 1].get_end().saturating_sub(group[0].offset);
+            if pages.clone().count() as u64 > length.div_ceil(MAX_BYTES_PER_SAVED_READ) {
+                reads.push(Extent { length, ..group[0] });
+            } else {
+                reads.extend(pages);
+            }
+        }
+        reads
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.field.len()
+            + self.separators.get_memory_bytes()
+            + size_of_val(self.extents.as_slice())
+    }
+}
+
+/// Returns the shortest prefix of `next` that is above `previous`.
+fn shorten_separator<'a>(previous: Key<'_>, next: Key<'a>) -> Key<'a> {
+    let (Key::Bytes(previous), Key::Bytes(bytes)) = (previous, next) else { return next };
+    Key::Bytes(&bytes[..=previous.iter().zip(bytes).take_while(|(left, right)| left == right).count()])
+}

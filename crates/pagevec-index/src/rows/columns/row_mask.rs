@@ -1,0 +1,42 @@
+//! A set of the rows of one segment.
+
+use std::ops::Range;
+
+use super::{fill_low_bits, iterate_set_bits};
+
+/// Bit `i % 64` of word `i / 64` is row `i`. Rows beyond the last word are absent.
+#[derive(Default)]
+pub struct RowMask {
+    pub words: Vec<u64>,
+}
+
+impl RowMask {
+    /// `compute_word` takes each range of up to 64 rows.
+    pub fn from_words(row_count: usize, compute_word: impl Fn(Range<usize>) -> u64) -> Self {
+        let first_rows = (0..row_count).step_by(64);
+        Self { words: first_rows.map(|first| compute_word(first..row_count.min(first + 64))).collect() }
+    }
+
+    /// Ignores a row beyond the last word.
+    pub fn insert_row(&mut self, row: usize) {
+        if let Some(word) = self.words.get_mut(row / 64) {
+            *word |= 1 << (row % 64);
+        }
+    }
+
+    pub fn contains_row(&self, row: usize) -> bool {
+        self.words.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
+    }
+
+    pub fn iterate_rows(&self) -> impl Iterator<Item = usize> {
+        let words = self.words.iter().enumerate();
+        words.flat_map(|(index, &word)| iterate_set_bits(word).map(move |offset| 64 * index + offset))
+    }
+
+    /// Returns the bits of 1 to 64 rows.
+    pub fn get_bits(&self, rows: Range<usize>) -> u64 {
+        let get_word =
+            |offset: usize| u128::from(self.words.get(rows.start / 64 + offset).copied().unwrap_or(0));
+        ((get_word(1) << 64 | get_word(0)) >> (rows.start % 64)) as u64 & fill_low_bits(rows.len())
+    }
+}
