@@ -66,10 +66,11 @@ pub async fn list_import_sources(
         for (part_index, part) in (0..).zip(&parts) {
             blocks.push(IdBlock {
                 location: IdLocation::Summary { import_id, part_index },
-                id_count: part.row_count,
+                memory_bytes: part.id_memory_bytes,
             });
         }
-        let leaf_count = parts.iter().map(|part| part.row_count).sum::<u64>().div_ceil(plan.ids_per_step);
+        let leaf_count =
+            parts.iter().map(|part| part.id_memory_bytes).sum::<u64>().div_ceil(plan.ids_per_step * ID_BYTES);
         steps
             .artifacts
             .store
@@ -125,8 +126,7 @@ impl DuplicateSearch<'_> {
                 });
                 steps.run_once(&format!("partition_ids{path}/{index}"), call).await
             };
-            let chunks =
-                pack_by_bytes(blocks, self.plan.ids_per_step * ID_BYTES, |block| block.id_count * ID_BYTES);
+            let chunks = pack_by_bytes(blocks, self.plan.ids_per_step * ID_BYTES, |block| block.memory_bytes);
             let replies = join_steps(chunks.into_iter().enumerate().map(partition_chunk).collect()).await?;
             let mut partitions = BTreeMap::<u16, Vec<IdBlock>>::new();
             for (index, block) in replies.into_iter().flatten() {

@@ -19,8 +19,9 @@ use super::context::{StepHeader, Worker, hash_id};
 use crate::source::decode_section;
 use crate::staged::{PartSummary, read_summaries, read_summary};
 
-/// Upper bound on the memory of one id in a hash set.
+/// Upper bound on the memory of one id in a hash set, unless it is a string of over 64 bytes.
 pub const ID_BYTES: u64 = 128;
+const ID_OVERHEAD_BYTES: u64 = 64;
 const READ_CONCURRENCY: usize = 16;
 
 /// Row positions by the index of their import part.
@@ -32,7 +33,7 @@ type IdEntry = (RowId, u32, u32);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct IdBlock {
     pub location: IdLocation,
-    pub id_count: u64,
+    pub memory_bytes: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,6 +56,7 @@ pub struct DescribeParts {
 pub struct PartDescription {
     pub rows: Extent,
     pub row_count: u64,
+    pub id_memory_bytes: u64,
     /// The smallest and the largest id, unless the part is empty.
     pub id_range: Option<(RowId, RowId)>,
 }
@@ -95,6 +97,7 @@ pub async fn describe_parts(worker: Arc<Worker>, request: DescribeParts) -> Resu
     let describe_part = |PartSummary { rows, ids }| PartDescription {
         rows,
         row_count: ids.len() as u64,
+        id_memory_bytes: ids.iter().map(estimate_id_bytes).sum(),
         id_range: ids.iter().min().cloned().zip(ids.iter().max().cloned()),
     };
     let artifacts = worker.open_artifacts(&request.header);
@@ -118,7 +121,13 @@ pub async fn partition_ids(worker: Arc<Worker>, request: PartitionIds) -> Result
         let mut blocks = Vec::new();
         for (index, entries) in (0..).zip(partitions).filter(|(_, entries)| !entries.is_empty()) {
             let location = IdLocation::Section(writer.append_section(&entries));
-            blocks.push((index, IdBlock { location, id_count: entries.len() as u64 }));
+            blocks.push((
+                index,
+                IdBlock {
+                    location,
+                    memory_bytes: entries.iter().map(|entry| estimate_id_bytes(&entry.0)).sum(),
+                },
+            ));
         }
         (blocks, writer)
     };
@@ -148,8 +157,12 @@ pub async fn find_duplicates(worker: Arc<Worker>, request: FindDuplicates) -> Re
     Ok(duplicates)
 }
 
+fn estimate_id_bytes(id: &RowId) -> u64 {
+    if let RowId::Text(text) = id { ID_BYTES.max(ID_OVERHEAD_BYTES + text.len() as u64) } else { ID_BYTES }
+}
+
 fn estimate_memory_bytes(blocks: &[IdBlock]) -> u64 {
-    blocks.iter().map(|block| block.id_count * ID_BYTES).sum()
+    blocks.iter().map(|block| block.memory_bytes).sum()
 }
 
 fn read_blocks(artifacts: &Artifacts, blocks: Vec<IdBlock>) -> BoxStream<'_, Result<Vec<IdEntry>>> {
