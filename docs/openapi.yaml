@@ -608,6 +608,7 @@ components:
       type: object
       properties:
         version: {type: string, description: Release of the answering node}
+        capacity_used_ratio: {type: number, description: Fraction of the usable memory of the query nodes that one replica needs with the narrowest codes}
         index_memory_bytes: {type: integer, description: Index data in the memory of the answering node}
         members:
           type: array
