@@ -69,7 +69,7 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("overload", "three times the capacity is offered; pin the nodes with --query-cpus", |run| Box::pin(workloads::offer_triple_capacity(run))),
     Scenario::new("congestion", "stalls, a slow store and overload, with limited bandwidth", |run| Box::pin(congestion::congest_cluster(run)))
         .with_arguments(
-            "--query-nodes 8 --rate 100 --write-rate 20 --write-request-rate 5 --serve-arg=--flush-interval=30m",
+            "--query-nodes 8 --rate 100 --write-rate 2 --write-request-rate 0.5 --serve-arg=--flush-interval=30m",
             "--rate 20 --write-rate 20 --serve-arg=--flush-interval=30m",
         ),
     Scenario::new("hot-topic", "most queries have one topic, which changes", |run| Box::pin(workloads::move_hot_topic(run)))

@@ -25,7 +25,7 @@ const MAX_OVERLOAD_SCORE: u32 = 8;
 /// Limiting ends when the delay is below the target and no query was refused for this long.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
 /// The nodes share their queues, so each one's minimum limit is its fraction of this, within the two bounds.
-const MIN_CLUSTER_LIMIT: usize = 128;
+const MIN_CLUSTER_LIMIT: usize = 64;
 const LARGE_CLUSTER_MIN_LIMIT: usize = 2;
 const SMALL_CLUSTER_MIN_LIMIT: usize = 32;
 /// The limit while samples are missing: queries wait for the segments of a joining node, or behind a backlog.
@@ -33,7 +33,7 @@ const UNSAMPLED_LIMIT: usize = 64;
 /// The tasks per worker thread in the runtime's global queue that count as a backlog.
 const BACKLOG_TASKS_PER_THREAD: usize = 128;
 const SCHEDULER_SAMPLE_INTERVAL: Duration = Duration::from_millis(10);
-/// A search of this age is cancelled while more queries than the limit are running.
+/// A search of this age is cancelled under overload.
 const SHEDDING_AGE: Duration = Duration::from_millis(900);
 const SHEDDING_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -46,6 +46,7 @@ pub struct Admission {
 #[derive(Default)]
 struct State {
     max_limit: usize,
+    min_limit: usize,
     /// Present while the node is limiting.
     reduced_limit: Option<f64>,
     running_count: usize,
@@ -91,20 +92,14 @@ impl Admission {
         Ok(QueryPermit(self.clone()))
     }
 
-    /// Returns when a search that starts now is to be cancelled. That empties the queues that formed before the limit
-    /// fell, and ends when `running_count` is within the limit, so that slow queries still finish.
+    /// Returns when a search that starts now is to be cancelled, which empties the queues that formed before the limit
+    /// fell. Up to `min_limit` queries are spared, so that some finish even if all are slow.
     pub async fn wait_for_shedding(&self) -> Error {
         sleep(SHEDDING_AGE).await;
         loop {
-            let (running_count, limit) = {
-                let state = self.state.lock();
-                (state.running_count, state.get_limit())
-            };
-            if running_count > limit {
-                let message = format!(
-                    "the query has run for over {SHEDDING_AGE:?}, and the node's {running_count} queries exceed its \
-                     current limit of {limit}"
-                );
+            if self.state.lock().should_shed() {
+                let message =
+                    format!("the node is overloaded, and the query has run for over {SHEDDING_AGE:?}");
                 return Error::new(ErrorCode::Overloaded, message);
             }
             sleep(SHEDDING_CHECK_INTERVAL).await;
@@ -117,7 +112,8 @@ impl Admission {
             let min_limit = (MIN_CLUSTER_LIMIT / cluster.get_members().len().max(1))
                 .clamp(LARGE_CLUSTER_MIN_LIMIT, SMALL_CLUSTER_MIN_LIMIT);
             let mut state = self.state.lock();
-            state.adjust_limit(delay, min_limit, now);
+            state.min_limit = min_limit;
+            state.adjust_limit(delay, now);
             metrics::gauge!("pagevec_query_limit").set(state.get_limit() as f64);
             metrics::gauge!("pagevec_query_queue_delay_seconds").set(delay);
         }
@@ -148,19 +144,23 @@ impl State {
         self.reduced_limit.map_or(self.max_limit, |limit| self.max_limit.min(limit.round() as usize))
     }
 
+    fn should_shed(&self) -> bool {
+        self.reduced_limit.is_some() && self.overload_score > 0 && self.running_count > self.min_limit
+    }
+
     /// No timer runs on a node with few queries.
     fn needs_scheduler_samples(&self) -> bool {
         self.running_count > SMALL_CLUSTER_MIN_LIMIT || self.reduced_limit.is_some()
     }
 
-    fn adjust_limit(&mut self, delay: Duration, min_limit: usize, now: Instant) {
+    fn adjust_limit(&mut self, delay: Duration, now: Instant) {
         let peak_count = std::mem::replace(&mut self.peak_running_count, self.running_count) as f64;
         let ratio = (TARGET_QUEUE_DELAY + DAMPING_DELAY).div_duration_f64(delay + DAMPING_DELAY).powf(GAIN);
         if delay > TARGET_QUEUE_DELAY {
             self.overload_score = MAX_OVERLOAD_SCORE.min(self.overload_score + 2);
             if self.overload_score == MAX_OVERLOAD_SCORE || self.reduced_limit.is_some() {
                 let base = self.reduced_limit.map_or(peak_count, |limit| limit.min(peak_count));
-                self.reduced_limit = Some((base * ratio).max(min_limit as f64));
+                self.reduced_limit = Some((base * ratio).max(self.min_limit as f64));
             }
         } else {
             self.overload_score = self.overload_score.saturating_sub(1);
