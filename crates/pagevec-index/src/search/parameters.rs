@@ -15,17 +15,15 @@ const CALIBRATED_MISS_SHARE: f32 = 0.03;
 /// Effort levels that divide the share of missed neighbors by `e`.
 const LEVELS_PER_LOG_MISS: f32 = 5.0;
 /// Effort levels that the scan gains when the rows grow by the factor `e`.
-const LEVELS_PER_LOG_ROW_COUNT: f32 = 0.65;
+const LEVELS_PER_LOG_ROW_COUNT: f32 = 0.72;
 /// A walk ranks blocks within its segment, so the same rank is worse in a smaller one.
 const BLOCK_SCORE_PER_LOG_SEGMENT_SIZE: f32 = 0.25;
 /// What one level takes off `min_block_score`, and off the logarithm of `min_group_density`.
 const BLOCK_SCORE_PER_LEVEL: f32 = 0.33;
 const LOG_DENSITY_PER_LEVEL: f32 = 0.72;
-/// A filter leaves fewer rows to vote, and the effort is calibrated without filters.
-const FILTER_EXTRA_LEVELS: f32 = 1.5;
 /// Filtered candidates are closer together in distance, so over 1% of those queries would hop. They read
 /// more in the first round instead, and a hop must promise more.
-const FILTER_MISS_FACTOR: f32 = 0.6;
+const FILTER_MISS_FACTOR: f32 = 0.4;
 const FILTER_HOP_FACTOR: f32 = 2.5;
 /// Standard errors that an exhaustive search allows on either side of an estimate.
 const EXHAUSTIVE_ERROR_MULTIPLE: f32 = 5.0;
@@ -80,10 +78,8 @@ impl SearchParameters {
             LEVELS_PER_LOG_MISS * compute_logarithm(CALIBRATED_MISS_SHARE / miss_share.max(1e-9));
         let effort = effort.saturating_add(extra_levels.round() as u8);
         let level = f32::from(effort) - f32::from(DEFAULT_EFFORT);
-        let (scan_level, miss_factor, hop_factor) = match request.filter {
-            Some(_) => (level + FILTER_EXTRA_LEVELS, FILTER_MISS_FACTOR, FILTER_HOP_FACTOR),
-            None => (level, 1.0, 1.0),
-        };
+        let (miss_factor, hop_factor) =
+            if request.filter.is_some() { (FILTER_MISS_FACTOR, FILTER_HOP_FACTOR) } else { (1.0, 1.0) };
         let top_k_factor = (request.top_k.max(10) as f32 / 10.0).sqrt();
         let tolerance = compute_exponential(-level / LEVELS_PER_LOG_MISS);
         let parameters = Self {
@@ -99,14 +95,14 @@ impl SearchParameters {
             task_cost: 15_000.0,
             call_cost: 120_000.0,
             min_block_yield: 0.07,
-            read_cost: (0.3 * tolerance).min(0.4),
+            read_cost: (0.5 * tolerance).min(0.6),
             // A large `top_k` would otherwise read most of the rows near the query several times over.
-            bytes_per_read: 3e6 / top_k_factor,
-            max_range_bytes: 1_200_000,
-            max_miss_share: miss_factor * (0.04 * tolerance).min(0.1),
+            bytes_per_read: 2e6 / top_k_factor,
+            max_range_bytes: 1_000_000,
+            max_miss_share: miss_factor * (0.06 * tolerance).min(0.1),
             min_hop_share: hop_factor * (0.2 * tolerance).min(0.3),
         };
-        let parameters = parameters.widen_scan(scan_level);
+        let parameters = parameters.widen_scan(level);
         let is_exhaustive = effort >= MAX_EFFORT || request.strategy == Strategy::Exhaustive;
         if is_exhaustive { parameters.make_exhaustive() } else { parameters }
     }
