@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use pagevec_dataset::ArchiveAttributes;
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, RETRY_AFTER};
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
@@ -14,6 +15,7 @@ use serde_json::{Value, json};
 use crate::dataset::{Dataset, METRIC_NAME, RowAttributes};
 use crate::history::{Answer, Change, Failure, Hit, Performance, StoreCounters};
 use crate::retry::retry_request;
+use crate::wire_id::WireId;
 
 /// Longer than the nodes' own query and write timeouts, so that their errors are the ones recorded.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(40);
@@ -113,11 +115,12 @@ impl Client {
     }
 
     /// Returns the source row of each of `ids` that exists.
-    pub async fn look_up(&self, url: &str, ids: &[u64]) -> Versioned<BTreeMap<u64, u64>> {
+    pub async fn look_up(&self, url: &str, dataset: &Dataset, ids: &[u64]) -> Versioned<BTreeMap<u64, u64>> {
         #[derive(Deserialize)]
         struct Row {
+            #[serde(deserialize_with = "crate::wire_id::deserialize_id")]
             id: u64,
-            /// Imported rows have no attributes, and their id is their source row.
+            /// Imported rows lack it, and their id is their source row.
             source_row: Option<u64>,
         }
         #[derive(Deserialize)]
@@ -125,6 +128,7 @@ impl Client {
             index_version: u64,
             rows: Vec<Row>,
         }
+        let ids: Vec<_> = ids.iter().map(|&id| WireId::new(dataset, id)).collect();
         let body =
             json!({"filters": ["id", "In", ids], "limit": ids.len(), "exclude_attributes": ["vector"]});
         let response: Response =
@@ -169,30 +173,54 @@ impl Client {
     }
 }
 
+#[derive(Serialize)]
+struct WireRow {
+    id: WireId,
+    vector: String,
+    #[serde(flatten)]
+    attributes: Option<RowAttributes>,
+    #[serde(flatten)]
+    archive_attributes: Option<ArchiveAttributes>,
+}
+
+impl WireRow {
+    fn new(dataset: &Dataset, id: u64, source_row: u64, attributes: Option<RowAttributes>) -> Result<Self> {
+        Ok(Self {
+            id: WireId::new(dataset, id),
+            vector: BASE64_STANDARD.encode(bytemuck::cast_slice(&dataset.read_row(source_row)?)),
+            attributes,
+            archive_attributes: dataset
+                .get_options()
+                .archive_rows
+                .then(|| ArchiveAttributes::generate(source_row)),
+        })
+    }
+}
+
+/// Returns the JSON body of an import part. `rows` yields each id with its source row.
+pub fn encode_import_part(dataset: &Dataset, rows: impl Iterator<Item = (u64, u64)>) -> Result<Vec<u8>> {
+    let rows = rows.map(|(id, source_row)| WireRow::new(dataset, id, source_row, None));
+    Ok(serde_json::to_vec(&BTreeMap::from([("upsert_rows", rows.collect::<Result<Vec<_>>>()?)]))?)
+}
+
 /// Returns the body of a write request, with base64 vectors.
 pub fn encode_write(dataset: &Dataset, changes: &[Change]) -> Result<bytes::Bytes> {
     #[derive(Serialize)]
-    struct Row {
-        id: u64,
-        vector: String,
-        #[serde(flatten)]
-        attributes: RowAttributes,
-    }
-    #[derive(Serialize)]
     struct Request {
-        upsert_rows: Vec<Row>,
-        deletes: Vec<u64>,
+        upsert_rows: Vec<WireRow>,
+        deletes: Vec<WireId>,
         distance_metric: &'static str,
     }
     let mut request = Request { upsert_rows: Vec::new(), deletes: Vec::new(), distance_metric: METRIC_NAME };
     for &Change { id, source_row } in changes {
         match source_row {
-            Some(source_row) => request.upsert_rows.push(Row {
+            Some(source_row) => request.upsert_rows.push(WireRow::new(
+                dataset,
                 id,
-                vector: BASE64_STANDARD.encode(bytemuck::cast_slice(&dataset.read_row(source_row)?)),
-                attributes: dataset.get_attributes(source_row),
-            }),
-            None => request.deletes.push(id),
+                source_row,
+                Some(dataset.get_attributes(source_row)),
+            )?),
+            None => request.deletes.push(WireId::new(dataset, id)),
         }
     }
     Ok(serde_json::to_vec(&request)?.into())

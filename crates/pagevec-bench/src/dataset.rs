@@ -56,6 +56,9 @@ pub struct DatasetOptions {
     /// Writes each generated row's index into low mantissa bits, for the codec of the store command
     #[arg(long, conflicts_with = "dataset")]
     pub mark_rows: bool,
+    /// Gives each row a 42-byte string id, six attributes and 1,500 bytes of text
+    #[arg(long)]
+    pub archive_rows: bool,
 }
 
 impl DatasetOptions {

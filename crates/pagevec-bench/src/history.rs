@@ -120,6 +120,7 @@ pub struct QueryRequest {
 /// A returned row.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hit {
+    #[serde(deserialize_with = "crate::wire_id::deserialize_id")]
     pub id: u64,
     #[serde(rename = "$dist")]
     pub distance: f32,

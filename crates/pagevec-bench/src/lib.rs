@@ -23,3 +23,4 @@ pub mod store;
 mod target;
 mod testbed;
 mod upload;
+mod wire_id;

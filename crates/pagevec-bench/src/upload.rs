@@ -11,7 +11,7 @@ use pagevec_dataset::npy;
 use reqwest::Method;
 use serde_json::{Value, json};
 
-use crate::client::{encode_write, send_request};
+use crate::client::{encode_import_part, encode_write, send_request};
 use crate::dataset::METRIC_NAME;
 use crate::history::Change;
 use crate::retry::{retry_request, wait_until};
@@ -20,6 +20,7 @@ use crate::target::Target;
 const PART_BYTES: u64 = 32 << 20;
 /// Room for an id and attributes in JSON, which dominate at low dimensions.
 const ROW_OVERHEAD_BYTES: u64 = 128;
+const ARCHIVE_ROW_OVERHEAD_BYTES: u64 = 2000;
 const WRITE_ROW_COUNT: u64 = 1000;
 const REQUEST_CONCURRENCY: usize = 8;
 const BUILD_TIMEOUT: Duration = Duration::from_secs(24 * 3600);
@@ -60,7 +61,10 @@ impl<'a> Import<'a> {
     }
 
     fn get_part_row_count(&self) -> u64 {
-        PART_BYTES / (4 * self.target.dataset.get_dimension() as u64 + ROW_OVERHEAD_BYTES)
+        let dataset = &self.target.dataset;
+        let overhead_bytes =
+            if dataset.get_options().archive_rows { ARCHIVE_ROW_OVERHEAD_BYTES } else { ROW_OVERHEAD_BYTES };
+        PART_BYTES / (4 * dataset.get_dimension() as u64 + overhead_bytes)
     }
 
     /// Returns the number of parts that hold `row_count` rows.
@@ -77,6 +81,12 @@ impl<'a> Import<'a> {
     ) -> Result<()> {
         let dataset = self.target.dataset.clone();
         let encode_part = move |ids: Range<u64>| {
+            if dataset.get_options().archive_rows {
+                return Ok((
+                    String::new(),
+                    encode_import_part(&dataset, ids.map(|id| (id, get_source_row(id))))?,
+                ));
+            }
             let query_string = format!("?first_id={}", ids.start);
             Ok((
                 query_string,
@@ -151,7 +161,7 @@ async fn send_import_request(
     retry_request(send).await.with_context(|| format!("{method} {suffix} failed"))
 }
 
-/// Imports the ids `0..row_count`, without attributes, and waits until they are published.
+/// Imports the ids `0..row_count`, and waits until they are published.
 pub async fn import_rows(
     target: &Target,
     row_count: u64,

@@ -411,7 +411,7 @@ fn sum_squares_in_lanes(vector: &[f32]) -> f64 {
 }
 
 /// Returns the first SplitMix64 output from state `key + counter`.
-fn hash_counter(key: u64, counter: u64) -> u64 {
+pub(crate) fn hash_counter(key: u64, counter: u64) -> u64 {
     let mut state = key.wrapping_add(counter).wrapping_add(0x9E37_79B9_7F4A_7C15);
     state = (state ^ (state >> 30)).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     state = (state ^ (state >> 27)).wrapping_mul(0x94D0_49BB_1331_11EB);

@@ -13,12 +13,14 @@
 //! assert_eq!(search.into_neighbors()[4].len(), 10);
 //! ```
 
+mod archive;
 mod codec;
 mod exact;
 mod generator;
 mod mark;
 pub mod npy;
 
+pub use archive::{ArchiveAttributes, format_archive_id, parse_archive_id};
 pub use codec::{RowEncoder, decode_range};
 pub use exact::{ExactSearch, Metric, Neighbor, compute_recall};
 pub use generator::{Generator, GeneratorOptions, LATE_TOPIC};

@@ -52,6 +52,7 @@ define_scenario_tests! {
     growth,
     duplicates,
     deleted_neighborhood,
+    row_memory,
     sequential_hops,
     no_gc_grace,
 }

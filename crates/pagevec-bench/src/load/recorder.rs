@@ -131,7 +131,8 @@ impl Recorder {
 
     async fn record_lookup(&self, ids: Vec<u64>) -> Result<(), Failure> {
         let ids = &ids;
-        let send = |url: Arc<str>| async move { self.target.client.look_up(&url, ids).await };
+        let send =
+            |url: Arc<str>| async move { self.target.client.look_up(&url, &self.target.dataset, ids).await };
         let lookup = self.time_operation(ids.clone(), get_time(), send).await;
         let result = lookup.result.as_ref().map(drop).map_err(Failure::clone);
         self.history.lock().lookups.push(lookup);

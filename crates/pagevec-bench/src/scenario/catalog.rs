@@ -5,7 +5,7 @@ use futures::future::LocalBoxFuture;
 
 use super::node_faults::{self, Fault};
 use super::run::Run;
-use super::{congestion, store_faults, workloads};
+use super::{congestion, row_memory, store_faults, workloads};
 
 /// The conditions of every scenario.
 pub const COMMON_ARGUMENTS: &str =
@@ -83,6 +83,8 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("duplicates", "half of the rows are copies of 1,000 rows", |run| Box::pin(workloads::hold_steady_load(run)))
         .with_arguments("--duplicate-fraction 0.5", ""),
     Scenario::new("deleted-neighborhood", "the nearest 1,000 rows of queries are deleted", |run| Box::pin(workloads::delete_neighborhoods(run))),
+    Scenario::new("row-memory", "rows have 42-byte ids, six attributes and 1.5 KB of text, which a filter names", |run| Box::pin(row_memory::measure_row_memory(run)))
+        .with_arguments("--archive-rows --query-nodes 1 --rate 200", "--query-nodes 1"),
     Scenario::new("small-indexer", "an indexer builds and compacts ten times its memory", |run| Box::pin(workloads::compact_with_small_indexer(run)))
         .with_arguments(
             "--indexer-memory-mib 290 --rate 200 --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=10s",

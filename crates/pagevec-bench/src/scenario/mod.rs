@@ -4,6 +4,7 @@ mod catalog;
 mod congestion;
 mod node_faults;
 mod recall_sample;
+mod row_memory;
 mod run;
 mod store_faults;
 mod workloads;

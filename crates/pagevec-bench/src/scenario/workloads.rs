@@ -34,7 +34,7 @@ fn list_files(directory: &Path) -> Vec<(PathBuf, u64)> {
     entries.filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.len()))).collect()
 }
 
-fn require_normal_service(run: &mut Run, window: &Window) {
+pub fn require_normal_service(run: &mut Run, window: &Window) {
     run.require_availability();
     run.require_at_most("highest p99 ms of any 10 s", run.measure_worst_p99(window), P99_LIMIT_MS);
     run.require_at_most("failed queries", run.measure(window).failed_query_count, 0.0);
