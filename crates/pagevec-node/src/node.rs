@@ -72,6 +72,11 @@ impl Node {
         self.serving.get_index_memory_bytes()
     }
 
+    /// Returns the part of [`Self::get_index_memory_bytes`] that requests have loaded, which assigned segments evict.
+    pub fn get_transient_memory_bytes(&self) -> u64 {
+        self.serving.get_transient_memory_bytes()
+    }
+
     /// Returns the fraction of the query nodes' usable memory that one replica of the open namespaces takes at the
     /// smallest code width.
     pub fn get_capacity_used_ratio(&self) -> f64 {

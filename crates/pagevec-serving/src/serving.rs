@@ -202,6 +202,11 @@ impl Serving {
         usage.page_bytes + usage.reserved_bytes
     }
 
+    /// Returns the part of [`Self::get_index_memory_bytes`] that requests have loaded, which assigned segments evict.
+    pub fn get_transient_memory_bytes(&self) -> u64 {
+        self.page_loader.cache.get_usage().bytes_by_retention[pagevec_storage::Retention::Transient as usize]
+    }
+
     /// Returns the fraction of the query nodes' usable memory that one replica of the open namespaces takes at the
     /// smallest code width.
     pub fn get_capacity_used_ratio(&self) -> f64 {

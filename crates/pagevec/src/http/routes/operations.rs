@@ -43,6 +43,7 @@ pub async fn render_metrics(
     principal.require_all_namespaces()?;
     metrics::gauge!("pagevec_capacity_used_ratio").set(state.node.get_capacity_used_ratio());
     metrics::gauge!("pagevec_index_memory_bytes").set(state.node.get_index_memory_bytes() as f64);
+    metrics::gauge!("pagevec_transient_memory_bytes").set(state.node.get_transient_memory_bytes() as f64);
     Ok(([(CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], state.metrics.render()))
 }
 
