@@ -12,8 +12,8 @@ use super::frame::{FrameKind, decode_versioned_page, encode_page, seal_frame};
 use super::locations::RecordLocations;
 use super::log_blocks::cluster_log_rows;
 use super::record::RecordContent;
+use super::segment::SegmentV1;
 use super::segment_writer::{EncodedSegment, SegmentContent};
-use super::version_1::LogPageV1;
 use super::{Extent, FormatError, QuantizedRows, RecordSpace, Segment};
 use crate::{IdColumn, RowBatch, RowId};
 
@@ -174,5 +174,19 @@ impl LogIndex {
         self.segment.get_memory_bytes()
             + self.quantized_rows.get_memory_bytes()
             + self.deletes.iter().map(RowId::get_memory_bytes).sum::<usize>()
+    }
+}
+
+/// A [`LogPage`] as frame version 1 stores it.
+#[derive(Deserialize)]
+struct LogPageV1 {
+    segment: SegmentV1,
+    deletes: Vec<RowId>,
+    record_bytes: u64,
+}
+
+impl From<LogPageV1> for LogPage {
+    fn from(LogPageV1 { segment, deletes, record_bytes }: LogPageV1) -> Self {
+        Self { segment: segment.into(), deletes, record_bytes, quantized_rows: Default::default() }
     }
 }

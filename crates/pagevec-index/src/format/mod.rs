@@ -19,7 +19,6 @@ mod segment_writer;
 #[cfg(test)]
 mod tests;
 mod top;
-mod version_1;
 
 pub use basis::{BasisId, BasisInfo};
 pub use duplicate_detector::DuplicateDetector;

@@ -5,14 +5,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use pagevec_vector::{BlockCodes, CentroidTable, CodeWidth, PodVec};
+use pagevec_vector::{BlockCodes, BlockCodesV1, CentroidTable, CentroidTableV1, CodeWidth, PodVec};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameKind, decode_versioned_page};
 use super::key_pages::PageDirectory;
 use super::locations::LocationIndex;
 use super::paged_ids::PagedIds;
-use super::version_1::SegmentV1;
 use super::{BasisId, Extent, FormatError, RecordSpace, are_valid_offsets};
 use crate::rows::IdHash;
 use crate::{AttributeColumn, Filter, IdColumn, IdType, RowId};
@@ -217,5 +216,47 @@ impl Segment {
         let directory_bytes = size_of_val(self.large_columns.as_slice())
             + self.paged_dictionaries.iter().map(PageDirectory::get_memory_bytes).sum::<usize>();
         size_of::<Self>() + group_bytes + row_bytes + location_bytes + column_bytes + directory_bytes
+    }
+}
+
+/// A [`Segment`] as frame version 1 stores it.
+#[derive(Deserialize)]
+pub(super) struct SegmentV1 {
+    space: RecordSpace,
+    first_position: u32,
+    first_block: u32,
+    origin: PodVec<f32>,
+    groups: CentroidTableV1,
+    group_offsets: PodVec<u32>,
+    codes: BlockCodesV1,
+    exits: ExitBlocks,
+    locations: LocationIndex,
+    storage_blocks: PodVec<[u32; 2]>,
+    ids: IdColumn,
+    columns: Vec<AttributeColumn>,
+    large_columns: Vec<(String, Extent)>,
+}
+
+impl From<SegmentV1> for Segment {
+    fn from(stored: SegmentV1) -> Self {
+        Self {
+            page: Extent::default(),
+            space: stored.space,
+            first_position: stored.first_position,
+            first_block: stored.first_block,
+            origin: stored.origin,
+            groups: stored.groups.into(),
+            group_offsets: stored.group_offsets,
+            codes: stored.codes.into(),
+            exits: stored.exits,
+            locations: stored.locations,
+            storage_blocks: stored.storage_blocks,
+            ids: stored.ids,
+            columns: stored.columns,
+            large_columns: stored.large_columns,
+            basis_id: None,
+            paged_ids: None,
+            paged_dictionaries: Vec::new(),
+        }
     }
 }

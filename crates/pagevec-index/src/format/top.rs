@@ -5,11 +5,12 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_vector::{Basis, CentroidTable, CodeWidth, MAX_DIMENSION, PodVec, get_rotated_dimension};
+use pagevec_vector::{
+    Basis, CentroidTable, CentroidTableV1, CodeWidth, MAX_DIMENSION, PodVec, get_rotated_dimension,
+};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameKind, decode_next_page, decode_next_versioned_page};
-use super::version_1::RunTopV1;
 use super::{BasisId, BasisInfo, Extent, FormatError, RecordSpace, are_valid_offsets};
 use crate::summary::RunSummary;
 
@@ -176,5 +177,38 @@ impl RunTop {
             + summary_bytes
             + size_of_val(self.sequential_copy.as_slice())
             + self.record_part_lengths.get_memory_bytes()
+    }
+}
+
+/// A [`RunTop`] as frame version 1 stores it.
+#[derive(Deserialize)]
+struct RunTopV1 {
+    space: RecordSpace,
+    dimension: usize,
+    origin: PodVec<f32>,
+    cells: CentroidTableV1,
+    groups: CentroidTableV1,
+    segment_offsets: PodVec<u32>,
+    segments: Vec<SegmentInfo>,
+    record_part_lengths: PodVec<u64>,
+}
+
+impl From<RunTopV1> for RunTop {
+    fn from(stored: RunTopV1) -> Self {
+        Self {
+            page: Extent::default(),
+            space: stored.space,
+            dimension: stored.dimension,
+            origin: stored.origin,
+            cells: stored.cells.into(),
+            groups: stored.groups.into(),
+            segment_offsets: stored.segment_offsets,
+            segments: stored.segments,
+            record_part_lengths: stored.record_part_lengths,
+            summary: None,
+            sequential_copy: Vec::new(),
+            basis_info: None,
+            basis: None,
+        }
     }
 }
