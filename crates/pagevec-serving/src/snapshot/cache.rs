@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc::UnboundedSender;
 
+use super::candidates::Candidates;
 use super::loaded::{LoadedIndex, ReservedLog, ReservedTop, Snapshot};
 use super::log_prefix::load_log_prefix;
 use super::recent_logs::LogFetcher;
@@ -85,8 +86,7 @@ struct CacheEntry {
     /// The newest version that is loaded for queries.
     snapshot: Mutex<Option<Arc<Snapshot>>>,
     load_lock: tokio::sync::Mutex<()>,
-    /// An index that is about to be published.
-    candidate: Mutex<Option<Arc<LoadedIndex>>>,
+    candidates: Mutex<Candidates<Arc<LoadedIndex>, (ArtifactId, pagevec_index::CodeWidth)>>,
 }
 
 /// Holds the newest loaded version of each open namespace, and sends each change of its runs to `changes`.
@@ -109,7 +109,16 @@ impl SnapshotCache {
 
     /// Keeps `index` loaded until it is published or replaced.
     pub fn set_candidate(&self, namespace: &Namespace, index: Arc<LoadedIndex>) {
-        *namespace.get_state::<CacheEntry>().candidate.lock() = Some(index);
+        let list_runs = |index: &LoadedIndex| {
+            index.manifest.runs.iter().map(|run| (run.id, run.info.code_width)).collect()
+        };
+        let published_runs = self.get_snapshot(namespace).map(|snapshot| list_runs(&snapshot.index));
+        let runs = list_runs(&index);
+        namespace.get_state::<CacheEntry>().candidates.lock().insert_index(
+            index,
+            &runs,
+            &published_runs.unwrap_or_default(),
+        );
     }
 
     /// Loads the manifest of `request` as the candidate of its namespace.
@@ -165,7 +174,7 @@ impl SnapshotCache {
         let head = namespace.get_newest_head();
         if head.schema.is_none() {
             *entry.snapshot.lock() = None;
-            *entry.candidate.lock() = None;
+            entry.candidates.lock().remove_indexes(|_| true);
             _ = self.changes.send(RunSetChange::Removed(namespace.name.clone()));
         }
         let snapshot = match self.load_snapshot(namespace, head.clone()).await {
@@ -184,7 +193,7 @@ impl SnapshotCache {
         };
         let previous = entry.snapshot.lock().replace(snapshot.clone());
         if previous.is_none_or(|previous| !Arc::ptr_eq(&previous.index, &snapshot.index)) {
-            entry.candidate.lock().take_if(|candidate| Arc::ptr_eq(candidate, &snapshot.index));
+            entry.candidates.lock().remove_indexes(|candidate| Arc::ptr_eq(candidate, &snapshot.index));
             _ = self.changes.send(RunSetChange::Replaced(snapshot.index.run_set.clone()));
         }
         Ok(snapshot)
@@ -222,10 +231,12 @@ impl SnapshotCache {
             let other = snapshot.get_schema();
             (other.metric, other.dimension) == (schema.metric, schema.dimension)
         });
-        let candidate = namespace.get_state::<CacheEntry>().candidate.lock().clone();
-        let loaded: Vec<_> = [current.map(|snapshot| snapshot.index.clone()), candidate, known]
+        let candidates = namespace.get_state::<CacheEntry>().candidates.lock().list_indexes();
+        let loaded: Vec<_> = current
+            .map(|snapshot| snapshot.index.clone())
             .into_iter()
-            .flatten()
+            .chain(candidates)
+            .chain(known)
             .collect();
         if let Some(index) = loaded.iter().find(|index| index.manifest_id == manifest_id) {
             return Ok(index.clone());

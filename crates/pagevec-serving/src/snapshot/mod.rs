@@ -1,6 +1,7 @@
 //! The versions of namespaces that are loaded for queries.
 
 mod cache;
+mod candidates;
 mod loaded;
 mod log_prefix;
 mod recent_logs;
