@@ -194,7 +194,14 @@ impl Cluster {
             let payload = rpc::encode_request(request, &self.environment).await?;
             let reply = self
                 .get_peer(member)
-                .call(&self.connector, &self.tasks, payload, min_protocol_version, timeout)
+                .call(
+                    &self.connector,
+                    &self.tasks,
+                    payload,
+                    min_protocol_version,
+                    timeout,
+                    R::MIN_RESPONSE_TIMEOUT,
+                )
                 .await?;
             rpc::decode_reply::<R>(reply, &self.environment).await
         };

@@ -45,7 +45,7 @@ pub enum Health {
     Responsive,
     /// A ping is overdue. Latency-critical work should go elsewhere.
     Unresponsive,
-    /// Calls fail at once, until a probe succeeds.
+    /// Calls fail at once until it responds, but see [`crate::Rpc::MIN_RESPONSE_TIMEOUT`].
     Suspected,
 }
 
@@ -60,6 +60,8 @@ struct PendingCall {
 #[derive(Default)]
 struct PeerState {
     health: Health,
+    /// While suspected, the time without a response. It is `Duration::MAX` after the connection has failed.
+    wait_duration: Duration,
     /// Present while the task that maintains the connection runs.
     sender: Option<Arc<MessageSender>>,
     /// Present while a connection is open.
@@ -112,12 +114,13 @@ impl Peer {
         payload: Bytes,
         min_protocol_version: u16,
         call_timeout: Duration,
+        min_response_timeout: Duration,
     ) -> Result<Bytes, Error> {
         let (reply, reply_receiver) = oneshot::channel();
-        let response_timeout = call_timeout / RESPONSE_TIMEOUT_DIVISOR;
+        let response_timeout = min_response_timeout.max(call_timeout / RESPONSE_TIMEOUT_DIVISOR);
         let (sender, call_id, is_first_call, is_connected) = {
             let mut state = self.state.lock();
-            if state.health == Health::Suspected {
+            if state.health == Health::Suspected && state.wait_duration >= min_response_timeout {
                 return Err(self.create_unreachable_error("it is suspected to have failed"));
             }
             if let Some(version) = state.protocol_version {
@@ -321,6 +324,11 @@ impl Peer {
 
     /// Marks the peer as suspected, and fails the calls whose `response_timeout` is at most `wait_duration`.
     fn suspect(&self, state: &mut PeerState, wait_duration: Duration, reason: &str) {
+        state.wait_duration = if state.health == Health::Suspected {
+            wait_duration.max(state.wait_duration)
+        } else {
+            wait_duration
+        };
         if std::mem::replace(&mut state.health, Health::Suspected) != Health::Suspected {
             tracing::info!(peer = %self.member.http_address, reason, "peer is suspected");
             metrics::counter!("pagevec_peer_suspicions_total").increment(1);

@@ -203,7 +203,8 @@ impl<'a, 'b> Router<'a, 'b> {
             replicas = self.find_replicas(address, serving.get_owners(address), Health::Suspected);
         }
         if replicas.is_empty() {
-            self.find_loading_replica(address)
+            // If all replicas are suspected, the call waits for a stalled one, and fails at once for a lost one.
+            self.find_loading_replica(address, false).or_else(|| self.find_loading_replica(address, true))
         } else {
             Some((replicas, MissPolicy::Report))
         }
@@ -226,15 +227,21 @@ impl<'a, 'b> Router<'a, 'b> {
         owners.filter_map(check_replica).collect()
     }
 
-    /// The first assigned replica that has not failed, for a segment that is resident on none.
-    fn find_loading_replica(&mut self, address: SegmentAddress) -> Option<(Choices, MissPolicy)> {
+    /// The first assigned replica that has not failed, and whose health matches `is_suspected`.
+    fn find_loading_replica(
+        &mut self,
+        address: SegmentAddress,
+        is_suspected: bool,
+    ) -> Option<(Choices, MissPolicy)> {
         let assignments = [&self.routes.target, &self.routes.serving];
         let mut owners =
             assignments.into_iter().flat_map(|assignment| assignment.get_owners(address).enumerate());
         owners.find_map(|(rank, owner)| {
             let node = self.observe_node(owner);
             let policy = if rank == 0 { MissPolicy::Load } else { MissPolicy::LoadWithoutEviction };
-            self.is_available(node, Health::Suspected).then(|| (Choices::from_elem(node, 1), policy))
+            let Node { is_failed, health, .. } = self.nodes[node];
+            (!is_failed && (health == Health::Suspected) == is_suspected)
+                .then(|| (Choices::from_elem(node, 1), policy))
         })
     }
 

@@ -1,6 +1,7 @@
 //! The requests that a coordinator sends to the owners of segments.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Rpc;
@@ -161,5 +162,7 @@ pub struct SubqueryReply<T> {
 
 impl<O: Operation> Rpc for Subquery<O> {
     const METHOD: &'static str = O::METHOD;
+    /// A hedge leaves a stalled replica much earlier, if another one responds.
+    const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
     type Reply = SubqueryReply<O::Output>;
 }

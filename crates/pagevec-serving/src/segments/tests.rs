@@ -297,7 +297,7 @@ async fn a_segment_without_a_live_replica_fails_quickly_and_moves_after_expiry()
     let resident_segments = list_resident_segments(&nodes);
     fixture.network.isolate("peer3:1");
     nodes[3].cluster.stop();
-    for max_latency_ms in [700, 10, 10] {
+    for max_latency_ms in [2100, 10, 10] {
         let start = Instant::now();
         let error = nodes[0].search(0, Strategy::LookAhead).await.unwrap_err();
         assert!(
@@ -520,6 +520,26 @@ async fn stalls_load_no_segment_and_cause_no_later_failure() {
         let counts = count_loads_after_stall(Duration::from_millis(stall_ms)).await;
         assert!(counts[0].0 == 0 && counts[1..] == [(0, 0); 2], "loads and failures: {counts:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn searches_outlast_a_stall_of_all_replicas() {
+    let fixture = Fixture::new(0.7, 2).await;
+    let nodes = fixture.start_warm_nodes(5).await;
+    let (expected, _) = nodes[0].run_searches().await;
+    let resident_segments = list_resident_segments(&nodes);
+    fixture.network.isolate("peer0:1");
+    // The later searches start after the suspicion.
+    let search_later = async |seed: u64| {
+        sleep(Duration::from_millis(70 * seed)).await;
+        nodes[0].search(seed, Strategy::LookAhead).await.unwrap()
+    };
+    let heal = async {
+        sleep(Duration::from_millis(1600)).await;
+        fixture.network.heal();
+    };
+    assert_eq!(tokio::join!(join_all((0..20).map(search_later)), heal).0, expected);
+    assert_eq!(list_resident_segments(&nodes), resident_segments);
 }
 
 #[tokio::test(start_paused = true)]
