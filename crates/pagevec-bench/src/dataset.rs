@@ -47,6 +47,12 @@ pub struct DatasetOptions {
     /// Fraction of generated rows that are exact copies of one of the first 1,000
     #[arg(long, default_value_t = 0.0)]
     pub duplicate_fraction: f64,
+    /// Fraction of generated rows that are slightly changed copies of one of the first 1,000
+    #[arg(long, default_value_t = 0.0)]
+    pub near_duplicate_fraction: f64,
+    /// Fraction of generated queries that are short: they have few concepts, and are far from every row
+    #[arg(long, default_value_t = 0.0)]
+    pub short_query_fraction: f64,
     /// Rotates the topic mix of generated data by a tenth per this many rows
     #[arg(long)]
     pub drift_rows: Option<u64>,
@@ -73,6 +79,8 @@ impl DatasetOptions {
             seed: self.seed,
             dimension,
             duplicate_fraction: self.duplicate_fraction,
+            near_duplicate_fraction: self.near_duplicate_fraction,
+            short_query_fraction: self.short_query_fraction,
             drift_row_count: self.drift_rows,
             late_topic_first_row: self.late_topic_row,
             marks_rows: self.mark_rows,
@@ -235,6 +243,11 @@ impl Dataset {
     /// Returns query vectors, row-major.
     pub fn read_queries(&self, vectors: impl IntoIterator<Item = QueryVector>) -> Result<Vec<f32>> {
         Ok(vectors.into_iter().map(|vector| self.read_query(vector)).collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    /// Returns whether the generator made `source_row` as a duplicate or a near-duplicate.
+    pub fn is_derived_row(&self, source_row: u64) -> bool {
+        matches!(&self.source, Source::Generated(generator) if generator.is_derived_row(source_row))
     }
 
     /// Returns whether a query has the generator's late topic.

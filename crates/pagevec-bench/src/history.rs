@@ -108,6 +108,8 @@ pub enum QueryClass {
     WrittenRow,
     /// A held-out query whose nearest rows were deleted.
     DeletedNeighborhood,
+    /// The vector of a row that has many identical or nearly identical rows.
+    Duplicate,
 }
 
 /// The variable part of a vector query; [`History::query_options`] has the rest.

@@ -51,6 +51,8 @@ define_scenario_tests! {
     hot_topic,
     growth,
     duplicates,
+    near_duplicates,
+    bulk_delete,
     deleted_neighborhood,
     row_memory,
     sequential_hops,

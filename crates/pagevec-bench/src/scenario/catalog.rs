@@ -5,7 +5,7 @@ use futures::future::LocalBoxFuture;
 
 use super::node_faults::{self, Fault};
 use super::run::Run;
-use super::{congestion, row_memory, store_faults, workloads};
+use super::{congestion, query_costs, row_memory, store_faults, workloads};
 
 /// The conditions of every scenario.
 pub const COMMON_ARGUMENTS: &str =
@@ -82,6 +82,10 @@ pub const SCENARIOS: &[Scenario] = &[
         ),
     Scenario::new("duplicates", "half of the rows are copies of 1,000 rows", |run| Box::pin(workloads::hold_steady_load(run)))
         .with_arguments("--duplicate-fraction 0.5", ""),
+    Scenario::new("near-duplicates", "queries among thousands of identical and nearly identical rows", |run| Box::pin(query_costs::query_near_duplicates(run)))
+        .with_arguments("--duplicate-fraction 0.1 --near-duplicate-fraction 0.25 --rate 200", ""),
+    Scenario::new("bulk-delete", "queries near a deleted tenth of the rows, before and after the flush", |run| Box::pin(query_costs::query_deleted_topics(run)))
+        .with_arguments("--rate 200 --seconds 10", ""),
     Scenario::new("deleted-neighborhood", "the nearest 1,000 rows of queries are deleted", |run| Box::pin(workloads::delete_neighborhoods(run))),
     Scenario::new("row-memory", "rows have 42-byte ids, six attributes and 1.5 KB of text, which a filter names", |run| Box::pin(row_memory::measure_row_memory(run)))
         .with_arguments("--archive-rows --query-nodes 1 --rate 200", "--query-nodes 1"),

@@ -3,6 +3,7 @@
 mod catalog;
 mod congestion;
 mod node_faults;
+mod query_costs;
 mod recall_sample;
 mod row_memory;
 mod run;
