@@ -1,0 +1,58 @@
+//! The bytes that `assign_shards` gives each shard.
+
+use pagevec_index::build::LayoutOptions;
+use pagevec_index::*;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+
+const DIMENSION: usize = 8;
+
+/// Returns the largest excess of a shard over its proportional bytes, in mean segment sizes: for the primary
+/// replicas, and for both replicas.
+fn measure_max_excess(shard_weights: &[f32]) -> [f32; 2] {
+    let (mut rows, mut random) = (RowBatch::new(DIMENSION), StdRng::seed_from_u64(1));
+    for id in 0..12_000u64 {
+        rows.push(id.into(), &random.random::<[f32; DIMENSION]>(), Attributes::default());
+    }
+    let mut index = MemoryIndex::new(Metric::EuclideanSquared, DIMENSION);
+    let layout = LayoutOptions {
+        segment_row_count: 100,
+        group_row_count: 50,
+        block_row_count: 25,
+        ..Default::default()
+    };
+    index.add_run(&rows, &[], &RunOptions { layout, ..Default::default() }).unwrap();
+    let view = index.get_view();
+    let segments = view.get_runs()[0].get_segments();
+    assert!(segments.len() >= 100, "{} segments", segments.len());
+    let mut shards = vec![Vec::new(); segments.len()];
+    let options = ShardOptions { shard_weights: shard_weights.into(), replica_count: 2, seed: 3 };
+    assign_shards(view, &mut shards, &options).unwrap();
+    assert!(shards.iter().all(|replicas| replicas[0] != replicas[1]));
+    assert!(shards.iter().flatten().all(|&shard| shard_weights[usize::from(shard)] > 0.0));
+
+    let total_bytes: f32 = segments.iter().map(|segment| segment.memory_bytes as f32).sum();
+    [1, 2].map(|replica_count| {
+        let bytes_per_weight = replica_count as f32 * total_bytes / shard_weights.iter().sum::<f32>();
+        let mut excess_bytes: Vec<f32> =
+            shard_weights.iter().map(|weight| -weight * bytes_per_weight).collect();
+        for (segment, replicas) in segments.iter().zip(&shards) {
+            for &shard in &replicas[..replica_count] {
+                excess_bytes[usize::from(shard)] += segment.memory_bytes as f32;
+            }
+        }
+        excess_bytes.into_iter().fold(0.0, f32::max) * segments.len() as f32 / total_bytes
+    })
+}
+
+#[test]
+fn equal_shards_are_balanced_with_two_distinct_replicas() {
+    let [primary_excess, total_excess] = measure_max_excess(&[1.0; 10]);
+    assert!(primary_excess <= 1.0 && total_excess <= 2.0, "{primary_excess}, {total_excess}");
+}
+
+#[test]
+fn bytes_follow_the_shard_weights() {
+    let [primary_excess, total_excess] = measure_max_excess(&[1.0, 1.0, 0.0, 1.0, 1.0, 2.0, 2.0]);
+    assert!(primary_excess <= 3.0 && total_excess <= 3.0, "{primary_excess}, {total_excess}");
+}
