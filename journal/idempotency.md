@@ -27,10 +27,23 @@ it would change nothing, success is true in both cases. Otherwise it gets `outco
 
 ## Costs and remaining cases
 
-- A client that sends equal bodies within an hour, such as a periodic delete filter, can get `outcome_unknown` for a retry after
+- A client that sends equal bodies within an hour or 256 writes, such as a periodic delete filter, can get `outcome_unknown` for a retry after
   429. A window of a few minutes would make that rarer, but would let a suspended client restore rows silently. A key avoids it.
-- Records expire by the committer's wall clock. A forward jump of over an hour drops them early, so the simulation, whose clocks jump
-  by 100 days, uses a longer retention.
+- The windows of attempts without a mark, and the five minutes after an eviction, are measured with wall clocks.
+
+## Expiry
+
+Records first expired by the committer's wall clock, and a retry without a key ignored those that looked older than an hour. After a
+forward jump, three tests applied a retry twice and restored a deleted row.
+
+| Option | Outcome |
+|---|---|
+| Evict only by count | Needs no clock, but a deleted namespace keeps its archives forever |
+| Refuse retries after a detected jump | A new committer cannot tell a jump from an idle hour |
+| **Drop an archive once one committer has known it for an hour, by its monotonic clock** | A new committer starts the hour again. The wall clock only schedules the term that deletes the archive |
+
+Records in the head no longer expire, so a namespace with sparse writes also stores one archive per 256 writes. A marked retry
+matches a record of any age.
 
 ## Attempts without a mark
 

@@ -41,24 +41,20 @@ impl WriteIdentity {
     }
 
     /// Whether an equal request that was committed at `time_ms`, as a retry or not, can be another attempt.
-    fn matches_commit(&self, time_ms: u64, was_retry: bool, retention_ms: u64) -> bool {
-        let window_ms = match self.is_retry {
-            true => Some(retention_ms),
-            false => self.unmarked_retry_window_ms.max(was_retry.then_some(self.max_delay_ms)),
-        };
-        self.key_hash.is_some() || Some(self.arrival_time_ms.saturating_sub(time_ms)) <= window_ms
+    fn matches_commit(&self, time_ms: u64, was_retry: bool) -> bool {
+        let window_ms = self.unmarked_retry_window_ms.max(was_retry.then_some(self.max_delay_ms));
+        !self.is_unmarked() || Some(self.arrival_time_ms.saturating_sub(time_ms)) <= window_ms
     }
 
     /// Whether `record` can be that of another attempt.
-    pub fn matches_record(&self, record: &IdempotencyRecord, retention_ms: u64) -> bool {
-        record.lookup_hash == self.get_lookup_hash()
-            && self.matches_commit(record.time_ms, record.is_retry, retention_ms)
+    pub fn matches_record(&self, record: &IdempotencyRecord) -> bool {
+        record.lookup_hash == self.get_lookup_hash() && self.matches_commit(record.time_ms, record.is_retry)
     }
 
     /// Whether `archive` can hold a record that [`Self::matches_record`] accepts.
-    pub fn may_match_archive(&self, archive: &IdempotencyArchive, retention_ms: u64) -> bool {
-        self.matches_commit(archive.time_ms, false, retention_ms)
-            || archive.retry_time_ms.is_some_and(|time_ms| self.matches_commit(time_ms, true, retention_ms))
+    pub fn may_match_archive(&self, archive: &IdempotencyArchive) -> bool {
+        self.matches_commit(archive.time_ms, false)
+            || archive.retry_time_ms.is_some_and(|time_ms| self.matches_commit(time_ms, true))
     }
 
     /// Returns the record of this attempt, committed by `version` at `time_ms`.

@@ -278,3 +278,38 @@ async fn a_lost_archive_fails_only_the_writes_that_need_it() {
     assert!(deployment.send_write(create_upsert(0..2, 1.0), identity).await.is_err());
     assert_eq!(deployment.count_rows().await, 1);
 }
+
+/// Repeats an upsert of a deleted row, after a forward clock jump and enough writes to rewrite the archives.
+async fn check_retry_after_clock_jump(key_hash: Option<u64>, earlier_write_count: u64) {
+    let deployment = Deployment::start().await;
+    let send_attempt = |is_retry| {
+        deployment.send_write(create_upsert(0..2, 1.0), deployment.create_identity(key_hash, 1, is_retry))
+    };
+    let version = send_attempt(false).await.unwrap();
+    deployment.node.write(NAME, create_delete(1)).await.unwrap();
+    deployment.send_unrelated_writes(1000..1000 + earlier_write_count).await;
+    deployment.environment.set_clock_offset_ms(5 * LIMITS.retention.as_millis() as i64);
+    sleep(MAINTENANCE_DURATION).await;
+    deployment.send_unrelated_writes(2000..2006).await;
+    let expected = key_hash.map(|_| version).ok_or(ErrorCode::OutcomeUnknown);
+    assert_eq!((send_attempt(key_hash.is_none()).await, deployment.count_rows().await), (expected, 1));
+
+    assert!(!deployment.list_archive_keys().await.is_empty());
+    sleep(LIMITS.retention + MAINTENANCE_DURATION).await;
+    assert_eq!(deployment.list_archive_keys().await, [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_jump_expires_no_inline_key() {
+    check_retry_after_clock_jump(Some(7), 0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_jump_expires_no_archived_key() {
+    check_retry_after_clock_jump(Some(7), 9).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_clock_jump_hides_no_record_from_a_retry_without_a_key() {
+    check_retry_after_clock_jump(None, 9).await;
+}

@@ -71,7 +71,7 @@ impl Default for Limits {
 /// Bounds on the idempotency records of one namespace.
 #[derive(Clone, Debug)]
 pub struct IdempotencyLimits {
-    /// Age at which a record may be dropped.
+    /// How long a committer must have known an archive, by its monotonic clock, before it drops it.
     pub retention: Duration,
     /// A retry fails if a record that is younger than this has been evicted. It covers the SDKs' default of four
     /// retries, each after a timeout of 60 s.
@@ -93,11 +93,5 @@ impl Default for IdempotencyLimits {
             max_archive_record_count: 16_384,
             max_archive_count: 64,
         }
-    }
-}
-
-impl IdempotencyLimits {
-    pub(crate) fn get_retention_ms(&self) -> u64 {
-        self.retention.as_millis() as u64
     }
 }

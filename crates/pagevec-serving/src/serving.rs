@@ -165,6 +165,7 @@ impl Serving {
             environment: environment.clone(),
             page_loader: page_loader.clone(),
             limits: limits.idempotency.clone(),
+            archive_deadlines: Default::default(),
         };
         let committer = Arc::new(Committer {
             cluster,

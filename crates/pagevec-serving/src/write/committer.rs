@@ -361,7 +361,7 @@ impl Committer {
                 &mut receipts.idempotency,
             );
             let (log_result, archives) = join(store_log, update_archives).await;
-            self.idempotency_store.set_archives(&mut head, log_result.and(archives)?);
+            self.idempotency_store.set_archives(namespace, &mut head, log_result.and(archives)?);
             let outcome = base.swap(&self.store, &namespace.name, head, receipts).await;
             if outcome.is_err() {
                 group.iter_mut().for_each(|pending| pending.undecided_version = Some(version));

@@ -1,6 +1,7 @@
 //! The committer's lookup and archiving of idempotency records. `journal/idempotency.md` has the alternatives.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use pagevec_catalog::{
@@ -11,6 +12,7 @@ use pagevec_storage::{Environment, Priority, Reservation, Store};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::artifacts::Artifacts;
 use crate::limits::IdempotencyLimits;
@@ -42,6 +44,8 @@ pub struct IdempotencyStore {
     pub environment: Environment,
     pub page_loader: Arc<PageLoader>,
     pub limits: IdempotencyLimits,
+    /// When each archive expires, by namespace. This is no state of a [`Namespace`], which may be closed meanwhile.
+    pub archive_deadlines: Mutex<FxHashMap<Arc<str>, FxHashMap<ArtifactId, Instant>>>,
 }
 
 impl IdempotencyStore {
@@ -53,6 +57,7 @@ impl IdempotencyStore {
         identity: WriteIdentity,
         max_filter_delete_count: usize,
     ) -> Result<Option<Repetition>> {
+        self.observe_archives(namespace, &stored.head.idempotency_archives);
         let repetition = self.find_newest_record(namespace, stored, identity).await?;
         if repetition.is_none() || !identity.is_unmarked() {
             return Ok(repetition);
@@ -75,14 +80,13 @@ impl IdempotencyStore {
         identity: WriteIdentity,
     ) -> Result<Option<Repetition>> {
         let (limits, inline) = (&self.limits, &stored.receipts.idempotency);
-        let is_match =
-            |record: &&IdempotencyRecord| identity.matches_record(record, limits.get_retention_ms());
+        let is_match = |record: &&IdempotencyRecord| identity.matches_record(record);
         if let Some(record) = inline.records.iter().rfind(is_match) {
             return Ok(Some(Repetition::Recorded(*record)));
         }
         let mut loads = Vec::new();
         for archive in &stored.head.idempotency_archives {
-            if identity.may_match_archive(archive, limits.get_retention_ms()) {
+            if identity.may_match_archive(archive) {
                 loads.push(self.load_archive(namespace, archive.id));
             }
         }
@@ -122,6 +126,28 @@ impl IdempotencyStore {
         archive
     }
 
+    /// Starts the retention of those `archives` that are new to this node, and forgets all other archives.
+    fn observe_archives(&self, namespace: &Namespace, archives: &[IdempotencyArchive]) {
+        let mut all_deadlines = self.archive_deadlines.lock();
+        if archives.is_empty() {
+            all_deadlines.remove(&namespace.name);
+            return;
+        }
+        let deadlines = all_deadlines.entry(namespace.name.clone()).or_default();
+        for archive in archives {
+            deadlines.entry(archive.id).or_insert_with(|| Instant::now() + self.limits.retention);
+        }
+        if deadlines.len() > archives.len() {
+            deadlines.retain(|id, _| archives.iter().any(|archive| archive.id == *id));
+        }
+    }
+
+    fn get_remaining_retention(&self, namespace: &Namespace, id: ArtifactId) -> Duration {
+        let all_deadlines = self.archive_deadlines.lock();
+        let deadline = all_deadlines.get(&namespace.name).and_then(|deadlines| deadlines.get(&id));
+        deadline.map_or(self.limits.retention, |deadline| deadline.saturating_duration_since(Instant::now()))
+    }
+
     /// Returns the archives of `proposed`, the successor of `base`. If `inline` is full, this first moves its
     /// records to a new archive object. The archives outlive a deletion of the namespace, which a repeated
     /// upsert would otherwise undo.
@@ -133,6 +159,7 @@ impl IdempotencyStore {
         inline: &mut InlineRecords,
     ) -> Result<Vec<IdempotencyArchive>> {
         let mut archives = base.idempotency_archives.clone();
+        self.observe_archives(namespace, &archives);
         let cache = &namespace.get_state::<ArchiveCache>().0;
         cache.lock().retain(|id, _| archives.iter().any(|archive| archive.id == *id));
         // No garbage collection follows the swap that ends maintenance, so it must not retire an archive.
@@ -140,11 +167,7 @@ impl IdempotencyStore {
             return Ok(archives);
         }
         let limits = &self.limits;
-        let oldest_time_ms = self.environment.get_unix_time_ms().saturating_sub(limits.get_retention_ms());
-        archives.retain(|archive| archive.time_ms > oldest_time_ms);
-        if inline.records.len() >= limits.max_inline_record_count {
-            inline.records.retain(|record| record.time_ms > oldest_time_ms);
-        }
+        archives.retain(|archive| !self.get_remaining_retention(namespace, archive.id).is_zero());
         if inline.records.len() < limits.max_inline_record_count {
             return Ok(archives);
         }
@@ -175,8 +198,16 @@ impl IdempotencyStore {
     }
 
     /// Gives `head` its `archives`, and schedules the maintenance that deletes them if no write follows.
-    pub(super) fn set_archives(&self, head: &mut Head, archives: Vec<IdempotencyArchive>) {
-        let expiry_ms = archives.last().map(|archive| archive.time_ms + self.limits.get_retention_ms());
+    pub(super) fn set_archives(
+        &self,
+        namespace: &Namespace,
+        head: &mut Head,
+        archives: Vec<IdempotencyArchive>,
+    ) {
+        let expiry_ms = archives.last().map(|archive| {
+            self.environment.get_unix_time_ms()
+                + self.get_remaining_retention(namespace, archive.id).as_millis() as u64
+        });
         head.maintenance_due_ms = head.maintenance_due_ms.into_iter().chain(expiry_ms).min();
         // A replaced archive is garbage, which only a term collects.
         head.log_only_until_ms = head

@@ -30,8 +30,6 @@ pub fn draw_topology(random: &Random) -> Topology {
     topology.indexer.gc_grace = Duration::from_secs(random.choose(&[0, 0, 0, 3]));
     topology.limits.retained_receipt_count = random.choose(&[1, 3, 1024]);
     topology.limits.max_log_entry_count = random.choose(&[9, 768]);
-    // Records expire by the committer's clock, so the retention must exceed the clock jumps.
-    topology.limits.idempotency.retention = Duration::from_secs(1000 * 24 * 3600);
     lower_thresholds(random, &mut topology);
     topology
 }
