@@ -423,7 +423,7 @@ components:
       description: A finding of the recall check that did not prevent the publication
       enum: [near_exhaustive_effort, low_out_of_distribution_recall, null]
     Id:
-      oneOf: [{type: integer, minimum: 0}, {type: string, maxLength: 64}]
+      oneOf: [{type: integer, minimum: 0}, {type: string, maxLength: 512}]
     Ids: {type: array, items: {$ref: "#/components/schemas/Id"}}
     Metric: {enum: [cosine_distance, euclidean_squared]}
     Vector:
