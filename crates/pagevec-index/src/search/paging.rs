@@ -3,9 +3,12 @@
 //! Approximate searches of different widths disagree, so slices of their answers would repeat and skip rows.
 //! Instead, each range of positions belongs to a tier: a search of a fixed width, less the rows of earlier tiers.
 
+mod shared_reads;
+
 use futures::future::try_join_all;
 use rustc_hash::FxHashSet;
 
+use self::shared_reads::{MergedExtents, create_tier_backends};
 use super::{Hit, Search, SearchBackend, SearchOutput, SearchRequest};
 use crate::LogView;
 
@@ -14,6 +17,7 @@ use crate::LogView;
 pub struct PagedSearch {
     /// Each search with its `top_k`, which is also the end of its range of positions.
     tiers: Vec<(Search, usize)>,
+    merged_extents: MergedExtents,
     offset: usize,
     end: usize,
 }
@@ -39,7 +43,7 @@ impl PagedSearch {
         if tiers[0].0.is_always_exhaustive() {
             tiers = vec![create_tier(end)];
         }
-        Self { tiers, offset, end }
+        Self { tiers, merged_extents: MergedExtents::default(), offset, end }
     }
 
     /// See [`Search::walk_runs`].
@@ -53,7 +57,12 @@ impl PagedSearch {
         log: &LogView,
         backend: &B,
     ) -> Result<SearchOutput, B::Error> {
-        let outputs = try_join_all(self.tiers.iter_mut().map(|(search, _)| search.run(log, backend))).await?;
+        let backends = create_tier_backends(backend, &mut self.merged_extents, self.tiers.len());
+        let mut searches = Vec::new();
+        for ((search, _), backend) in self.tiers.iter_mut().zip(backends) {
+            searches.push(async move { search.run(log, &backend).await });
+        }
+        let outputs = try_join_all(searches).await?;
         let (mut page, mut found_ids, mut assigned_count) =
             (SearchOutput::default(), FxHashSet::default(), 0);
         for (output, (_, width)) in outputs.into_iter().zip(&self.tiers) {

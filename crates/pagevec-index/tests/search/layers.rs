@@ -1,6 +1,9 @@
 //! Paging and the effort boost, which are layers above the search.
 
-use pagevec_index::{EffortBoost, PagedSearch, SearchOutput};
+use pagevec_index::{
+    EffortBoost, Extent, FormatError, PagedSearch, ScanQuery, ScanReply, SearchBackend, SearchOutput,
+    SegmentTask, list_tier_widths,
+};
 
 use super::*;
 
@@ -15,6 +18,63 @@ fn search_page(request: &SearchRequest, effort: u8, offset: usize, page_size: us
 fn collect_ids(output: SearchOutput) -> BTreeSet<u64> {
     assert!(output.hits.is_sorted_by_key(|hit| hit.distance));
     output.hits.iter().map(|hit| get_integer_id(&hit.id)).collect()
+}
+
+/// Records the distinct extents that are read from the shared index.
+#[derive(Default)]
+struct ExtentRecorder(std::sync::Mutex<BTreeSet<Extent>>);
+
+impl SearchBackend for ExtentRecorder {
+    type Error = FormatError;
+
+    async fn scan(
+        &self,
+        query: std::sync::Arc<ScanQuery>,
+        tasks: Vec<SegmentTask>,
+    ) -> Result<Vec<ScanReply>, FormatError> {
+        SHARED.index.scan(query, tasks).await
+    }
+
+    async fn read(&self, extents: Vec<Extent>) -> Result<Vec<bytes::Bytes>, FormatError> {
+        self.0.lock().unwrap().extend(&extents);
+        SHARED.index.read(extents).await
+    }
+}
+
+#[test]
+fn tiers_share_reads_and_keep_their_answers() {
+    const EFFORT: u8 = 6;
+    let (index, mut shared_count, mut separate_count) = (&SHARED.index, 0, 0);
+    let create_search = |request| Search::new(index.get_view().clone(), request, EFFORT);
+    for query in GENERATOR.generate_queries(720..732).chunks(DIMENSION) {
+        let (shared, separate) = (ExtentRecorder::default(), ExtentRecorder::default());
+        let (mut expected_ids, mut hits, mut planned_bytes) = (BTreeSet::new(), Vec::new(), 0);
+        for width in list_tier_widths(100) {
+            let output =
+                block_on(create_search(create_request(query, width)).run(index.get_log(), &separate))
+                    .unwrap();
+            planned_bytes += output.read_bytes;
+            hits.extend(output.hits);
+            hits.sort_by(|left, right| left.distance.total_cmp(&right.distance));
+            for hit in &hits {
+                if expected_ids.len() < width {
+                    expected_ids.insert(get_integer_id(&hit.id));
+                }
+            }
+        }
+        let mut search = PagedSearch::new(create_request(query, 100), 0, create_search);
+        let output = block_on(search.run(index.get_log(), &shared)).unwrap();
+        let repeated = ExtentRecorder::default();
+        assert_eq!(block_on(search.run(index.get_log(), &repeated)).unwrap(), output);
+        assert_eq!(repeated.0.lock().unwrap().len(), 0);
+        assert_eq!((output.read_bytes, collect_ids(output)), (planned_bytes, expected_ids));
+        shared_count += shared.0.lock().unwrap().len();
+        separate_count += separate.0.lock().unwrap().len();
+    }
+    assert!(
+        5 * shared_count <= 4 * separate_count,
+        "{shared_count} shared reads, {separate_count} separate reads"
+    );
 }
 
 #[test]
