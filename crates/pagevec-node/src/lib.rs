@@ -14,6 +14,6 @@ pub use pagevec_indexer::{BuildProgress, ExportDescription, ImportStatus, Indexe
 pub use pagevec_serving::state::ConflictPolicy;
 pub use pagevec_serving::{
     CountOutcome, FoundRow, IdempotencyLimits, Limits, LookupOutcome, LookupRequest, NamespaceDescription,
-    NamespacePage, QueryOutcome, QueryPermit, QueryStatistics, WriteOutcome, check_namespace_name,
+    NamespacePage, QueryOutcome, QueryPermit, QueryStatistics, ReadQuota, WriteOutcome, check_namespace_name,
     recover_head,
 };

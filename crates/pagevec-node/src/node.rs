@@ -10,7 +10,7 @@ use pagevec_indexer::{ExportDescription, ImportStatus, Indexer, RecallSample};
 use pagevec_serving::state::{ConflictPolicy, Head};
 use pagevec_serving::{
     CountOutcome, LookupOutcome, LookupRequest, NamespaceDescription, NamespacePage, QueryOutcome,
-    QueryPermit, Serving, WriteOutcome,
+    QueryPermit, ReadQuota, Serving, WriteOutcome,
 };
 use pagevec_storage::{Environment, Store};
 
@@ -125,7 +125,7 @@ impl Node {
 
     /// Finds the nearest rows in a version that includes every write acknowledged before this call.
     pub async fn query(&self, name: &str, request: SearchRequest) -> Result<QueryOutcome> {
-        self.serving.query_service.query_page(name, request, 0).await
+        self.query_page(name, request, 0).await
     }
 
     /// Like [`Self::query`], without the first `offset` of the `request.top_k` rows.
@@ -135,12 +135,33 @@ impl Node {
         request: SearchRequest,
         offset: usize,
     ) -> Result<QueryOutcome> {
-        self.serving.query_service.query_page(name, request, offset).await
+        self.query_page_with_quota(name, request, offset, &ReadQuota::default()).await
+    }
+
+    /// Like [`Self::query_page`]. Each read round needs the approval of `quota`.
+    pub async fn query_page_with_quota(
+        &self,
+        name: &str,
+        request: SearchRequest,
+        offset: usize,
+        quota: &ReadQuota,
+    ) -> Result<QueryOutcome> {
+        self.serving.query_service.query_page(name, request, offset, quota).await
     }
 
     /// Returns the first matching rows in id order.
     pub async fn lookup(&self, name: &str, request: LookupRequest) -> Result<LookupOutcome> {
-        self.serving.query_service.lookup(name, request).await
+        self.lookup_with_quota(name, request, &ReadQuota::default()).await
+    }
+
+    /// Like [`Self::lookup`]. Each read round needs the approval of `quota`.
+    pub async fn lookup_with_quota(
+        &self,
+        name: &str,
+        request: LookupRequest,
+        quota: &ReadQuota,
+    ) -> Result<LookupOutcome> {
+        self.serving.query_service.lookup(name, request, quota).await
     }
 
     /// Counts the matching rows exactly.

@@ -29,7 +29,7 @@ pub use limits::{IdempotencyLimits, Limits};
 pub use metadata::MetadataService;
 pub use namespace::{Namespace, NamespaceRegistry, check_namespace_name};
 pub use packing::pack_by_bytes;
-pub use query::{Backend, QueryPermit, QueryService, ReadSet};
+pub use query::{Backend, QueryPermit, QueryService, ReadQuota, ReadSet};
 pub use request::*;
 pub use segments::{
     Handover, MEMORY_FILL_RATIO, RunSet, RunState, SegmentClient, SegmentLocator, SegmentsConfig,

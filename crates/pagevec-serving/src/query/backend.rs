@@ -13,6 +13,7 @@ use pagevec_index::{
 use pagevec_storage::{Priority, SingleFlight};
 use tokio::time::Instant;
 
+use super::quota::ReadQuota;
 use crate::artifacts::Artifacts;
 use crate::queue_delay::Queue;
 use crate::segments::{RunSet, SegmentClient};
@@ -30,6 +31,7 @@ type SharedReads<T> = SingleFlight<Extent, Result<T>>;
 /// not they have ended. They include distances, so another request needs another set.
 pub struct ReadSet {
     artifacts: Artifacts,
+    quota: ReadQuota,
     plain_reads: SharedReads<Bytes>,
     scored_reads: SharedReads<Arc<ScoredRange>>,
 }
@@ -38,9 +40,14 @@ impl ReadSet {
     pub fn new(artifacts: Artifacts) -> Self {
         Self {
             artifacts,
+            quota: ReadQuota::default(),
             plain_reads: SingleFlight::with_memoization(),
             scored_reads: SingleFlight::with_memoization(),
         }
+    }
+
+    pub(super) fn with_quota(self, quota: &ReadQuota) -> Self {
+        Self { quota: quota.clone(), ..self }
     }
 
     /// Returns the number of reads and their bytes.
@@ -71,6 +78,8 @@ impl ReadSet {
             async move { decode(extent, artifacts.read(extent).await?) }
         };
         let round: Vec<_> = extents.into_iter().map(|extent| reads.join_load(extent, create_read)).collect();
+        // No read starts before it is polled.
+        self.quota.check_bytes(self.count_reads().1)?;
         if round.len() > MAX_CONCURRENT_READ_COUNT {
             let reads = stream::iter(round.clone()).buffer_unordered(MAX_CONCURRENT_READ_COUNT);
             reads.try_for_each(|_| std::future::ready(Ok(()))).await?;

@@ -2,6 +2,7 @@
 
 mod admission;
 mod backend;
+mod quota;
 mod search;
 mod select;
 mod service;
@@ -9,5 +10,6 @@ mod speculation;
 
 pub use self::admission::{Admission, QueryPermit};
 pub use self::backend::{Backend, ReadSet};
+pub use self::quota::ReadQuota;
 pub use self::select::read_matches;
 pub use self::service::QueryService;

@@ -13,6 +13,7 @@ use pagevec_storage::Priority;
 use tokio::sync::oneshot;
 
 use super::backend::{Backend, ReadSet};
+use super::quota::ReadQuota;
 use super::service::{QueryService, collect_statistics};
 use super::speculation::speculate_read;
 use crate::artifacts::Artifacts;
@@ -43,11 +44,12 @@ impl QueryService {
         name: &str,
         request: SearchRequest,
         offset: usize,
+        quota: &ReadQuota,
     ) -> Result<QueryOutcome> {
         let namespace = self.namespaces.open(name)?;
         tokio::select! {
             biased;
-            result = self.run_read(|| self.attempt_query(&namespace, &request, offset)) => result,
+            result = self.run_read(|| self.attempt_query(&namespace, &request, offset, quota)) => result,
             error = self.admission.wait_for_shedding(), if request.strategy == Strategy::LookAhead => Err(error),
         }
     }
@@ -57,8 +59,10 @@ impl QueryService {
         namespace: &Arc<Namespace>,
         request: &SearchRequest,
         offset: usize,
+        quota: &ReadQuota,
     ) -> Result<QueryOutcome> {
-        let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query));
+        let reads =
+            ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query)).with_quota(quota);
         let (snapshot, output) = self.search_confirmed_version(namespace, request, offset, &reads).await?;
         let statistics = collect_statistics(&snapshot, &reads, output.read_rounds, output.scanned_code_count);
         self.indexer_notifier.record_search(namespace, &snapshot.head, statistics.store_reads as usize);

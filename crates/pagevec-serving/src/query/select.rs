@@ -12,6 +12,7 @@ use pagevec_storage::Priority;
 use rustc_hash::FxHashMap;
 
 use super::backend::ReadSet;
+use super::quota::ReadQuota;
 use super::service::{QueryService, collect_statistics};
 use super::speculation::speculate_read;
 use crate::artifacts::Artifacts;
@@ -30,10 +31,16 @@ impl QueryService {
     ///
     /// Like a search, it starts on the version that the node holds, so that reading the records overlaps
     /// confirming the head. On a version with other content it is repeated once, and reuses the reads.
-    pub async fn lookup(&self, name: &str, request: LookupRequest) -> Result<LookupOutcome> {
+    pub async fn lookup(
+        &self,
+        name: &str,
+        request: LookupRequest,
+        quota: &ReadQuota,
+    ) -> Result<LookupOutcome> {
         let namespace = self.namespaces.open(name)?;
         self.run_read(|| async {
-            let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query));
+            let reads =
+                ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query)).with_quota(quota);
             let confirmation = pin!(self.snapshot_cache.confirm_snapshot(&namespace));
             let needs_records = request.include_vector || request.include_attributes;
             let (confirmed, outcome) =

@@ -114,7 +114,7 @@ pub struct RequestArguments {
     /// Limit on the sum of the large request bodies in progress
     #[arg(long, env = "PAGEVEC_BODY_MEMORY", value_name = "SIZE", default_value = "512MiB")]
     pub body_memory: ByteSize,
-    /// Limit on the estimated memory of the queries in progress that return over 100 rows
+    /// Limit on the memory of the records and rows of the large queries in progress
     #[arg(long, env = "PAGEVEC_RESULT_MEMORY", value_name = "SIZE", default_value = "1GiB")]
     pub result_memory: ByteSize,
     /// Queries in progress at which further ones get 429

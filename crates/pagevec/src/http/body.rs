@@ -3,12 +3,14 @@
 use std::io::Read;
 use std::time::Duration;
 
+use axum::body::Body;
 use axum::extract::Request;
 use axum::http::HeaderMap;
 use axum::http::header::CONTENT_ENCODING;
 use bytes::Bytes;
 use futures::StreamExt;
 use hyper::body::Body as _;
+use tokio::time::{Instant, sleep_until};
 
 use super::{ApiError, Code, CodecPool, MemoryBudget, Reservation};
 
@@ -16,8 +18,11 @@ use super::{ApiError, Code, CodecPool, MemoryBudget, Reservation};
 /// large writes cannot delay queries. A query vector of 4,096 dimensions fits.
 const SMALL_BODY_BYTES: usize = 128 << 10;
 const INFLATE_STEP_BYTES: u64 = 1 << 20;
-/// Timeout for receiving a body, which bounds how long a stalled client holds its share of the budget.
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(120);
+/// An upload is stalled after this long below the rate that `RECEIVE_TIMEOUT` requires. It then loses its share of the
+/// budget as soon as another request lacks memory.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const PROGRESS_STEP_COUNT: usize = (RECEIVE_TIMEOUT.as_secs() / STALL_TIMEOUT.as_secs()) as usize;
 
 fn check_body_size(description: &str, byte_count: usize, max_body_bytes: usize) -> Result<(), ApiError> {
     if byte_count <= max_body_bytes {
@@ -47,27 +52,14 @@ impl BodyReader {
         let declared_bytes = usize::try_from(body.size_hint().lower()).unwrap_or(usize::MAX);
         let max_body_bytes = self.max_body_bytes;
         check_body_size("request body", declared_bytes, max_body_bytes)?;
-        let mut reservation =
-            self.budget.reserve_bytes(declared_bytes.saturating_sub(SMALL_BODY_BYTES)).await?;
-
-        let receive = async {
-            let mut buffer = Vec::with_capacity(declared_bytes);
-            let mut stream = body.into_data_stream();
-            while let Some(chunk) = stream.next().await {
-                let chunk = chunk
-                    .map_err(|error| ApiError::invalid(format!("the request body is incomplete: {error}")))?;
-                check_body_size("request body", buffer.len() + chunk.len(), max_body_bytes)?;
-                reservation.grow_to((buffer.len() + chunk.len()).saturating_sub(SMALL_BODY_BYTES))?;
-                buffer.extend_from_slice(&chunk);
-            }
-            Ok::<_, ApiError>(buffer)
-        };
-        let mut buffer = tokio::time::timeout(RECEIVE_TIMEOUT, receive).await.map_err(|_| {
-            ApiError::new(
-                Code::RequestTimeout,
-                format!("the request body took over {RECEIVE_TIMEOUT:?} to arrive"),
-            )
-        })??;
+        let receive = self.receive_bytes(body, declared_bytes);
+        let (mut buffer, mut reservation) =
+            tokio::time::timeout(RECEIVE_TIMEOUT, receive).await.map_err(|_| {
+                ApiError::new(
+                    Code::RequestTimeout,
+                    format!("the request body took over {RECEIVE_TIMEOUT:?} to arrive"),
+                )
+            })??;
 
         if is_gzip {
             (buffer, reservation) = match inflate_small_body(&buffer, max_body_bytes) {
@@ -78,6 +70,48 @@ impl BodyReader {
             };
         }
         Ok(RequestBody { bytes: buffer.into(), reservation, pool: self.pool.clone() })
+    }
+
+    /// Reserves `declared_bytes` only once more than `SMALL_BODY_BYTES` have arrived.
+    async fn receive_bytes(
+        &self,
+        body: Body,
+        declared_bytes: usize,
+    ) -> Result<(Vec<u8>, Reservation), ApiError> {
+        let mut buffer = Vec::with_capacity(declared_bytes.min(SMALL_BODY_BYTES));
+        let mut reservation = self.budget.reserve_bytes(0).await?;
+        let mut stream = body.into_data_stream();
+        let (mut progress_time, mut next_progress_bytes) = (Instant::now(), SMALL_BODY_BYTES);
+        loop {
+            let chunk = tokio::select! {
+                biased;
+                chunk = stream.next() => chunk,
+                error = self.wait_for_eviction(progress_time), if buffer.len() > SMALL_BODY_BYTES => return Err(error),
+            };
+            let Some(chunk) = chunk else { return Ok((buffer, reservation)) };
+            let chunk = chunk
+                .map_err(|error| ApiError::invalid(format!("the request body is incomplete: {error}")))?;
+            let received_bytes = buffer.len() + chunk.len();
+            check_body_size("request body", received_bytes, self.max_body_bytes)?;
+            let total_bytes = declared_bytes.max(received_bytes);
+            if buffer.len() > SMALL_BODY_BYTES {
+                reservation.grow_to(total_bytes - SMALL_BODY_BYTES)?;
+            } else if received_bytes > SMALL_BODY_BYTES {
+                reservation = self.budget.reserve_bytes(total_bytes - SMALL_BODY_BYTES).await?;
+                buffer.reserve_exact(total_bytes - buffer.len());
+            }
+            buffer.extend_from_slice(&chunk);
+            if received_bytes > next_progress_bytes {
+                progress_time = Instant::now();
+                next_progress_bytes = received_bytes + total_bytes / PROGRESS_STEP_COUNT;
+            }
+        }
+    }
+
+    async fn wait_for_eviction(&self, progress_time: Instant) -> ApiError {
+        sleep_until(progress_time + STALL_TIMEOUT).await;
+        let error = self.budget.wait_for_contention().await;
+        ApiError::new(error.code, format!("the request body stalled for over {STALL_TIMEOUT:?}, and {error}"))
     }
 }
 
@@ -146,10 +180,48 @@ impl RequestBody {
 
 #[cfg(test)]
 mod tests {
-    use axum::body::Body;
+    use futures::{FutureExt, stream};
     use pagevec_node::ErrorCode;
 
     use super::*;
+
+    /// Starts an upload that sends `initial_bytes`, and then `bytes_per_second` for 10 s.
+    fn start_upload(
+        reader: &std::sync::Arc<BodyReader>,
+        initial_bytes: usize,
+        bytes_per_second: usize,
+    ) -> tokio::task::JoinHandle<Result<usize, ApiError>> {
+        let later_sizes = stream::iter(0..10)
+            .then(move |_| tokio::time::sleep(Duration::from_secs(1)).map(move |()| bytes_per_second));
+        let chunks = stream::iter([initial_bytes])
+            .chain(later_sizes)
+            .map(|size| std::io::Result::Ok(vec![0_u8; size]));
+        let (reader, request) = (reader.clone(), Request::new(Body::from_stream(chunks)));
+        tokio::spawn(async move { Ok(reader.read_body(request).await?.bytes.len()) })
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn upload_is_evicted_only_if_stalled_under_contention() {
+        let budget = MemoryBudget::new(4 << 20, "--body-memory");
+        let reader = std::sync::Arc::new(BodyReader::new(8 << 20, budget, CodecPool::new(1)));
+        for (bytes_per_second, has_contention, is_evicted) in
+            [(1, true, true), (1, false, false), (200_000, true, false)]
+        {
+            // The first chunk takes the maximum reservation, as a declared length would.
+            let upload = start_upload(&reader, 4 << 20, bytes_per_second);
+            tokio::task::yield_now().await;
+            if has_contention {
+                let other = reader.read_body(Request::new(Body::from(vec![0_u8; 2 << 20]))).await;
+                assert_eq!(other.is_ok(), is_evicted);
+            }
+            let expected = if is_evicted {
+                Err(Code::Node(ErrorCode::Overloaded))
+            } else {
+                Ok((4 << 20) + 10 * bytes_per_second)
+            };
+            assert_eq!(upload.await.unwrap().map_err(|error| error.code), expected);
+        }
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_full_budget_refuses_large_bodies_only_until_it_is_released() {

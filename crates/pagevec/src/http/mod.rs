@@ -11,6 +11,7 @@ mod extractors;
 mod guards;
 mod idempotency;
 mod response;
+mod result_memory;
 mod routes;
 mod server;
 mod telemetry;

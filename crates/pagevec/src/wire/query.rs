@@ -102,7 +102,7 @@ impl<'de> Visitor<'de> for RankByVisitor {
 }
 
 /// The fields of a row that a response includes, besides the id.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Projection {
     names: BTreeSet<String>,
     /// Whether `names` lists the excluded fields instead of the included ones.

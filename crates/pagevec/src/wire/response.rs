@@ -41,13 +41,22 @@ pub struct WireRows {
 impl WireRows {
     /// Returns the size of the returned ids, vectors and attributes.
     pub fn compute_logical_bytes(&self) -> usize {
+        self.sum_field_bytes(|name| self.projection.includes_field(name))
+    }
+
+    /// Returns the size of the rows in memory, where they keep the attributes that the projection omits.
+    pub fn estimate_memory_bytes(&self) -> usize {
+        size_of_val(self.rows.as_slice()) + self.sum_field_bytes(|_| true)
+    }
+
+    fn sum_field_bytes(&self, includes_attribute: impl Fn(&str) -> bool) -> usize {
         let compute_row_bytes = |row: &ResultRow| {
             let id_bytes = if let RowId::Text(id) = &row.id {
                 id.len()
             } else {
                 Value::from(row.id.clone()).get_logical_bytes()
             };
-            let attributes = row.attributes.iter().filter(|(name, _)| self.projection.includes_field(name));
+            let attributes = row.attributes.iter().filter(|(name, _)| includes_attribute(name));
             id_bytes
                 + row.vector.as_deref().map_or(0, size_of_val)
                 + attributes.map(|(name, value)| name.len() + value.get_logical_bytes()).sum::<usize>()

@@ -125,6 +125,56 @@ async fn check_unread_result_fills_budget(dimension: usize, result_memory: &str)
 }
 
 #[tokio::test]
+async fn result_memory_counts_attribute_bytes_and_admits_medium_queries() {
+    let store = start_store();
+    let node = Node::start(&store, &["--result-memory", "112MiB"]).await;
+    let api = &node.api;
+    let rows: Vec<_> =
+        (0..70).map(|id| json!({"id": id, "vector": [1, id], "text": "x".repeat(800_000)})).collect();
+    let schema = json!({"text": {"type": "string", "filterable": false}});
+    api.post_body("docs", json!({"upsert_rows": rows, "schema": schema})).await.expect_success();
+
+    let lookup = json!({"limit": 70, "include_attributes": true});
+    let search = json!({"rank_by": ["vector", "ANN", [1, 1]], "top_k": 70, "include_attributes": true});
+    let send_query = |body| api.create_request(Method::POST, "/v2/namespaces/docs/query").json(body).send();
+    let unread = send_query(&lookup).await.unwrap();
+    let replies = futures::future::join_all([&lookup, &search].map(|body| api.post_body("docs/query", body)));
+    for reply in replies.await {
+        reply.expect_error(429, "overloaded", "--result-memory");
+    }
+    api.post_body("docs/query", json!({"limit": 101})).await.expect_success();
+
+    // The search restarts when the memory is released.
+    let release = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        drop(unread);
+    };
+    let (reply, ()) = tokio::join!(api.post_body("docs/query", &search), release);
+    assert_eq!(reply.expect_success()["rows"].as_array().unwrap().len(), 70);
+}
+
+#[tokio::test]
+async fn stalled_uploads_block_no_write() {
+    let store = start_store();
+    let node = Node::start(&store, &["--body-memory", "4MiB"]).await;
+    let api = &node.api;
+    let mut streams = Vec::new();
+    for sent_bytes in [0, 1, 1000, 100_000, 2_000_000] {
+        let mut stream =
+            tokio::net::TcpStream::connect(api.url.strip_prefix("http://").unwrap()).await.unwrap();
+        let head = "POST /v2/namespaces/other HTTP/1.1\r\nhost: localhost\r\ncontent-type: application/json\r\n\
+                    content-length: 9000000\r\n\r\n";
+        stream.write_all(format!("{head}{}", " ".repeat(sent_bytes)).as_bytes()).await.unwrap();
+        streams.push(stream);
+    }
+    for id in 0..3 {
+        let body = json!({"upsert_rows": [{"id": id, "vector": [1, 1]}]});
+        api.post_body("docs", format!("{body}{}", " ".repeat(2 << 20))).await.expect_success();
+    }
+    assert_eq!(api.count_rows("docs").await.expect_success()["aggregations"]["count"], 3);
+}
+
+#[tokio::test]
 async fn overload_and_store_outages_are_explicit() {
     let store = start_store();
     let node =

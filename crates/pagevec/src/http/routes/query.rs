@@ -7,22 +7,16 @@ use axum::extract::{Request, State};
 use axum::response::Response;
 use pagevec_index::format_metric;
 use pagevec_index::limits::MAX_DIMENSION;
-use pagevec_node::{QueryPermit, QueryStatistics, RecallSample};
+use pagevec_node::{QueryStatistics, ReadQuota, RecallSample};
 use serde::Serialize;
 
 use crate::http::response::ResponseEncoder;
-use crate::http::{ApiError, ApiState, ReadAccess, Reservation};
+use crate::http::result_memory::QueryResources;
+use crate::http::{ApiError, ApiState, ReadAccess};
 use crate::wire::{
-    Operation, ParsedRecall, Projection, QueryResponse, QueryResult, ResultRow, WireRows, parse_query,
-    parse_recall,
+    Operation, ParsedQuery, ParsedRecall, Projection, QueryResponse, QueryResult, ResultRow, WireRows,
+    parse_query, parse_recall,
 };
-
-/// Queries for at most this many rows are bounded by the number of permits alone.
-const SMALL_RESULT_ROW_COUNT: usize = 100;
-/// Covers the records that a search reads per returned row, up to `BASE_DIMENSION`. Beyond it, the estimate
-/// grows in proportion to the dimension. See `journal/http-layer.md`.
-const BASE_BYTES_PER_RESULT_ROW: usize = 32 << 10;
-const BASE_DIMENSION: usize = 768;
 
 pub async fn query_namespace(
     State(state): State<ApiState>,
@@ -35,12 +29,14 @@ pub async fn query_namespace(
     // Taken after the body has arrived, so that a stalled client holds no permit.
     let permit = state.node.admit_query()?;
     let (query, _body_reservation) = body.parse(parse_query).await?;
-    let dimension = match &query.operation {
-        Operation::Search(search) => Some(search.vector.len().min(MAX_DIMENSION)),
-        _ => None,
+    let (dimension, decodes_records) = match &query.operation {
+        Operation::Search(search) => {
+            (Some(search.vector.len().min(MAX_DIMENSION)), search.include_vector || search.include_attributes)
+        }
+        _ => (None, true),
     };
-    let (_permit, reservation) =
-        reserve_result(&state, permit, &namespace, query.operation.get_row_limit(), dimension).await?;
+    let row_count = query.operation.get_row_limit();
+    let resources = QueryResources::reserve_rows(&state, permit, &namespace, row_count, dimension).await?;
     if let Some(expected) = query.expected_metric {
         let actual = state.node.describe_namespace(&namespace).await?.schema.metric;
         if actual != expected {
@@ -51,56 +47,51 @@ pub async fn query_namespace(
         }
     }
 
-    // Called after the query, when the node holds the schema of the version that was read, or of a later one.
-    let check_projection = |projection: &Projection| {
-        let head = state.node.get_cached_head(&namespace)?;
-        head.schema.as_ref().map_or(Ok(()), |schema| projection.check_names(schema))
-    };
     let execution_start_time = Instant::now();
-    let (version, result, statistics) = match query.operation {
-        Operation::Search(search) => {
-            let outcome = state.node.query_page(&namespace, search, query.offset).await?;
-            check_projection(&query.projection)?;
-            let rows = project_rows(outcome.hits, 0, query.projection);
-            (outcome.version, QueryResult::Rows(rows), outcome.statistics)
-        }
-        Operation::Lookup(lookup) => {
-            let outcome = state.node.lookup(&namespace, lookup).await?;
-            check_projection(&query.projection)?;
-            let rows = project_rows(outcome.rows, query.offset, query.projection);
-            (outcome.version, QueryResult::Rows(rows), outcome.statistics)
-        }
-        Operation::Count { filter, labels } => {
-            let outcome = state.node.count(&namespace, filter).await?;
-            let counts = labels.into_iter().map(|label| (label, outcome.count)).collect();
-            (outcome.version, QueryResult::Aggregations(counts), QueryStatistics::default())
-        }
-    };
+    let execute = |quota| execute_query(&state, &namespace, &query, quota);
+    let ((version, result, statistics), mut reservation) =
+        resources.run_query(&state, decodes_records, execute).await?;
+    // The records are freed by now.
+    if let QueryResult::Rows(rows) = &result {
+        reservation = reservation.split_off(rows.estimate_memory_bytes());
+    }
     let response =
         QueryResponse::new(result, version, statistics, execution_start_time.elapsed(), start_time.elapsed());
     encoder.encode_query_response(&state.codec_pool, response, reservation).await
 }
 
-/// Reserves memory for a result of `row_count` rows. A query releases its permit while it waits, so that
-/// large queries cannot lock out small ones. `dimension` is that of the query vector, if there is one.
-async fn reserve_result(
+/// Returns the version that `query` read, its result and its statistics.
+async fn execute_query(
     state: &ApiState,
-    permit: QueryPermit,
     namespace: &str,
-    row_count: usize,
-    dimension: Option<usize>,
-) -> Result<(QueryPermit, Reservation), ApiError> {
-    if row_count <= SMALL_RESULT_ROW_COUNT {
-        return Ok((permit, state.result_budget.reserve_bytes(0).await?));
-    }
-    let dimension = match dimension {
-        Some(dimension) => dimension,
-        None => state.node.get_dimension(namespace).await?,
+    query: &ParsedQuery,
+    quota: ReadQuota,
+) -> Result<(u64, QueryResult, QueryStatistics), ApiError> {
+    // Called after the query, when the node holds the schema of the version that was read, or of a later one.
+    let check_projection = |projection: &Projection| {
+        let head = state.node.get_cached_head(namespace)?;
+        head.schema.as_ref().map_or(Ok(()), |schema| projection.check_names(schema))
     };
-    drop(permit);
-    let row_bytes = BASE_BYTES_PER_RESULT_ROW * dimension.max(BASE_DIMENSION) / BASE_DIMENSION;
-    let reservation = state.result_budget.reserve_bytes(row_count * row_bytes).await?;
-    Ok((state.node.admit_query()?, reservation))
+    Ok(match &query.operation {
+        Operation::Search(search) => {
+            let outcome =
+                state.node.query_page_with_quota(namespace, search.clone(), query.offset, &quota).await?;
+            check_projection(&query.projection)?;
+            let rows = project_rows(outcome.hits, 0, query.projection.clone());
+            (outcome.version, QueryResult::Rows(rows), outcome.statistics)
+        }
+        Operation::Lookup(lookup) => {
+            let outcome = state.node.lookup_with_quota(namespace, lookup.clone(), &quota).await?;
+            check_projection(&query.projection)?;
+            let rows = project_rows(outcome.rows, query.offset, query.projection.clone());
+            (outcome.version, QueryResult::Rows(rows), outcome.statistics)
+        }
+        Operation::Count { filter, labels } => {
+            let outcome = state.node.count(namespace, filter.clone()).await?;
+            let counts = labels.iter().map(|label| (label.clone(), outcome.count)).collect();
+            (outcome.version, QueryResult::Aggregations(counts), QueryStatistics::default())
+        }
+    })
 }
 
 fn project_rows(rows: Vec<impl Into<ResultRow>>, offset: usize, projection: Projection) -> WireRows {
@@ -135,7 +126,8 @@ pub async fn measure_recall(
     let permit = state.node.admit_query()?;
     let (recall, _body_reservation) = body.parse(parse_recall).await?;
     let ParsedRecall { vector, query_count, top_k, filter, includes_ground_truth } = recall;
-    let _reservation = reserve_result(&state, permit, &namespace, query_count * top_k, None).await?;
+    let _resources =
+        QueryResources::reserve_rows(&state, permit, &namespace, query_count * top_k, None).await?;
     let samples = state.node.measure_recall(&namespace, vector, query_count, top_k, filter).await?;
 
     let compute_mean = |get_value: fn(&RecallSample) -> f64| {
