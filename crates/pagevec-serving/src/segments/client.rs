@@ -180,7 +180,8 @@ impl SegmentClient {
         tasks: Vec<(SegmentAddress, O::Task)>,
     ) -> Result<Vec<O::Output>> {
         let items = (0..tasks.len()).collect();
-        let is_sampled = !tasks.is_empty() && !operation.is_long() && !operation.is_background();
+        let is_sampled =
+            !tasks.is_empty() && !operation.is_long() && !operation.is_heavy() && !operation.is_background();
         let (routes, start) = (self.locator.get_routes(run_set), Instant::now());
         let scatter =
             Scatter { client: self, run_set, routes, operation, tasks, max_service_microseconds: 0.into() };

@@ -113,13 +113,21 @@ impl SegmentServer {
             reply.outputs = self.execute_in_batches(&context, accepted).await?;
         } else if !accepted.is_empty() {
             let inputs = self.load_inputs(&context, accepted, Priority::Query).await?;
-            let is_short = inputs.len().saturating_mul(context.operation.estimate_task_cost())
-                <= self.config.max_inline_task_count;
+            let is_heavy = context.operation.is_heavy();
+            let is_short = !is_heavy
+                && inputs.len().saturating_mul(context.operation.estimate_task_cost())
+                    <= self.config.max_inline_task_count;
             self.environment.count_event_if(!is_short, "subquery on a compute thread");
             let submitted_at = Instant::now();
             let execute = move || (submitted_at.elapsed(), context.operation.execute(inputs));
             // A short scan takes less time than a handoff to another thread and back.
-            let (delay, output) = if is_short { execute() } else { self.environment.compute(execute).await };
+            let (delay, output) = if is_short {
+                execute()
+            } else if is_heavy {
+                self.environment.compute_heavy(execute).await
+            } else {
+                self.environment.compute(execute).await
+            };
             compute_delay = delay;
             reply.outputs.push(output?);
         }

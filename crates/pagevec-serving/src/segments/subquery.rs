@@ -18,6 +18,9 @@ use super::pages::{NamespaceKey, SegmentPage};
 
 /// A walk costs about one default task per this many nearest rows that it looks for.
 const ROWS_PER_TASK_COST: usize = 30;
+/// Likewise per this many conditions of its filter.
+const CONDITIONS_PER_TASK_COST: usize = 4;
+const MIN_HEAVY_TASK_COST: usize = 16;
 
 /// Work that is done segment by segment. The merged outputs do not depend on how the segments are
 /// divided among calls of [`Operation::execute`].
@@ -45,6 +48,11 @@ pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The cost of one task, in tasks of a default query.
     fn estimate_task_cost(&self) -> usize {
         1
+    }
+
+    /// Whether its tasks are so expensive that those of ordinary queries must not queue behind them.
+    fn is_heavy(&self) -> bool {
+        self.estimate_task_cost() >= MIN_HEAVY_TASK_COST
     }
 
     /// The pages of the ids in the output. `data` has the deletes and the pages of the filter.
@@ -75,7 +83,8 @@ impl Operation for ScanQuery {
     }
 
     fn estimate_task_cost(&self) -> usize {
-        (self.get_width() / ROWS_PER_TASK_COST).max(1)
+        let condition_count = self.get_filter().map_or(0, Filter::count_conditions);
+        (self.get_width() / ROWS_PER_TASK_COST + condition_count / CONDITIONS_PER_TASK_COST).max(1)
     }
 
     fn list_id_pages(&self, task: &SegmentTask, data: &SegmentData) -> Result<Vec<Extent>> {

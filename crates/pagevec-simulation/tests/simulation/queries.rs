@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagevec_index::{RowId, Strategy};
+use pagevec_index::{Filter, Operator, RowId, SearchRequest, Strategy};
 use pagevec_node::QueryOutcome;
 use pagevec_simulation::{Query, StoreFaults, Topology, run_scenario};
 use tokio::time::{Instant, sleep};
@@ -111,6 +111,35 @@ fn ties_have_one_order_on_every_node_warm_or_cold() {
                 assert_eq!(query_approximately(&simulation, index, Query::exact(50)).await.version, version);
             }
             restart_all_nodes(&simulation).await;
+        }
+    });
+}
+
+#[test]
+fn only_large_filters_and_large_results_use_the_heavy_pool() {
+    run_scenario(create_large_topology(), async |simulation| {
+        index_rows(&simulation, 0, 0..2000).await;
+        let get_heavy_count = || simulation.get_event_count("computation on the heavy pool");
+        for (top_k, condition_count, is_heavy) in
+            [(10, 3_u64, false), (101, 3, false), (10, 90, true), (700, 3, true)]
+        {
+            let conditions =
+                (0..condition_count).map(|id| Filter::compare("id", Operator::Gte, RowId::Integer(id)));
+            let filter = Some(Filter::And(conditions.collect()));
+            let request = SearchRequest {
+                vector: vec![1.0; SHAPE.dimension],
+                top_k,
+                filter,
+                ..SearchRequest::default()
+            };
+            let initial_count = get_heavy_count();
+            let outcome = simulation.call_node(0, async move |node| node.query(NAME, request).await).await;
+            assert_eq!(outcome.unwrap().hits.len(), top_k);
+            assert_eq!(
+                get_heavy_count() > initial_count,
+                is_heavy,
+                "top_k {top_k}, {condition_count} conditions"
+            );
         }
     });
 }

@@ -13,6 +13,9 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 #[cfg(feature = "test-support")]
 pub use self::simulated::ProcessState;
 
+const HEAVY_NICE_VALUE: i32 = 5;
+const BACKGROUND_NICE_VALUE: i32 = 19;
+
 /// Every source of nondeterminism other than the store, the transport and tokio's clock.
 #[derive(Clone)]
 pub struct Environment(Arc<Kind>);
@@ -20,6 +23,7 @@ pub struct Environment(Arc<Kind>);
 enum Kind {
     System {
         foreground: ThreadPool,
+        heavy: ThreadPool,
         background: ThreadPool,
     },
     #[cfg(feature = "test-support")]
@@ -27,7 +31,7 @@ enum Kind {
 }
 
 impl Environment {
-    /// Uses the operating system, with two pools of `compute_thread_count` threads. 0 means one per core.
+    /// Uses the operating system, with three pools of `compute_thread_count` threads. 0 means one per core.
     pub fn system(compute_thread_count: usize) -> Self {
         let build_pool = |name: &'static str, on_start: fn()| {
             ThreadPoolBuilder::new()
@@ -39,7 +43,8 @@ impl Environment {
         };
         Self(Arc::new(Kind::System {
             foreground: build_pool("compute", || ()),
-            background: build_pool("background", lower_thread_priority),
+            heavy: build_pool("heavy", || lower_thread_priority(HEAVY_NICE_VALUE)),
+            background: build_pool("background", || lower_thread_priority(BACKGROUND_NICE_VALUE)),
         }))
     }
 
@@ -110,6 +115,16 @@ impl Environment {
         }
     }
 
+    /// Runs the `work` of an expensive query on a pool whose priority is between those of the other two.
+    pub async fn compute_heavy<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.count_event_if(true, "computation on the heavy pool");
+        match &*self.0 {
+            Kind::System { heavy, .. } => run_on_pool(heavy, work).await,
+            #[cfg(feature = "test-support")]
+            Kind::Simulated(_) => work(),
+        }
+    }
+
     /// Runs long `work` on the low-priority pool, which is also the ambient rayon pool inside `work`.
     pub async fn compute_background<T: Send + 'static>(
         &self,
@@ -163,9 +178,12 @@ async fn run_on_pool<T: Send + 'static>(pool: &ThreadPool, work: impl FnOnce() -
 }
 
 /// Raises the nice value of the calling thread. Only Linux keeps that value per thread.
-fn lower_thread_priority() {
+#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
+fn lower_thread_priority(nice_value: i32) {
     #[cfg(target_os = "linux")]
-    if let Err(error) = rustix::process::setpriority_process(None, 19) {
+    if rustix::process::getpriority_process(None).is_ok_and(|current| current < nice_value)
+        && let Err(error) = rustix::process::setpriority_process(None, nice_value)
+    {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
     }
 }
@@ -173,6 +191,15 @@ fn lower_thread_priority() {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn occupied_heavy_pool_delays_no_other_computation() {
+        let environment = Environment::system(1);
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let heavy = environment.compute_heavy(move || receiver.recv());
+        let (received, _) = tokio::join!(heavy, environment.compute(move || sender.send(7)));
+        assert_eq!(received, Ok(7));
+    }
 
     #[tokio::test]
     async fn panic_in_a_computation_fails_only_its_task() {

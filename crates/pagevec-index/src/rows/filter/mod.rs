@@ -130,6 +130,15 @@ impl Filter {
         }
     }
 
+    /// Returns the number of leaf conditions, to which the cost of an evaluation is about proportional.
+    pub fn count_conditions(&self) -> usize {
+        match self {
+            Self::And(children) | Self::Or(children) => children.iter().map(Self::count_conditions).sum(),
+            Self::Not(child) => child.count_conditions(),
+            Self::Compare { .. } | Self::IdIn(_) => 1,
+        }
+    }
+
     /// Evaluates the filter on one row. Both must conform to the same schema.
     pub fn matches(&self, id: &RowId, attributes: &Attributes) -> bool {
         match self {
