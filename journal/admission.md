@@ -1,5 +1,7 @@
 # Admission under CPU overload
 
+The timer is now one of three inputs to the limit: see [slowness.md](slowness.md).
+
 ## Problem
 
 When three times the capacity is offered, the fleet must keep 80% of its peak throughput and refuse the rest quickly. The first

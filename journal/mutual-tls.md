@@ -31,8 +31,16 @@ figures are rough. The TLS column includes the change to MessagePack.
 | rustls defaults, alternating runs | 90, 79, 83 µs | 100, 170, 115 µs |
 | AES-128-GCM, each pair of runs at the same time | 71, 79, 79 µs | 117, 120, 125 µs |
 
-I expected a few microseconds, since a call has only 3 KB to encrypt and decrypt. I did not isolate the other 35. Every call in this benchmark
-wakes an idle thread on a busy machine, so cache misses in the longer code path are the likely cause. It needs a quiet machine.
+I expected a few microseconds, since a call has only 3 KB to encrypt and decrypt. A later profile, at 149 µs per call and a load average of 130:
+
+| Tool | Result |
+|---|---|
+| strace | One write and one read per message. My guess that TLS adds a read that would block was wrong: 23 of 13,745 failed |
+| callgrind | 54,000 user instructions per call for both sides, 57% of them in TLS. Valgrind cannot run the AVX-512 cipher, so that is an upper bound |
+| perf | Kernel 57%, half of it context switches and wake-ups; tokio 13%; rustls 5%; the cipher 5%; allocation and copying 7%; MessagePack under 1% |
+
+TLS thus explains 15 to 25 µs here, and the rest of the difference is not isolated. Every call in this benchmark wakes an idle thread with cold
+caches. No single function is worth changing, so nothing was changed.
 
 A request of up to 16 KiB is one record in one write, which a test checks. rustls reads 4 KiB at a time, so a 32 KiB buffer sits below it.
 TLS buffers bytes when the socket is full, so the sender now flushes.

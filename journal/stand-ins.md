@@ -1,5 +1,7 @@
 # Stand-ins that feed each other
 
+The mechanism and its guards were later removed: see [slowness.md](slowness.md).
+
 ## Problem
 
 250 one-core machines never settled (`scale.md`). The guess was a loop: a load of 65 MB silences its node, other nodes stand in for it, and

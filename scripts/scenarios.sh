@@ -15,7 +15,7 @@ while [[ $# -gt 0 && $1 != -- ]]; do
 done
 [[ $# -eq 0 ]] || shift
 if [[ ${#names[@]} -eq 0 ]]; then
-    names=(steady replace-run hot-topic lose-indexers {kill,pause,cut-off}-{node,only-replica} stall-nodes lose-third
+    names=(steady replace-run hot-topic lose-indexers {kill,pause,cut-off}-{node,only-replica} stall-nodes congestion lose-third
         rolling-restart cold-restart tail-latency throttle new-bucket store-errors overload)
 fi
 

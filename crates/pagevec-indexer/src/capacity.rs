@@ -24,7 +24,7 @@ const ROW_OVERHEAD_BYTES: usize = 56;
 /// units to balance its memory. See `journal/placement.md`.
 const MIN_SEGMENTS_PER_NODE: u64 = 3;
 const BALANCED_SEGMENTS_PER_NODE: u64 = 12;
-/// A stand-in takes long to load more rows, so a larger segment must be a small share of its node.
+/// A new replica takes long to load more rows, so a larger segment must be a small fraction of its node.
 const MAX_COARSE_SEGMENT_ROW_COUNT: u64 = 262_144;
 const MAX_SEGMENT_BYTES: f64 = (256 << 20) as f64;
 

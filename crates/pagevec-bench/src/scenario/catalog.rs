@@ -49,11 +49,11 @@ pub const SCENARIOS: &[Scenario] = &[
     Scenario::new("cut-off-node", "one node is cut off, then the committer", |run| Box::pin(node_faults::lose_one_node(run, Fault::CutOff)))
         .with_arguments("--proxies", ""),
     Scenario::new("kill-only-replica", "kill-node with one replica", |run| Box::pin(node_faults::lose_one_node(run, Fault::Kill)))
-        .with_arguments("--serve-arg=--replicas=1", ""),
+        .with_arguments("--serve-arg=--replicas=1 --bytes-per-row 400", ""),
     Scenario::new("pause-only-replica", "pause-node with one replica", |run| Box::pin(node_faults::lose_only_replica(run, Fault::Pause)))
-        .with_arguments("--serve-arg=--replicas=1", ""),
+        .with_arguments("--serve-arg=--replicas=1 --bytes-per-row 400", ""),
     Scenario::new("cut-off-only-replica", "cut-off-node with one replica", |run| Box::pin(node_faults::lose_only_replica(run, Fault::CutOff)))
-        .with_arguments("--proxies --serve-arg=--replicas=1", ""),
+        .with_arguments("--proxies --serve-arg=--replicas=1 --bytes-per-row 400", ""),
     Scenario::new("stall-nodes", "every node is paused for 50 to 300 ms at random times", |run| Box::pin(node_faults::stall_nodes(run))),
     Scenario::new("lose-third", "a third of the nodes is killed", |run| Box::pin(node_faults::lose_third_of_nodes(run))),
     Scenario::new("rolling-restart", "nodes join, then all restart in turn", |run| Box::pin(node_faults::restart_nodes_in_turn(run))),

@@ -2,7 +2,7 @@
 //!
 //! A query mostly waits for the store, so no fixed limit suits every machine and namespace. Its latency is no
 //! signal either, because a cold segment or a selective filter raises it without any queue. See
-//! `journal/admission.md`.
+//! `journal/slowness.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
