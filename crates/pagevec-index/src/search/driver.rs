@@ -216,6 +216,7 @@ async fn search_ahead<B: SearchBackend>(
         candidates.extend(reranker.find_candidates(finder, row_count + extra_row_count).await?.rows);
     }
     let planned_count = top_k.saturating_add(excess_count);
+    reranker.range_divisor = (planned_count as f32 / top_k as f32).sqrt();
     let deferred = defer_log_duplicates(&mut candidates, top_k, reranker.context.index.get_runs().len());
     candidates = reranker.read_likely(candidates, planned_count).await?;
     candidates.extend(deferred);

@@ -84,6 +84,8 @@ pub(super) struct Reranker<'a, B> {
     pub has_code_collision: bool,
     /// The rows that were dropped from the widest candidate list.
     pub truncations: Truncations,
+    /// Shortens the ranges of a read plan. Many scattered candidates would otherwise merge into tens of megabytes.
+    pub range_divisor: f32,
     /// The memory of the records that were read.
     pub retained_bytes: u64,
     pub read_keys: FxHashSet<RowKey>,
@@ -103,6 +105,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             code_distances: FxHashMap::default(),
             has_code_collision: false,
             truncations: Truncations::default(),
+            range_divisor: 1.0,
             retained_bytes: 0,
             read_keys: FxHashSet::default(),
             nearest: Vec::new(),
@@ -217,7 +220,10 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     ) -> Result<Vec<Candidate>, B::Error> {
         let spaces: FxHashMap<u32, RecordSpace> =
             candidates.iter().map(|row| (row.source, self.get_space(row.source))).collect();
-        let (parameters, is_long) = (self.query.parameters, candidates.len() > MAX_INLINE_CANDIDATE_COUNT);
+        let (mut parameters, is_long) =
+            (self.query.parameters, candidates.len() > MAX_INLINE_CANDIDATE_COUNT);
+        parameters.bytes_per_read /= self.range_divisor;
+        parameters.max_range_bytes = (parameters.max_range_bytes as f32 / self.range_divisor) as u32;
         let plan =
             move || (plan_reads(&candidates, row_count, |source| spaces[&source], &parameters), candidates);
         let (extents, candidates) = if is_long { self.context.backend.compute(plan).await } else { plan() };
