@@ -26,7 +26,9 @@ const MIN_HOP_PROBABILITY: f32 = 0.03;
 const RECOVERY_ROW_COUNT: usize = 90;
 /// The query is in a deleted region if this many deleted rows per neighbor are within the bound.
 const MIN_DELETED_RATIO: usize = 8;
-/// There, the read plan gains one row per candidate beyond this many per neighbor, up to `MAX_EXCESS_ROW_COUNT`.
+/// With more deleted rows per candidate, live rows become frequent only gradually, as behind a deleted topic.
+const MAX_DELETED_ROWS_PER_CANDIDATE: usize = 12;
+/// At a sharper edge, the read plan gains one row per candidate beyond this many per neighbor, up to `MAX_EXCESS_ROW_COUNT`.
 const TYPICAL_CANDIDATE_RATIO: usize = 3;
 const MAX_EXCESS_ROW_COUNT: usize = 512;
 /// From each number of such candidates on, the walk repeats for the given number of further rows. With few distinct
@@ -205,7 +207,9 @@ async fn search_ahead<B: SearchBackend>(
         reranker.find_candidates(finder, row_count).await?;
     let min_gain = parameters.min_hop_share * row_count as f32;
     // At a sharp edge of a deleted region the codes cannot tell the nearest rows from many others.
-    let excess_count = match hidden_count / row_count >= MIN_DELETED_RATIO {
+    let is_at_sharp_edge = hidden_count / row_count >= MIN_DELETED_RATIO
+        && hidden_count / MAX_DELETED_ROWS_PER_CANDIDATE <= candidates.len();
+    let excess_count = match is_at_sharp_edge {
         true => {
             candidates.len().saturating_sub(TYPICAL_CANDIDATE_RATIO * row_count).min(MAX_EXCESS_ROW_COUNT)
         }
