@@ -77,8 +77,8 @@ requests in three alternating runs on the loaded machine:
 
 The measurement exposed a worse problem. That query reads 203 MB from the store, and the only bound was 1,024 queries per node.
 Queries for over 100 rows now reserve 32 KiB per row from `--result-memory`. Above 768 dimensions the reservation grows in
-proportion, to 171 KiB at 4,096 (extrapolated, not measured). The estimate is too low for very large attributes, because their
-size is not known at admission.
+proportion, to 171 KiB at 4,096 (extrapolated, not measured). The estimate is too low for very large attributes, so the
+reservation [grows with the reads](client-isolation.md).
 
 Not fixed: large lookups cost nearly one read per row, because rows are stored by similarity and not by id.
 

@@ -24,4 +24,7 @@ A query without an offset may be a first page, so it has to use the tiers too. T
 | 20 | 1.96, 3.60 | 895, 2,013 |
 | 100 | 3.83, 7.41 | 1,269, 3,477 |
 
-The tiers mostly read the same records. One read plan for all of them would remove most of the added reads, and is not built.
+The tiers mostly read the same records. One read plan for all of them would make a tier's answer depend on the wider tiers, because
+every record that is read competes. So each tier keeps its plan, and the first rounds wait for each other and merge their overlapping ranges.
+On 200,000 generated rows of 64 dimensions, the mean reads of 12 queries fell from 4.08 to 2.25 at `top_k` 100, and from 29.3 to 18.6 at 1,000.
+The older build also had other codes, with which a top-10 query read 12% more bytes. Scans are not shared: each tier's bound steers its walk.
