@@ -45,7 +45,7 @@ repeated with raised scheduling priority: 2.25, 2.63 and 2.58 ms of CPU time for
 A third series, with no other jobs in the VM, had 2.69, 2.52 and 3.02 against 2.10, 1.91 and 2.42 ms. Its Zipf, write and 384-dimension runs had p99 94, 98 and 95 ms
 and took 2.30, 2.45 and 2.19 ms: no less than beside other jobs, so the variation comes from the host.
 
-`docs/performance.md` has the series at `8c1adb3`, after the changes of [query-cpu.md](query-cpu.md). Its build without profile-guided optimization
+[The last section](#the-series-published-with-010) has the series at `8c1adb3`, after the changes of [query-cpu.md](query-cpu.md). Its build without profile-guided optimization
 had frame pointers. That build is only 5% slower there, against 14% side by side, so the larger figure may hold only where nodes evict each other's code more.
 
 ## The LanceDB comparison
@@ -64,6 +64,16 @@ figures; pagevec's capacity did not rise.** LanceDB took 7.7 and 9.1 ms of CPU t
 series. At 640 B per row it was tuned to a higher recall; the cause at 171 is not known. A third series at 171 B per row
 started on an idle machine, but the load average rose to 48: pagevec served 1,541, 1,541 and 1,476 queries/s, and LanceDB 608, 464
 and 668.
+
+The ratios of the last series, whose search for a rate has a resolution of 5%:
+
+| pagevec relative to LanceDB | 640 B/row | 171 B/row |
+|---|---|---|
+| Queries/s at equal recall, by round | 6.9, 5.3, 7.2 | 3.8, 3.8, 3.3 |
+| pagevec's worst round against LanceDB's best | 5.3 | 3.3 |
+| The same, against LanceDB's best round of any series (1,200 and 918) | 3.8 | 2.5 |
+| The same, against LanceDB's fastest setting, at lower recall | 3.2 | 2.1 |
+| Reads per query at equal recall | 0.22 | 0.20 |
 
 The peer's setup reproduced its earlier tuning on our store: recall 0.962 with 11.1 reads,
 and 0.956 with 2.8 reads and approximate distances.
@@ -97,3 +107,64 @@ reads. That run could never be replaced within 171 B per row, and served from th
 The headline benchmark, with the `release` profile and no other job, gave a p99 of 360 ms, 2.7 ms of CPU and 89 failed queries. To tell a regression from
 the host, it ran again at the same time as `179d7d9`, on separate vCPUs. The host took 16 to 29% of the CPU time during the load. `2ab55da` had a p99 of 277 ms,
 2.69 ms of CPU and no failure; `179d7d9` had 2.91 ms and 2,296 failures. So the host explains it.
+
+## The series published with 0.1.0
+
+Commit `8c1adb3`, built by `scripts/build-production.sh`, on 32 AMD EPYC (Zen 5) vCPUs, without TLS. The other conditions are those of the first section.
+
+Runs last 6 to 25 s. The uniform row is the median of the seven runs against the baseline below, the 384-dimension row of three, and each other row is one run. Recall is over
+600 to 3,000 answers. No query failed. The VM ran nothing else, except for a second cluster on other vCPUs during the last four rows.
+
+| Workload | Queries/s | Recall | p50 ms | p99 ms | Reads | MB | CPU ms | Codes scanned |
+|---|---|---|---|---|---|---|---|---|
+| **Uniform** | 2,000 | 0.982 | 73 | 90 | 3.01 | 0.78 | 1.66 | 15,500 |
+| Zipf over topics | 2,000 | 0.982 | 74 | 90 | 3.05 | 0.81 | 1.72 | 14,800 |
+| With 350 writes/s | 2,000 | 0.982 | 74 | 92 | 3.08 | 0.77 | 1.90 | 22,700 |
+| Short questions, unlike the data | 1,000 | 0.962 | 77 | 91 | 4.68 | 0.92 | 2.67 | 42,600 |
+| 384 dimensions (all-MiniLM-L6-v2, same text), never used for tuning | 2,000 | 0.979 | 72 | 89 | 2.98 | 0.65 | 1.43 | 20,300 |
+| The same, short questions | 1,000 | 0.957 | 76 | 91 | 4.30 | 0.78 | 2.63 | 43,500 |
+| Topics that are absent from the data | 1,000 | 0.972 | 76 | 90 | 4.13 | 0.88 | 2.08 | 27,900 |
+| `recall_target` 0.99 | 1,000 | 0.995 | 75 | 91 | 3.53 | 0.87 | 2.66 | 52,500 |
+| `recall_target` 0.997 | 500 | 0.999 | 78 | 94 | 4.09 | 0.96 | 5.29 | 242,000 |
+| Beam search instead of the look-ahead | 100 | 0.927 | 221 | 501 | 19.2 | 3.62 | 7.10 | 17,200 |
+
+- Reads, bytes and CPU time are per query. **CPU time was 1.42 to 1.95 ms, and above the target of 1.8 in two runs of seven,** when the
+  baseline was a third slower too. It falls as load rises, to 1.04 ms at capacity.
+  [query-cpu.md](query-cpu.md) has the profile and the limit of each stage.
+- For absent topics, 8 of 64 k-means clusters were removed from the rows, which left 880,511, and the queries come from those 8.
+- 0.05% of the uniform queries take a second read round. Beam search takes 3.1 rounds on average.
+- Writes are acknowledged in 145 ms at p50 and 249 ms at p99.
+- The query nodes' RSS is 860 to 920 MB in total. The budget covers the index, but not connections, request buffers and allocator
+  slack.
+- The import builds 6,200 rows per indexer CPU-second, and writes 16 KB per row, the uploaded parts included.
+- The code scan takes 6.1 ns per row from memory with AVX-512 and 7.6 with AVX2, where plain loads of the same bytes take 7.0
+  (`examples/kernel_study`, best trials). Inside a running node it is slower, with the work per block and cold caches.
+
+A node starts one thread per CPU that it may use. Nodes that share CPUs should therefore get `--threads`:
+
+| Uniform, 2,000 queries/s on 8 vCPUs | CPU ms per query, each run |
+|---|---|
+| Four nodes with `--threads 2` | 1.65, 1.66, 1.61, 1.42 |
+| Four nodes with default settings, each on 2 vCPUs of its own | 1.66, 1.64, 1.63 |
+| One node with default settings | 1.47, 1.18 |
+| Four nodes with default settings that share all 8 | 2.02, 1.90 |
+
+### Against the baseline commit
+
+Alternating runs of 10 to 15 s at 2,000 queries/s. The baseline is built by `cargo build --release`.
+
+| | Tag `baseline` | `8c1adb3` | Ratio of the medians |
+|---|---|---|---|
+| CPU ms per query | 2.35, 2.07, 2.23, 2.39 | 1.65, 1.66, 1.61, 1.42 | 0.71 |
+| The same, without profile-guided optimization | | 1.72, 1.68, 1.74 | 0.75 |
+| p99 ms | 90, 89, 90, 90 | 90, 90, 90, 89 | 1.00 |
+| A second series, at `581dba9`: CPU ms per query | 2.67, 3.04, 2.99 | 1.95, 1.89, 1.73 | 0.63 |
+| p99 ms | 91, 94, 94 | 91, 90, 90 | 0.96 |
+| Reads per query | 3.27 | 3.01 | 0.92 |
+| MB per query | 0.67 | 0.78 | 1.16 |
+| Recall | 0.980 | 0.982 | |
+| Second machine: CPU ms per query | 6.06, 6.14, 5.85 | 3.91, 4.13, 3.70 | 0.65 |
+| Failed queries of 30,000 | 14,101, 11,593, 12,540 | 433, 1,557, 289 | |
+
+Both commits are near the floor of one read round, so p99 hardly differs. The second machine used generated rows, and its
+host was overloaded: the vCPUs waited for 85 to 265 s per run, and neither commit could serve the load.

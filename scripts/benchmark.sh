@@ -5,7 +5,7 @@
 # Usage: scripts/benchmark.sh [DATASET_DIRECTORY] [options of `pagevec-bench benchmark`]
 # DATASET_DIRECTORY holds base.npy and queries.npy (tools/embed_corpus.py). Without it, the data is
 # generated. The store keeps about 19 GB under TMPDIR during the run. BINARY_DIRECTORY selects binaries
-# that are already built: the published figures use target/production, from scripts/build-production.sh.
+# that are already built, such as target/production from scripts/build-production.sh.
 set -euo pipefail
 
 dataset_arguments=()
