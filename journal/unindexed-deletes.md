@@ -56,6 +56,28 @@ Scattered candidates merge into long ranges. After the nearest 1,000 rows, with 
 | **The square root of the plan's growth** | 0.978 | 83 | 9.5 |
 | The plan's growth, up to 12 | 0.973 | 116 | 3.7 |
 
+## On running nodes
+
+Four query nodes, the dev profile, 350 writes/s, single runs on a loaded machine. `scenario bulk-delete`, before / after the flush:
+
+| Deleted rows, dimension | Edge test | CPU relative to held-out queries | Reads | Rounds | Recall |
+|---|---|---|---|---|---|
+| 25,000, 768 | No | 1.62 / 1.28 (compacted) | 9.7 / 5.5 | 1.00 / 1.00 | 0.984 |
+| 20,000, 768 | Yes | 2.05 / 1.44 | 7.6 / 4.0 | 1.01 / 1.01 | 0.984 |
+| 100,000, 128 | No | 3.75 / 3.30, with refusals | 45 / 68 | 1.03 / 1.04 | 0.986 |
+| 100,000, 128 | Yes | 4.02 / 3.41 | 32 / 35 | 1.20 / 1.18 | 0.975 |
+
+The edge test widens the plan only with at most 12 deleted rows per candidate. It saved reads at 128 dimensions, but not the CPU that it
+was meant to save. The target of 2 is missed there, and 100,000 rows of 768 dimensions were not measured.
+
+`scenario deleted-neighborhood` with 200,000 rows and 400 queries/s follows the machine's load. Only the last run had the edge test.
+
+| Store reads over 10 ms late | p99, ms | Refused queries |
+|---|---|---|
+| 22% | infinite | 1.8% |
+| 14% | 590 | 0.4% |
+| 2% | 163 | 0 |
+
 ## What remains
 
 At a sharp edge the search takes about 6 times the usual CPU after 1,000 rows, and 20 times after 5,000, where it reads 437 ranges in 2.2 rounds.
