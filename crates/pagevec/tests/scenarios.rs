@@ -48,6 +48,7 @@ define_scenario_tests! {
     store_errors,
     overload,
     congestion,
+    client_isolation,
     hot_topic,
     growth,
     duplicates,

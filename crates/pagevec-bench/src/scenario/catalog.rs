@@ -5,7 +5,7 @@ use futures::future::LocalBoxFuture;
 
 use super::node_faults::{self, Fault};
 use super::run::Run;
-use super::{congestion, query_costs, row_memory, store_faults, workloads};
+use super::{congestion, isolation, query_costs, row_memory, store_faults, workloads};
 
 /// The conditions of every scenario.
 pub const COMMON_ARGUMENTS: &str =
@@ -72,6 +72,8 @@ pub const SCENARIOS: &[Scenario] = &[
             "--query-nodes 8 --rate 100 --write-rate 2 --write-request-rate 0.5 --serve-arg=--flush-interval=30m",
             "--rate 20 --write-rate 20 --serve-arg=--flush-interval=30m",
         ),
+    Scenario::new("client-isolation", "another client sends large filters, large results, exact searches and stalled uploads", |run| Box::pin(isolation::send_expensive_requests(run)))
+        .with_arguments("--query-nodes 3 --rate 100 --seconds 10", ""),
     Scenario::new("hot-topic", "most queries have one topic, which changes", |run| Box::pin(workloads::move_hot_topic(run)))
         .with_arguments("--traffic hot-topic", ""),
     Scenario::new("growth", "7,000 rows/s for 10 minutes from 1,000 rows, with drift and a late topic", |run| Box::pin(workloads::grow_namespace(run)))

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod congestion;
+mod isolation;
 mod node_faults;
 mod query_costs;
 mod recall_sample;
