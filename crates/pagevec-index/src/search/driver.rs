@@ -103,7 +103,7 @@ impl Search {
         backend: &B,
     ) -> Result<(SearchParameters, SearchOutput), B::Error> {
         let parameters = self.get_parameters(self.count_rows(log));
-        // A filter moves the nearest rows away from any query, and has its own extra effort.
+        // A filter moves the nearest rows away from any query, and the router widens for it.
         let is_filtered = self.finder.as_ref().is_some_and(Finder::has_filter);
         let rank = get_initial_width(&self.request, MIN_WALK_ROW_COUNT);
         let found = if is_filtered { None } else { self.walk_with_parameters(parameters, backend).await? };
@@ -117,7 +117,11 @@ impl Search {
             0 => (parameters, SearchOutput::default()),
             extra_effort => {
                 let boosted =
-                    SearchParameters::new(&self.request, (effort + extra_effort).min(MAX_EFFORT - 1));
+                    SearchParameters::new(&self.request, (effort + extra_effort).min(MAX_EFFORT - 1))
+                        .scale_to_index(
+                            self.index.get_row_count(),
+                            self.index.get_typical_segment_row_count(),
+                        );
                 (SearchParameters { max_rescan_bytes: parameters.max_rescan_bytes, ..boosted }, work)
             }
         };

@@ -139,6 +139,15 @@ fn the_boost_raises_the_recall_of_means_and_leaves_most_other_queries_unchanged(
     let pairs = queries.chunks(DIMENSION).zip(&outputs);
     assert!(pairs.filter(|(query, output)| search(query, boost) == **output).count() >= 75);
 
+    let full_boost = EffortBoost { alignment_threshold: 2.0, max_extra_effort: 3 };
+    for query in queries.chunks(DIMENSION).take(10) {
+        let [initial, wider] =
+            [EFFORT, EFFORT + 3].map(|effort| index.search(create_request(query, 10), effort).unwrap());
+        let log_row_count = index.get_log().get_live_row_count();
+        let expected_count = initial.scanned_code_count + wider.scanned_code_count - log_row_count;
+        assert!(search(query, full_boost).scanned_code_count.abs_diff(expected_count) <= expected_count / 50);
+    }
+
     let compute_mean = |rows: &[f32]| -> Vec<f32> {
         (0..DIMENSION).map(|index| rows[index..].iter().step_by(DIMENSION).sum()).collect()
     };
