@@ -60,6 +60,10 @@ At equal coverage that is a fifth fewer segments and a sixth less CPU time. The 
 The scan now widens with the row count by itself, so the recall check need not raise the effort. A higher effort also reads more, which
 was the worse way to buy recall: at a recall of 0.967, reads fall from 5.87 to 5.41.
 
+Letting the read plan expect to miss 6% of the neighbors instead of 4% gave 4.9 reads at a recall of 0.971 on the new codes. It was reverted:
+on uniform vectors and on tight clusters in the log that expectation is accurate, and recall fell to 0.946. Ranges of 1.6 MB also give
+4.9 reads, with no loss, but 36% more bytes and 9 ms more transfer time for the longest read.
+
 ## Stages
 
 On the tuning half, with shards on 40 nodes and equal thresholds. *Work* is the codes plus three times the centroids.

@@ -29,7 +29,7 @@ pub(super) async fn search_beam<B: SearchBackend>(reranker: &mut Reranker<'_, B>
     reranker.output.add_scan_work(&log_scan.found.work);
     let mut frontier = reranker.register_candidates(log_scan.found.rows);
     let entry_count = ENTRY_SEGMENT_COUNT.min(index.get_runs().len());
-    let mut tasks = Router::new(index, &query.rotated, &query.parameters)?.choose_best_segments(entry_count);
+    let mut tasks = Router::new(index, &query.rotated, &query.parameters)?.choose_entry_segments(entry_count);
     tasks.iter_mut().for_each(|task| task.work = Work::Enter);
     frontier.extend(reranker.collect_candidates(query, tasks).await?);
     let mut seen = FxHashSet::default();

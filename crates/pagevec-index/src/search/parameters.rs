@@ -23,7 +23,7 @@ const BLOCK_SCORE_PER_LEVEL: f32 = 0.33;
 const LOG_DENSITY_PER_LEVEL: f32 = 0.72;
 /// Filtered candidates are closer together in distance, so over 1% of those queries would hop. They read
 /// more in the first round instead, and a hop must promise more.
-const FILTER_MISS_FACTOR: f32 = 0.4;
+const FILTER_MISS_FACTOR: f32 = 0.6;
 const FILTER_HOP_FACTOR: f32 = 2.5;
 /// Standard errors that an exhaustive search allows on either side of an estimate.
 const EXHAUSTIVE_ERROR_MULTIPLE: f32 = 5.0;
@@ -95,11 +95,11 @@ impl SearchParameters {
             task_cost: 15_000.0,
             call_cost: 120_000.0,
             min_block_yield: 0.07,
-            read_cost: (0.5 * tolerance).min(0.6),
+            read_cost: (0.3 * tolerance).min(0.4),
             // A large `top_k` would otherwise read most of the rows near the query several times over.
             bytes_per_read: 2e6 / top_k_factor,
             max_range_bytes: 1_000_000,
-            max_miss_share: miss_factor * (0.06 * tolerance).min(0.1),
+            max_miss_share: miss_factor * (0.04 * tolerance).min(0.1),
             min_hop_share: hop_factor * (0.2 * tolerance).min(0.3),
         };
         let parameters = parameters.widen_scan(level);

@@ -106,6 +106,17 @@ impl<'a> Router<'a> {
         best.into_iter().map(|segment| self.create_task(&plan, segment, false)).collect()
     }
 
+    /// Returns tasks for the best `count` segments, and for the best one of each other run that covers the query.
+    pub fn choose_entry_segments(&mut self, count: usize) -> Vec<SegmentTask> {
+        let (plan, mut entries) = self.rank_segments(count);
+        for &run in &self.descent.covering_runs {
+            entries.extend(self.select_best(&plan, 1, |other| other == run));
+        }
+        entries.sort_unstable();
+        entries.dedup();
+        entries.into_iter().map(|segment| self.create_task(&plan, segment, false)).collect()
+    }
+
     /// Returns tasks for all further segments that are worth their cost, given the full `bound`. About
     /// `row_count` rows are within it, with those that are deleted or do not match the filter.
     pub(super) fn choose_remaining_segments(
