@@ -40,7 +40,7 @@ const EDIT_WEIGHT_RANGE: Range<f64> = 0.02..0.3;
 const SHORT_QUERY_PATH_COUNT: usize = 3;
 const SHORT_QUERY_EDGE_COUNT: usize = 2;
 /// The weight of the term that a short query shares with no row.
-const SHORT_QUERY_NOISE_WEIGHT: f64 = 0.7;
+const SHORT_QUERY_NOISE_WEIGHT: f64 = 1.0;
 
 /// The topic that no row has before [`GeneratorOptions::late_topic_first_row`]. Other topics are lower.
 pub const LATE_TOPIC: u16 = (DOMAIN_COUNT * TOPICS_PER_DOMAIN) as u16;
