@@ -74,6 +74,22 @@ block centroids more, changed nothing beyond the noise. Shorter centroids and th
 Subtracting the center before the rotation took a run with a constant timestamp component to under 4 reads; its test allowed 50.
 But with log-normal norms, 1.5% of the rows were not found by their own vector, so such rows keep the center zero.
 
+## Sparse rows
+
+A review found that the basis hurt rows with four nonzero coordinates of 384, on axes drawn with a Zipf exponent of 1.5. The mean
+spectrum is steep, but a row on a rare axis has nearly all its energy in a band with few planes and no centroid.
+Three samples of 17,000 rows, through the HTTP API:
+
+| | Reads, queries equal to rows | Reads, distant queries | Recall, distant queries |
+|---|---|---|---|
+| 0.1.0 | 1.3 to 1.7 | 5 to 15 | 0.99 to 1.00 |
+| With the matrix | 3 to 11 | 26 to 40 | 0.92 to 0.97 |
+| **With only the center** | 1.3 to 1.4 | 4 to 15 | 0.99 to 1.00 |
+
+Training now compares each row's share of energy outside the first band. The median and the 99.9th percentile are 0.27 and 0.55 for
+the real embeddings, and 0.00 and 0.96 for these rows. Above 0.5 and a ratio of 4, the namespace keeps the fixed rotation.
+Rows with 20 nonzero coordinates (0.16 and 0.61) are just below that ratio, and their searches were not measured.
+
 ## Width
 
 The width is a field of each run in the manifest, not one of the namespace. Answers depend on it, so a node holds both widths while

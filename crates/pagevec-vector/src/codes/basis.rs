@@ -18,6 +18,11 @@ const ITERATION_COUNT: usize = 8;
 const REGULARIZATION: f32 = 0.01;
 /// The center is zero if the median would double the norms of more than this fraction of the rows.
 const MAX_DISPLACED_FRACTION: f32 = 0.01;
+/// Sparse rows have their energy in a few components, which differ by row. Bits along the mean spectrum would lose
+/// the rows in rare components. A sample gets no matrix if [`RARE_ROW_FRACTION`] of its rows have most of their energy
+/// outside the first band, and this many times as much there as the median row.
+const MAX_TRAILING_ENERGY_RATIO: f32 = 4.0;
+const RARE_ROW_FRACTION: f32 = 0.001;
 /// Rows that share one pass over the matrix.
 const BATCH_ROW_COUNT: usize = 4;
 
@@ -61,13 +66,16 @@ impl Basis {
             center.fill(0.0);
         }
         if !(BAND_DIMENSION + 1..=MAX_MATRIX_DIMENSION).contains(&dimension) {
-            return Self { center, matrix: PodVec::default(), step: 0.0 };
+            return Self::from_center(center);
         }
         for row in &mut rows {
             row.iter_mut().zip(center.iter()).for_each(|(value, center)| *value -= center);
             normalize_vector(row);
         }
         let components = find_principal_components(&compute_covariance(&rows, dimension));
+        if !is_spectrum_shared(&rows, &components[..BAND_DIMENSION]) {
+            return Self::from_center(center);
+        }
         let (mut rotation, mut matrix) = (Rotation::new(BAND_DIMENSION), Vec::new());
         for axis in 0..dimension {
             for band in gather_column(&components, axis).chunks(BAND_DIMENSION) {
@@ -77,6 +85,10 @@ impl Basis {
         let step =
             matrix.iter().fold(0.0, |maximum: f32, value| maximum.max(value.abs())) / f32::from(i16::MAX);
         Self { center, matrix: matrix.iter().map(|value| (value / step).round() as i16).collect(), step }
+    }
+
+    fn from_center(center: PodVec<f32>) -> Self {
+        Self { center, matrix: PodVec::default(), step: 0.0 }
     }
 
     /// Returns the dimension of the input vectors.
@@ -131,6 +143,19 @@ impl Basis {
 
 fn gather_column(rows: &[Vec<f32>], axis: usize) -> Vec<f32> {
     rows.iter().map(|row| row[axis]).collect()
+}
+
+/// Applies [`MAX_TRAILING_ENERGY_RATIO`] to centered `rows` of unit or zero length.
+fn is_spectrum_shared(rows: &[Vec<f32>], first_band: &[Vec<f32>]) -> bool {
+    let compute_trailing_energy = |row: &Vec<f32>| {
+        let leading_energy: f32 =
+            first_band.iter().map(|component| compute_dot_product(row, component).powi(2)).sum();
+        compute_dot_product(row, row) - leading_energy
+    };
+    let mut energies: Vec<f32> = rows.par_iter().map(compute_trailing_energy).collect();
+    energies.sort_by(|left, right| right.total_cmp(left));
+    let rare_energy = energies[(RARE_ROW_FRACTION * rows.len() as f32) as usize];
+    rare_energy <= (MAX_TRAILING_ENERGY_RATIO * energies[rows.len() / 2]).max(0.5)
 }
 
 /// Returns a multiple of the regularized covariance of centered `rows` of unit length.

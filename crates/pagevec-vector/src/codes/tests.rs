@@ -224,6 +224,21 @@ fn a_basis_of_degenerate_rows_preserves_distances() {
 }
 
 #[test]
+fn sparse_rows_keep_equal_bits_in_all_bands() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut rows = vec![0.0; 3_000 * BASIS_DIMENSION];
+    for row in rows.chunks_mut(BASIS_DIMENSION) {
+        for _ in 0..4 {
+            let axis = random.random::<f32>().powi(20) * BASIS_DIMENSION as f32;
+            row[axis as usize] += random.random_range(0.1..1.0);
+        }
+    }
+    let basis = Basis::train(&rows, BASIS_DIMENSION, Metric::EuclideanSquared);
+    assert!(!create_projection(BASIS_DIMENSION, Some(&basis)).orders_bands());
+    assert!(create_projection(BASIS_DIMENSION, Some(&BASIS)).orders_bands());
+}
+
+#[test]
 fn allocated_bits_are_more_accurate_than_uniform_bits() {
     let uniform =
         Sample::encode(create_projection(BASIS_DIMENSION, None), 1.0, CodeWidth::Full, [DECAYING; 3]);
