@@ -27,7 +27,7 @@ const RELEASE_DELAY: Duration = Duration::from_secs(1);
 /// The nodes share their queues, so each one's minimum limit is its fraction of this, within the two bounds.
 const MIN_CLUSTER_LIMIT: usize = 64;
 /// Random arrivals exceed a lower limit even at 10 queries/s.
-const LARGE_CLUSTER_MIN_LIMIT: usize = 8;
+const LARGE_CLUSTER_MIN_LIMIT: usize = 6;
 const SMALL_CLUSTER_MIN_LIMIT: usize = 32;
 /// The limit while samples are missing: queries wait for the segments of a joining node, or behind a backlog.
 const UNSAMPLED_LIMIT: usize = 64;
