@@ -138,6 +138,7 @@ impl Model {
                 self.check_search(&SearchRequest { vector: query.to_vec(), ..template.clone() });
             (recall_sum, read_count) = (recall_sum + recall, read_count + output.read_count);
         }
-        (recall_sum / count, f64::from(read_count) / count)
+        // Without the rounding, the error of the sum puts 380 of 400 neighbors below 0.95.
+        ((1e9 * recall_sum / count).round() / 1e9, f64::from(read_count) / count)
     }
 }
