@@ -1,6 +1,7 @@
 # What broke at 100 million rows
 
-`docs/scale.md` has the setup and the current figures. A pilot with 5M rows on six machines came first, and found that recall did not rise
+These runs led to release 0.1.0, and `git show 8e299ad:docs/scale.md` has their setup and figures.
+A pilot with 5M rows on six machines came first, and found that recall did not rise
 with effort across runs (`runs-and-regions.md`).
 
 ## Fixed
@@ -79,7 +80,7 @@ last. The store was also collecting the import's garbage during the first run, s
 
 ## Many small machines
 
-`docs/scale.md` has the figures. The three causes were first inferred from the separate machines, and then studied on one.
+The three causes were first inferred from the separate machines, and then studied on one.
 
 | Inference | Evidence on the machines | Finding |
 |---|---|---|
