@@ -41,8 +41,8 @@ pub struct Search {
     index: Arc<IndexView>,
     request: SearchRequest,
     parameters: SearchParameters,
-    /// The effort behind `parameters`, and what a low alignment adds to it.
-    boost: Option<(u8, EffortBoost)>,
+    /// The effort behind `parameters`, and what a low alignment adds to it. The default adds nothing.
+    boost: (u8, EffortBoost),
     /// Absent if the request's vector does not have the dimension of the index.
     finder: Option<Finder>,
     cache: RerankCache,
@@ -57,7 +57,7 @@ impl Search {
 
     /// Like [`Self::new`], with extra effort if the query is out of distribution.
     pub fn with_boost(index: Arc<IndexView>, request: SearchRequest, effort: u8, boost: EffortBoost) -> Self {
-        Self { boost: Some((effort, boost)), ..Self::new(index, request, effort) }
+        Self { boost: (effort, boost), ..Self::new(index, request, effort) }
     }
 
     /// Prepares `request` with explicit thresholds.
@@ -67,10 +67,9 @@ impl Search {
         parameters: SearchParameters,
     ) -> Self {
         let has_dimension = request.vector.len() == index.get_dimension() && index.get_dimension() > 0;
-        let parameters =
-            parameters.scale_to_index(index.get_row_count(), index.get_typical_segment_row_count());
+        let parameters = parameters.scale_to_index(&index);
         let finder = has_dimension.then(|| Finder::new(&index, &mut request));
-        Self { index, request, parameters, boost: None, finder, cache: RerankCache::default() }
+        Self { index, request, parameters, boost: Default::default(), finder, cache: RerankCache::default() }
     }
 
     /// Replaces [`SearchParameters::max_rescan_bytes`].
@@ -112,16 +111,13 @@ impl Search {
         else {
             return Ok((parameters, SearchOutput::default()));
         };
-        let (effort, boost) = self.boost.unwrap_or_default();
+        let (effort, boost) = self.boost;
         let (parameters, work) = match boost.compute_extra_effort(alignment) {
             0 => (parameters, SearchOutput::default()),
             extra_effort => {
                 let boosted =
                     SearchParameters::new(&self.request, (effort + extra_effort).min(MAX_EFFORT - 1))
-                        .scale_to_index(
-                            self.index.get_row_count(),
-                            self.index.get_typical_segment_row_count(),
-                        );
+                        .scale_to_index(&self.index);
                 (SearchParameters { max_rescan_bytes: parameters.max_rescan_bytes, ..boosted }, work)
             }
         };

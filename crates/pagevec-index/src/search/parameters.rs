@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::math::{compute_exponential, compute_logarithm};
-use super::{SearchRequest, Strategy};
+use super::{IndexView, SearchRequest, Strategy};
 
 /// The effort at which search is exhaustive. Below it, one level scans about 1.3 times the level before.
 pub const MAX_EFFORT: u8 = 40;
@@ -107,9 +107,10 @@ impl SearchParameters {
         if is_exhaustive { parameters.make_exhaustive() } else { parameters }
     }
 
-    /// Returns the thresholds for an index of `row_count` rows whose typical segment has `segment_row_count`, so that
-    /// an effort has about the same recall in every index.
-    pub(super) fn scale_to_index(self, row_count: u64, segment_row_count: f32) -> Self {
+    /// Returns the thresholds for the sizes of `index` and its segments, so that an effort has about the same recall
+    /// in every index.
+    pub(super) fn scale_to_index(self, index: &IndexView) -> Self {
+        let (row_count, segment_row_count) = (index.get_row_count(), index.get_typical_segment_row_count());
         let shift =
             BLOCK_SCORE_PER_LOG_SEGMENT_SIZE * compute_logarithm(segment_row_count.max(1.0) / 262_144.0);
         Self { min_block_score: self.min_block_score - shift, ..self }
