@@ -236,13 +236,8 @@ impl Node {
         self.indexer.import_service.get_import(name, job_id).await
     }
 
-    /// Commits an import with [`ConflictPolicy::Replace`].
-    pub async fn commit_import(&self, name: &str, job_id: u64, part_count: u32) -> Result<()> {
-        self.indexer.import_service.commit_import(name, job_id, part_count, ConflictPolicy::Replace).await
-    }
-
     /// Hands the parts `0..part_count` of an import to the indexers.
-    pub async fn commit_import_with_policy(
+    pub async fn commit_import(
         &self,
         name: &str,
         job_id: u64,

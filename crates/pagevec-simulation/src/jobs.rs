@@ -1,6 +1,6 @@
 //! Checked imports and exports.
 
-use pagevec_node::{ErrorCode, ExportDescription, Result};
+use pagevec_node::{ConflictPolicy, ErrorCode, ExportDescription, Result};
 
 use crate::Simulation;
 use crate::table::{Shape, Table, check_row, create_batch};
@@ -37,7 +37,10 @@ impl Simulation {
         job_id: u64,
         part_count: u32,
     ) -> Result<()> {
-        self.call_node(index, async move |node| node.commit_import(name, job_id, part_count).await).await
+        self.call_node(index, async move |node| {
+            node.commit_import(name, job_id, part_count, ConflictPolicy::Replace).await
+        })
+        .await
     }
 
     /// Cancels an import or releases an export.

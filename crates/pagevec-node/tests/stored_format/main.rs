@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_index::{Attributes, Filter, Operator, RowBatch, RowId, SearchRequest, Strategy, Value};
-use pagevec_node::{ImportStatus, LookupRequest, Node};
+use pagevec_node::{ConflictPolicy, ImportStatus, LookupRequest, Node};
 use pagevec_serving::state::{Head, JobKind, Manifest, StoredHead};
 use pagevec_storage::{Priority, Store, unseal_upgrading};
 
@@ -165,7 +165,7 @@ async fn version_1_accepts_writes_and_is_compacted() {
         let name = fixture.name;
         node.cancel_job(name, find_job_id(&head, |kind| *kind == JobKind::Export)).await.unwrap();
         let import_id = find_job_id(&head, |kind| matches!(kind, JobKind::Import(_)));
-        node.commit_import(name, import_id, 1).await.unwrap();
+        node.commit_import(name, import_id, 1, ConflictPolicy::Replace).await.unwrap();
         wait_until_settled(&node, name).await;
         assert!(matches!(node.get_import(name, import_id).await, Ok(ImportStatus::Done { .. })));
         node.write(name, fixture.create_request(&LATER_WRITE)).await.unwrap();

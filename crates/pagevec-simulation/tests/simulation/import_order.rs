@@ -68,9 +68,8 @@ fn block_reads(simulation: &Simulation, job_id: u64, part: u32) -> Vec<BoxFuture
 }
 
 async fn commit_without_replacing(simulation: &Simulation, job_id: u64) {
-    let commit = simulation.call_node(0, async move |node| {
-        node.commit_import_with_policy(NAME, job_id, 1, ConflictPolicy::Fail).await
-    });
+    let commit = simulation
+        .call_node(0, async move |node| node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await);
     commit.await.unwrap();
 }
 

@@ -128,10 +128,7 @@ async fn commit_import(
 ) -> Result<Json<JsonValue>, ApiError> {
     let (CommitImportRequest { part_count, on_conflict }, _) =
         state.read_body(request).await?.parse(parse_json).await?;
-    state
-        .node
-        .commit_import_with_policy(&namespace, parse_job_path(path)?.job_id, part_count, on_conflict)
-        .await?;
+    state.node.commit_import(&namespace, parse_job_path(path)?.job_id, part_count, on_conflict).await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
