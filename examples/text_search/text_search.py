@@ -5,6 +5,7 @@ import hashlib
 import os
 import pathlib
 import sys
+import uuid
 from typing import Any
 
 import turbopuffer
@@ -21,6 +22,11 @@ SCHEMA: dict[str, AttributeSchemaParam] = {
     "tag": "string",
     "text": {"type": "string", "filterable": False},
 }
+
+
+def create_idempotency_headers() -> dict[str, str]:
+    """Lets the server distinguish the SDK's retry of a call from an earlier call with the same body."""
+    return {"Idempotency-Key": str(uuid.uuid4())}
 
 
 def split_chunks(text: str) -> list[str]:
@@ -61,13 +67,17 @@ def index_directory(namespace: Namespace, model: SentenceTransformer, directory:
             upsert_rows=rows,
             schema=schema,
             distance_metric="cosine_distance",
+            extra_headers=create_idempotency_headers(),
         )
         print(f"{name}: {len(rows)} chunks")
 
 
 def tag_file(namespace: Namespace, path: str, tag: str) -> None:
     """Sets the tag of every chunk of a file in one atomic write, without sending its vectors again."""
-    result = namespace.write(patch_by_filter={"filters": ("path", "Eq", path), "patch": {"tag": tag}})
+    result = namespace.write(
+        patch_by_filter={"filters": ("path", "Eq", path), "patch": {"tag": tag}},
+        extra_headers=create_idempotency_headers(),
+    )
     if not result.rows_affected:
         sys.exit(f"error: no indexed file has the path {path}")
     print(f"{path}: tagged {result.rows_affected} chunks")

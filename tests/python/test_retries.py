@@ -3,6 +3,7 @@
 import contextlib
 import http.client
 import http.server
+import json
 import threading
 import urllib.parse
 
@@ -142,9 +143,14 @@ def test_a_repeated_deletion_without_a_key_can_be_undone(
 ):
     namespace.write(upsert_rows=ROWS)
     proxy.faults.append(lambda: namespace.write(upsert_rows=ROWS[:1]))
-    response = create_retrying_namespace().delete_all()
-    path = f"/v1/namespaces/{name}/snapshots/{response.snapshot['name']}/restore"
-    assert path in response.message and not namespace.exists()
+    # aiohttp repeats a DELETE without the retry mark. For the synchronous SDK, the proxy does that.
+    try:
+        response = create_retrying_namespace().delete_all().to_dict()
+    except turbopuffer.InternalServerError:
+        assert get_matters(namespace) == {4: "m1"}
+        response = json.loads(send_request(proxy.node_address, *proxy.requests[0])[1])
+    path = f"/v1/namespaces/{name}/snapshots/{response['snapshot']['name']}/restore"
+    assert path in response["message"] and not namespace.exists()
     create_client().post(path, body={}, cast_to=object)
     assert get_matters(namespace) == {4: "m1"}
 
@@ -161,19 +167,34 @@ def test_a_client_repeatedly_writes_and_deletes_a_namespace(namespace, create_re
 
 
 @pytest.mark.parametrize("create_client", ["sync"], indirect=True)
-def test_a_client_that_marks_its_retries_deletes_a_new_namespace(namespace, proxy, create_retrying_namespace):
-    for faults in [[], [], [lambda: None]]:
-        namespace.write(upsert_rows=ROWS)
-        proxy.faults += faults
+def test_a_marked_retry_does_not_delete_a_new_namespace(namespace, proxy, create_retrying_namespace):
+    namespace.write(upsert_rows=ROWS)
+    proxy.faults.append(lambda: namespace.write(upsert_rows=ROWS[:1]))
+    with pytest.raises(turbopuffer.InternalServerError, match="outcome_unknown"):
         create_retrying_namespace().delete_all()
-        assert not namespace.exists()
+    assert get_matters(namespace) == {4: "m1"}
 
 
-def test_an_equal_write_is_applied_after_a_retry(namespace, proxy, create_retrying_namespace):
-    proxy.faults.append(429)
+def test_a_first_attempt_without_a_key_that_arrives_after_its_retry_is_not_applied(
+    namespace, proxy, create_retrying_namespace
+):
+    proxy.faults.append(504)
     create_retrying_namespace().write(upsert_rows=ROWS)
     namespace.delete_all()
+    status, body, _ = send_request(proxy.node_address, *proxy.requests[0])
+    assert (status, json.loads(body)["code"], namespace.exists()) == (500, "outcome_unknown", False)
     create_retrying_namespace().write(upsert_rows=ROWS)
+    assert get_matters(namespace) == {2: "m2", 4: "m1"}
+
+
+def test_the_retry_of_a_restore_discards_no_later_write(create_client, name, namespace, proxy):
+    client = create_client(base_url=f"http://127.0.0.1:{proxy.server_port}", max_retries=1)
+    namespace.write(upsert_rows=ROWS[:1])
+    proxy.faults.append(503)
+    client.post(f"/v1/namespaces/{name}/snapshots", body={"name": "hold"}, cast_to=object)
+    proxy.faults.append(lambda: namespace.write(upsert_rows=ROWS[1:]))
+    with pytest.raises(turbopuffer.InternalServerError, match="outcome_unknown"):
+        client.post(f"/v1/namespaces/{name}/snapshots/hold/restore", body={}, cast_to=object)
     assert get_matters(namespace) == {2: "m2", 4: "m1"}
 
 

@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{AppliedCounts, ArtifactId, Receipt, get_epoch};
+use crate::{AppliedCounts, ArtifactId, Receipt};
 
 /// What identifies a client's write across its attempts.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -18,8 +18,6 @@ pub struct WriteIdentity {
     pub is_retry: bool,
     /// Wall-clock time at which this attempt reached a node.
     pub arrival_time_ms: u64,
-    /// No other attempt was committed up to this version. The nodes raise it from 0.
-    pub base_version: u64,
 }
 
 impl WriteIdentity {
@@ -31,22 +29,6 @@ impl WriteIdentity {
     /// Whether an attempt that arrived before this one may have been committed.
     pub fn may_be_repetition(&self) -> bool {
         self.key_hash.is_some() || self.is_retry
-    }
-
-    /// Whether an equal request that `version` committed can be another attempt. A first attempt that has waited
-    /// in the cluster can follow its own retry.
-    fn matches_commit(&self, version: u64, was_retry: bool) -> bool {
-        version > self.base_version && (was_retry || self.may_be_repetition())
-    }
-
-    /// Whether `record` can be that of another attempt.
-    pub fn matches_record(&self, record: &IdempotencyRecord) -> bool {
-        record.lookup_hash == self.get_lookup_hash() && self.matches_commit(record.version, record.is_retry)
-    }
-
-    /// Whether `archive` can hold a record that [`Self::matches_record`] accepts.
-    pub fn may_match_archive(&self, archive: &IdempotencyArchive) -> bool {
-        self.matches_commit(get_epoch(archive.id), false) || self.matches_commit(archive.retry_version, true)
     }
 
     /// Returns the record of this attempt, committed with `receipt` at `time_ms`.
@@ -62,6 +44,7 @@ impl WriteIdentity {
             matched_count,
             is_retry,
             applied_counts,
+            was_skipped: false,
         }
     }
 }
@@ -85,9 +68,19 @@ pub struct IdempotencyRecord {
     /// Set if the write has a patch or a condition.
     #[serde(default)]
     pub applied_counts: Option<AppliedCounts>,
+    /// Whether the attempt was only recorded, and not executed.
+    #[serde(default)]
+    pub was_skipped: bool,
 }
 
-type RecordTuple = (u64, u64, u64, u64, u32, bool, Option<AppliedCounts>);
+impl IdempotencyRecord {
+    /// Returns whether the request had an idempotency key.
+    pub fn has_key(&self) -> bool {
+        self.lookup_hash != self.fingerprint
+    }
+}
+
+type RecordTuple = (u64, u64, u64, u64, u32, bool, Option<AppliedCounts>, bool);
 
 impl From<IdempotencyRecord> for RecordTuple {
     fn from(record: IdempotencyRecord) -> Self {
@@ -99,8 +92,9 @@ impl From<IdempotencyRecord> for RecordTuple {
             matched_count,
             is_retry,
             applied_counts,
+            was_skipped,
         } = record;
-        (lookup_hash, version, fingerprint, time_ms, matched_count, is_retry, applied_counts)
+        (lookup_hash, version, fingerprint, time_ms, matched_count, is_retry, applied_counts, was_skipped)
     }
 }
 
@@ -109,12 +103,15 @@ impl From<IdempotencyRecord> for RecordTuple {
 pub struct InlineRecords {
     /// Oldest first.
     pub records: Vec<IdempotencyRecord>,
-    /// `time_ms` of the newest record that was dropped for lack of space, before its retention ended.
+    /// `time_ms` of the newest keyless record that was dropped for lack of space, before its retention ended.
     pub evicted_through_ms: Option<u64>,
 }
 
 /// An artifact of one part, which holds a sorted list of records.
+///
+/// It is stored as a tuple, so the order of the fields is the stored format. Formats 2 and 3 name the fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "ArchiveTuple")]
 pub struct IdempotencyArchive {
     /// Its epoch is the version that added the archive to the head.
     pub id: ArtifactId,
@@ -123,17 +120,37 @@ pub struct IdempotencyArchive {
     /// The largest version of its retries without a key, or 0. Most first attempts need not read the archive.
     #[serde(default)]
     pub retry_version: u64,
+    /// [`IdempotencyRecord::has_key`] of all its records. `None` in formats 2 and 3, which mix both kinds.
+    #[serde(default)]
+    pub has_keys: Option<bool>,
+    /// A lower bound on its age: the sum of the times for which committers have known it, by their monotonic clocks.
+    #[serde(default)]
+    pub age_seconds: u64,
+}
+
+type ArchiveTuple = (ArtifactId, u64, u64, Option<bool>, u64);
+
+impl From<IdempotencyArchive> for ArchiveTuple {
+    fn from(archive: IdempotencyArchive) -> Self {
+        (archive.id, archive.time_ms, archive.retry_version, archive.has_keys, archive.age_seconds)
+    }
 }
 
 impl IdempotencyArchive {
-    /// Describes the artifact `id`, which holds `records`.
+    /// Describes the artifact `id`, which holds `records`. Either all of them have a key, or none has.
     pub fn new(id: ArtifactId, records: &[IdempotencyRecord]) -> Self {
-        let retries =
-            records.iter().filter(|record| record.is_retry && record.lookup_hash == record.fingerprint);
+        let retries = records.iter().filter(|record| record.is_retry && !record.has_key());
         Self {
             id,
             time_ms: records.iter().map(|record| record.time_ms).fold(0, u64::max),
             retry_version: retries.map(|record| record.version).fold(0, u64::max),
+            has_keys: records.first().map(IdempotencyRecord::has_key),
+            age_seconds: 0,
         }
+    }
+
+    /// Returns whether the archive can hold records whose [`IdempotencyRecord::has_key`] is `has_key`.
+    pub fn may_hold_records(&self, has_key: bool) -> bool {
+        self.has_keys != Some(!has_key)
     }
 }

@@ -203,11 +203,6 @@ impl Node {
         self.serving.commit_client.write(name, request, identity).await
     }
 
-    /// Makes the retry of the attempt `identity` a new write. The caller is about to refuse it without having sent it.
-    pub async fn report_refusal(&self, name: &str, identity: WriteIdentity) -> Result<()> {
-        self.serving.commit_client.report_refusal(name, identity).await
-    }
-
     /// Deletes a namespace, and returns the version that did it. Its objects are collected later.
     pub async fn delete_namespace(&self, name: &str) -> Result<u64> {
         Ok(self.serving.retention_service.delete_namespace(name, None).await?.version)

@@ -236,7 +236,7 @@ async fn a_partial_delete_removes_a_large_matter_in_steps_and_refuses_no_other_w
     request.allows_partial_delete = true;
     let (mut other_write_count, mut refusal_count) = (0, 0);
     for step in 1..=4 {
-        let identity = WriteIdentity { key_hash: Some(step), fingerprint: 1, ..WriteIdentity::default() };
+        let identity = WriteIdentity { key_hash: Some(step), fingerprint: 100, ..WriteIdentity::default() };
         let send_step = || node.write_with_identity(NAME, request.clone(), Some(identity));
         let outcome = loop {
             let index = ROW_COUNT + 3 * other_write_count + 2;
@@ -259,14 +259,15 @@ async fn a_partial_delete_removes_a_large_matter_in_steps_and_refuses_no_other_w
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_retry_of_a_partial_delete_without_a_key_reports_remaining_rows_and_deletes_none() {
+async fn a_retry_of_a_partial_delete_without_a_key_reports_no_count_and_deletes_none() {
     let deployment = Deployment::start(create_uuid, |_| {}).await;
     let delete_filter = Some(Filter::compare("matter", Operator::Eq, "matter-name-40"));
     let request = WriteRequest { delete_filter, allows_partial_delete: true, ..WriteRequest::default() };
     for is_retry in [false, true] {
         let identity = WriteIdentity { fingerprint: 2, is_retry, ..WriteIdentity::default() };
         let outcome = deployment.nodes[1].write_with_identity(NAME, request.clone(), Some(identity)).await;
-        assert!(outcome.unwrap().has_remaining_rows);
+        let expected = if is_retry { Err(ErrorCode::OutcomeUnknown) } else { Ok(true) };
+        assert_eq!(outcome.map(|outcome| outcome.has_remaining_rows).map_err(|error| error.code), expected);
         assert_eq!(deployment.count_rows(None).await, ROW_COUNT - MAX_DELETE_COUNT);
     }
 }

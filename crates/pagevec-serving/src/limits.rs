@@ -22,7 +22,7 @@ pub struct Limits {
     pub idempotency: IdempotencyLimits,
     /// Lifetime of an export, and of an import that has not been committed.
     pub job_lifetime: Duration,
-    /// A keyless namespace deletion within this time after another one can be undone for this time.
+    /// A keyless namespace deletion within a day after another one can be undone for this time.
     pub deletion_retention: Duration,
     /// Bytes of row records up to which a namespace is always searched exhaustively. Answers depend on it, so
     /// all nodes must use the same value.
@@ -81,7 +81,7 @@ impl Default for Limits {
 /// Bounds on the idempotency records of one namespace.
 #[derive(Clone, Debug)]
 pub struct IdempotencyLimits {
-    /// How long a committer must have known an archive, by its monotonic clock, before it drops it.
+    /// How long committers must have known an archive, by their monotonic clocks, before one drops it.
     pub retention: Duration,
     /// A retry fails if a record that is younger than this has been evicted. It covers the SDKs' default of four
     /// retries, each after a timeout of 60 s.
@@ -90,8 +90,11 @@ pub struct IdempotencyLimits {
     pub max_inline_record_count: usize,
     /// Number of records at which an archive is no longer extended.
     pub max_archive_record_count: usize,
-    /// Number of archives above which the oldest is evicted.
+    /// Number of archives of keyless records above which the oldest is evicted.
     pub max_archive_count: usize,
+    /// Number of unexpired archives of keyed records at which new keys are refused. A committer with little memory
+    /// lowers it, but not below `max_archive_count`.
+    pub max_keyed_archive_count: usize,
 }
 
 impl Default for IdempotencyLimits {
@@ -102,6 +105,8 @@ impl Default for IdempotencyLimits {
             max_inline_record_count: 256,
             max_archive_record_count: 16_384,
             max_archive_count: 64,
+            // 1,000 keys per second fill 220 archives within `retention`.
+            max_keyed_archive_count: 232,
         }
     }
 }

@@ -84,7 +84,7 @@ fn check_snapshot_name(snapshot_name: &str) -> Result<()> {
     })
 }
 
-/// Commits the changes of what a namespace retains. An `identity` with a key makes a repetition have no effect.
+/// Commits the changes of what a namespace retains. Of the attempts that `identity` relates, at most one takes effect.
 pub struct RetentionService {
     pub(crate) store: Store,
     pub(crate) namespaces: Arc<NamespaceRegistry>,
@@ -107,20 +107,7 @@ impl RetentionService {
     ) -> Result<DeletionOutcome> {
         let keyless_identity = identity.filter(|identity| identity.key_hash.is_none());
         let change = RetentionChange::DeleteNamespace { may_be_repetition: keyless_identity.is_some() };
-        let committed = match self.commit_client.commit_keyed_control(name, change, identity).await {
-            Err(error)
-                if error.code == ErrorCode::NamespaceNotFound
-                    && keyless_identity.is_some_and(|identity| identity.is_retry) =>
-            {
-                // An earlier attempt may have deleted the namespace.
-                let head = self.confirm_head(name).await?;
-                let is_deleted = head.schema.is_none() && head.deleted_at_ms.is_some();
-                return is_deleted
-                    .then_some(DeletionOutcome { version: head.version, snapshot: None })
-                    .ok_or(error);
-            }
-            result => result?,
-        };
+        let committed = self.commit_client.commit_keyed_control(name, change, identity).await?;
         let head = match committed.head {
             None if keyless_identity.is_some() => self.confirm_head(name).await.map_err(|error| {
                 let message = format!(

@@ -21,8 +21,8 @@ use crate::segments::{
 };
 use crate::snapshot::{LogFetcher, Prepare, Refresh, SnapshotCache};
 use crate::write::{
-    CommitClient, Committer, DeleteMatcher, IdempotencyStore, ImportReconciler, RefusalLog,
-    RepetitionResolver, TargetResolver,
+    CommitClient, Committer, DeleteMatcher, IdempotencyStore, ImportReconciler, RepetitionResolver,
+    TargetResolver,
 };
 
 /// The components that other crates call.
@@ -165,14 +165,12 @@ impl Serving {
             query_service: query_service.clone(),
             retry_window: limits.idempotency.retry_window,
         };
-        let refusal_log = RefusalLog::new(cluster.clone(), namespaces.clone(), election.clone());
         let commit_client = Arc::new(CommitClient {
             cluster: cluster.clone(),
             environment: environment.clone(),
             namespaces: namespaces.clone(),
             election,
             repetition_resolver,
-            refusal_log: refusal_log.clone(),
             timeout: limits.write_timeout,
             max_filter_delete_count: limits.max_filter_delete_count,
         });
@@ -213,7 +211,6 @@ impl Serving {
             target_resolver,
             import_reconciler,
             idempotency_store,
-            refusal_log,
             memory_pool: memory_pool.clone(),
             limits,
         });

@@ -294,8 +294,8 @@ impl Model {
         receipts: Receipts,
     ) -> Vec<u64> {
         let mut records = receipts.idempotency.records;
-        if let Some(archive) =
-            head.idempotency_archives.last().filter(|last| get_epoch(last.id) == head.version)
+        for archive in
+            head.idempotency_archives.iter().filter(|archive| get_epoch(archive.id) == head.version)
         {
             let (key, bytes) = read_artifact(objects, name, archive.id);
             records.extend(unseal::<Vec<IdempotencyRecord>>(&key, bytes).expect("a stored archive is valid"));
@@ -304,7 +304,8 @@ impl Model {
             let write = self.writes.get(marker_id.wrapping_sub(FIRST_MARKER_ID) as usize);
             write.is_some_and(|(write, _)| write.delete_condition.is_some())
         };
-        let own_records = records.iter().filter(|record| record.version == head.version);
+        let own_records =
+            records.iter().filter(|record| record.version == head.version && !record.was_skipped);
         own_records.map(|record| record.fingerprint).filter(has_condition).collect()
     }
 

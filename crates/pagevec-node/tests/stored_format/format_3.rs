@@ -23,13 +23,7 @@ async fn write_patch(node: &Arc<Node>, deployment: &Deployment) -> u64 {
         ..WriteRequest::default()
     };
     let arrival_time_ms = deployment.store.get_environment().get_unix_time_ms();
-    let identity = WriteIdentity {
-        key_hash: Some(11),
-        fingerprint: 12,
-        is_retry: false,
-        arrival_time_ms,
-        base_version: 0,
-    };
+    let identity = WriteIdentity { key_hash: Some(11), fingerprint: 12, is_retry: false, arrival_time_ms };
     node.write_with_identity(NAME, request, Some(identity)).await.unwrap().version
 }
 

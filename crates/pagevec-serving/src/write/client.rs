@@ -13,8 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::idempotency::Repetition;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
-use super::refusals::RefusalLog;
-use super::repetition::RepetitionResolver;
+use super::repetition::{RepetitionResolver, Resolution, create_ambiguous_attempt_error};
 use crate::election::Election;
 use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::request::WriteOutcome;
@@ -28,7 +27,6 @@ pub struct CommitClient {
     pub(crate) namespaces: Arc<NamespaceRegistry>,
     pub(crate) election: Arc<Election>,
     pub(crate) repetition_resolver: RepetitionResolver,
-    pub(crate) refusal_log: Arc<RefusalLog>,
     pub(crate) timeout: Duration,
     pub(crate) max_filter_delete_count: usize,
 }
@@ -60,22 +58,14 @@ impl CommitClient {
         })
     }
 
-    /// Commits `control`. Only a key in `identity` makes its repetition have no effect.
+    /// Commits a client's `control`. Of the attempts that `identity` relates, at most one takes effect.
     pub async fn commit_keyed_control(
         &self,
         name: &str,
         control: impl Into<Control>,
         identity: Option<WriteIdentity>,
     ) -> Result<Committed> {
-        let operation = Operation::Control(control.into());
-        self.commit_client_operation(name, operation, identity.filter(|identity| identity.key_hash.is_some()))
-            .await
-    }
-
-    /// Makes the retry of the attempt `identity` a new write. This node is about to refuse it without having sent it.
-    pub async fn report_refusal(&self, name: &str, identity: WriteIdentity) -> Result<()> {
-        self.refusal_log.report_refusal(&*self.namespaces.open(name)?, identity).await;
-        Ok(())
+        self.commit_client_operation(name, Operation::Control(control.into()), identity).await
     }
 
     async fn commit_client_operation(
@@ -85,23 +75,30 @@ impl CommitClient {
         identity: Option<WriteIdentity>,
     ) -> Result<Committed> {
         let (namespace, operation) = (self.namespaces.open(name)?, Arc::new(operation));
-        let result = self.commit(&namespace, operation.clone(), identity).await;
-        if let Some(identity) = identity.filter(|_| result.as_ref().is_err_and(Error::is_transient)) {
-            self.refusal_log.report_refusal(&namespace, identity).await;
-        }
-        match result? {
-            Ok(committed) => Ok(committed),
-            Err(repetition) => {
-                self.repetition_resolver
-                    .resolve_repetition(&namespace, &operation, identity, repetition)
-                    .await
-            }
+        let deadline = Instant::now() + self.timeout;
+        let repetition = match self.commit(&namespace, operation.clone(), identity, deadline).await? {
+            Ok(committed) => return Ok(committed),
+            Err(repetition) => repetition,
+        };
+        let attempt = identity.expect("an operation without an identity is never a repetition");
+        let Resolution { response, recording } = (self.repetition_resolver)
+            .resolve_repetition(&namespace, &operation, attempt, repetition, deadline)
+            .await;
+        let Some(recording) = recording else { return response };
+        let outcome = self.commit(&namespace, Arc::new(recording), identity, deadline).await;
+        // A success is valid only with its record, which keeps a delayed first attempt from being executed.
+        let committed = response?;
+        match outcome.map_err(|error| create_unknown_outcome_error(&error))? {
+            Ok(_) => Ok(committed),
+            Err(_) => Err(create_ambiguous_attempt_error()),
         }
     }
 
     /// Commits `control` in a swap of its own.
     pub async fn commit_control(&self, namespace: &Arc<Namespace>, control: Control) -> Result<Committed> {
-        let outcome = self.commit(namespace, Arc::new(Operation::Control(control)), None).await?;
+        let outcome = self
+            .commit(namespace, Arc::new(Operation::Control(control)), None, Instant::now() + self.timeout)
+            .await?;
         Ok(outcome.expect("an operation without an identity is never a repetition"))
     }
 
@@ -111,9 +108,9 @@ impl CommitClient {
         namespace: &Arc<Namespace>,
         operation: Arc<Operation>,
         identity: Option<WriteIdentity>,
+        deadline: Instant,
     ) -> Result<Result<Committed, Repetition>> {
         let request_id = self.environment.draw_u64();
-        let deadline = Instant::now() + self.timeout;
         let mut base_version = namespace.get_newest_head().version;
         // Once an attempt has ended without an outcome, it can still be committed at any time. From then
         // on the base must not advance, and a refusal of a later attempt proves nothing.
@@ -126,10 +123,7 @@ impl CommitClient {
                 request_id,
                 base_version,
                 operation: operation.clone(),
-                identity: identity.map(|identity| match identity.may_be_repetition() {
-                    true => identity,
-                    false => WriteIdentity { base_version, ..identity },
-                }),
+                identity,
             };
             let timeout = deadline.saturating_duration_since(Instant::now());
             let (error, can_retry) =

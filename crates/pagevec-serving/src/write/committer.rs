@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join, join_all};
-use pagevec_catalog::{IdempotencyRecord, Receipt, RequestStatus, write_pinned_head};
+use pagevec_catalog::{IdempotencyRecord, Receipt, RequestStatus, WriteIdentity, write_pinned_head};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
 use pagevec_index::IdList;
@@ -19,11 +19,10 @@ use tokio::sync::oneshot;
 
 use super::delete_matcher::DeleteMatcher;
 use super::group::{Group, GroupFootprint, Proposal};
-use super::idempotency::{IdempotencyStore, Repetition};
+use super::idempotency::{EqualRequests, IdempotencyStore, Repetition};
 use super::import_reconciler::ImportReconciler;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
-use super::refusals::RefusalLog;
 use super::target_resolver::{TargetResolver, WriteTargets};
 use crate::artifacts::Artifacts;
 use crate::head::{HeadReader, observe_stored_head};
@@ -159,7 +158,6 @@ pub struct Committer {
     pub target_resolver: Arc<TargetResolver>,
     pub import_reconciler: ImportReconciler,
     pub idempotency_store: IdempotencyStore,
-    pub refusal_log: Arc<RefusalLog>,
     pub memory_pool: Arc<MemoryPool>,
     pub limits: Limits,
 }
@@ -169,12 +167,8 @@ impl Committer {
         self.cluster.register_method(self, Self::handle_commit);
     }
 
-    async fn handle_commit(self: Arc<Self>, mut request: Commit) -> Result<CommitReply> {
+    async fn handle_commit(self: Arc<Self>, request: Commit) -> Result<CommitReply> {
         let namespace = self.namespaces.open(&request.namespace)?;
-        request.identity =
-            request.identity.map(|identity| self.refusal_log.apply_refusal(&namespace, identity));
-        let is_first_attempt = request.identity.is_some_and(|identity| !identity.may_be_repetition());
-        let (base_version, arrival_version) = (request.base_version, namespace.get_newest_head().version);
         let memory = match &*request.operation {
             Operation::Write(write) => {
                 let byte_count = REQUEST_OVERHEAD_BYTES + WRITE_COPY_COUNT * write.get_memory_bytes();
@@ -182,7 +176,7 @@ impl Committer {
                 self.memory_pool.reserve_bytes(MemoryClass::Commit, byte_count).await?
             }
             // Indexing must be able to publish while writes fill the pool.
-            Operation::Control(_) => self.memory_pool.create_reservation(MemoryClass::Commit),
+            _ => self.memory_pool.create_reservation(MemoryClass::Commit),
         };
         let (reply, receiver) = oneshot::channel();
         let pending = Pending {
@@ -209,15 +203,11 @@ impl Committer {
                 format!("the committer of namespace {:?} has stopped", namespace.name),
             )
         })??;
-        // That retry belongs to an earlier write, unless this call was delayed until its sender gave up.
-        if let CommitReply::Repeated(Repetition::Recorded(retry)) = reply
-            && is_first_attempt
-            && (retry.version <= arrival_version || arrival_version == 0)
-        {
-            return Ok(CommitReply::StaleBase { version: retry.version.max(base_version) });
-        }
         if let CommitReply::Committed(Committed { version, .. })
-        | CommitReply::Repeated(Repetition::Recorded(IdempotencyRecord { version, .. })) = reply
+        | CommitReply::Repeated(
+            Repetition::Keyed(IdempotencyRecord { version, .. })
+            | Repetition::Ambiguous(EqualRequests { version, .. }),
+        ) = reply
         {
             self.head_reader.wait_for_head_copy(&namespace, version).await?;
         }
@@ -312,15 +302,8 @@ impl Committer {
                     self.idempotency_store.find_repetition(namespace, stored, identity).await
                 }
             };
-            // The steps of a partial write are equal requests. While the last one has left rows, the next is due.
-            let is_next_step = |repetition: &Repetition| {
-                identity.is_some_and(|identity| !identity.may_be_repetition())
-                    && repetition.has_remaining_rows(
-                        &waiting[index].request.operation,
-                        self.limits.max_filter_delete_count,
-                    )
-            };
-            let lookup = lookup.map(|repetition| repetition.filter(|repetition| !is_next_step(repetition)));
+            let operation = &waiting[index].request.operation;
+            let lookup = lookup.map(|found| found.filter(|repetition| operation.is_prevented_by(repetition)));
             let mut remove_request = || waiting.remove(index).expect("index is within the queue");
             match lookup {
                 Ok(None) => index += 1,
@@ -353,7 +336,14 @@ impl Committer {
                 deleted_ids,
             ));
         }
+        let check_key_capacity = |pending: &Pending| match pending.request.identity {
+            Some(WriteIdentity { key_hash: Some(_), .. }) => {
+                self.idempotency_store.check_key_capacity(namespace, &base.head)
+            }
+            _ => Ok(()),
+        };
         let inputs = Group {
+            preconditions: group.iter().map(check_key_capacity).collect(),
             name: namespace.name.clone(),
             base: base.head.clone(),
             targets: join_all(resolutions).await,
@@ -404,7 +394,10 @@ impl Committer {
                 receipts.record(receipt, self.limits.retained_receipt_count);
                 if let Some(identity) = request.identity {
                     let time_ms = self.environment.get_unix_time_ms();
-                    receipts.idempotency.records.push(identity.create_record(receipt, time_ms));
+                    let was_skipped = matches!(*request.operation, Operation::RecordAttempt { .. });
+                    let record =
+                        IdempotencyRecord { was_skipped, ..identity.create_record(receipt, time_ms) };
+                    receipts.idempotency.records.push(record);
                 }
             }
             let store_log = async {

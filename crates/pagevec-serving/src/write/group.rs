@@ -45,11 +45,14 @@ impl GroupFootprint {
     pub fn try_append(&mut self, operation: &Arc<Operation>) -> bool {
         let can_follow = match (self.operations.first().map(Arc::as_ref), &**operation) {
             (None, _) => true,
-            (Some(Operation::Write(first)), Operation::Write(write)) if !write.has_filter() => {
-                !write.depends_on_rows()
-                    || !self.creates_namespace && !first.has_filter() && !self.shares_id(write)
+            (Some(Operation::Control(_)), _) | (_, Operation::Control(_)) => false,
+            (Some(first), Operation::Write(write)) => {
+                let follows_filter = matches!(first, Operation::Write(first) if first.has_filter());
+                !write.has_filter()
+                    && (!write.depends_on_rows()
+                        || !self.creates_namespace && !follows_filter && !self.shares_id(write))
             }
-            _ => false,
+            _ => true,
         };
         self.operations.extend(can_follow.then(|| operation.clone()));
         can_follow
@@ -80,6 +83,8 @@ pub struct Group {
     pub base: Arc<Head>,
     /// One control operation, or any number of writes.
     pub operations: Vec<Arc<Operation>>,
+    /// For each operation, the result of the checks at `base` that need more than the head.
+    pub preconditions: Vec<Result<()>>,
     /// The ids that the first write's delete filter matches at `base`. No other write has a filter.
     pub delete_matches: Result<DeleteMatches>,
     /// For each operation that depends on the stored rows, those that it changes.
@@ -114,12 +119,14 @@ impl Group {
         let mut admissions = Vec::new();
         for (index, operation) in self.operations.iter().enumerate() {
             admissions.push(match &**operation {
+                _ if self.preconditions[index].is_err() => self.preconditions[index].clone(),
                 Operation::Control(control) => {
                     self.admit_control(&mut head, control).map(|write| writes.push(write))
                 }
                 Operation::Write(request) => {
                     self.admit_write(&mut head, request.clone(), index).map(|write| writes.push(write))
                 }
+                Operation::RecordAttempt { .. } => Ok(()),
             });
         }
         let log_object = head.schema.as_ref().and_then(|schema| self.encode_log(schema, writes));

@@ -4,45 +4,96 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{
-    ArtifactId, IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity, make_artifact_id,
+    AppliedCounts, ArtifactId, IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity,
+    make_artifact_id,
 };
-use pagevec_error::Result;
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{Environment, Priority, Reservation, Store};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::operation::Operation;
 use crate::artifacts::Artifacts;
 use crate::limits::IdempotencyLimits;
 use crate::namespace::Namespace;
 use crate::segments::PageLoader;
 use crate::state::{Head, StoredHead};
 
-/// The reason why an attempt must not be committed.
+const LOAD_CONCURRENCY: usize = 32;
+/// The keyed records of one namespace may take this fraction of the committer's memory.
+const KEYED_MEMORY_DIVISOR: u64 = 4;
+
+/// The reason why an attempt must not be executed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Repetition {
-    /// A write with the same key, or without a key and with the same fingerprint, has been committed.
-    Recorded(IdempotencyRecord),
+    /// A request with the same key has been committed.
+    Keyed(IdempotencyRecord),
+    /// The attempt has no key, and a recorded request with its fingerprint can be another attempt of the same call.
+    Ambiguous(EqualRequests),
     /// The record of an earlier attempt may have been evicted.
     Evicted,
 }
 
-impl Repetition {
-    /// Returns whether `operation` only changes rows by filter, and the recorded request has left matches.
-    pub(super) fn has_remaining_rows(&self, operation: &Operation, max_filter_delete_count: usize) -> bool {
-        let (Self::Recorded(record), Operation::Write(write)) = (self, operation) else { return false };
-        !write.names_rows()
-            && (record.matched_count as usize > max_filter_delete_count
-                || record.applied_counts.is_some_and(|counts| counts.has_remaining_rows))
+/// The `matched_count` and the `applied_counts` of an executed request.
+pub type RecordedCounts = (u32, Option<AppliedCounts>);
+
+/// A summary of the executed keyless requests with one fingerprint.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct EqualRequests {
+    /// The version that committed the newest one, or 0 if their records have expired.
+    pub version: u64,
+    /// Set if all of them are known to have had these counts.
+    pub common_counts: Option<RecordedCounts>,
+}
+
+/// Decides the attempt `identity` from all `records` with its lookup hash, oldest first.
+///
+/// A fingerprint is never executed more often than the number of calls that its records prove. A marked retry proves
+/// no further call. Neither does an unmarked attempt while a recorded retry still lacks its first attempt.
+fn classify_attempt<'a>(
+    identity: WriteIdentity,
+    mut records: impl DoubleEndedIterator<Item = &'a IdempotencyRecord> + Clone,
+    has_recent_eviction: bool,
+) -> Option<Repetition> {
+    if identity.key_hash.is_some() {
+        return records.next_back().copied().map(Repetition::Keyed);
     }
+    if records.clone().next().is_none() {
+        return (identity.is_retry && has_recent_eviction).then_some(Repetition::Evicted);
+    }
+    let unmatched_retry_count = records
+        .clone()
+        .fold(0usize, |count, record| if record.is_retry { count + 1 } else { count.saturating_sub(1) });
+    if !identity.is_retry && unmatched_retry_count == 0 {
+        return None;
+    }
+    let mut executed_records = records.filter(|record| !record.was_skipped);
+    let get_counts = |record: &IdempotencyRecord| (record.matched_count, record.applied_counts);
+    let newest = executed_records.next_back();
+    let common_counts = newest.map(get_counts).filter(|counts| {
+        !has_recent_eviction && executed_records.all(|record| get_counts(record) == *counts)
+    });
+    Some(Repetition::Ambiguous(EqualRequests {
+        version: newest.map_or(0, |record| record.version),
+        common_counts,
+    }))
 }
 
 struct LoadedArchive {
     records: Vec<IdempotencyRecord>,
     _memory: Reservation,
+}
+
+impl LoadedArchive {
+    /// Returns the records with `lookup_hash`, oldest first.
+    fn find_records(&self, lookup_hash: u64) -> &[IdempotencyRecord] {
+        let records =
+            &self.records[self.records.partition_point(|record| record.lookup_hash < lookup_hash)..];
+        &records[..records.partition_point(|record| record.lookup_hash == lookup_hash)]
+    }
 }
 
 /// The archives of one namespace that this node has needed as its committer.
@@ -69,31 +120,44 @@ impl IdempotencyStore {
     ) -> Result<Option<Repetition>> {
         self.observe_archives(namespace, &stored.head.idempotency_archives);
         let (limits, inline) = (&self.limits, &stored.receipts.idempotency);
-        let is_match = |record: &&IdempotencyRecord| identity.matches_record(record);
-        if let Some(record) = inline.records.iter().rfind(is_match) {
-            return Ok(Some(Repetition::Recorded(*record)));
-        }
-        let mut loads = Vec::new();
-        for archive in &stored.head.idempotency_archives {
-            if identity.may_match_archive(archive) {
-                loads.push(self.load_archive(namespace, archive.id));
-            }
-        }
+        let archives = (stored.head.idempotency_archives.iter())
+            .filter(|archive| archive.may_hold_records(identity.key_hash.is_some()))
+            // The records before the first retry do not affect an unmarked attempt.
+            .skip_while(|archive| !identity.may_be_repetition() && archive.retry_version == 0);
+        let loads = Vec::from_iter(archives.map(|archive| self.load_archive(namespace, archive.id)));
+        let archives: Vec<_> = stream::iter(loads).buffered(LOAD_CONCURRENCY).try_collect().await?;
         let lookup_hash = identity.get_lookup_hash();
-        for archive in try_join_all(loads).await?.iter().rev() {
-            let end_index = archive.records.partition_point(|record| record.lookup_hash <= lookup_hash);
-            let newest_first = archive.records[..end_index].iter().rev();
-            if let Some(record) =
-                newest_first.take_while(|record| record.lookup_hash == lookup_hash).find(is_match)
-            {
-                return Ok(Some(Repetition::Recorded(*record)));
-            }
-        }
+        let records = (archives.iter().flat_map(|archive| archive.find_records(lookup_hash)))
+            .chain(inline.records.iter().filter(|record| record.lookup_hash == lookup_hash));
         let window_start_ms = identity.arrival_time_ms.saturating_sub(limits.retry_window.as_millis() as u64);
-        let may_be_evicted = identity.is_retry
-            && identity.base_version == 0
-            && inline.evicted_through_ms >= Some(window_start_ms);
-        Ok(may_be_evicted.then_some(Repetition::Evicted))
+        Ok(classify_attempt(identity, records, inline.evicted_through_ms >= Some(window_start_ms)))
+    }
+
+    /// Fails if the successor of `base` has no capacity for a new key. No key is dropped before its retention ends.
+    pub(super) fn check_key_capacity(&self, namespace: &Namespace, base: &Head) -> Result<()> {
+        let limits = &self.limits;
+        let archive_bytes = limits.max_archive_record_count * size_of::<IdempotencyRecord>();
+        let memory_bytes = self.page_loader.cache.get_usage().capacity_bytes / KEYED_MEMORY_DIVISOR;
+        let max_count = (memory_bytes as usize / archive_bytes)
+            .max(limits.max_archive_count)
+            .min(limits.max_keyed_archive_count);
+        let keyed_archives =
+            base.idempotency_archives.iter().filter(|archive| archive.may_hold_records(true));
+        let mut remaining_times =
+            Vec::from_iter(keyed_archives.map(|archive| self.get_remaining_retention(namespace, archive.id)));
+        remaining_times.retain(|time| !time.is_zero());
+        if remaining_times.len() <= max_count {
+            return Ok(());
+        }
+        let message = format!(
+            "namespace {:?} has reached its limit of about {} idempotency keys within {:?}; new keys are accepted \
+             again in {} s",
+            namespace.name,
+            max_count * limits.max_archive_record_count,
+            limits.retention,
+            remaining_times[0].as_secs() + 1
+        );
+        Err(Error::new(ErrorCode::Overloaded, message))
     }
 
     async fn load_archive(&self, namespace: &Namespace, id: ArtifactId) -> Result<Arc<LoadedArchive>> {
@@ -117,7 +181,7 @@ impl IdempotencyStore {
         archive
     }
 
-    /// Starts the retention of those `archives` that are new to this node, and forgets all other archives.
+    /// Continues the retention of those `archives` that are new to this node, and forgets all other archives.
     fn observe_archives(&self, namespace: &Namespace, archives: &[IdempotencyArchive]) {
         let mut all_deadlines = self.archive_deadlines.lock();
         if archives.is_empty() {
@@ -126,7 +190,9 @@ impl IdempotencyStore {
         }
         let deadlines = all_deadlines.entry(namespace.name.clone()).or_default();
         for archive in archives {
-            deadlines.entry(archive.id).or_insert_with(|| Instant::now() + self.limits.retention);
+            let remaining_time =
+                self.limits.retention.saturating_sub(Duration::from_secs(archive.age_seconds));
+            deadlines.entry(archive.id).or_insert_with(|| Instant::now() + remaining_time);
         }
         if deadlines.len() > archives.len() {
             deadlines.retain(|id, _| archives.iter().any(|archive| archive.id == *id));
@@ -140,7 +206,7 @@ impl IdempotencyStore {
     }
 
     /// Returns the archives of `proposed`, the successor of `base`. If `inline` is full, this first moves its
-    /// records to a new archive object. The archives outlive a deletion of the namespace, which a repeated
+    /// records to new archive objects. The archives outlive a deletion of the namespace, which a repeated
     /// upsert would otherwise undo.
     pub(super) async fn update_archives(
         &self,
@@ -158,34 +224,60 @@ impl IdempotencyStore {
             return Ok(archives);
         }
         let limits = &self.limits;
-        archives.retain(|archive| !self.get_remaining_retention(namespace, archive.id).is_zero());
+        archives.retain_mut(|archive| {
+            let remaining_time = self.get_remaining_retention(namespace, archive.id);
+            archive.age_seconds = limits.retention.saturating_sub(remaining_time).as_secs();
+            !remaining_time.is_zero()
+        });
         if inline.records.len() < limits.max_inline_record_count {
             return Ok(archives);
         }
 
-        let mut records = Vec::new();
-        // An unreadable archive is not extended, so that it cannot block the writes that need no lookup.
-        if let Some(newest_id) = archives.last().map(|archive| archive.id)
-            && let Ok(newest) = self.load_archive(namespace, newest_id).await
-        {
-            if newest.records.len() < limits.max_archive_record_count {
-                records.clone_from(&newest.records);
-                archives.pop();
-            } else {
-                // A namespace that gets no keys and no retries never reads a full archive.
-                cache.lock().remove(&newest_id);
-            }
+        let groups: (Vec<_>, Vec<_>) = inline.records.drain(..).partition(IdempotencyRecord::has_key);
+        let groups = <[_; 2]>::from(groups).into_iter().filter(|records| !records.is_empty());
+        let uploads =
+            groups.map(|records| self.store_archive(namespace, &archives, proposed.version, records));
+        for (archive, replaced_id) in try_join_all(uploads).await? {
+            archives.retain(|archive| Some(archive.id) != replaced_id);
+            archives.push(archive);
         }
-        records.append(&mut inline.records);
-        records.sort();
-        let id = make_artifact_id(proposed.version, self.environment.draw_u64());
-        Artifacts::new(&self.store, &namespace.name, Priority::Head).put_sealed(id, 0, &records).await?;
-        archives.push(IdempotencyArchive::new(id, &records));
-        self.cache_archive(namespace, id, records);
-        for evicted in archives.drain(..archives.len().saturating_sub(limits.max_archive_count)) {
+        let is_keyless = |archive: &IdempotencyArchive| !archive.may_hold_records(true);
+        let keyless_count = archives.iter().filter(|archive| is_keyless(archive)).count();
+        let excess_count = keyless_count.saturating_sub(limits.max_archive_count);
+        for evicted in archives.extract_if(.., |archive| is_keyless(archive)).take(excess_count) {
             inline.evicted_through_ms = inline.evicted_through_ms.max(Some(evicted.time_ms));
         }
         Ok(archives)
+    }
+
+    /// Stores `records`, of which all or none have a key, for the swap of `version`. If the newest of `archives` with
+    /// such records is not full, the new archive includes it, and this also returns its id.
+    async fn store_archive(
+        &self,
+        namespace: &Namespace,
+        archives: &[IdempotencyArchive],
+        version: u64,
+        mut records: Vec<IdempotencyRecord>,
+    ) -> Result<(IdempotencyArchive, Option<ArtifactId>)> {
+        let (has_keys, mut replaced_id) = (records[0].has_key(), None);
+        // An unreadable archive is not extended, so that it cannot block the writes that need no lookup.
+        if let Some(newest) = archives.iter().rfind(|archive| archive.has_keys == Some(has_keys))
+            && let Ok(loaded) = self.load_archive(namespace, newest.id).await
+        {
+            if loaded.records.len() < self.limits.max_archive_record_count {
+                records.extend_from_slice(&loaded.records);
+                replaced_id = Some(newest.id);
+            } else if !has_keys && archives.iter().all(|archive| archive.retry_version == 0) {
+                // A namespace that gets no keys and no retries never reads a full archive.
+                namespace.get_state::<ArchiveCache>().0.lock().remove(&newest.id);
+            }
+        }
+        records.sort();
+        let id = make_artifact_id(version, self.environment.draw_u64());
+        Artifacts::new(&self.store, &namespace.name, Priority::Head).put_sealed(id, 0, &records).await?;
+        let archive = IdempotencyArchive::new(id, &records);
+        self.cache_archive(namespace, id, records);
+        Ok((archive, replaced_id))
     }
 
     /// Gives `head` its `archives`, and schedules the maintenance that deletes them if no write follows.
@@ -201,9 +293,10 @@ impl IdempotencyStore {
         });
         head.maintenance_due_ms = head.maintenance_due_ms.into_iter().chain(expiry_ms).min();
         // A replaced archive is garbage, which only a term collects.
+        let get_id = |archive: &IdempotencyArchive| archive.id;
         head.log_only_until_ms = head
             .log_only_until_ms
-            .filter(|_| head.idempotency_archives == archives)
+            .filter(|_| head.idempotency_archives.iter().map(get_id).eq(archives.iter().map(get_id)))
             .map(|time_ms| time_ms.min(expiry_ms.unwrap_or(u64::MAX)));
         head.idempotency_archives = archives;
     }

@@ -5,6 +5,7 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, SchemaUpdate, WriteRequest};
 use serde::{Deserialize, Serialize};
 
+use super::idempotency::{RecordedCounts, Repetition};
 use super::pending_schema::merge_pending_schemas;
 use super::retention::RetentionChange;
 use crate::limits::Limits;
@@ -23,9 +24,24 @@ pub enum Operation {
     Write(WriteRequest),
     /// Has a swap to itself, so that a job id is also no log object's epoch.
     Control(Control),
+    /// Stores only the idempotency record of an ambiguous attempt. With `expected_counts`, it does so only if every
+    /// executed equal request still has those counts.
+    RecordAttempt {
+        expected_counts: Option<RecordedCounts>,
+    },
 }
 
 impl Operation {
+    /// Returns whether the operation must not be committed after the lookup of its identity has found `repetition`.
+    pub(super) fn is_prevented_by(&self, repetition: &Repetition) -> bool {
+        match (self, repetition) {
+            (Self::RecordAttempt { expected_counts }, Repetition::Ambiguous(requests)) => {
+                expected_counts.is_some() && *expected_counts != requests.common_counts
+            }
+            _ => true,
+        }
+    }
+
     pub(super) fn omits_matched_ids(&self) -> bool {
         matches!(self, Self::Write(write) if write.omits_matched_ids)
     }
@@ -427,10 +443,14 @@ mod tests {
         // One swap can add as many records again before they are archived.
         receipts.idempotency.records =
             vec![identity.create_record(receipt, time_ms); 2 * limits.idempotency.max_inline_record_count];
-        head.idempotency_archives = vec![
-            IdempotencyArchive::new(id, &receipts.idempotency.records);
-            limits.idempotency.max_archive_count
-        ];
+        head.idempotency_archives =
+            vec![
+                IdempotencyArchive { id, time_ms, retry_version: 0, has_keys: Some(true), age_seconds: 3600 };
+                limits.idempotency.max_archive_count + limits.idempotency.max_keyed_archive_count + 2
+            ];
+        for archive in &mut head.idempotency_archives[..limits.idempotency.max_archive_count] {
+            (archive.retry_version, archive.has_keys) = (version, Some(false));
+        }
         let byte_count = pagevec_storage::seal("", &(head, receipts)).len();
         assert!(byte_count + MAX_JOB_BYTES <= 256 << 10, "the head has {byte_count} bytes without jobs");
     }

@@ -34,8 +34,7 @@ pub enum CommitReply {
     Committed(Committed),
     /// This attempt took no effect, because the client may have sent the write before.
     Repeated(Repetition),
-    /// This attempt took no effect, because the head at `version` has dropped receipts newer than the base, or
-    /// has an equal retry that the sender did not know.
+    /// This attempt took no effect, because the head at `version` has dropped receipts newer than the base.
     StaleBase {
         version: u64,
     },

@@ -3,24 +3,56 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_catalog::{AppliedCounts, WriteIdentity};
+use pagevec_catalog::{IdempotencyRecord, WriteIdentity};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Filter, Patch, RowBatch, RowId, SelectMode, WriteRequest};
+use pagevec_index::{Attributes, Filter, Patch, RowId, SelectMode, WriteRequest};
 use pagevec_storage::{Environment, Priority, Store};
+use rustc_hash::FxHashMap;
+use tokio::time::{Instant, timeout};
 
-use super::idempotency::Repetition;
+use super::idempotency::{EqualRequests, Repetition};
 use super::operation::Operation;
 use super::protocol::{Committed, create_unknown_outcome_error};
 use super::target_resolver::{TargetResolver, WriteTargets};
 use crate::artifacts::Artifacts;
 use crate::head::HeadReader;
 use crate::namespace::Namespace;
+use crate::packing::pack_by_bytes;
 use crate::query::{QueryService, ReadSet, read_matches};
 use crate::snapshot::{Snapshot, SnapshotCache};
 use crate::state::{Head, JobKind};
 
-/// Bounds the stored rows that one comparison holds in memory.
-const COMPARED_BATCH_ROW_COUNT: usize = 512;
+/// These bound the matches and the row records that one comparison holds in memory.
+const MAX_SELECTED_ID_COUNT: usize = 32_768;
+const MAX_COMPARED_BATCH_BYTES: u64 = 2 << 20;
+
+/// The decision on a repeated attempt.
+pub(super) struct Resolution {
+    pub response: Result<Committed>,
+    /// The [`Operation::RecordAttempt`] to commit before the response.
+    pub recording: Option<Operation>,
+}
+
+pub(super) fn create_ambiguous_attempt_error() -> Error {
+    Error::new(
+        ErrorCode::OutcomeUnknown,
+        "this attempt was not applied, because it could undo a later write or repeat its own effect: an equal \
+         request has been committed. Without an Idempotency-Key header, it is unknown whether that request was \
+         another attempt of this call. To apply it regardless, send it with a new Idempotency-Key",
+    )
+}
+
+fn repeat_keyed_result(identity: WriteIdentity, record: IdempotencyRecord) -> Result<Committed> {
+    if identity.fingerprint == record.fingerprint {
+        return Ok(Committed::from_record(record.version, record.matched_count, record.applied_counts));
+    }
+    let message = format!(
+        "the Idempotency-Key belongs to a different request, committed at version {}; use a new key for each \
+         write, and the same body for each of its attempts",
+        record.version
+    );
+    Err(Error::new(ErrorCode::InvalidInput, message))
+}
 
 /// Decides whether a repeated attempt succeeds.
 pub struct RepetitionResolver {
@@ -38,78 +70,106 @@ impl RepetitionResolver {
         &self,
         namespace: &Arc<Namespace>,
         operation: &Operation,
-        identity: Option<WriteIdentity>,
+        identity: WriteIdentity,
         repetition: Repetition,
-    ) -> Result<Committed> {
-        let Repetition::Recorded(record) = repetition else {
-            let message = format!(
-                "this retry was not applied, and an earlier attempt may have taken effect: later writes have \
-                 evicted idempotency records of the last {:?}",
-                self.retry_window
-            );
-            return Err(Error::new(ErrorCode::OutcomeUnknown, message));
-        };
-        if let Some(WriteIdentity { key_hash: Some(_), fingerprint, .. }) = identity {
-            if fingerprint == record.fingerprint {
-                return Ok(Committed::from_record(
-                    record.version,
-                    record.matched_count,
-                    record.applied_counts,
-                ));
+        deadline: Instant,
+    ) -> Resolution {
+        let response = match repetition {
+            Repetition::Keyed(record) => repeat_keyed_result(identity, record),
+            Repetition::Ambiguous(requests) => {
+                return self
+                    .resolve_ambiguous_attempt(namespace, operation, identity.is_retry, requests, deadline)
+                    .await;
             }
-            let message = format!(
-                "the Idempotency-Key belongs to a different request, committed at version {}; use a new key for \
-                 each write, and the same body for each of its attempts",
-                record.version
-            );
-            return Err(Error::new(ErrorCode::InvalidInput, message));
-        }
-        // Without a key, `record` is that of another attempt or of an equal, separate write. Success is correct
-        // in both cases only if committing the operation now would change nothing. No failure may deny an effect.
-        let mark_unknown = |error| create_unknown_outcome_error(&error);
-        let confirmation = self.query_service.run_read(|| self.head_reader.confirm_head(namespace));
-        let head = confirmation.await.map_err(mark_unknown)?;
-        // `record` can be that of the previous step, whose rows the client has counted. It sends the next step anyway.
-        if repetition.has_remaining_rows(operation, self.target_resolver.limits.max_filter_delete_count) {
-            let counts = AppliedCounts { has_remaining_rows: true, ..AppliedCounts::default() };
-            return Ok(Committed::from_record(head.version, 0, Some(counts)));
-        }
-        let is_unmarked = identity.is_some_and(|identity| !identity.is_retry);
-        let is_applied = match operation {
-            Operation::Write(_) if head.schema.is_none() || has_import_after(&head, record.version) => false,
-            Operation::Write(request) => {
-                let snapshot =
-                    self.snapshot_cache.load_snapshot(namespace, head.clone()).await.map_err(mark_unknown)?;
-                let targets = self
-                    .target_resolver
-                    .resolve_targets(namespace, &head, operation, &Default::default())
-                    .await
-                    .map_err(mark_unknown)?;
-                // A client acts on the counts of a conditional write, so they too must be right in both cases.
-                targets.as_ref().map(WriteTargets::count_rows) == record.applied_counts
-                    && self
-                        .is_write_applied(namespace, &snapshot, request.clone(), targets)
-                        .await
-                        .map_err(mark_unknown)?
+            Repetition::Evicted => {
+                let message = format!(
+                    "this retry was not applied, and an earlier attempt may have taken effect: later writes have \
+                     evicted idempotency records of the last {:?}",
+                    self.retry_window
+                );
+                Err(Error::new(ErrorCode::OutcomeUnknown, message))
             }
-            Operation::Control(_) => unreachable!("a control operation has an identity only with a key"),
         };
-        if is_applied {
-            // Only a new write waits for the response to an unmarked attempt, and that write has matched no row.
-            let matched_count = if is_unmarked { 0 } else { record.matched_count };
-            return Ok(Committed::from_record(head.version, matched_count, record.applied_counts));
-        }
-        let message = format!(
-            "this attempt was not applied, because it could undo a later write: an equal request was committed \
-             at version {}, and its rows have changed since. Without an Idempotency-Key header, it is unknown \
-             whether that request was an attempt of this write. To apply it regardless, send it with a new \
-             Idempotency-Key",
-            record.version
-        );
-        Err(Error::new(ErrorCode::OutcomeUnknown, message))
+        Resolution { response, recording: None }
     }
 
-    /// Returns whether `request` would leave the schema and every row of `snapshot` unchanged.
+    /// The attempt belongs to the call of one of `requests`, or to a new call. Success is correct in both cases only
+    /// if executing it now would change nothing. A retry's client also relies on the counts, so they too must be
+    /// equal in both cases. Nobody waits for the response to a first attempt that follows its retry.
+    async fn resolve_ambiguous_attempt(
+        &self,
+        namespace: &Arc<Namespace>,
+        operation: &Operation,
+        is_retry: bool,
+        requests: EqualRequests,
+        deadline: Instant,
+    ) -> Resolution {
+        // The record must be committed by the deadline too.
+        let comparison_timeout = deadline.saturating_duration_since(Instant::now()) * 2 / 3;
+        let comparison = self.evaluate_redundant_write(namespace, operation, requests.version);
+        let response = (timeout(comparison_timeout, comparison).await.unwrap_or(Ok(None)))
+            .map_err(|error| create_unknown_outcome_error(&error))
+            .and_then(|committed| committed.ok_or_else(create_ambiguous_attempt_error));
+        let create_recording = |expected_counts| Some(Operation::RecordAttempt { expected_counts });
+        let has_fixed_counts =
+            matches!(operation, Operation::Write(write) if !write.has_filter() && !write.depends_on_rows());
+        let recording = match (&response, is_retry) {
+            (Ok(_), true) if has_fixed_counts => create_recording(None),
+            (Ok(committed), true)
+                if requests.common_counts == Some((committed.matched_count, committed.applied_counts)) =>
+            {
+                create_recording(requests.common_counts)
+            }
+            (Ok(_), true) => {
+                return Resolution { response: Err(create_ambiguous_attempt_error()), recording: None };
+            }
+            // If this is a new call, the delayed attempt may now be executed in its place: its outcome is unknown.
+            (Err(_), false) => create_recording(None),
+            (Ok(_), false) | (Err(_), true) => None,
+        };
+        Resolution { response, recording }
+    }
+
+    /// Returns the result of `operation` at the current version, if it is a write that would change nothing. An
+    /// equal write was committed at `executed_version`.
+    async fn evaluate_redundant_write(
+        &self,
+        namespace: &Arc<Namespace>,
+        operation: &Operation,
+        executed_version: u64,
+    ) -> Result<Option<Committed>> {
+        let Operation::Write(request) = operation else { return Ok(None) };
+        let head = self.query_service.run_read(|| self.head_reader.confirm_head(namespace)).await?;
+        if head.schema.is_none() || has_import_after(&head, executed_version) {
+            return Ok(None);
+        }
+        let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
+        let targets =
+            self.target_resolver.resolve_targets(namespace, &head, operation, &Default::default()).await?;
+        let applied_counts = targets.as_ref().map(WriteTargets::count_rows);
+        let (mut request, schema) = (request.clone(), snapshot.get_schema().clone());
+        let conform = move || (request.conform(Some(&schema)).as_ref() == Ok(&schema)).then_some(request);
+        let Some(request) = self.environment.compute(conform).await else { return Ok(None) };
+        let matched_count = match &request.delete_filter {
+            Some(filter) => self.count_rows(namespace, &snapshot, filter.clone()).await?,
+            None => 0,
+        };
+        // The upserts can restore the matched rows, but `targets` assumes that there are none.
+        let max_matched_count = if targets.is_some() { 0 } else { request.upserts.len() as u64 };
+        let is_applied = matched_count <= max_matched_count
+            && self.is_write_applied(namespace, &snapshot, request, targets).await?;
+        Ok(is_applied.then(|| Committed::from_record(head.version, matched_count as u32, applied_counts)))
+    }
+
+    async fn count_rows(&self, namespace: &Namespace, snapshot: &Snapshot, filter: Filter) -> Result<u64> {
+        Ok(self
+            .query_service
+            .select_conformed_rows(namespace, snapshot, Some(filter), SelectMode::Count)
+            .await?
+            .count)
+    }
+
+    /// Returns whether the conformed `request` would leave every row of `snapshot` unchanged.
     async fn is_write_applied(
         &self,
         namespace: &Namespace,
@@ -117,91 +177,77 @@ impl RepetitionResolver {
         mut request: WriteRequest,
         targets: Option<WriteTargets>,
     ) -> Result<bool> {
-        let schema = snapshot.get_schema().clone();
-        let conform = move || (request.conform(Some(&schema)).as_ref() == Ok(&schema)).then_some(request);
-        let Some(mut request) = self.environment.compute(conform).await else { return Ok(false) };
         if let Some(targets) = targets {
             targets.restrict_request(&mut request);
-            let mut patches = Vec::from_iter(request.patches.iter().map(|(id, patch)| (id, patch)));
+            let row_patches = Vec::from_iter(request.patches.iter().map(|(id, patch)| (id, patch)));
+            let mut filter_patches = Vec::new();
             if let Some(by_filter) = &request.filter_patch {
-                patches.extend(targets.filter_patched_ids.get_ids().iter().map(|id| (id, &by_filter.patch)));
+                filter_patches
+                    .extend(targets.filter_patched_ids.get_ids().iter().map(|id| (id, &by_filter.patch)));
             }
-            if !self.are_patches_applied(namespace, snapshot, &patches).await? {
-                return Ok(false);
+            let has_changes = |patch: &&Patch, _: &[f32], attributes: &Attributes| {
+                patch.list_changes().all(|(name, value)| attributes.get(name) == value)
+            };
+            for patches in [row_patches, filter_patches] {
+                if !self.compare_rows(namespace, snapshot, &patches, has_changes).await? {
+                    return Ok(false);
+                }
             }
         }
         let WriteRequest { upserts, deletes, delete_filter, .. } = request;
         if !deletes.is_empty() || delete_filter.is_some() {
             let deleted = Filter::Or(delete_filter.into_iter().chain([Filter::id_in(deletes)]).collect());
             let filter = Filter::And(vec![deleted, !Filter::id_in(upserts.ids.clone())]);
-            if self
-                .query_service
-                .select_conformed_rows(namespace, snapshot, Some(filter), SelectMode::Count)
-                .await?
-                .count
-                > 0
-            {
+            if self.count_rows(namespace, snapshot, filter).await? > 0 {
                 return Ok(false);
             }
         }
-        let mut row_indexes: Vec<_> = (0..upserts.len()).collect();
-        row_indexes.sort_unstable_by_key(|&index| &upserts.ids[index]);
-        for batch in row_indexes.chunks(COMPARED_BATCH_ROW_COUNT) {
-            let ids = batch.iter().map(|&index| upserts.ids[index].clone()).collect();
-            let stored = self.read_rows(namespace, snapshot, ids).await?;
-            if stored.len() < batch.len() {
-                return Ok(false);
-            }
-            let is_equal = |(stored_index, &index): (usize, &usize)| {
-                let mut components = stored.get_vector(stored_index).iter().zip(upserts.get_vector(index));
-                components.all(|(actual, expected)| actual.to_bits() == expected.to_bits())
-                    && stored.attributes[stored_index] == upserts.attributes[index]
-            };
-            if !batch.iter().enumerate().all(is_equal) {
-                return Ok(false);
-            }
-        }
-        Ok(true)
+        let is_equal = |&index: &usize, vector: &[f32], attributes: &Attributes| {
+            let mut components = vector.iter().zip(upserts.get_vector(index));
+            components.all(|(actual, expected)| actual.to_bits() == expected.to_bits())
+                && *attributes == upserts.attributes[index]
+        };
+        self.compare_rows(namespace, snapshot, &Vec::from_iter(upserts.ids.iter().zip(0..)), is_equal).await
     }
 
-    async fn are_patches_applied(
+    /// Returns whether each of the distinct ids in `expectations` has a live row whose vector and attributes
+    /// `is_expected` accepts.
+    async fn compare_rows<T>(
         &self,
         namespace: &Namespace,
         snapshot: &Snapshot,
-        patches: &[(&RowId, &Patch)],
+        expectations: &[(&RowId, T)],
+        is_expected: impl Fn(&T, &[f32], &Attributes) -> bool,
     ) -> Result<bool> {
-        for batch in patches.chunks(COMPARED_BATCH_ROW_COUNT) {
-            let ids = batch.iter().map(|&(id, _)| id.clone()).collect();
-            let stored = self.read_rows(namespace, snapshot, ids).await?;
-            let is_applied = |&(id, patch): &(&RowId, &Patch)| {
-                let has_changes = |index: usize| {
-                    patch.list_changes().all(|(name, value)| stored.attributes[index].get(name) == value)
-                };
-                stored.ids.binary_search(id).is_ok_and(has_changes)
-            };
-            if !batch.iter().all(is_applied) {
+        for chunk in expectations.chunks(MAX_SELECTED_ID_COUNT) {
+            let expected_by_id = FxHashMap::from_iter(chunk.iter().map(|(id, expected)| (*id, expected)));
+            let filter = Some(Filter::id_in(chunk.iter().map(|&(id, _)| id.clone()).collect()));
+            let service = &self.query_service;
+            let matches = service
+                .select_conformed_rows(namespace, snapshot, filter, SelectMode::Positions)
+                .await?
+                .matches;
+            if matches.len() < chunk.len() {
                 return Ok(false);
+            }
+            for batch in pack_by_bytes(matches, MAX_COMPARED_BATCH_BYTES, |found| found.record.length) {
+                let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query));
+                let mut rows = read_matches(&reads, &batch, snapshot.get_schema().dimension).await?;
+                for (index, mut attributes) in std::mem::take(&mut rows.attributes).into_iter().enumerate() {
+                    let id = &rows.ids[index];
+                    if let Some(patch) = snapshot.log.get_patches().find_patch(id) {
+                        patch.apply_to(&mut attributes);
+                    }
+                    let expected = expected_by_id.get(id);
+                    if !expected
+                        .is_some_and(|expected| is_expected(expected, rows.get_vector(index), &attributes))
+                    {
+                        return Ok(false);
+                    }
+                }
             }
         }
         Ok(true)
-    }
-
-    /// Returns the live rows with `ids`, in id order.
-    async fn read_rows(
-        &self,
-        namespace: &Namespace,
-        snapshot: &Snapshot,
-        ids: Vec<RowId>,
-    ) -> Result<RowBatch> {
-        let mode = SelectMode::FirstById { limit: ids.len(), descending: false };
-        let reply = self
-            .query_service
-            .select_conformed_rows(namespace, snapshot, Some(Filter::id_in(ids)), mode)
-            .await?;
-        let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query));
-        let mut rows = read_matches(&reads, &reply.matches, snapshot.get_schema().dimension).await?;
-        snapshot.log.get_patches().patch_rows(&mut rows);
-        Ok(rows)
     }
 }
 

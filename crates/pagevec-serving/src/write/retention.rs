@@ -15,6 +15,8 @@ pub const DELETION_SNAPSHOT_PREFIX: &str = "deleted-";
 pub const MAX_SNAPSHOT_NAME_LENGTH: usize = 64;
 pub(super) const MAX_SNAPSHOT_COUNT: usize = 64;
 pub(super) const MAX_DELETION_SNAPSHOT_COUNT: usize = 16;
+/// A deletion within this time after another one can be its repetition, whatever the lifetime of the snapshot.
+const REPEATED_DELETION_WINDOW_MS: u64 = 24 * 3_600_000;
 
 /// A change of what a namespace retains.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -46,7 +48,8 @@ impl RetentionChange {
         match self {
             Self::DeleteNamespace { may_be_repetition } => {
                 let retention_ms = limits.deletion_retention.as_millis() as u64;
-                let is_repeated = head.deleted_at_ms.is_some_and(|time_ms| now_ms < time_ms + retention_ms);
+                let is_repeated =
+                    head.deleted_at_ms.is_some_and(|time_ms| now_ms < time_ms + REPEATED_DELETION_WINDOW_MS);
                 delete_namespace(name, head, now_ms)?;
                 if *may_be_repetition && is_repeated {
                     add_deletion_snapshot(head, now_ms, now_ms + retention_ms);

@@ -236,9 +236,9 @@ fn retry_after_a_refusal_is_applied_once_through_any_node() {
         run_scenario(topology.clone(), async |simulation| {
             INDEXERS.for_each(|index| simulation.kill_node(index));
             // The model ignores this write, which affects no row. Each commit of it adds a log entry.
-            let send_attempt = async |index, is_retry| {
-                let request = Write::from_deletes([999]).create_request(SHAPE);
-                let identity = WriteIdentity { fingerprint: 41, is_retry, ..WriteIdentity::default() };
+            let send_attempt = async |index, id, is_retry| {
+                let request = Write::from_deletes([id]).create_request(SHAPE);
+                let identity = WriteIdentity { fingerprint: id, is_retry, ..WriteIdentity::default() };
                 let first_version = simulation.get_head(NAME).version;
                 let write = simulation.call_node(index, async move |node| {
                     node.write_with_identity(NAME, request, Some(identity)).await
@@ -250,14 +250,17 @@ fn retry_after_a_refusal_is_applied_once_through_any_node() {
             };
             let other_index = choose_other_query_node(refusing_index);
             upsert_rows(&simulation, other_index, 0..1).await;
-            assert_eq!(send_attempt(other_index, false).await, Ok(true));
+            assert_eq!(send_attempt(other_index, 999, false).await, Ok(true));
             upsert_rows(&simulation, other_index, 1..2).await;
-            assert_eq!(send_attempt(refusing_index, false).await, Err(ErrorCode::WriteBacklog));
+            for id in [998, 999] {
+                assert_eq!(send_attempt(refusing_index, id, false).await, Err(ErrorCode::WriteBacklog));
+            }
             restart_indexers(&simulation).await;
             simulation.wait_until_settled(NAME).await;
-            assert_eq!(send_attempt(other_index, true).await, Ok(true));
-            assert_eq!(send_attempt(refusing_index, true).await, Ok(false));
-            assert_eq!(send_attempt(choose_other_query_node(other_index), false).await, Ok(true));
+            assert_eq!(send_attempt(other_index, 998, true).await, Ok(true));
+            assert_eq!(send_attempt(refusing_index, 998, true).await, Ok(false));
+            // This retry can belong to the committed call, and the refusal to another client.
+            assert_eq!(send_attempt(other_index, 999, true).await, Ok(false));
         });
     }
 }

@@ -41,7 +41,7 @@ impl AuditDetails {
     }
 }
 
-fn find_operation(method: &str, route: &str) -> Option<&'static str> {
+pub(super) fn find_operation(method: &str, route: &str) -> Option<&'static str> {
     Some(match (method, route.split_once("{namespace}")?.1) {
         ("POST", "") => "write",
         ("DELETE", "") => "delete_namespace",

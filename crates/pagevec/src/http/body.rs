@@ -98,8 +98,9 @@ impl BodyReader {
                 error = self.wait_for_eviction(progress_time), if buffer.len() > SMALL_BODY_BYTES => return Err(error),
             };
             let Some(chunk) = chunk else { return Ok((buffer, reservation)) };
-            let chunk = chunk
-                .map_err(|error| ApiError::invalid(format!("the request body is incomplete: {error}")))?;
+            let chunk = chunk.map_err(|error| {
+                ApiError::invalid(format!("the request body is incomplete: {error}")).restrict_to_attempt()
+            })?;
             let received_bytes = buffer.len() + chunk.len();
             check_body_size("request body", received_bytes, self.max_body_bytes)?;
             let total_bytes = declared_bytes.max(received_bytes);
@@ -183,11 +184,6 @@ pub struct RequestBody {
 }
 
 impl RequestBody {
-    /// Returns the bytes. Drop them when [`Self::parse`] returns, since no reservation covers them afterwards.
-    pub fn get_bytes(&self) -> Bytes {
-        self.bytes.clone()
-    }
-
     /// Applies `parser`, off the I/O threads if the body is large, and frees the bytes. Resize the returned
     /// reservation to the copies of the parsed value, and keep it as long as they exist.
     pub async fn parse<T: Send + 'static>(

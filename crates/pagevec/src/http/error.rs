@@ -77,6 +77,8 @@ pub struct ApiError {
     pub code: Code,
     pub message: String,
     status: StatusCode,
+    /// Whether the cause can be the stored state or the connection, although the status blames the request.
+    depends_on_state: bool,
 }
 
 impl ApiError {
@@ -87,7 +89,18 @@ impl ApiError {
             message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
             message.push_str("...");
         }
-        Self { code, message, status: code.get_name_and_status().1 }
+        Self { code, message, status: code.get_name_and_status().1, depends_on_state: false }
+    }
+
+    /// Marks the error as one that the bytes and the credentials of the request do not determine.
+    pub fn restrict_to_attempt(self) -> Self {
+        Self { depends_on_state: true, ..self }
+    }
+
+    /// Returns whether the error denies an effect that another attempt with the same bytes and credentials can have.
+    pub fn is_specific_to_attempt(&self) -> bool {
+        self.code != Code::Node(ErrorCode::OutcomeUnknown)
+            && (self.depends_on_state || matches!(self.status.as_u16(), 408 | 429 | 500..))
     }
 
     /// Reports the failure of a write that may have been committed all the same. The status stays, so that a client
@@ -117,7 +130,7 @@ impl ApiError {
 
 impl From<pagevec_node::Error> for ApiError {
     fn from(error: pagevec_node::Error) -> Self {
-        Self::new(Code::Node(error.code), error.message)
+        Self::new(Code::Node(error.code), error.message).restrict_to_attempt()
     }
 }
 

@@ -2,12 +2,15 @@
 
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use axum::extract::FromRequestParts;
-use axum::http::HeaderValue;
+use axum::extract::{FromRequestParts, MatchedPath, Request};
 use axum::http::request::Parts;
+use axum::http::{HeaderValue, Method};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
 use pagevec_node::WriteIdentity;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use super::audit::find_operation;
 use super::{ApiError, ApiState};
 
 const MAX_KEY_BYTES: usize = 255;
@@ -48,7 +51,27 @@ impl FromRequestParts<ApiState> for AttemptHeaders {
             is_retry: retry_count.is_some_and(|count| count != b"0"),
             arrival_time_ms: SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis()
                 as u64,
-            base_version: 0,
         }))
+    }
+}
+
+/// Middleware for the SDKs' marked retries of mutating requests. An SDK raises only the error of its last attempt, so
+/// that error must not deny the effect of an earlier one, which can also commit later.
+pub async fn report_failed_retry(
+    attempt: Result<AttemptHeaders, ApiError>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Response {
+    let method = request.method();
+    let is_retried_mutation = attempt.is_ok_and(|attempt| attempt.0.is_retry)
+        && method != Method::GET
+        && find_operation(method.as_str(), route.as_str()).is_some();
+    let response = next.run(request).await;
+    match response.extensions().get::<ApiError>() {
+        Some(error) if is_retried_mutation && error.is_specific_to_attempt() => {
+            error.clone().into_unknown_outcome().into_response()
+        }
+        _ => response,
     }
 }

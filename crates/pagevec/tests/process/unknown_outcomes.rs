@@ -46,3 +46,33 @@ async fn a_retry_that_cannot_look_for_its_first_attempt_denies_no_effect() {
     retry.expect_error(503, "outcome_unknown", "an earlier attempt may have taken effect");
     assert!(retry.headers.contains_key("retry-after"));
 }
+
+#[tokio::test]
+async fn only_its_bytes_give_a_retry_a_definite_error_on_any_mutating_route() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    for (method, path, body, status, code) in [
+        (Method::POST, "/v2/namespaces/docs", r#"{"deletes": [1]}"#, 404, "outcome_unknown"),
+        (Method::DELETE, "/v2/namespaces/docs", "", 404, "outcome_unknown"),
+        (Method::POST, "/v1/namespaces/docs/schema", r#"{"matter": "string"}"#, 404, "outcome_unknown"),
+        (Method::POST, "/v1/namespaces/docs/snapshots", r#"{"name": "hold"}"#, 404, "outcome_unknown"),
+        (Method::DELETE, "/v1/namespaces/docs/snapshots/hold", "", 404, "outcome_unknown"),
+        (Method::POST, "/v1/namespaces/docs/snapshots/hold/restore", "", 404, "outcome_unknown"),
+        (Method::POST, "/v1/namespaces/docs/purge", "", 404, "outcome_unknown"),
+        (Method::POST, "/v1/namespaces/docs/exports", "", 404, "outcome_unknown"),
+        (
+            Method::POST,
+            "/v1/namespaces/docs/imports/1/commit",
+            r#"{"part_count": 0}"#,
+            404,
+            "outcome_unknown",
+        ),
+        (Method::DELETE, "/v1/namespaces/docs/imports/1", "", 404, "outcome_unknown"),
+        (Method::POST, "/v2/namespaces/docs", "{", 400, "malformed_json"),
+        (Method::POST, "/v2/namespaces/docs/query", r#"{"top_k": 1}"#, 404, "namespace_not_found"),
+        (Method::GET, "/v1/namespaces/docs/exports/1/parts/0", "", 404, "job_not_found"),
+    ] {
+        let request = node.api.create_request(method, path).header("x-stainless-retry-count", 1);
+        Reply::receive(request.body(body)).await.expect_error(status, code, "");
+    }
+}

@@ -13,6 +13,7 @@ use axum::{Router, middleware};
 pub(super) use self::namespaces::widen_recall;
 use super::audit::audit_request;
 use super::guards::{refuse_foreign_host, refuse_ignored_input};
+use super::idempotency::report_failed_retry;
 use super::query_observer::observe_query;
 use super::telemetry::observe_request;
 use super::{ApiError, ApiState, Code, WriteAccess};
@@ -22,7 +23,6 @@ pub fn create_router(state: ApiState) -> Router {
     let mut router = Router::new()
         .route("/v2/namespaces/{namespace}", post(write::write_rows).delete(retention::delete_namespace))
         .route("/v1/namespaces/{namespace}/schema", post(write::update_schema))
-        .route_layer(middleware::from_fn_with_state(state.clone(), write::report_failed_retry))
         .route(
             "/v2/namespaces/{namespace}/query",
             post(query::query_namespace)
@@ -51,6 +51,7 @@ pub fn create_router(state: ApiState) -> Router {
         .route("/readyz", get(operations::check_readiness))
         .route("/metrics", get(operations::render_metrics))
         .merge(crate::bulk::create_routes())
+        .route_layer(middleware::from_fn_with_state(state.clone(), report_failed_retry))
         .route_layer(middleware::from_fn_with_state(state.clone(), audit_request))
         .route_layer(middleware::map_request(refuse_ignored_input))
         .fallback(refuse_route)

@@ -5,46 +5,22 @@ use std::time::{Duration, Instant};
 
 use axum::Json;
 use axum::extract::{Request, State};
-use axum::middleware::Next;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use pagevec_index::{RowId, WriteRequest};
-use pagevec_node::{ErrorCode, MemoryClass, MemoryReservation, Node, WriteIdentity, WriteOutcome};
+use pagevec_node::{ErrorCode, MemoryClass, Node, WriteIdentity, WriteOutcome};
 use serde_json::json;
 
 use crate::http::auth::Access;
 use crate::http::idempotency::AttemptHeaders;
 use crate::http::response::ResponseEncoder;
 use crate::http::{ApiError, ApiState, AuditDetails, Authenticated, Code, WriteAccess};
-use crate::wire::{ParsedWrite, WriteSummary, parse_schema_update, parse_write};
+use crate::wire::{WriteSummary, parse_schema_update, parse_write};
 
 /// With the write timeout, this stays below the 60 s after which the SDKs repeat a request.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(25);
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A returned id exists as a value, in the JSON tree and in the encoded response.
 const MATCHED_ID_COPY_COUNT: usize = 3;
-
-/// Parses a write and reserves its memory. A refusal of a complete body is reported, so that its retry is applied.
-async fn receive_write(
-    state: &ApiState,
-    namespace: &str,
-    attempt: AttemptHeaders,
-    request: Request,
-) -> Result<(ParsedWrite, WriteIdentity, MemoryReservation), ApiError> {
-    let body = state.read_body(request).await?;
-    let bytes = body.get_bytes();
-    let parsed = body.parse(move |bytes| Ok((parse_write(bytes)?, attempt.identify_write(bytes)))).await;
-    let result = parsed.and_then(|((write, identity), mut reservation)| {
-        // The write is encoded for the committer, and cloned if it may be repeated.
-        reservation
-            .resize_to((2 + usize::from(write.waits_for_backlog)) * write.request.get_memory_bytes())?;
-        Ok((write, identity, reservation))
-    });
-    if result.as_ref().is_err_and(|error| error.code == Code::Node(ErrorCode::Overloaded)) {
-        let identity = state.codec_pool.run_function(move || Ok(attempt.identify_write(&bytes))).await?;
-        state.node.report_refusal(namespace, identity).await?;
-    }
-    result
-}
 
 pub async fn write_rows(
     State(state): State<ApiState>,
@@ -55,7 +31,10 @@ pub async fn write_rows(
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
     let encoder = ResponseEncoder::new(request.headers());
-    let (write, identity, _reservation) = receive_write(&state, &namespace, attempt, request).await?;
+    let parse_body = move |bytes: &[u8]| Ok((parse_write(bytes)?, attempt.identify_write(bytes)));
+    let ((write, identity), mut reservation) = state.read_body(request).await?.parse(parse_body).await?;
+    // The write is encoded for the committer, and cloned if it may be repeated.
+    reservation.resize_to((2 + usize::from(write.waits_for_backlog)) * write.request.get_memory_bytes())?;
     if let Some(source) = &write.copy_source {
         principal.require_access(source, Access::ReadOnly)?;
         return copy_namespace(&state.node, &namespace, source, identity).await;
@@ -149,23 +128,4 @@ pub async fn update_schema(
         ApiError::new(Code::Node(ErrorCode::OutcomeUnknown), message)
     })?;
     Ok(AuditDetails::from_version(version).attach_to(Json(description.schema.to_json())))
-}
-
-/// Middleware for the SDKs' marked retries. An SDK raises only the error of its last attempt, so that error must not
-/// deny the effect of an earlier one. `write_backlog` follows the committer's search for earlier attempts.
-pub async fn report_failed_retry(
-    attempt: Result<AttemptHeaders, ApiError>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let response = next.run(request).await;
-    let is_undecided = attempt.is_ok_and(|attempt| attempt.identify_write(&[]).is_retry)
-        && matches!(response.status().as_u16(), 408 | 429 | 500..);
-    match response.extensions().get::<ApiError>() {
-        Some(ApiError { code: Code::Node(ErrorCode::WriteBacklog | ErrorCode::OutcomeUnknown), .. }) => {
-            response
-        }
-        Some(error) if is_undecided => error.clone().into_unknown_outcome().into_response(),
-        _ => response,
-    }
 }

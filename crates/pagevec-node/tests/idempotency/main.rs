@@ -1,11 +1,15 @@
 //! Repeated writes of clients, on real nodes in virtual time, with limits that a few writes exceed.
 
+mod ambiguous_attempts;
+mod key_capacity;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use pagevec_catalog::format_part_key;
 use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Attributes, Filter, Operator, RowBatch, RowId, WriteRequest};
@@ -21,17 +25,20 @@ const LIMITS: IdempotencyLimits = IdempotencyLimits {
     max_inline_record_count: 4,
     max_archive_record_count: 8,
     max_archive_count: 4,
+    max_keyed_archive_count: 6,
 };
 /// Enough virtual time for indexing and garbage collection.
 const MAINTENANCE_DURATION: Duration = Duration::from_secs(60);
 
 struct Deployment {
     node: Arc<Node>,
+    bucket: Arc<ThrottledStore<InMemory>>,
     store: Store,
     environment: Environment,
+    configure: fn(&mut NodeConfig),
 }
 
-async fn start_node(store: &Store, environment: &Environment) -> Arc<Node> {
+async fn start_node(store: &Store, environment: &Environment, configure: fn(&mut NodeConfig)) -> Arc<Node> {
     let address = format!("node-{}:1", environment.draw_u64());
     let mut config = NodeConfig::new(Role::All, 64 << 20, address.clone());
     config.limits.idempotency = LIMITS;
@@ -39,6 +46,7 @@ async fn start_node(store: &Store, environment: &Environment) -> Arc<Node> {
     config.limits.max_filter_delete_count = 1000;
     config.indexer.flush_interval = Some(Duration::from_secs(3));
     config.indexer.gc_grace = Duration::ZERO;
+    configure(&mut config);
     let transport = MemoryNetwork::new(Duration::from_millis(1)).bind(&address);
     Node::start(config, store.clone(), environment.clone(), transport).await.unwrap()
 }
@@ -59,9 +67,20 @@ fn create_delete(id: u64) -> WriteRequest {
 
 impl Deployment {
     async fn start() -> Self {
+        Self::start_with_config(|_| {}).await
+    }
+
+    async fn start_with_config(configure: fn(&mut NodeConfig)) -> Self {
         let environment = Environment::simulated(5);
-        let store = Store::new(Arc::new(InMemory::new()), environment.clone());
-        Self { node: start_node(&store, &environment).await, store, environment }
+        let bucket = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+        let store = Store::new(bucket.clone(), environment.clone());
+        Self {
+            node: start_node(&store, &environment, configure).await,
+            bucket,
+            store,
+            environment,
+            configure,
+        }
     }
 
     fn create_identity(&self, key_hash: Option<u64>, fingerprint: u64, is_retry: bool) -> WriteIdentity {
@@ -70,7 +89,6 @@ impl Deployment {
             fingerprint,
             is_retry,
             arrival_time_ms: self.environment.get_unix_time_ms(),
-            base_version: 0,
         }
     }
 
@@ -100,7 +118,7 @@ impl Deployment {
     async fn replace_node(&mut self) {
         self.node.drain().await;
         self.node.stop();
-        self.node = start_node(&self.store, &self.environment).await;
+        self.node = start_node(&self.store, &self.environment, self.configure).await;
     }
 }
 
@@ -108,7 +126,7 @@ impl Deployment {
 async fn keys_outlive_archiving_collection_the_committer_and_the_namespace() {
     let mut deployment = Deployment::start().await;
     let send_keyed = async |deployment: &Deployment, id: u64, fingerprint: u64| {
-        let identity = deployment.create_identity(Some(id.reverse_bits()), fingerprint, false);
+        let identity = deployment.create_identity(Some(!id.reverse_bits()), fingerprint, false);
         deployment.send_write(create_upsert(id..id + 1, 1.0), identity).await
     };
     let mut versions = Vec::new();
@@ -134,7 +152,8 @@ async fn keys_outlive_archiving_collection_the_committer_and_the_namespace() {
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_attempts_commit_once() {
-    let deployment = Deployment::start().await;
+    let deployment =
+        Deployment::start_with_config(|config| config.limits.idempotency.max_inline_record_count = 8).await;
     for key_hash in [Some(3), None] {
         let attempts = [false, true, true].map(|is_retry| {
             deployment.send_write(create_upsert(0..1, 1.0), deployment.create_identity(key_hash, 1, is_retry))
@@ -142,7 +161,8 @@ async fn concurrent_attempts_commit_once() {
         assert!(join_all(attempts).await.iter().all(Result::is_ok));
     }
     let stored = StoredHead::read(&deployment.store, NAME, Priority::Head).await.unwrap();
-    assert_eq!((stored.receipts.idempotency.records.len(), stored.head.log.len()), (2, 2));
+    let executed_records = stored.receipts.idempotency.records.iter().filter(|record| !record.was_skipped);
+    assert_eq!((executed_records.count(), stored.head.log.len()), (2, 2));
 }
 
 #[tokio::test(start_paused = true)]
@@ -161,6 +181,8 @@ async fn a_retry_without_a_key_succeeds_only_while_its_effect_holds() {
         let deployment = Deployment::start().await;
         let send_attempt =
             |is_retry| deployment.send_write(request.clone(), deployment.create_identity(None, 1, is_retry));
+        // The filter matches as many rows in the first attempt as in a repetition.
+        deployment.node.write(NAME, create_upsert(0..700, 3.0)).await.unwrap();
         send_attempt(false).await.unwrap();
         deployment.send_unrelated_writes(1000..1020).await;
         send_attempt(true).await.unwrap();
@@ -171,10 +193,13 @@ async fn a_retry_without_a_key_succeeds_only_while_its_effect_holds() {
         let head = deployment.node.get_cached_head(NAME).unwrap();
         assert_eq!(send_attempt(true).await, Err(ErrorCode::OutcomeUnknown));
         assert!(deployment.node.get_cached_head(NAME).unwrap().has_same_content(&head));
-        // An equal request that is no retry is a new write.
+        // Each of the two successful retries can have a delayed first attempt. A further request is a new call.
+        for _ in 0..2 {
+            assert_eq!(send_attempt(false).await, Err(ErrorCode::OutcomeUnknown));
+            assert!(deployment.node.get_cached_head(NAME).unwrap().has_same_content(&head));
+        }
         send_attempt(false).await.unwrap();
         assert_eq!(deployment.count_rows().await, 700);
-        send_attempt(true).await.unwrap();
     }
 }
 
@@ -192,50 +217,6 @@ async fn a_first_attempt_that_waits_behind_its_retry_is_not_applied() {
     );
     assert!(retry.is_ok() && delete.is_ok());
     assert_eq!((first, deployment.count_rows().await), (Err(ErrorCode::OutcomeUnknown), 2));
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_equal_write_after_a_committed_retry_is_applied_by_any_node() {
-    for (should_replace_node, unrelated_count) in [(false, 0), (true, 0), (true, 10)] {
-        let mut deployment = Deployment::start().await;
-        deployment
-            .send_write(create_upsert(0..2, 1.0), deployment.create_identity(None, 1, true))
-            .await
-            .unwrap();
-        deployment.node.write(NAME, create_delete(1)).await.unwrap();
-        deployment.send_unrelated_writes(1000..1000 + unrelated_count).await;
-        if should_replace_node {
-            deployment.replace_node().await;
-        }
-        deployment
-            .send_write(create_upsert(0..2, 1.0), deployment.create_identity(None, 1, false))
-            .await
-            .unwrap();
-        assert_eq!(deployment.count_rows().await, 2);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_partial_delete_continues_after_a_step_that_was_a_retry() {
-    let deployment = Deployment::start().await;
-    deployment.node.write(NAME, create_upsert(0..2100, 1.0)).await.unwrap();
-    let request = WriteRequest {
-        delete_filter: Some(Filter::compare("id", Operator::Gte, RowId::Integer(10))),
-        allows_partial_delete: true,
-        ..WriteRequest::default()
-    };
-    let send_step =
-        |is_retry| deployment.send_write(request.clone(), deployment.create_identity(None, 1, is_retry));
-    for (is_retry, expected_count) in [(true, 1100), (false, 100), (false, 10)] {
-        send_step(is_retry).await.unwrap();
-        assert_eq!(deployment.count_rows().await, expected_count);
-        while !deployment.node.describe_namespace(NAME).await.unwrap().is_settled {
-            sleep(Duration::from_millis(500)).await;
-        }
-    }
-    deployment.node.write(NAME, create_upsert(50..51, 1.0)).await.unwrap();
-    send_step(false).await.unwrap();
-    assert_eq!(deployment.count_rows().await, 10);
 }
 
 #[tokio::test(start_paused = true)]
@@ -267,7 +248,7 @@ async fn only_a_deletion_without_a_key_soon_after_another_leaves_a_snapshot() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn retried_steps_of_a_partial_delete_count_only_their_own_rows() {
+async fn ambiguous_steps_of_a_partial_delete_report_no_count() {
     let deployment = Deployment::start().await;
     deployment.node.write(NAME, create_upsert(0..2300, 1.0)).await.unwrap();
     let request = WriteRequest {
@@ -275,20 +256,37 @@ async fn retried_steps_of_a_partial_delete_count_only_their_own_rows() {
         allows_partial_delete: true,
         ..WriteRequest::default()
     };
-    for (is_retry, expected) in [
-        (false, (1000, true)),
-        (true, (0, true)),
-        (false, (1000, true)),
-        (true, (0, true)),
-        (false, (260, false)),
+    for (is_retry, expected, expected_row_count) in [
+        (true, Ok((1000, true)), 1300),
+        (false, Err(ErrorCode::OutcomeUnknown), 1300),
+        (false, Ok((1000, true)), 300),
+        (true, Err(ErrorCode::OutcomeUnknown), 300),
+        (false, Ok((260, false)), 40),
+        (true, Err(ErrorCode::OutcomeUnknown), 40),
     ] {
         let identity = deployment.create_identity(None, 1, is_retry);
-        let outcome =
-            deployment.node.write_with_identity(NAME, request.clone(), Some(identity)).await.unwrap();
-        assert_eq!((outcome.deleted_count, outcome.has_remaining_rows), expected);
+        let outcome = deployment.node.write_with_identity(NAME, request.clone(), Some(identity)).await;
+        let counts = outcome.map(|outcome| (outcome.deleted_count, outcome.has_remaining_rows));
+        assert_eq!(
+            (counts.map_err(|error| error.code), deployment.count_rows().await),
+            (expected, expected_row_count)
+        );
         sleep(MAINTENANCE_DURATION).await;
     }
-    assert_eq!(deployment.count_rows().await, 40);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_short_erasure_deadline_does_not_shorten_the_window_of_a_repeated_deletion() {
+    let deployment =
+        Deployment::start_with_config(|config| config.indexer.erasure_deadline = Duration::from_secs(60))
+            .await;
+    for has_snapshot in [false, true] {
+        deployment.node.write(NAME, create_upsert(0..3, 1.0)).await.unwrap();
+        sleep(Duration::from_secs(100)).await;
+        let identity = Some(deployment.create_identity(None, 1, false));
+        let outcome = deployment.node.get_retention_service().delete_namespace(NAME, identity).await.unwrap();
+        assert_eq!(outcome.snapshot.is_some(), has_snapshot);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -323,7 +321,7 @@ async fn the_retry_of_a_refused_write_commits_unless_recent_records_were_evicted
 #[tokio::test(start_paused = true)]
 async fn a_lost_archive_fails_only_the_writes_that_need_it() {
     let mut deployment = Deployment::start().await;
-    let identity = deployment.create_identity(Some(1), 1, false);
+    let identity = deployment.create_identity(Some(2), 1, false);
     deployment.send_write(create_upsert(0..2, 1.0), identity).await.unwrap();
     deployment.node.write(NAME, create_delete(1)).await.unwrap();
     deployment.send_unrelated_writes(1000..1003).await;
