@@ -1,6 +1,7 @@
 //! The listener, the runtime and their lifetime.
 
 use std::convert::Infallible;
+use std::io::Write;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::os::fd::RawFd;
@@ -121,7 +122,7 @@ pub fn run(options: StoreOptions) -> anyhow::Result<()> {
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let (mut interrupt, mut terminate) =
                 (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-            println!("listening on {}", store.get_address());
+            writeln!(std::io::stdout(), "listening on {}", store.get_address())?;
             tokio::select! {
                 _ = interrupt.recv() => Ok(()),
                 _ = terminate.recv() => Ok(()),

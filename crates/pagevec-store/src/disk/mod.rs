@@ -18,10 +18,11 @@ use std::time::Duration;
 
 use anyhow::Context;
 use parking_lot::{Mutex, RwLock};
-use tempfile::{NamedTempFile, TempDir};
+use tempfile::TempDir;
 
 use self::key_locks::KeyLocks;
 pub(crate) use self::object_file::{Metadata, StagedObject, StagingFile};
+use self::object_file::{create_temporary_file, remove_temporary_files};
 use crate::error::{ErrorCode, Result, S3Error};
 use crate::listing::{Listing, ListingQuery};
 
@@ -80,10 +81,9 @@ impl Disk {
             .with_context(|| format!("cannot create {}", root.display()))?;
         let objects_handle = File::open(&objects_directory)?;
         objects_handle.try_lock().with_context(|| format!("another store is using {}", root.display()))?;
-        if staging_directory.exists() {
-            fs::remove_dir_all(&staging_directory)?;
-        }
-        fs::create_dir(&staging_directory)?;
+        fs::create_dir_all(&staging_directory)
+            .and_then(|()| remove_temporary_files(&staging_directory))
+            .with_context(|| format!("cannot use {}", staging_directory.display()))?;
         let disk = Self {
             objects_directory,
             staging_directory,
@@ -237,7 +237,7 @@ impl Disk {
 
     /// Commits the object file `bytes` of another disk, with its ETag and its time. Blocks.
     pub(crate) fn import_object(&self, bytes: &[u8], condition: &Condition) -> Result<()> {
-        let mut file = NamedTempFile::new_in(&self.staging_directory)?;
+        let mut file = create_temporary_file(&self.staging_directory)?;
         file.write_all(bytes)?;
         self.sync_file(file.as_file())?;
         let metadata = Metadata::read(file.path()).map_err(|error| {
@@ -281,7 +281,7 @@ mod tests {
         put_object(&disk, "key", b"newer");
         // The state after a crash between the rename and the unlink, with another upload in progress.
         fs::write(&old_path, old_bytes).unwrap();
-        fs::write(disk.staging_directory.join("partial"), b"par").unwrap();
+        create_temporary_file(&disk.staging_directory).unwrap().keep().unwrap();
         drop(disk);
 
         let disk = Disk::open(Some(directory.path())).unwrap();

@@ -17,6 +17,22 @@ use crate::error::{ErrorCode, Result};
 
 const MAGIC: u64 = u64::from_le_bytes(*b"pvstore1");
 const FOOTER_BYTES: usize = 24;
+const TEMPORARY_FILE_PREFIX: &str = ".pagevec-store-";
+
+pub(super) fn create_temporary_file(directory: &Path) -> io::Result<NamedTempFile> {
+    NamedTempFile::with_prefix_in(TEMPORARY_FILE_PREFIX, directory)
+}
+
+/// Removes what a killed store has left of [`create_temporary_file`]. Any other file belongs to the user.
+pub(super) fn remove_temporary_files(directory: &Path) -> io::Result<()> {
+    for entry in std::fs::read_dir(directory)? {
+        let entry = entry?;
+        if entry.file_name().to_str().is_some_and(|name| name.starts_with(TEMPORARY_FILE_PREFIX)) {
+            std::fs::remove_file(entry.path())?;
+        }
+    }
+    Ok(())
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Metadata {
@@ -80,7 +96,7 @@ pub(crate) struct StagedObject {
 impl StagingFile {
     pub(super) fn create(directory: &Path) -> io::Result<Self> {
         Ok(Self {
-            file: NamedTempFile::new_in(directory)?,
+            file: create_temporary_file(directory)?,
             hasher: Box::default(),
             size: 0,
             content_digest: None,

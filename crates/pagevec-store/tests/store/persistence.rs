@@ -47,6 +47,20 @@ fn data_directory_admits_one_store() {
     assert!(TestStore::start(options).err().unwrap().to_string().contains("another store is using"));
 }
 
+#[test]
+fn foreign_files_in_the_data_directory_are_kept() {
+    for name in ["staging/rows.npy", "staging/2026/rows.npy", "staging/.tmpAbC123", "objects/1"] {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(&path, "content").unwrap();
+        let options =
+            StoreOptions { data_directory: Some(directory.path().into()), ..StoreOptions::default() };
+        assert_eq!(TestStore::start(options).is_ok(), name.starts_with("staging"), "{name}");
+        assert_eq!(std::fs::read_to_string(path).unwrap(), "content");
+    }
+}
+
 #[cfg(target_os = "linux")]
 #[tokio::test]
 async fn reads_are_correct_across_page_cache_hits_and_misses() {
