@@ -207,10 +207,20 @@ paths:
                 distance_metric: {$ref: "#/components/schemas/Metric"}
                 schema: {$ref: "#/components/schemas/Schema"}
                 resume_key: {type: string, description: Selects the unfinished import with the same key}
+                resume_published:
+                  type: boolean
+                  default: false
+                  description: The key also selects an import that is published but not acknowledged
       responses:
         "200":
           description: The job
-          content: {application/json: {schema: {type: object, properties: {import_id: {type: integer}}}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  import_id: {type: integer}
+                  max_part_bytes: {type: integer, description: The decoded size up to which this node accepts any binary part}
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/imports/{job_id}:
     parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
@@ -251,6 +261,21 @@ paths:
       - $ref: "#/components/parameters/Namespace"
       - $ref: "#/components/parameters/JobId"
       - $ref: "#/components/parameters/PartIndex"
+    get:
+      operationId: describeImportPart
+      summary: Describe a stored part
+      x-access: read-only
+      responses:
+        "200":
+          description: The part
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  row_count: {type: integer}
+                  digest: {type: [string, "null"], description: The XXH3-128 of the encoded row batch in hexadecimal}
+        default: {$ref: "#/components/responses/Error"}
     put:
       operationId: putImportPart
       summary: Upload one part of at most 64 MiB
@@ -289,6 +314,45 @@ paths:
                   type: string
                   enum: [replace, fail]
                   default: replace
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/imports/{job_id}/schema:
+    parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
+    post:
+      operationId: extendImportSchema
+      summary: Declare further attributes of an uploading import
+      x-access: read-write
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [distance_metric, schema]
+              description: The schema must include the types of id and vector
+              properties:
+                distance_metric: {$ref: "#/components/schemas/Metric"}
+                schema: {$ref: "#/components/schemas/Schema"}
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/imports/{job_id}/abort:
+    parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
+    post:
+      operationId: abortImport
+      summary: Cancel an import unless it is committed
+      x-access: read-write
+      responses:
+        "200": {$ref: "#/components/responses/Status"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/imports/{job_id}/acknowledge:
+    parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
+    post:
+      operationId: acknowledgeImport
+      summary: Release the resume key of a published import
+      x-access: read-write
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -418,7 +482,7 @@ paths:
   /healthz:
     get:
       operationId: checkHealth
-      summary: Succeed while the process serves requests
+      summary: Succeed while the process serves requests, and return its node_id
       x-access: public
       security: []
       responses:

@@ -40,6 +40,9 @@ pub struct Head<S, I> {
     /// Job id and number of conflicting rows found, for the most recent imports that were refused, oldest first.
     #[serde(default)]
     pub refused_imports: VecDeque<(u64, u64)>,
+    /// The most recent published imports with a resume key that no client has acknowledged, oldest first.
+    #[serde(default)]
+    pub unacknowledged_imports: VecDeque<PublishedImport>,
     /// The most recent index publications, oldest first.
     pub publications: VecDeque<Publication>,
     /// Wall-clock time from which an indexer has work to do, or `None` if the namespace is settled.
@@ -64,6 +67,17 @@ pub struct Head<S, I> {
     /// The progress of the last purge.
     #[serde(default)]
     pub purge: Purge,
+}
+
+/// Lets an interrupted client find out that its import was published, so that it does not import the rows again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PublishedImport {
+    /// The key with which the client began the import.
+    pub resume_key: u128,
+    /// The job id.
+    pub id: u64,
+    /// The version that published the rows.
+    pub version: u64,
 }
 
 /// A request to erase all rows that were deleted or overwritten up to a version.
@@ -275,6 +289,7 @@ impl<S, I> Default for Head<S, I> {
             jobs: Vec::new(),
             finished_imports: VecDeque::new(),
             refused_imports: VecDeque::new(),
+            unacknowledged_imports: VecDeque::new(),
             publications: VecDeque::new(),
             maintenance_due_ms: None,
             log_only_until_ms: None,
@@ -328,6 +343,19 @@ impl<S, I> Head<S, I> {
     pub fn record_refused_import(&mut self, job_id: u64, conflict_count: u64) {
         self.jobs.retain(|job| job.id != job_id);
         append_to_history(&mut self.refused_imports, (job_id, conflict_count), REFUSAL_HISTORY_LENGTH);
+    }
+
+    /// Retains the `resume_key` of the import `job_id`, which this version publishes.
+    pub fn record_resume_key(&mut self, job_id: u64, resume_key: u128) {
+        let import = PublishedImport { resume_key, id: job_id, version: self.version };
+        append_to_history(&mut self.unacknowledged_imports, import, HISTORY_LENGTH);
+    }
+
+    /// Returns the version that published the import `job_id`, if the head still records it.
+    pub fn find_import_version(&self, job_id: u64) -> Option<u64> {
+        let unacknowledged = self.unacknowledged_imports.iter().map(|import| (import.id, import.version));
+        let mut imports = self.finished_imports.iter().copied().chain(unacknowledged);
+        imports.find(|(id, _)| *id == job_id).map(|(_, version)| version)
     }
 
     /// Records `publication`, which completes the import `import_id` if there is one.

@@ -7,13 +7,13 @@ use bytes::Bytes;
 use pagevec_catalog::{get_epoch, get_nonce, list_artifacts, make_artifact_id};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{RowBatch, SchemaUpdate, WriteRequest};
+use pagevec_index::{RowBatch, Schema, SchemaUpdate, WriteRequest};
 use pagevec_serving::state::{ConflictPolicy, find_import};
 use pagevec_serving::{Artifacts, Control, NamespaceRegistry, find_job_holder};
 use pagevec_storage::{Priority, SwapOutcome};
 
 use crate::progress::{BuildProgress, GetImportProgress, ImportProgressReply};
-use crate::staged::{ROWS_PART, SUMMARY_PART, encode_part};
+use crate::staged::{PartSummary, ROWS_PART, SUMMARY_PART, encode_part, match_stored_part, read_summary};
 use crate::term::CatalogClient;
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -73,6 +73,20 @@ impl ImportService {
             .version)
     }
 
+    /// Returns the id of the import with `resume_key` that is unfinished, or published but not acknowledged.
+    pub async fn find_resumable_import(&self, name: &str, resume_key: u128) -> Result<Option<u64>> {
+        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+        let published = head.unacknowledged_imports.iter().find(|import| import.resume_key == resume_key);
+        let has_key =
+            |id: &u64| find_import(&head, *id).is_ok_and(|import| import.resume_key == Some(resume_key));
+        Ok(head.jobs.iter().map(|job| job.id).find(has_key).or(published.map(|import| import.id)))
+    }
+
+    /// Adds the attributes of `schema` to an uploading import, so that later parts do not have to imply their types.
+    pub async fn extend_import_schema(&self, name: &str, job_id: u64, schema: Schema) -> Result<()> {
+        self.apply_control(name, Control::ExtendImportSchema { job_id, schema }).await
+    }
+
     /// Validates and stores one part. Repeating the call with the same rows has no further effect.
     pub async fn put_import_part(
         &self,
@@ -103,17 +117,35 @@ impl ImportService {
                 .commit_control(&namespace, Control::ExtendImportSchema { job_id, schema })
                 .await?;
         }
-        if !create_object(&artifacts, &key, bytes).await? {
+        let Some(summary) = create_part(&artifacts, &key, bytes, Arc::new(summary)).await? else {
             let message = format!("part {part_index} of import {job_id} is already stored with other rows");
             return Err(Error::new(ErrorCode::InvalidInput, message));
+        };
+        artifacts.put_sealed(id, SUMMARY_PART, &*summary).await
+    }
+
+    /// Returns the row count of a stored part, and the XXH3-128 of its encoded rows unless it predates format 4.
+    pub async fn describe_import_part(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_index: u32,
+    ) -> Result<(usize, Option<u128>)> {
+        let namespace = self.namespaces.open(name)?;
+        find_import(&*self.catalog.head_reader.confirm_head(&namespace).await?, job_id)?;
+        let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);
+        match read_summary(&artifacts, job_id, part_index).await {
+            Err(error) if error.code == ErrorCode::VersionRetired => {
+                Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} has no part {part_index}")))
+            }
+            result => result.map(|summary| (summary.ids.len(), summary.digest)),
         }
-        artifacts.put_sealed(id, SUMMARY_PART, &summary).await
     }
 
     /// Returns the progress of an import, or the error that ended it.
     pub async fn get_import(&self, name: &str, job_id: u64) -> Result<ImportStatus> {
         let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
-        if let Some(&(_, version)) = head.finished_imports.iter().find(|(id, _)| *id == job_id) {
+        if let Some(version) = head.find_import_version(job_id) {
             return Ok(ImportStatus::Done { version });
         }
         if let Some((_, conflict_count)) = head.refused_imports.iter().find(|(id, _)| *id == job_id) {
@@ -181,29 +213,52 @@ impl ImportService {
 
     /// Cancels an import that has not been published, or releases an export.
     pub async fn cancel_job(&self, name: &str, job_id: u64) -> Result<()> {
-        self.catalog
-            .commit_client
-            .commit_control(&self.namespaces.open(name)?, Control::EndJob { job_id })
-            .await
-            .map(drop)
+        self.apply_control(name, Control::EndJob { job_id }).await
+    }
+
+    /// Cancels an import, and fails if it is committed.
+    pub async fn abort_import(&self, name: &str, job_id: u64) -> Result<()> {
+        self.apply_control(name, Control::AbortImport { job_id }).await
+    }
+
+    /// Records that a client has seen the publication of an import, so that its resume key begins a new one.
+    pub async fn acknowledge_import(&self, name: &str, job_id: u64) -> Result<()> {
+        let ImportStatus::Done { .. } = self.get_import(name, job_id).await? else {
+            return Err(Error::new(ErrorCode::Conflict, format!("import {job_id} is not published yet")));
+        };
+        self.apply_control(name, Control::AcknowledgeImport { job_id }).await
+    }
+
+    async fn apply_control(&self, name: &str, control: Control) -> Result<()> {
+        self.catalog.commit_client.commit_control(&self.namespaces.open(name)?, control).await.map(drop)
     }
 }
 
-/// Stores `bytes` unless `key` exists. Returns whether `key` now holds `bytes`.
-async fn create_object(artifacts: &Artifacts, key: &str, bytes: Bytes) -> Result<bool> {
-    let mut result = Ok(false);
+/// Stores `bytes`, which `summary` describes, unless `key` exists. Returns the summary of the stored object, or `None`
+/// if that has other rows.
+async fn create_part(
+    artifacts: &Artifacts,
+    key: &str,
+    bytes: Bytes,
+    summary: Arc<PartSummary>,
+) -> Result<Option<Arc<PartSummary>>> {
+    let mut result = Ok(None);
     for _ in 0..MAX_ATTEMPT_COUNT {
         result = match artifacts.store.swap(key, bytes.clone(), None).await {
-            SwapOutcome::Applied(_) => Ok(true),
+            SwapOutcome::Applied(_) => Ok(Some(summary.clone())),
             // A difference can also come from corruption in transit, so it has to repeat.
-            SwapOutcome::Conflict => Ok(artifacts
-                .store
-                .get(key, artifacts.priority)
-                .await?
-                .is_some_and(|(stored, _)| stored == bytes)),
+            SwapOutcome::Conflict => Ok(match artifacts.store.get(key, artifacts.priority).await? {
+                Some((stored, _)) if stored == bytes => Some(summary.clone()),
+                Some((stored, _)) => {
+                    let (key, summary) = (key.to_owned(), summary.clone());
+                    let match_part = move || match_stored_part(&key, &stored, &summary).map(Arc::new);
+                    artifacts.store.get_environment().compute(match_part).await
+                }
+                None => None,
+            }),
             SwapOutcome::Refused(error) | SwapOutcome::Unknown(error) => Err(error.into()),
         };
-        if result == Ok(true) {
+        if let Ok(Some(_)) = result {
             break;
         }
     }

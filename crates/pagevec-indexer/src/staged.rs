@@ -13,8 +13,9 @@ use pagevec_error::Result;
 use pagevec_index::{Extent, RowBatch, RowId};
 use pagevec_serving::Artifacts;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_128;
 
-use crate::source::{MAX_EXTENT_MEMORY_BYTES, encode_section};
+use crate::source::{MAX_EXTENT_MEMORY_BYTES, decode_section, encode_section};
 
 pub const ROWS_PART: u32 = 0;
 pub const SUMMARY_PART: u32 = 1;
@@ -30,6 +31,12 @@ pub struct PartSection {
     pub memory_bytes: u64,
 }
 
+impl PartSection {
+    fn new(rows: Extent, batch: &RowBatch) -> Self {
+        Self { rows, row_count: batch.len() as u32, memory_bytes: batch.get_memory_bytes() as u64 }
+    }
+}
+
 /// What planning needs to know about a part without reading its vectors.
 ///
 /// The names of fields are the stored format: see `docs/format.md`.
@@ -40,6 +47,9 @@ pub struct PartSummary {
     /// Empty in formats 1 and 2, where `rows` is one section.
     #[serde(default)]
     pub sections: Vec<PartSection>,
+    /// The XXH3-128 of [`RowBatch::encode`] of all rows. Absent before format 4.
+    #[serde(default)]
+    pub digest: Option<u128>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -56,20 +66,45 @@ pub fn encode_part(artifact_id: ArtifactId, key: &str, rows: RowBatch) -> (Bytes
         offset: offset as u64,
         length: length as u64,
     };
+    let digest = Some(xxh3_128(&rows.encode()));
     let (mut bytes, mut ids, mut sections) = (BytesMut::new(), Vec::new(), Vec::new());
     for batch in rows.split_by_bytes(MAX_EXTENT_MEMORY_BYTES as usize) {
         let section = encode_section(key, bytes.len() as u64, &batch);
-        sections.push(PartSection {
-            rows: locate(bytes.len(), section.len()),
-            row_count: batch.len() as u32,
-            memory_bytes: batch.get_memory_bytes() as u64,
-        });
+        sections.push(PartSection::new(locate(bytes.len(), section.len()), &batch));
         // The first section is moved, not copied.
         bytes.unsplit(section.into());
         ids.extend(batch.ids);
     }
     let rows = locate(0, bytes.len());
-    (bytes.freeze(), PartSummary { rows, ids, sections })
+    (bytes.freeze(), PartSummary { rows, ids, sections, digest })
+}
+
+/// Returns the summary of the `stored` content of `key`, if it has the rows of `expected`. An earlier format has
+/// other bytes for equal rows: format 3 has the same sections, and formats 1 and 2 have a single one.
+pub fn match_stored_part(key: &str, stored: &[u8], expected: &PartSummary) -> Option<PartSummary> {
+    let whole = Extent { length: stored.len() as u64, ..expected.rows };
+    let layouts = [expected.sections.iter().map(|section| section.rows).collect(), vec![whole]];
+    let has_stored_length =
+        |extents: &Vec<Extent>| extents.iter().map(|extent| extent.length).sum::<u64>() == whole.length;
+    layouts.into_iter().filter(has_stored_length).find_map(|extents| {
+        let (mut rows, mut sections) = (None::<RowBatch>, Vec::new());
+        for extent in extents {
+            let bytes = &stored[extent.offset as usize..][..extent.length as usize];
+            let batch: RowBatch = decode_section(key, extent.offset, bytes).ok()?;
+            sections.push(PartSection::new(extent, &batch));
+            match &mut rows {
+                Some(rows) => rows.append(batch),
+                None => rows = Some(batch),
+            }
+        }
+        let (rows, digest) = (rows?, expected.digest);
+        (digest == Some(xxh3_128(&rows.encode()))).then_some(PartSummary {
+            rows: whole,
+            ids: rows.ids,
+            sections,
+            digest,
+        })
+    })
 }
 
 pub async fn read_summary(artifacts: &Artifacts, import_id: u64, part_index: u32) -> Result<PartSummary> {

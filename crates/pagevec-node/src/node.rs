@@ -6,7 +6,9 @@ use pagevec_catalog::WriteIdentity;
 use pagevec_cluster::{Cluster, Member, Transport};
 use pagevec_error::Result;
 use pagevec_index::{Filter, RowBatch, SchemaUpdate, SearchRequest, WriteRequest};
-use pagevec_indexer::{CopyOutcome, ExportDescription, ImportStatus, Indexer, NamespaceCopy, RecallSample};
+use pagevec_indexer::{
+    CopyOutcome, ExportDescription, ImportService, ImportStatus, Indexer, NamespaceCopy, RecallSample,
+};
 use pagevec_serving::state::{ConflictPolicy, Head};
 use pagevec_serving::{
     BatchOutcome, CountOutcome, LookupOutcome, LookupRequest, MemoryPool, MemoryReservation,
@@ -77,6 +79,11 @@ impl Node {
     /// Returns true while the other nodes exclude this one because of a lasting network partition.
     pub fn is_excluded(&self) -> bool {
         self.cluster.is_excluded()
+    }
+
+    /// Returns this node as [`Self::list_members`] of any node lists it.
+    pub fn get_local_member(&self) -> Member {
+        self.cluster.get_local_member()
     }
 
     /// Returns the live nodes.
@@ -228,6 +235,11 @@ impl Node {
         filter: Option<Filter>,
     ) -> Result<Vec<RecallSample>> {
         self.indexer.recall_service.measure_recall(name, vector, sample_count, top_k, filter).await
+    }
+
+    /// Returns the service with all steps of an import.
+    pub fn get_import_service(&self) -> &ImportService {
+        &self.indexer.import_service
     }
 
     /// Opens an import, or finds the unfinished one with `resume_key`, and returns its job id.

@@ -11,7 +11,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(600);
+/// Ends a request to a node that is paused or cut off. It applies until the response starts, and then to each read,
+/// so that a download on a slow link can take longer.
+pub const READ_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const DEFAULT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -44,6 +46,7 @@ pub struct ResponseError {
 pub struct Client {
     http: reqwest::Client,
     arguments: ClientArguments,
+    idempotency_key: Option<String>,
 }
 
 impl Client {
@@ -55,7 +58,7 @@ impl Client {
             "--url {url} must start with http:// or https://"
         );
         let mut builder =
-            reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT);
+            reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT);
         if let Some(path) = &arguments.ca_certificate {
             let pem = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
             builder = builder.tls_certs_only(reqwest::Certificate::from_pem_bundle(&pem)?);
@@ -66,12 +69,17 @@ impl Client {
         if matches!(url.host_str(), Some("localhost" | "127.0.0.1" | "[::1]")) {
             builder = builder.no_proxy();
         }
-        Ok(Self { http: builder.build()?, arguments: arguments.clone() })
+        Ok(Self { http: builder.build()?, arguments: arguments.clone(), idempotency_key: None })
     }
 
     /// Returns a client of another node that shares this one's pool and key.
     pub fn with_url(&self, url: Url) -> Self {
-        Self { http: self.http.clone(), arguments: ClientArguments { url, ..self.arguments.clone() } }
+        Self { arguments: ClientArguments { url, ..self.arguments.clone() }, ..self.clone() }
+    }
+
+    /// Returns a client that sends `key` as the `Idempotency-Key` of its requests.
+    pub fn with_idempotency_key(self, key: &str) -> Self {
+        Self { idempotency_key: Some(key.to_owned()), ..self }
     }
 
     /// Sends a GET request for `path`, which starts with a slash, and decodes the JSON response.
@@ -100,6 +108,15 @@ impl Client {
         Ok(self.http.get(self.format_url(path)).send().await?.status().is_success())
     }
 
+    /// Asks the node for its id, without sending the key.
+    pub async fn get_node_id(&self) -> anyhow::Result<String> {
+        #[derive(Deserialize)]
+        struct Health {
+            node_id: String,
+        }
+        Ok(self.http.get(self.format_url("/healthz")).send().await?.json::<Health>().await?.node_id)
+    }
+
     fn format_url(&self, path: &str) -> String {
         format!("{}{path}", self.arguments.url.as_str().trim_end_matches('/'))
     }
@@ -119,6 +136,9 @@ impl Client {
                 self.http.request(method.clone(), &url).header(CONTENT_TYPE, content_type).body(body.clone());
             if let Some(key) = &self.arguments.api_key {
                 request = request.bearer_auth(key);
+            }
+            if let Some(key) = &self.idempotency_key {
+                request = request.header("idempotency-key", key);
             }
             let describe_failure = || format!("{method} {url} failed");
             let response =

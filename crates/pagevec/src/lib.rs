@@ -4,4 +4,5 @@ pub mod bulk;
 pub mod cli;
 pub mod client;
 pub mod http;
+mod output;
 pub mod wire;

@@ -96,7 +96,7 @@ impl Rpc for FindDuplicates {
 }
 
 pub async fn describe_parts(worker: Arc<Worker>, request: DescribeParts) -> Result<Vec<PartDescription>> {
-    let describe_part = |PartSummary { rows, ids, sections }| PartDescription {
+    let describe_part = |PartSummary { rows, ids, sections, .. }| PartDescription {
         rows,
         sections,
         row_count: ids.len() as u64,

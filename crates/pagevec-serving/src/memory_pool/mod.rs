@@ -165,6 +165,11 @@ impl MemoryPool {
         self.measure_capacity().general_bytes
     }
 
+    /// Returns the lower bound of [`Self::get_max_reservation_bytes`], which holds however large the index grows.
+    pub fn get_guaranteed_reservation_bytes(&self) -> usize {
+        Capacity::new(self.config.min_bytes as usize, 0).general_bytes
+    }
+
     /// Fails with [`ErrorCode::InvalidInput`] if not even the idle pool has `byte_count` bytes.
     pub fn check_size(&self, byte_count: usize) -> Result<()> {
         let max_bytes = self.get_max_reservation_bytes();

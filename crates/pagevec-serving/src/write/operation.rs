@@ -78,6 +78,14 @@ pub enum Control {
         job_id: u64,
         conflict_count: u64,
     },
+    /// Revokes an import, unless it is committed.
+    AbortImport {
+        job_id: u64,
+    },
+    /// Releases the resume key of a published import.
+    AcknowledgeImport {
+        job_id: u64,
+    },
     /// Pins the version of a snapshot, or else the current one.
     BeginExport {
         snapshot_name: Option<String>,
@@ -217,6 +225,13 @@ impl Control {
                 head.record_refused_import(*job_id, *conflict_count);
                 head.discarded_at_ms = Some(now_ms);
             }
+            Self::AbortImport { job_id } => {
+                find_uploading_import(head, *job_id)?;
+                Self::EndJob { job_id: *job_id }.apply(name, head, now_ms, limits)?;
+            }
+            Self::AcknowledgeImport { job_id } => {
+                head.unacknowledged_imports.retain(|import| import.id != *job_id);
+            }
             Self::BeginExport { snapshot_name } => {
                 let pin = match snapshot_name {
                     Some(snapshot_name) => {
@@ -287,6 +302,11 @@ impl IndexChange {
             && let Some(schema) = &find_import(head, import_id)?.schema
         {
             adopt_schema(head, merge_schemas(head.schema.as_ref(), schema)?, now_ms);
+        }
+        if let Some(import_id) = self.import_id
+            && let Some(resume_key) = find_import(head, import_id)?.resume_key
+        {
+            head.record_resume_key(import_id, resume_key);
         }
         if self.discards_rows {
             head.discarded_at_ms = Some(now_ms);
@@ -421,6 +441,7 @@ mod tests {
             };
             head.record_publication(publication, Some(version));
             head.record_refused_import(version, 1 << 21);
+            head.record_resume_key(version, u128::MAX);
             receipts.record(receipt, usize::MAX);
         }
 

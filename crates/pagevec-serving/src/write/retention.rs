@@ -131,6 +131,7 @@ fn restore_version(name: &str, head: &mut Head, pinned: &Head, now_ms: u64) -> R
     }
     // The leader's plans derive from the replaced index and log.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
+    head.unacknowledged_imports.retain(|import| import.version <= pinned.version);
     (head.schema, head.index, head.log) = (pinned.schema.clone(), pinned.index, pinned.log.clone());
     (head.created_at_ms, head.updated_at_ms, head.discarded_at_ms) =
         (pinned.created_at_ms, now_ms, Some(now_ms));

@@ -1,12 +1,25 @@
 //! Files in a bucket, named by URLs such as `s3://bucket/directory/file`.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Context;
-use pagevec_storage::{Environment, ObjectEntry, Priority, Store};
+use bytes::Bytes;
+use pagevec_storage::{Environment, ObjectEntry, Priority, Store, StoreError};
+use rustc_hash::FxHashMap;
+use xxhash_rust::xxh3::xxh3_128;
 
+use super::transfer_window::TransferWindow;
 use crate::cli::ConnectionArguments;
+
+/// The longest range of one request, which a link of 2 Mbit/s completes within the timeout of the store client.
+pub const MAX_RANGE_BYTES: u64 = 4 << 20;
+/// About a quarter of that timeout.
+const TARGET_READ_DURATION: Duration = Duration::from_secs(4);
+const MAX_DOWNLOAD_COUNT: usize = 10;
 
 /// Returns the URL of the bucket and the key, or `None` if `location` is a local path.
 pub fn split_bucket_url(location: &str) -> Option<(&str, &str)> {
@@ -15,9 +28,42 @@ pub fn split_bucket_url(location: &str) -> Option<(&str, &str)> {
     Some((location[..location.len() - key.len()].trim_end_matches('/'), key))
 }
 
-/// Writes nothing, so the bucket of an input may be read-only.
-pub fn open_bucket(bucket_url: &str, connection: &ConnectionArguments) -> anyhow::Result<Store> {
-    Ok(Store::open(&connection.create_store_config(bucket_url)?, Environment::system(1))?)
+/// The root of a bucket.
+#[derive(Clone)]
+pub struct Bucket {
+    pub url: Arc<str>,
+    pub store: Store,
+    read_window: Arc<TransferWindow>,
+}
+
+impl Bucket {
+    /// Writes nothing, so the bucket of an input may be read-only.
+    pub fn open(url: &str, connection: &ConnectionArguments) -> anyhow::Result<Self> {
+        let store = Store::open(&connection.create_store_config(url)?, Environment::system(1))?;
+        Ok(Self { url: url.into(), store, read_window: Arc::new(TransferWindow::new(TARGET_READ_DURATION)) })
+    }
+
+    /// Downloads `range` once, so the result can be damaged.
+    pub async fn download_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let byte_count = range.end - range.start;
+        self.read_window.run_request(byte_count, self.store.get_range(key, range, Priority::Background)).await
+    }
+
+    /// S3 has no checksum for a range, so it is downloaded until one content has arrived two times more than any other.
+    pub async fn read_confirmed_range(&self, key: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let mut counts = FxHashMap::<u128, usize>::default();
+        for _ in 0..MAX_DOWNLOAD_COUNT {
+            let bytes = self.download_range(key, range.clone()).await?;
+            let digest = xxh3_128(&bytes);
+            let count = counts.remove(&digest).unwrap_or(0) + 1;
+            if count >= counts.values().max().unwrap_or(&0) + 2 {
+                return Ok(bytes);
+            }
+            counts.insert(digest, count);
+        }
+        let message = format!("{MAX_DOWNLOAD_COUNT} downloads of the bytes {range:?} disagree");
+        Err(StoreError::Corrupt { key: key.to_owned(), message })
+    }
 }
 
 /// Lists the objects in `directory` and its subdirectories, in key order.
@@ -38,7 +84,7 @@ pub async fn list_directory(store: &Store, directory: &str) -> anyhow::Result<Ve
 }
 
 /// Finds the size and version of one object, by listing from just before its key.
-pub async fn find_object(store: &Store, key: &str) -> anyhow::Result<ObjectEntry> {
+pub async fn find_object(store: &Store, key: &str) -> anyhow::Result<Option<ObjectEntry>> {
     let directory = key.rsplit_once('/').map_or("", |(parent, _)| parent);
     let mut start_after = key.to_owned();
     let last_character = start_after.pop().context("the key is empty")?;
@@ -46,6 +92,5 @@ pub async fn find_object(store: &Store, key: &str) -> anyhow::Result<ObjectEntry
         start_after.extend([previous, char::MAX]);
     }
     let entries = store.list(directory, Some(&start_after), Some(100), Priority::Background).await?;
-    let entry = entries.into_iter().find(|entry| entry.key == key);
-    entry.context("there is no such object; the URL of a directory must end with a slash")
+    Ok(entries.into_iter().find(|entry| entry.key == key))
 }

@@ -1,22 +1,25 @@
 //! Random access to an input file, wherever it is stored.
 
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::{self, BufReader, Read};
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use pagevec_storage::{ObjectEntry, Priority, Store};
+use pagevec_storage::ObjectEntry;
 use tokio::runtime::Handle;
+
+use super::bucket::{Bucket, MAX_RANGE_BYTES, find_object};
 
 const PARALLEL_READ_COUNT: usize = 64;
 /// The size of sequential reads from a bucket, which the store splits into parallel requests.
 const REMOTE_BUFFER_BYTES: usize = 64 << 20;
 const LOCAL_BUFFER_BYTES: usize = 64 << 10;
+pub const CHANGED_FILE_MESSAGE: &str = "the file was changed or replaced while it was being read";
 
 /// A file to import. It holds no descriptor, so an import may name any number of files.
 #[derive(Clone)]
@@ -31,9 +34,16 @@ pub struct InputFile {
 
 #[derive(Clone)]
 enum Content {
-    Local,
-    Remote { store: Store, key: Arc<str>, runtime: Handle },
+    Local(ChangeStamp),
+    Remote { bucket: Bucket, entry: Arc<ObjectEntry>, confirms_reads: bool, runtime: Handle },
     Memory(Bytes),
+}
+
+/// The size, modification time and status change time of a local file. No program can preserve the last.
+type ChangeStamp = (u64, [i64; 4]);
+
+fn get_change_stamp(metadata: &Metadata) -> ChangeStamp {
+    (metadata.len(), [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()])
 }
 
 impl InputFile {
@@ -42,14 +52,19 @@ impl InputFile {
         ensure!(metadata.is_file(), "{path} is not a regular file");
         let modified_ns = metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
         let revision = format!("{}@{modified_ns}", std::fs::canonicalize(path)?.display());
-        Ok(Self { name: path.into(), size: metadata.len(), revision, content: Content::Local })
+        let content = Content::Local(get_change_stamp(&metadata));
+        Ok(Self { name: path.into(), size: metadata.len(), revision, content })
     }
 
-    /// `store` is the root of the bucket at `bucket_url`.
-    pub fn from_object(store: Store, bucket_url: &str, entry: &ObjectEntry) -> Self {
-        let name = format!("{bucket_url}/{}", entry.key);
+    pub fn from_object(bucket: &Bucket, entry: &ObjectEntry) -> Self {
+        let name = format!("{}/{}", bucket.url, entry.key);
         let revision = format!("{name}@{:?}", entry.version);
-        let content = Content::Remote { store, key: entry.key.as_str().into(), runtime: Handle::current() };
+        let content = Content::Remote {
+            bucket: bucket.clone(),
+            entry: Arc::new(entry.clone()),
+            confirms_reads: true,
+            runtime: Handle::current(),
+        };
         Self { name: name.into(), size: entry.size, revision, content }
     }
 
@@ -59,6 +74,25 @@ impl InputFile {
             size: bytes.len() as u64,
             revision: name.to_owned(),
             content: Content::Memory(bytes),
+        }
+    }
+
+    /// Returns the file with reads that can be damaged in transit, for a caller that verifies a checksum.
+    pub fn skip_confirmation(mut self) -> Self {
+        if let Content::Remote { confirms_reads, .. } = &mut self.content {
+            *confirms_reads = false;
+        }
+        self
+    }
+
+    /// Returns whether all reads so far were of the version that was opened.
+    pub async fn has_consistent_reads(&self) -> anyhow::Result<bool> {
+        match &self.content {
+            Content::Remote { bucket, entry, .. } => {
+                Ok(find_object(&bucket.store, &entry.key).await?.as_ref() == Some(entry))
+            }
+            // Each read of a local file makes the check.
+            Content::Local(_) | Content::Memory(_) => Ok(true),
         }
     }
 
@@ -72,17 +106,27 @@ impl InputFile {
             Content::Memory(bytes) => {
                 ranges.iter().map(|range| bytes.slice(range.start as usize..range.end as usize)).collect()
             }
-            Content::Local => {
+            Content::Local(stamp) => {
                 let file = File::open(&*self.name)?;
                 let read_range = |range: &Range<u64>| {
                     let mut buffer = vec![0; (range.end - range.start) as usize];
                     file.read_exact_at(&mut buffer, range.start).map(|()| buffer.into())
                 };
-                ranges.iter().map(read_range).collect::<io::Result<_>>()?
+                let pieces = ranges.iter().map(read_range).collect::<io::Result<_>>();
+                if get_change_stamp(&file.metadata()?) != *stamp {
+                    return Err(io::Error::other(CHANGED_FILE_MESSAGE));
+                }
+                pieces?
             }
-            Content::Remote { store, key, runtime } => {
-                let reads =
-                    ranges.iter().map(|range| store.get_range(key, range.clone(), Priority::Background));
+            Content::Remote { bucket, entry, confirms_reads, runtime } => {
+                let ranges = ranges.iter().flat_map(|range| {
+                    let starts = range.clone().step_by(MAX_RANGE_BYTES as usize);
+                    starts.map(|start| start..range.end.min(start + MAX_RANGE_BYTES))
+                });
+                let reads = ranges.map(async |range| match confirms_reads {
+                    true => bucket.read_confirmed_range(&entry.key, range).await,
+                    false => bucket.download_range(&entry.key, range).await,
+                });
                 let pieces = futures::stream::iter(reads).buffered(PARALLEL_READ_COUNT).try_collect();
                 runtime.block_on(pieces).map_err(io::Error::other)?
             }

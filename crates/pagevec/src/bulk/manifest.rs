@@ -13,9 +13,11 @@ use parquet::file::metadata::{FileMetaData, FooterTail, KeyValue};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::input::InputFile;
+use super::protocol::PARQUET_SCHEMA_KEY;
 
 /// A tool that rewrites a file may copy its metadata, but it replaces the footer's `created_by`.
 pub const CREATED_BY: &str = concat!("pagevec version ", env!("CARGO_PKG_VERSION"));
+pub const INDEX_VERSION_KEY: &str = "pagevec.index_version";
 const FILE_NAME_KEY: &str = "pagevec.file_name";
 const CHECKSUM_KEY: &str = "pagevec.checksum";
 const CHECKSUM_PLACEHOLDER: &str = "????????????????????????????????";
@@ -47,15 +49,54 @@ impl fmt::Display for ExportFileName {
     }
 }
 
-/// Checks that `names` is empty or has all the files of one export.
+/// What a file records about the export that it comes from.
+#[derive(Default)]
+pub struct ExportOrigin {
+    /// The original name of a file of a directory export.
+    pub file_name: Option<ExportFileName>,
+    /// Equal in the files of one export. `None` unless `pagevec export` is known to have written the file.
+    pub identity: Option<String>,
+    /// A single file of release 0.1.0, and a file that another program has rewritten, have only this.
+    index_version: Option<String>,
+}
+
+impl ExportOrigin {
+    pub fn from_metadata(metadata: &FileMetaData, path: &str) -> Self {
+        let (file_name, checksum) = match FileManifest::from_metadata(metadata) {
+            Some(manifest) => (manifest.file_name, Some(manifest.checksum)),
+            None => (find_metadata(metadata, PARQUET_SCHEMA_KEY).and(ExportFileName::parse_path(path)), None),
+        };
+        Self {
+            identity: file_name
+                .as_ref()
+                .map(|name| format!("{}/{}", name.export_name, name.file_count))
+                .or(checksum),
+            file_name,
+            index_version: find_metadata(metadata, INDEX_VERSION_KEY).map(str::to_owned),
+        }
+    }
+}
+
+/// Checks that the files, given by path and origin, are from at most one export. The union of two versions would
+/// bring back the rows that were deleted between them.
+pub fn check_single_export(files: &[(&str, &ExportOrigin)]) -> anyhow::Result<()> {
+    let fields: [fn(&ExportOrigin) -> Option<&String>; 2] =
+        [|origin| origin.identity.as_ref(), |origin| origin.index_version.as_ref()];
+    for get_field in fields {
+        let mut values = files.iter().filter_map(|(path, origin)| Some((path, get_field(origin)?)));
+        if let Some((first, expected)) = values.next()
+            && let Some((other, _)) = values.find(|(_, value)| *value != expected)
+        {
+            bail!("{first} and {other} belong to different exports; import one export at a time");
+        }
+    }
+    Ok(())
+}
+
+/// Checks that `names`, which are from one export, are none or all of its files.
 pub fn check_export_is_complete(names: &[&ExportFileName]) -> anyhow::Result<()> {
     let Some(&first) = names.first() else { return Ok(()) };
-    let ExportFileName { export_name, file_count, .. } = first;
-    if let Some(other) =
-        names.iter().find(|name| (&name.export_name, &name.file_count) != (export_name, file_count))
-    {
-        bail!("{first} and {other} belong to different exports; import one export at a time");
-    }
+    let ExportFileName { file_count, .. } = first;
     let file_numbers: BTreeSet<u32> = names.iter().map(|name| name.file_number).collect();
     if let Some(file_number) = (1..=*file_count).find(|number| !file_numbers.contains(number)) {
         bail!(
@@ -102,6 +143,11 @@ impl FileManifest {
 
     /// Reads the whole file, and blocks.
     pub fn verify_checksum(&self, file: &InputFile) -> anyhow::Result<()> {
+        let first_outcome = compute_checksum(&file.clone().skip_confirmation(), &self.checksum);
+        if first_outcome.is_ok_and(|(_, actual)| actual == self.checksum) {
+            return Ok(());
+        }
+        // The download may have been damaged, and not the file.
         let (_, actual) = compute_checksum(file, &self.checksum)?;
         ensure!(
             actual == self.checksum,

@@ -12,6 +12,7 @@ mod node_pool;
 mod progress;
 mod protocol;
 mod routes;
+mod transfer_window;
 
 pub use export::{ExportArguments, run_export};
 #[cfg(feature = "test-support")]

@@ -5,18 +5,22 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::join_all;
 use pagevec_cluster::Role;
 use parking_lot::Mutex;
-use reqwest::Url;
+use reqwest::{Method, Url};
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::time::Instant;
 
-use crate::client::{Client, ClientArguments, ResponseError};
-use crate::wire::Status;
+use super::transfer_window::TransferWindow;
+use crate::client::{Client, ClientArguments, READ_TIMEOUT, ResponseError};
+use crate::output::eprint_line;
+use crate::wire::{MemberStatus, NodeList, Status};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-/// Ends a request to a node that is paused or cut off.
-const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(120);
+/// Bounds the attempts to end a job after its command has failed or finished.
+pub const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a node is avoided after it has failed.
 const AVOIDANCE_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
@@ -42,15 +46,45 @@ pub struct TransferArguments {
 
 struct PoolNode {
     client: Client,
+    /// `None` for `--url`, which is trusted without verification.
+    id: Option<String>,
     /// Indexers are preferred, which keeps bulk traffic away from the query nodes.
     is_indexer: bool,
     avoided_until: Mutex<Instant>,
 }
 
+impl PoolNode {
+    fn new(client: Client, id: Option<String>, is_indexer: bool) -> Self {
+        Self { client, id, is_indexer, avoided_until: Instant::now().into() }
+    }
+
+    /// An advertised address can lead to another cluster: behind a forwarded port, in an overlapping private
+    /// network, or once the address is reused.
+    async fn verify_identity(&self) -> bool {
+        let Some(expected) = &self.id else { return true };
+        let outcome = tokio::time::timeout(PROBE_TIMEOUT, self.client.get_node_id()).await;
+        matches!(outcome, Ok(Ok(actual)) if actual == *expected)
+    }
+
+    fn record_failure(&self) {
+        *self.avoided_until.lock() = Instant::now() + AVOIDANCE_INTERVAL;
+    }
+}
+
+/// Returns those `members` that answer a call of the node of `client`, which proves that they use its bucket. The
+/// heartbeat of a member does not, because a copy of the bucket has it too.
+async fn select_connected_members(client: &Client, mut members: Vec<MemberStatus>) -> Vec<MemberStatus> {
+    let nodes = client.get_json::<NodeList>("/v1/nodes").await.map_or(Vec::new(), |list| list.nodes);
+    members.retain(|member| nodes.iter().any(|node| node.id == member.id));
+    members
+}
+
 /// The reachable nodes of one cluster.
 #[derive(Clone)]
 pub struct NodePool {
+    /// The first is `--url`.
     nodes: Arc<[PoolNode]>,
+    upload_window: Arc<TransferWindow>,
     request_count: Arc<AtomicUsize>,
     retry_timeout: Duration,
 }
@@ -62,7 +96,7 @@ impl NodePool {
         pagevec_node::check_namespace_name(&arguments.namespace)?;
         let client = Client::new(&arguments.client)?;
         let members = match client.get_json::<Status>("/v1/status?page_size=1").await {
-            Ok(status) if !arguments.no_discovery => status.members,
+            Ok(status) if !arguments.no_discovery => select_connected_members(&client, status.members).await,
             Err(error) if !error.is::<ResponseError>() => return Err(error),
             _ => Vec::new(),
         };
@@ -72,18 +106,13 @@ impl NodePool {
             // The loopback address of a remote machine would name a different server here.
             let client =
                 (is_loopback(url) || !is_loopback(&member_url)).then(|| client.with_url(member_url))?;
-            let is_healthy =
-                tokio::time::timeout(PROBE_TIMEOUT, client.probe_path("/healthz")).await.ok()?.ok()?;
-            is_healthy.then_some((client, member.role.includes(Role::Indexer)))
+            let node = PoolNode::new(client, Some(member.id.clone()), member.role.includes(Role::Indexer));
+            node.verify_identity().await.then_some(node)
         });
-        let discovered = join_all(probes).await.into_iter().flatten().chain([(client.clone(), false)]);
-        let nodes = discovered.map(|(client, is_indexer)| PoolNode {
-            client,
-            is_indexer,
-            avoided_until: Instant::now().into(),
-        });
+        let discovered = join_all(probes).await.into_iter().flatten();
         Ok(Self {
-            nodes: nodes.collect(),
+            nodes: std::iter::once(PoolNode::new(client.clone(), None, false)).chain(discovered).collect(),
+            upload_window: Arc::new(TransferWindow::new(READ_TIMEOUT / 4)),
             request_count: Arc::default(),
             retry_timeout: arguments.retry_timeout.into(),
         })
@@ -101,22 +130,29 @@ impl NodePool {
         candidates[self.request_count.fetch_add(1, Ordering::Relaxed) % candidates.len()].0
     }
 
-    /// Calls `send` with one node after another until it succeeds, is refused as invalid, or times out.
-    pub async fn send_request<T, F: Future<Output = anyhow::Result<T>>>(
-        &self,
-        send: impl Fn(Client) -> F,
-    ) -> anyhow::Result<T> {
+    /// Calls `send` with a node whose identity has just been verified, or else with `--url`.
+    async fn send_attempt<T>(&self, send: &impl AsyncFn(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
+        let mut node = self.choose_node();
+        if !node.verify_identity().await {
+            node.record_failure();
+            node = &self.nodes[0];
+        }
+        let outcome = send(node.client.clone()).await;
+        if outcome.as_ref().is_err_and(|error| !is_refusal(error)) {
+            node.record_failure();
+        }
+        outcome
+    }
+
+    async fn repeat_attempt<T>(&self, attempt: impl AsyncFn() -> anyhow::Result<T>) -> anyhow::Result<T> {
         let mut first_failure_time = None;
         loop {
-            let node = self.choose_node();
-            let outcome = tokio::time::timeout(ATTEMPT_TIMEOUT, send(node.client.clone())).await;
-            match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            match attempt().await {
                 Err(error)
                     if !is_refusal(&error)
                         && first_failure_time.get_or_insert_with(Instant::now).elapsed()
                             < self.retry_timeout =>
                 {
-                    *node.avoided_until.lock() = Instant::now() + AVOIDANCE_INTERVAL;
                     tokio::time::sleep(RETRY_DELAY.mul_f64(rand::random_range(1.0..2.0))).await;
                 }
                 outcome => return outcome,
@@ -124,24 +160,48 @@ impl NodePool {
         }
     }
 
-    pub async fn get_json<T: serde::de::DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
+    /// Calls `send` with one node after another until it succeeds, is refused as invalid, or times out.
+    pub async fn send_request<T>(
+        &self,
+        send: impl AsyncFn(Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        self.repeat_attempt(async || self.send_attempt(&send).await).await
+    }
+
+    /// Uploads `body` beside as many other uploads as the link can complete in time.
+    pub async fn put_bytes(&self, path: &str, body: Bytes) -> anyhow::Result<Bytes> {
+        let send = async |client: Client| client.send_bytes(Method::PUT, path, body.clone()).await;
+        let attempt =
+            async || self.upload_window.run_request(body.len() as u64, self.send_attempt(&send)).await;
+        self.repeat_attempt(attempt).await
+    }
+
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> anyhow::Result<T> {
         self.send_request(async |client| client.get_json(path).await).await
     }
 
-    pub async fn post_json<T: serde::de::DeserializeOwned>(
+    pub async fn post_json<T: DeserializeOwned>(
         &self,
         path: &str,
         body: &impl serde::Serialize,
     ) -> anyhow::Result<T> {
-        self.send_request(async |client| client.send_json(reqwest::Method::POST, path, body).await).await
+        self.send_request(async |client| client.send_json(Method::POST, path, body).await).await
     }
 
-    /// Makes one attempt to end a job. If it fails, the job expires later.
+    /// Like [`Self::post_json`], for a response without content.
+    pub async fn post_action(&self, path: &str, body: &impl serde::Serialize) -> anyhow::Result<()> {
+        self.post_json(path, body).await.map(|IgnoredAny| ())
+    }
+
+    /// Ends a job. If that fails, the job expires later.
     pub async fn release_job(&self, path: &str) {
         let request =
-            self.choose_node().client.send_bytes(reqwest::Method::DELETE, path, bytes::Bytes::new());
-        if let Ok(Err(error)) = tokio::time::timeout(ATTEMPT_TIMEOUT, request).await {
-            eprintln!("warning: cannot release {path}, which will expire instead: {error:#}");
+            self.send_request(async |client| client.send_bytes(Method::DELETE, path, Bytes::new()).await);
+        let outcome = tokio::time::timeout(CLEANUP_TIMEOUT, request).await;
+        if let Err(error) = outcome.unwrap_or_else(|elapsed| Err(elapsed.into()))
+            && !is_not_found(&error)
+        {
+            eprint_line!("warning: cannot release {path}, which will expire instead: {error:#}");
         }
     }
 }

@@ -65,11 +65,29 @@ pub struct BeginImportRequest {
     pub schema: Option<Json>,
     /// If an unfinished import has the same key, it is returned instead of a new one.
     pub resume_key: Option<String>,
+    /// Whether the key also selects an import that is published but not acknowledged.
+    #[serde(default)]
+    pub resume_published: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct BeginImportResponse {
     pub import_id: u64,
+    /// The answering node accepts a binary part if neither it nor its decoded rows exceed this size.
+    pub max_part_bytes: usize,
+}
+
+/// A stored part of an import.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct PartResponse {
+    pub row_count: usize,
+    /// See [`format_digest`]. Absent in the response to an upload, and for a part that predates format 4.
+    pub digest: Option<String>,
+}
+
+/// Formats the XXH3-128 of an encoded row batch.
+pub fn format_digest(digest: u128) -> String {
+    format!("{digest:032x}")
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -3,12 +3,13 @@
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::response::Response;
-use axum::routing::{get, post, put};
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use pagevec_index::RowBatch;
 use pagevec_node::{ErrorCode, ExportDescription, ImportStatus, MemoryReservation};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::{Value as JsonValue, json};
 
 use super::formats::Matrix;
@@ -21,7 +22,13 @@ pub fn create_routes() -> Router<ApiState> {
     Router::new()
         .route("/v1/namespaces/{namespace}/imports", post(begin_import))
         .route("/v1/namespaces/{namespace}/imports/{job_id}", get(get_import).delete(cancel_import))
-        .route("/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}", put(put_import_part))
+        .route(
+            "/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}",
+            get(describe_import_part).put(put_import_part),
+        )
+        .route("/v1/namespaces/{namespace}/imports/{job_id}/schema", post(extend_import_schema))
+        .route("/v1/namespaces/{namespace}/imports/{job_id}/abort", post(abort_import))
+        .route("/v1/namespaces/{namespace}/imports/{job_id}/acknowledge", post(acknowledge_import))
         .route("/v1/namespaces/{namespace}/imports/{job_id}/commit", post(commit_import))
         .route("/v1/namespaces/{namespace}/exports", post(begin_export))
         .route("/v1/namespaces/{namespace}/exports/{job_id}", get(get_export).delete(finish_export))
@@ -46,7 +53,7 @@ async fn begin_import(
     WriteAccess(namespace): WriteAccess,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let (BeginImportRequest { distance_metric, schema, resume_key }, _) =
+    let (BeginImportRequest { distance_metric, schema, resume_key, resume_published }, _) =
         state.read_body(request).await?.parse(parse_json).await?;
     if let Some(names) = schema.as_ref().map(list_filterable_names).filter(|names| !names.is_empty()) {
         match state.node.describe_namespace(&namespace).await {
@@ -56,9 +63,51 @@ async fn begin_import(
     }
     let update = WireSchema { distance_metric, schema }.parse_update()?;
     let resume_key = resume_key.map(|key| xxhash_rust::xxh3::xxh3_128(key.as_bytes()));
-    let import_id = state.node.begin_import(&namespace, update, resume_key).await?;
+    let resumed_id = match resume_key.filter(|_| resume_published) {
+        Some(key) => state.node.get_import_service().find_resumable_import(&namespace, key).await?,
+        None => None,
+    };
+    let import_id = match resumed_id {
+        Some(import_id) => import_id,
+        None => state.node.begin_import(&namespace, update, resume_key).await?,
+    };
+    let max_part_bytes = state.body_reader.get_guaranteed_body_bytes().min(MAX_PART_BYTES);
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
-    Ok(details.attach_to(Json(BeginImportResponse { import_id })))
+    Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ExtendSchemaRequest {
+    distance_metric: Option<String>,
+    schema: Option<JsonValue>,
+}
+
+async fn extend_import_schema(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+    path: JobPath,
+    request: Request,
+) -> Result<Json<JsonValue>, ApiError> {
+    let (ExtendSchemaRequest { distance_metric, schema }, _) =
+        state.read_body(request).await?.parse(parse_json).await?;
+    let (job_id, schema) =
+        (parse_job_path(path)?.job_id, WireSchema { distance_metric, schema }.parse_schema()?);
+    state.node.get_import_service().extend_import_schema(&namespace, job_id, schema).await?;
+    Ok(Json(json!({"status": "OK"})))
+}
+
+async fn describe_import_part(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+    path: JobPath,
+    parameters: Result<Query<EmptyRequest>, QueryRejection>,
+) -> Result<Json<PartResponse>, ApiError> {
+    parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
+    let JobParameters { job_id, part_index } = parse_job_path(path)?;
+    let (row_count, digest) =
+        state.node.get_import_service().describe_import_part(&namespace, job_id, part_index).await?;
+    Ok(Json(PartResponse { row_count, digest: digest.map(format_digest) }))
 }
 
 #[derive(Deserialize)]
@@ -157,6 +206,36 @@ async fn cancel_import(
     Ok(Json(json!({"status": "OK"})))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct EmptyRequest {}
+
+fn parse_optional_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
+    parse_json(if bytes.is_empty() { b"{}" } else { bytes })
+}
+
+async fn abort_import(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+    path: JobPath,
+    request: Request,
+) -> Result<Json<JsonValue>, ApiError> {
+    state.read_body(request).await?.parse(parse_optional_json::<EmptyRequest>).await?;
+    state.node.get_import_service().abort_import(&namespace, parse_job_path(path)?.job_id).await?;
+    Ok(Json(json!({"status": "OK"})))
+}
+
+async fn acknowledge_import(
+    State(state): State<ApiState>,
+    WriteAccess(namespace): WriteAccess,
+    path: JobPath,
+    request: Request,
+) -> Result<Json<JsonValue>, ApiError> {
+    state.read_body(request).await?.parse(parse_optional_json::<EmptyRequest>).await?;
+    state.node.get_import_service().acknowledge_import(&namespace, parse_job_path(path)?.job_id).await?;
+    Ok(Json(json!({"status": "OK"})))
+}
+
 fn describe_export(export: ExportDescription) -> Json<ExportResponse> {
     let ExportDescription { job_id, version, part_count, schema } = export;
     Json(ExportResponse {
@@ -179,9 +258,8 @@ async fn begin_export(
     WriteAccess(namespace): WriteAccess,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let parse_body =
-        |bytes: &[u8]| parse_json::<BeginExportRequest>(if bytes.is_empty() { b"{}" } else { bytes });
-    let snapshot = state.read_body(request).await?.parse(parse_body).await?.0.snapshot;
+    let (BeginExportRequest { snapshot }, _) =
+        state.read_body(request).await?.parse(parse_optional_json).await?;
     let export = match snapshot.clone() {
         Some(snapshot_name) => state.node.begin_snapshot_export(&namespace, snapshot_name).await?,
         None => state.node.begin_export(&namespace).await?,

@@ -1,6 +1,7 @@
 //! `pagevec demo`: loads generated vectors into a local cluster and measures it.
 
 use std::collections::HashMap;
+use std::io::{Write, stdout};
 use std::path::Path;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use reqwest::Method;
 use serde::Deserialize;
 use serde_json::{Value as Json, json};
 use tokio::process::Command;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::time::Instant;
 
 use super::local_cluster::{LocalCluster, LocalClusterArguments};
@@ -55,14 +57,18 @@ struct Performance {
 }
 
 pub async fn run_demo(arguments: DemoArguments) -> anyhow::Result<()> {
-    let stop = listen_for_stop()?;
+    let (stop, mut hangup) = (listen_for_stop()?, signal(SignalKind::hangup())?);
     let directory = tempfile::Builder::new().prefix("pagevec-demo-").tempdir()?;
     let LocalClusterArguments { query_nodes, profile } = &arguments.cluster;
-    println!("Starting an object store ({profile} profile), {query_nodes} query nodes and an indexer");
+    writeln!(
+        stdout(),
+        "Starting an object store ({profile} profile), {query_nodes} query nodes and an indexer"
+    )?;
     let cluster = LocalCluster::start(&arguments.cluster, 0, None).await?;
     let result = tokio::select! {
         result = run_workload(&arguments, &cluster, directory.path()) => result,
         () = stop => Err(anyhow::anyhow!("interrupted")),
+        _ = hangup.recv() => Err(anyhow::anyhow!("the terminal was closed")),
     };
     cluster.stop().await;
     result
@@ -78,7 +84,11 @@ async fn run_workload(
     let generator = Generator::new(0);
     let dimension = generator.get_dimension();
 
-    println!("Loading and indexing {} generated vectors of {dimension} dimensions", arguments.rows);
+    writeln!(
+        stdout(),
+        "Loading and indexing {} generated vectors of {dimension} dimensions",
+        arguments.rows
+    )?;
     let rows = generator.generate_rows(0..arguments.rows);
     let path = directory.join("rows.npy");
     std::fs::write(&path, npy::encode_rows(&rows, dimension))
@@ -90,7 +100,7 @@ async fn run_workload(
     ensure!(status.success(), "pagevec import failed ({status})");
     let load_time = start_time.elapsed();
 
-    println!("Sending {} top-{TOP_K} queries at {} per second", arguments.queries, arguments.rate);
+    writeln!(stdout(), "Sending {} top-{TOP_K} queries at {} per second", arguments.queries, arguments.rate)?;
     let queries = generator.generate_queries(0..arguments.queries);
     let store = cluster.store.create_client()?;
     let initial_read_count = get_store_read_count(&store).await?;
@@ -100,25 +110,30 @@ async fn run_workload(
     let record_read_count: u64 = answers.iter().map(|answer| answer.performance.store_reads).sum();
     let recall = compute_mean_recall(&rows, &queries, dimension, &answers)?;
 
-    println!("Inserting and deleting {WRITE_COUNT} rows, and reading each change from the next node");
+    writeln!(
+        stdout(),
+        "Inserting and deleting {WRITE_COUNT} rows, and reading each change from the next node"
+    )?;
     let new_ids = arguments.rows..arguments.rows + WRITE_COUNT;
     let write_latencies =
         try_join_all(new_ids.map(|id| verify_writes(&clients, id, generator.generate_row(id)))).await?;
 
     let query_count = arguments.queries as f64;
-    println!();
-    println!("load and index   {load_time:.1?}");
-    println!("write latency    {}, visible at once", format_percentiles(write_latencies.concat()));
-    println!("query latency    {}", format_percentiles(latencies));
-    println!(
+    writeln!(stdout())?;
+    writeln!(stdout(), "load and index   {load_time:.1?}")?;
+    writeln!(stdout(), "write latency    {}, visible at once", format_percentiles(write_latencies.concat()))?;
+    writeln!(stdout(), "query latency    {}", format_percentiles(latencies))?;
+    writeln!(
+        stdout(),
         "recall@{TOP_K}        {recall:.3} against exact search, at version {}",
         answers[0].index_version
-    );
-    println!(
+    )?;
+    writeln!(
+        stdout(),
         "reads per query  {:.1} of vectors; {:.1} at the store, with version checks and heartbeats",
         record_read_count as f64 / query_count,
         total_read_count as f64 / query_count
-    );
+    )?;
     Ok(())
 }
 

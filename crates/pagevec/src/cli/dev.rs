@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use super::local_cluster::{LocalCluster, LocalClusterArguments};
 use super::process::listen_for_stop;
+use crate::output::print_line;
 
 #[derive(Debug, clap::Args)]
 pub struct DevArguments {
@@ -24,11 +25,16 @@ pub async fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
         () = &mut stop => return Ok(()),
     };
     for process in cluster.nodes.iter().chain([&cluster.store]) {
-        println!("{:<14}{:<24}pid {}", process.name, process.url.origin().ascii_serialization(), process.id);
+        print_line!(
+            "{:<14}{:<24}pid {}",
+            process.name,
+            process.url.origin().ascii_serialization(),
+            process.id
+        );
     }
     match &arguments.data_dir {
-        Some(path) => println!("ready; data is in {}; press Ctrl-C to stop", path.display()),
-        None => println!("ready; without --data-dir, data is discarded on exit; press Ctrl-C to stop"),
+        Some(path) => print_line!("ready; data is in {}; press Ctrl-C to stop", path.display()),
+        None => print_line!("ready; without --data-dir, data is discarded on exit; press Ctrl-C to stop"),
     }
     let result = tokio::select! {
         status = cluster.supervise_processes() => Err(anyhow::anyhow!("the store exited ({})", status?)),

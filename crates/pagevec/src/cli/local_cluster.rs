@@ -13,6 +13,7 @@ use tokio::process::{Child, ChildStdin, Command};
 
 use super::process::LISTENING_PREFIX;
 use crate::client::{Client, ClientArguments};
+use crate::output::eprint_line;
 
 const READY_TIMEOUT: Duration = Duration::from_secs(600);
 const READY_POLL_INTERVAL: Duration = Duration::from_millis(25);
@@ -86,7 +87,7 @@ impl Process {
             let _ = kill_process(id, Signal::TERM);
         }
         if tokio::time::timeout(STOP_TIMEOUT, self.child.wait()).await.is_err() {
-            eprintln!("killing the {}, which did not stop within {STOP_TIMEOUT:?}", self.name);
+            eprint_line!("killing the {}, which did not stop within {STOP_TIMEOUT:?}", self.name);
         }
     }
 }
@@ -170,7 +171,7 @@ impl LocalCluster {
             if index == self.nodes.len() {
                 return status;
             }
-            eprintln!(
+            eprint_line!(
                 "the {} exited ({}); the other processes continue",
                 self.nodes.remove(index).name,
                 status?

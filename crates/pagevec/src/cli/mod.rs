@@ -15,6 +15,7 @@ use std::num::NonZeroUsize;
 
 use pagevec_store::{StoreOptions, TestStore};
 
+pub(crate) use process::listen_for_stop;
 pub use serve_arguments::ConnectionArguments;
 
 /// Nearest-neighbor search service whose index lives in object storage

@@ -48,6 +48,11 @@ impl BodyReader {
         Self { max_body_bytes, memory_pool, pool }
     }
 
+    /// Returns the size up to which a binary body, and its decoded form, are never refused as too large.
+    pub fn get_guaranteed_body_bytes(&self) -> usize {
+        self.max_body_bytes.min(self.memory_pool.get_guaranteed_reservation_bytes() * 2 / 5)
+    }
+
     /// Receives and inflates the body of `request`.
     pub async fn read_body(&self, request: Request) -> Result<RequestBody, ApiError> {
         let is_gzip = is_gzip_encoded(request.headers())?;

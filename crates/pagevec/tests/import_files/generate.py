@@ -99,6 +99,8 @@ def write_other_files():
 def write_pandas_indexes():
     for name, index in [("strings", ["memo", "memo"]), ("integers", [5, 5]), ("range", range(700, 702))]:
         pd.DataFrame({"vector": list(VECTORS[:2])}, index=index).to_parquet(f"index_{name}.parquet")
+    frame = pd.DataFrame({"vector": list(VECTORS)}, index=pd.RangeIndex(ROW_COUNT, name="id"))
+    pq.write_table(pa.Table.from_pandas(frame).take([1, 4]), "index_partition.parquet")
 
 
 def write_extreme_values():
@@ -120,6 +122,11 @@ def write_extreme_values():
         "laps": pa.array([[1500], [], None], pa.large_list(pa.duration("us"))),
     }
     write_columns("durations", columns)
+    months = pd.period_range("2021-03", periods=1, freq="M")
+    pd.DataFrame({"vector": list(VECTORS[:1]), "month": months}).to_parquet("periods.parquet")
+    columns = {"pages": pa.array([[]] * 3, pa.list_(pa.int64())), "score": pa.nulls(3, pa.float64())}
+    write_columns("empty_columns", columns)
+    write_columns("row_groups", {"text": ["a", "b", "c" * 3000]}, row_group_size=2, write_statistics=False)
     write_columns("invalid_wide", {"key": pa.array([1, 2**53 + 1, 3], pa.decimal128(38, 9))})
     write_columns("invalid_float_id", {"id": pa.array(np.array([1, 2, 2**24 + 1], np.float32))})
     write_columns("page_checksums", {}, write_page_checksum=True, compression="none", use_dictionary=False)

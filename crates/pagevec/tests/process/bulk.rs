@@ -1,5 +1,8 @@
 //! `pagevec import`, `pagevec export` and their routes against running nodes.
 
+mod faults;
+mod proxy;
+
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
@@ -313,6 +316,22 @@ async fn an_incomplete_or_damaged_export_is_not_restored() {
     expect_success(&mut create_bulk_command("export", &node.api, "docs", directory.path().join("week=13")))
         .await;
     assert!(expect_failure(&mut import).await.contains("different exports"));
+}
+
+#[tokio::test]
+async fn several_exports_are_not_merged() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let paths = ["thursday.parquet", "friday.parquet", "saturday"].map(|name| directory.path().join(name));
+    for (id, path) in (0..).zip(&paths) {
+        node.api.upsert_row("docs", id).await.expect_success();
+        expect_success(&mut create_bulk_command("export", &node.api, "docs", path)).await;
+    }
+    for other_path in &paths[1..] {
+        let mut command = create_bulk_command("import", &node.api, "copy", &paths[0]);
+        assert!(expect_failure(command.arg(other_path)).await.contains("different exports"));
+        assert!(expect_failure(command.arg("--allow-partial-export")).await.contains("different exports"));
+    }
 }
 
 #[tokio::test]

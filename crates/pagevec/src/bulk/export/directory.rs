@@ -5,10 +5,10 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use pagevec_storage::{Priority, Store};
+use pagevec_storage::Priority;
 use tempfile::NamedTempFile;
 
-use crate::bulk::bucket::{list_directory, open_bucket, split_bucket_url};
+use crate::bulk::bucket::{Bucket, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
 use crate::cli::ConnectionArguments;
@@ -17,8 +17,7 @@ pub enum OutputDirectory {
     Local(PathBuf),
     /// The prefix is empty or ends with a slash.
     Remote {
-        store: Store,
-        bucket_url: String,
+        bucket: Bucket,
         prefix: String,
     },
 }
@@ -30,11 +29,7 @@ impl OutputDirectory {
             return Ok(Self::Local(location.into()));
         };
         let prefix = if key.is_empty() || key.ends_with('/') { key.to_owned() } else { format!("{key}/") };
-        Ok(Self::Remote {
-            store: open_bucket(bucket_url, connection)?,
-            bucket_url: bucket_url.to_owned(),
-            prefix,
-        })
+        Ok(Self::Remote { bucket: Bucket::open(bucket_url, connection)?, prefix })
     }
 
     /// Lists the files by name, except hidden ones. The value is an error if the entry is not a readable file.
@@ -48,9 +43,9 @@ impl OutputDirectory {
                     files.insert(entry.file_name().to_string_lossy().into_owned(), file);
                 }
             }
-            Self::Remote { store, bucket_url, prefix } => {
-                for entry in list_directory(store, prefix).await? {
-                    let file = InputFile::from_object(store.clone(), bucket_url, &entry);
+            Self::Remote { bucket, prefix } => {
+                for entry in list_directory(&bucket.store, prefix).await? {
+                    let file = InputFile::from_object(bucket, &entry);
                     files.insert(entry.key[prefix.len()..].to_owned(), Ok(file));
                 }
             }
@@ -61,8 +56,8 @@ impl OutputDirectory {
 
     pub async fn write_file(&self, name: &str, content: Vec<u8>) -> anyhow::Result<()> {
         match self {
-            Self::Remote { store, prefix, .. } => {
-                Ok(store.put(&format!("{prefix}{name}"), content.into(), Priority::Background).await?)
+            Self::Remote { bucket, prefix } => {
+                Ok(bucket.store.put(&format!("{prefix}{name}"), content.into(), Priority::Background).await?)
             }
             Self::Local(directory) => {
                 let path = directory.join(name);

@@ -21,7 +21,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
 
-use crate::bulk::manifest::{CREATED_BY, ExportFileName, FileManifest};
+use crate::bulk::manifest::{CREATED_BY, ExportFileName, FileManifest, INDEX_VERSION_KEY};
 use crate::bulk::protocol::{ExportResponse, PARQUET_SCHEMA_KEY};
 
 /// Columns are encoded in slices, because the encoder needs several bytes of scratch memory per vector component.
@@ -54,7 +54,7 @@ pub fn create_parquet_file<W: Write + Send>(
     let vector_path = ColumnPath::new([VECTOR_FIELD, "list", "element"].map(String::from).to_vec());
     let mut metadata = vec![
         KeyValue::new(PARQUET_SCHEMA_KEY.to_owned(), serde_json::to_string(&export.schema)?),
-        KeyValue::new("pagevec.index_version".to_owned(), export.index_version.to_string()),
+        KeyValue::new(INDEX_VERSION_KEY.to_owned(), export.index_version.to_string()),
     ];
     metadata.extend(FileManifest::create_entries(file_name));
     let properties = WriterProperties::builder()

@@ -5,6 +5,7 @@ mod encode;
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::io::Write;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -18,6 +19,7 @@ use futures::{StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pagevec_index::RowBatch;
 use reqwest::Method;
+use tempfile::NamedTempFile;
 
 use self::directory::{OutputDirectory, create_hidden_file, publish_file};
 use self::encode::create_parquet_file;
@@ -29,7 +31,8 @@ use super::node_pool::{NodePool, TransferArguments, is_not_found};
 use super::progress::{PARTS_TEMPLATE, start_progress_bar};
 use super::protocol::ExportResponse;
 use super::run_blocking;
-use crate::cli::ConnectionArguments;
+use crate::cli::{ConnectionArguments, listen_for_stop};
+use crate::output::{eprint_line, print_line};
 
 /// A file of a directory is assembled in memory from this many parts, which have at most about 32 MB each.
 const PARTS_PER_FILE: u32 = 8;
@@ -65,8 +68,16 @@ pub async fn run_export(arguments: ExportArguments) -> anyhow::Result<()> {
     job.progress.finish_and_clear();
     job.pool.release_job(&job.path).await;
     let (version, seconds) = (job.export.index_version, start_time.elapsed().as_secs_f64());
-    println!("wrote {row_count} rows of version {version} to {output} in {seconds:.1} s");
+    print_line!("wrote {row_count} rows of version {version} to {output} in {seconds:.1} s");
     Ok(())
+}
+
+/// Turns SIGINT and SIGTERM into an error of `future`, so that the caller can release its job.
+async fn run_until_stopped<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
+    tokio::select! {
+        outcome = future => outcome,
+        () = listen_for_stop()? => anyhow::bail!("stopped by a signal"),
+    }
 }
 
 async fn export_to_file(
@@ -75,21 +86,23 @@ async fn export_to_file(
     snapshot: Option<String>,
     path: PathBuf,
 ) -> anyhow::Result<(ExportJob, usize)> {
-    let file = create_hidden_file(&path)?;
+    let (file, temporary_path) = create_hidden_file(&path)?.into_parts();
     let job = ExportJob::open(pool, transfer, snapshot, None).await?;
-    let outcome = job.write_parts(0..job.export.part_count, None, file).await;
+    let outcome = run_until_stopped(async {
+        let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;
+        run_blocking(move || {
+            let (offset, checksum) =
+                compute_checksum_patch(&InputFile::from_path(&temporary_path.to_string_lossy())?)?;
+            file.write_all_at(checksum.as_bytes(), offset)?;
+            publish_file(NamedTempFile::from_parts(file, temporary_path), &path).map(|()| row_count)
+        })
+        .await
+    })
+    .await;
     if outcome.is_err() {
         job.pool.release_job(&job.path).await;
     }
-    let (file, row_count) = outcome?;
-    run_blocking(move || {
-        let (offset, checksum) =
-            compute_checksum_patch(&InputFile::from_path(&file.path().to_string_lossy())?)?;
-        file.as_file().write_all_at(checksum.as_bytes(), offset)?;
-        publish_file(file, &path)
-    })
-    .await?;
-    Ok((job, row_count))
+    Ok((job, outcome?))
 }
 
 /// The file names carry the job's id, so the files that exist are all the state that a resumed export needs.
@@ -120,8 +133,10 @@ async fn export_to_directory(
     let files: Vec<_> = files.collect();
     ensure!(existing_files.is_empty(), NOT_RESUMABLE);
     if existing_count > 0 {
-        eprintln!("resuming: {existing_count} of {file_count} files exist, and will be verified");
+        eprint_line!("resuming: {existing_count} of {file_count} files exist, and will be verified");
     }
+    let expected_names = Vec::from_iter(files.iter().map(|(_, name)| name.to_string()));
+    let is_resumable = Cell::new(existing_count > 0);
     let writes =
         futures::stream::iter(files).map(async |(existing_file, name): (Option<_>, ExportFileName)| {
             let parts =
@@ -133,18 +148,39 @@ async fn export_to_directory(
                         job.progress.inc(parts.len() as u64);
                         return Ok(row_count);
                     }
-                    Err(error) => job.progress.suspend(|| eprintln!("rewriting {name}: {error:#}")),
+                    Err(error) => job.progress.suspend(|| eprint_line!("rewriting {name}: {error:#}")),
                 }
             }
             let (content, row_count) = job.write_parts(parts, Some(&name), Vec::new()).await?;
             let content = run_blocking(move || insert_checksum(content)).await?;
-            directory.write_file(&name.to_string(), content).await.map(|()| row_count)
+            directory.write_file(&name.to_string(), content).await?;
+            is_resumable.set(true);
+            Ok(row_count)
         });
-    let row_counts: anyhow::Result<Vec<usize>> =
-        writes.buffer_unordered(PARALLEL_FILE_COUNT).try_collect().await;
-    let row_count =
-        row_counts.context("the export was interrupted; repeat the command to resume it")?.iter().sum();
-    Ok((job, row_count))
+    let row_counts: Vec<usize> =
+        match run_until_stopped(writes.buffer_unordered(PARALLEL_FILE_COUNT).try_collect()).await {
+            Ok(row_counts) => row_counts,
+            // A write that has failed or was abandoned may have stored its file.
+            Err(error)
+                if is_resumable.get()
+                    || directory.list_files().await.is_ok_and(|files| !files.is_empty()) =>
+            {
+                return Err(error.context("the export was interrupted; repeat the command to resume it"));
+            }
+            Err(error) => {
+                // Without a file, no later command can find the job.
+                job.pool.release_job(&job.path).await;
+                return Err(error.context("nothing was exported"));
+            }
+        };
+    // Both lists are sorted, because the numbers in the names are padded.
+    if !directory.list_files().await?.keys().eq(&expected_names) {
+        job.pool.release_job(&job.path).await;
+        anyhow::bail!(
+            "another program has added or removed files during the export; export to a directory of its own"
+        );
+    }
+    Ok((job, row_counts.iter().sum()))
 }
 
 /// Checks that `file` is the undamaged file `expected_name`, and returns its row count. It blocks.
@@ -183,7 +219,15 @@ impl ExportJob {
         let path = format!("/v1/namespaces/{}/exports", transfer.namespace);
         let export: ExportResponse = match job_id {
             Some(job_id) => pool.get_json(&format!("{path}/{job_id}")).await?,
-            None => pool.post_json(&path, &serde_json::json!({"snapshot": snapshot})).await?,
+            None => {
+                // Without the key, each attempt whose response is lost would leave a job open.
+                let (key, body) =
+                    (rand::random::<u128>().to_string(), serde_json::json!({"snapshot": snapshot}));
+                pool.send_request(async |client| {
+                    client.with_idempotency_key(&key).send_json(Method::POST, &path, &body).await
+                })
+                .await?
+            }
         };
         // An export of the current version pins the version before that of its job.
         ensure!(

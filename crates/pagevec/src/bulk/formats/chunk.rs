@@ -4,7 +4,7 @@ use anyhow::ensure;
 use pagevec_index::{Attributes, RowBatch, SchemaUpdate, Value};
 
 use super::options::ColumnNames;
-use crate::bulk::manifest::ExportFileName;
+use crate::bulk::manifest::ExportOrigin;
 
 /// Consecutive rows of one file, decoded but not yet validated.
 #[derive(Default)]
@@ -58,10 +58,7 @@ pub struct FileHeader {
     pub column_names: ColumnNames,
     /// Whether rows can name further columns.
     pub has_unlisted_columns: bool,
-    /// Whether `pagevec export` wrote the file.
-    pub is_exported: bool,
-    /// The original name of a file of a directory export.
-    pub export_file_name: Option<ExportFileName>,
+    pub origin: ExportOrigin,
 }
 
 pub(super) fn add_attribute(attributes: &mut Attributes, name: &str, value: Value) -> anyhow::Result<()> {

@@ -37,8 +37,7 @@ const EXTENSIONS: [(&str, Format); 13] = [
 impl Format {
     pub(super) fn from_file_name(name: &str) -> anyhow::Result<Self> {
         let name = name.to_ascii_lowercase();
-        let uncompressed_name =
-            [".gz", ".gzip", ".zst", ".zstd"].iter().find_map(|suffix| name.strip_suffix(suffix));
+        let uncompressed_name = strip_compression_suffix(&name);
         let extension =
             uncompressed_name.unwrap_or(&name).rsplit_once('.').map_or("", |(_, extension)| extension);
         match EXTENSIONS.iter().find(|entry| entry.0 == extension) {
@@ -57,6 +56,10 @@ impl Format {
             ),
         }
     }
+}
+
+pub(super) fn strip_compression_suffix(lowercase_name: &str) -> Option<&str> {
+    [".gz", ".gzip", ".zst", ".zstd"].iter().find_map(|suffix| lowercase_name.strip_suffix(suffix))
 }
 
 fn suggest_conversion(extension: &str) -> Option<&'static str> {

@@ -3,21 +3,22 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use arrow_schema::{DataType, Field, TimeUnit};
+use arrow_array::RecordBatch;
+use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
 use pagevec_index::{SchemaUpdate, Value};
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
 };
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_schema};
 use parquet::basic::Type as PhysicalType;
-use parquet::file::metadata::{FileMetaData, ParquetMetaData};
+use parquet::file::metadata::{FileMetaData, ParquetMetaData, RowGroupMetaData};
 use serde::Deserialize;
 
 use super::read_ahead::ReadAheadSource;
-use super::table_layout::{TableLayout, list_leaf_types};
+use super::table_layout::{TableLayout, list_leaf_fields};
 use super::{Chunk, ChunkTask, ChunkTasks, FileHeader, PANDAS_INDEX_COLUMN, ReadOptions};
 use crate::bulk::input::InputFile;
-use crate::bulk::manifest::{ExportFileName, FileManifest, find_metadata};
+use crate::bulk::manifest::{ExportOrigin, FileManifest, find_metadata};
 use crate::bulk::protocol::{PARQUET_SCHEMA_KEY, WireSchema};
 
 pub fn open_parquet(
@@ -30,19 +31,12 @@ pub fn open_parquet(
     let metadata = footer.metadata().file_metadata();
     let layout = create_layout(&footer, options)?;
     let manifest = FileManifest::from_metadata(metadata);
-    let export_file_name = match &manifest {
-        Some(manifest) => manifest.file_name.clone(),
-        None => find_metadata(metadata, PARQUET_SCHEMA_KEY).and(ExportFileName::parse_path(&file.name)),
-    };
-    let is_exported = manifest.is_some() || export_file_name.is_some();
     let header = FileHeader {
         column_names: layout.column_names.clone(),
         has_unlisted_columns: layout.has_map(),
-        is_exported,
-        export_file_name,
+        origin: ExportOrigin::from_metadata(metadata, &file.name),
     };
-    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(source, footer);
-    let tasks = create_tasks(builder, Arc::new(layout), file.size, chunk_bytes)?;
+    let tasks = create_tasks(source, footer, Arc::new(layout), file.size, chunk_bytes)?;
     // As the first chunk, the verification overlaps with decoding, and its error precedes those of the rows.
     let verification = manifest.map(|manifest| {
         Ok(Box::new(move || manifest.verify_checksum(&file).map(|()| Chunk::default())) as ChunkTask)
@@ -85,31 +79,42 @@ fn create_layout(footer: &ArrowReaderMetadata, options: &ReadOptions) -> anyhow:
     let metadata = footer.metadata().file_metadata();
     // A tool that rewrites a file can copy Arrow metadata that no longer describes it.
     let original = parquet_to_arrow_schema(metadata.schema_descr(), metadata.key_value_metadata());
-    let original_types =
-        original.map_or(Vec::new(), |table| list_leaf_types(&DataType::Struct(table.fields)));
+    let original_fields = original
+        .map_or(Vec::new(), |table| table.fields.iter().flat_map(|field| list_leaf_fields(field)).collect());
     let exported = match find_metadata(metadata, PARQUET_SCHEMA_KEY) {
         Some(json) => serde_json::from_str::<WireSchema>(json)?.parse_update()?,
         None => SchemaUpdate::default(),
     };
-    let mut layout = TableLayout::new(footer.schema().fields(), original_types, exported, options)?;
+    let mut layout = TableLayout::new(footer.schema().fields(), original_fields, exported, options)?;
     // Every data frame has a range without a name, so that is a column only if --id-column asks for it.
     let requested_name = options.id_column.clone().filter(|name| name == PANDAS_INDEX_COLUMN);
-    if let Some(PandasRangeIndex { name, start, step, .. }) = find_pandas_range_index(metadata)
-        && let Some(name) = name.or(requested_name)
+    if let Some(index) = find_pandas_range_index(metadata)
+        && let Some(name) = index.name.clone().or(requested_name)
     {
-        layout.add_range_index(name, start, step);
+        if index.has_length(metadata.num_rows()) {
+            layout.add_range_index(name, index.start, index.step);
+        } else {
+            // Row numbers would look like the lost values, but belong to other rows.
+            ensure!(
+                layout.has_ids() || options.first_id.is_some() || layout.column_names.contains(&name),
+                "the pandas index {name:?} describes another number of rows than the file has, so its values were \
+                 lost by partitioning, appending or filtering; write the frame with index=True, or pass --first-id to \
+                 number the rows"
+            );
+        }
     }
     options.check_columns(&layout.column_names)?;
     layout.type_error.take().map_or(Ok(layout), Err)
 }
 
 fn create_tasks(
-    builder: ParquetRecordBatchReaderBuilder<ReadAheadSource>,
+    source: ReadAheadSource,
+    footer: ArrowReaderMetadata,
     layout: Arc<TableLayout>,
     file_bytes: u64,
     chunk_bytes: usize,
 ) -> anyhow::Result<ChunkTasks> {
-    let metadata = builder.metadata().clone();
+    let metadata = footer.metadata().clone();
     let row_count = u64::try_from(metadata.file_metadata().num_rows())?;
     if row_count == 0 {
         ensure!(
@@ -119,9 +124,18 @@ fn create_tasks(
         let task: ChunkTask = Box::new(move || Ok(layout.create_chunk(0)));
         return Ok(Box::new(std::iter::once(Ok(task))));
     }
-    let projection = ProjectionMask::leaves(builder.parquet_schema(), layout.used_leaves.iter().copied());
-    let batch_row_count = (chunk_bytes / estimate_row_bytes(&metadata, &projection)).max(1);
-    let mut reader = builder.with_projection(projection).with_batch_size(batch_row_count).build()?;
+    let projection = ProjectionMask::leaves(footer.parquet_schema(), layout.used_leaves.iter().copied());
+    let mut reader = plan_reads(&metadata, &projection, chunk_bytes).into_iter().flat_map(move |read| {
+        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(source.clone(), footer.clone())
+            .with_projection(projection.clone())
+            .with_batch_size(read.row_count.div_ceil(read.byte_count.div_ceil(chunk_bytes).max(1)).max(1))
+            .with_row_groups(read.group_indexes)
+            .build();
+        reader.map_or_else(
+            |error| Box::new(std::iter::once(Err(error.into()))) as Batches,
+            |reader| Box::new(reader),
+        )
+    });
     let mut next_row = 0;
     Ok(Box::new(std::iter::from_fn(move || {
         let first_row = next_row;
@@ -144,20 +158,46 @@ fn create_tasks(
     })))
 }
 
-/// The decoded size of a row in the row group with the largest rows.
-fn estimate_row_bytes(metadata: &ParquetMetaData, projection: &ProjectionMask) -> usize {
-    let sizes = metadata.row_groups().iter().map(|group| {
-        let columns =
-            group.columns().iter().enumerate().filter(|(index, _)| projection.leaf_included(*index));
-        let sizes = columns.map(|(_, column)| {
-            let value_bytes =
-                column.unencoded_byte_array_data_bytes().unwrap_or(0).max(column.uncompressed_size());
-            let bytes = value_bytes.max(column.num_values().saturating_mul(4)) / group.num_rows().max(1);
-            bytes as usize + size_of::<(String, Value)>()
-        });
-        sizes.fold(0, usize::saturating_add)
+type Batches = Box<dyn Iterator<Item = Result<RecordBatch, ArrowError>> + Send>;
+
+/// Consecutive row groups that fit into one chunk, or one row group that is divided into chunks.
+struct RowGroupRead {
+    group_indexes: Vec<usize>,
+    row_count: usize,
+    /// The estimated size of the decoded rows.
+    byte_count: usize,
+}
+
+fn plan_reads(
+    metadata: &ParquetMetaData,
+    projection: &ProjectionMask,
+    chunk_bytes: usize,
+) -> Vec<RowGroupRead> {
+    let mut reads = Vec::<RowGroupRead>::new();
+    for (index, group) in metadata.row_groups().iter().enumerate() {
+        let row_count = group.num_rows().max(0) as usize;
+        let byte_count = estimate_row_bytes(group, projection).saturating_mul(row_count);
+        match reads.last_mut() {
+            Some(read) if read.byte_count.saturating_add(byte_count) <= chunk_bytes => {
+                read.group_indexes.push(index);
+                read.row_count += row_count;
+                read.byte_count += byte_count;
+            }
+            _ => reads.push(RowGroupRead { group_indexes: vec![index], row_count, byte_count }),
+        }
+    }
+    reads
+}
+
+fn estimate_row_bytes(group: &RowGroupMetaData, projection: &ProjectionMask) -> usize {
+    let columns = group.columns().iter().enumerate().filter(|(index, _)| projection.leaf_included(*index));
+    let sizes = columns.map(|(_, column)| {
+        let value_bytes =
+            column.unencoded_byte_array_data_bytes().unwrap_or(0).max(column.uncompressed_size());
+        let bytes = value_bytes.max(column.num_values().saturating_mul(4)) / group.num_rows().max(1);
+        bytes.max(0) as usize + size_of::<(String, Value)>()
     });
-    sizes.max().unwrap_or(0).max(1)
+    sizes.fold(0, usize::saturating_add).max(1)
 }
 
 #[derive(Deserialize)]
@@ -168,10 +208,15 @@ struct PandasRangeIndex {
     step: i64,
 }
 
-/// A tool that filters rows may copy the metadata unchanged, so the index counts only if its length is right.
+impl PandasRangeIndex {
+    /// A tool that partitions or filters rows may copy the metadata unchanged.
+    fn has_length(&self, row_count: i64) -> bool {
+        let end = self.step.checked_mul(row_count).and_then(|length| length.checked_add(self.start));
+        end.is_some_and(|end| end.abs_diff(self.stop) < self.step.unsigned_abs())
+    }
+}
+
 fn find_pandas_range_index(metadata: &FileMetaData) -> Option<PandasRangeIndex> {
     let pandas: serde_json::Value = serde_json::from_str(find_metadata(metadata, "pandas")?).ok()?;
-    let index = PandasRangeIndex::deserialize(&pandas["index_columns"][0]).ok()?;
-    let end = index.step.checked_mul(metadata.num_rows())?.checked_add(index.start)?;
-    (end.abs_diff(index.stop) < index.step.unsigned_abs()).then_some(index)
+    PandasRangeIndex::deserialize(&pandas["index_columns"][0]).ok()
 }

@@ -5,6 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, bail, ensure};
 use arrow_array::cast::AsArray;
 use arrow_array::{Array, RecordBatch, StructArray};
+use arrow_schema::extension::EXTENSION_TYPE_NAME_KEY;
 use arrow_schema::{DataType, Field, Fields};
 use pagevec_index::{Attributes, IdType, RowId, ScalarType, SchemaUpdate, Value};
 
@@ -47,8 +48,8 @@ pub struct TableLayout {
     pub used_leaves: Vec<usize>,
     /// The first column that cannot be read. A missing vector column is the more likely mistake, and is reported first.
     pub type_error: Option<anyhow::Error>,
-    /// The Arrow type that the writer recorded for each Parquet column. May be empty.
-    original_types: Vec<DataType>,
+    /// The Arrow field that the writer recorded for each Parquet column. May be empty.
+    original_fields: Vec<Field>,
     leaf_count: usize,
     columns: Vec<Column>,
     options: ReadOptions,
@@ -56,20 +57,18 @@ pub struct TableLayout {
     schema: SchemaUpdate,
 }
 
-/// Returns the types of the Parquet columns that store a value of `data_type`.
-pub fn list_leaf_types(data_type: &DataType) -> Vec<DataType> {
-    match data_type {
-        DataType::Struct(fields) => {
-            fields.iter().flat_map(|field| list_leaf_types(field.data_type())).collect()
-        }
+/// Returns one field for each Parquet column that stores a value of `field`.
+pub fn list_leaf_fields(field: &Field) -> Vec<Field> {
+    match field.data_type() {
+        DataType::Struct(fields) => fields.iter().flat_map(|field| list_leaf_fields(field)).collect(),
         DataType::List(child)
         | DataType::LargeList(child)
         | DataType::ListView(child)
         | DataType::LargeListView(child)
         | DataType::FixedSizeList(child, _)
-        | DataType::Map(child, _) => list_leaf_types(child.data_type()),
-        DataType::Dictionary(_, values) => list_leaf_types(values),
-        leaf => vec![leaf.clone()],
+        | DataType::Map(child, _) => list_leaf_fields(child),
+        DataType::Dictionary(_, values) => list_leaf_fields(&field.clone().with_data_type(*values.clone())),
+        _ => vec![field.clone()],
     }
 }
 
@@ -77,7 +76,7 @@ impl TableLayout {
     /// `exported` is the schema that `pagevec export` stored in the file.
     pub fn new(
         fields: &Fields,
-        original_types: Vec<DataType>,
+        original_fields: Vec<Field>,
         exported: SchemaUpdate,
         options: &ReadOptions,
     ) -> anyhow::Result<Self> {
@@ -85,7 +84,7 @@ impl TableLayout {
             column_names: ColumnNames::new(),
             used_leaves: Vec::new(),
             type_error: None,
-            original_types,
+            original_fields,
             leaf_count: 0,
             columns: Vec::new(),
             options: options.clone(),
@@ -130,7 +129,7 @@ impl TableLayout {
             }
             _ => {}
         }
-        let leaves = self.leaf_count..self.leaf_count + list_leaf_types(field.data_type()).len();
+        let leaves = self.leaf_count..self.leaf_count + list_leaf_fields(field).len();
         self.leaf_count = leaves.end;
         match self.create_reader(field, role, leaves.clone()) {
             Ok(Some(reader)) => {
@@ -150,15 +149,24 @@ impl TableLayout {
         role: ColumnRole,
         leaves: Range<usize>,
     ) -> anyhow::Result<Option<ColumnReader>> {
-        // Parquet stores a duration as a plain integer. Only the Arrow type has its unit, which differs between writers.
-        let mut original_types = self.original_types.get(leaves).into_iter().flatten();
+        // Parquet stores a duration or a period as a plain integer. Only the Arrow field has its unit.
+        let originals = self.original_fields.get(leaves).unwrap_or_default();
+        let is_period = |leaf: &Field| {
+            leaf.metadata().get(EXTENSION_TYPE_NAME_KEY).is_some_and(|name| name == "pandas.period")
+        };
+        let duration =
+            originals.iter().map(Field::data_type).find(|leaf| matches!(leaf, DataType::Duration(_)));
         Ok(match (role, field.data_type()) {
             (ColumnRole::Excluded, _) => None,
-            _ if let Some(duration) = original_types.find(|leaf| matches!(leaf, DataType::Duration(_))) => {
+            _ if let Some(duration) = duration => {
                 bail!(
                     "type {duration} is not supported; store it as a number, or leave the column out with --exclude-column"
                 )
             }
+            _ if originals.iter().any(is_period) => bail!(
+                "a pandas Period is not supported; convert it with to_timestamp(), or leave the column out with \
+                 --exclude-column"
+            ),
             (ColumnRole::Vector, data_type) => {
                 check_vector_type(data_type).map(|()| Some(ColumnReader::Vector))?
             }
@@ -208,13 +216,17 @@ impl TableLayout {
         self.columns.push(column);
     }
 
+    pub fn has_ids(&self) -> bool {
+        self.schema.id_type.is_some()
+    }
+
     pub fn has_map(&self) -> bool {
         self.columns.iter().any(|column| matches!(column.reader, ColumnReader::Map { .. }))
     }
 
     pub fn create_chunk(&self, first_row: u64) -> Chunk {
         Chunk {
-            has_ids: self.schema.id_type.is_some(),
+            has_ids: self.has_ids(),
             locations: RowLocations::Rows { first_row },
             column_names: self.column_names.clone(),
             schema: self.schema.clone(),

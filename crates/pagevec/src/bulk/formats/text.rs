@@ -4,9 +4,10 @@ use std::io::{self, BufRead, BufReader, Cursor, Read};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use flate2::bufread::MultiGzDecoder;
 
+use super::format::strip_compression_suffix;
 use crate::bulk::input::InputFile;
 
 /// Well above the longest valid row. It stops a file without row separators from filling the memory.
@@ -16,6 +17,7 @@ pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 const EXCERPT_BYTES: usize = 20;
 /// Covers the header of a CSV file.
 const PREFIX_BYTES: u64 = 64 << 10;
+const MAGIC_BYTES: u64 = 4;
 const BUFFER_BYTES: usize = 256 << 10;
 
 /// The UTF-8 text of a file, without a byte order mark.
@@ -28,12 +30,19 @@ pub struct TextFile {
 
 impl TextFile {
     pub fn open(file: &InputFile) -> anyhow::Result<Self> {
+        // The content decides the compression, because a download may decompress a file and keep its name.
+        ensure!(
+            file.size >= MAGIC_BYTES || strip_compression_suffix(&file.name.to_ascii_lowercase()).is_none(),
+            "the file is truncated: it has {} bytes, which is less than the header of a compressed file",
+            file.size
+        );
         let counter = InputCounter::default();
         let input =
             BufReader::with_capacity(BUFFER_BYTES, CountingReader(file.create_reader(), counter.clone()));
-        let mut reader: Box<dyn BufRead + Send> = match &*file.read_range(0..file.size.min(4))? {
+        let mut reader: Box<dyn BufRead + Send> = match &*file.read_range(0..file.size.min(MAGIC_BYTES))? {
             [0x1f, 0x8b, ..] => Box::new(BufReader::with_capacity(BUFFER_BYTES, MultiGzDecoder::new(input))),
-            b"\x28\xb5\x2f\xfd" => {
+            // `pzstd` starts with a skippable frame.
+            b"\x28\xb5\x2f\xfd" | [0x50..=0x5f, 0x2a, 0x4d, 0x18] => {
                 Box::new(BufReader::with_capacity(BUFFER_BYTES, zstd::Decoder::with_buffer(input)?))
             }
             _ => Box::new(input),

@@ -4,6 +4,7 @@ use indicatif::ProgressBar;
 use pagevec_node::BuildProgress;
 
 use crate::bulk::progress::{SPINNER_TEMPLATE, start_progress_bar};
+use crate::output::eprint_line;
 
 const ROWS_TEMPLATE: &str = "{msg} {wide_bar} {human_pos}/{human_len} rows {elapsed}";
 
@@ -34,7 +35,7 @@ impl BuildDisplay {
         self.bar.set_position(done_count);
         let state = (phase, 10 * done_count / row_count.max(1));
         if self.shown_state.replace(state) != Some(state) && self.bar.is_hidden() {
-            eprintln!("{phase}: {done_count} of {row_count} rows");
+            eprint_line!("{phase}: {done_count} of {row_count} rows");
         }
     }
 }

@@ -1,7 +1,9 @@
 //! Validates chunks in order, against the flags and the growing schema.
 
+use std::collections::BTreeMap;
+
 use anyhow::{Context, anyhow};
-use pagevec_index::{InvalidInput, RowBatch, RowId, Schema, WriteRequest};
+use pagevec_index::{AttributeSchema, InvalidInput, RowBatch, RowId, Schema, WriteRequest};
 use rustc_hash::FxHashMap;
 
 use super::distinct_ids::{DEFAULT_ID_MEMORY_BYTES, DistinctIdCounter};
@@ -11,13 +13,13 @@ use super::text_types::convert_texts;
 use super::types::TypeOptions;
 use crate::bulk::formats::{Chunk, ColumnNames, FileHeader, ReadOptions};
 use crate::bulk::input::InputFile;
-use crate::bulk::manifest::check_export_is_complete;
-use crate::bulk::protocol::{MAX_PART_BYTES, check_filterable_names};
+use crate::bulk::manifest::{check_export_is_complete, check_single_export};
+use crate::bulk::protocol::check_filterable_names;
 
 /// Validated rows with distinct ids.
 pub struct Part {
     pub rows: RowBatch,
-    /// The schema that covers this part and all earlier ones.
+    /// The schema that covers this part and all earlier ones, without the attributes that only the namespace defines.
     pub schema: Schema,
     /// Whether the ids are row numbers that no flag asked for.
     pub has_implicit_ids: bool,
@@ -27,9 +29,11 @@ pub struct Part {
 /// The state that validation carries from one chunk to the next.
 pub struct PartBuilder {
     schema: Option<Schema>,
+    /// The attributes of the namespace that no file or flag has declared. The namespace may discard them meanwhile.
+    inherited_attributes: BTreeMap<String, AttributeSchema>,
     options: ReadOptions,
     types: TypeOptions,
-    partitions: Partitions,
+    pub partitions: Partitions,
     numbering: RowNumbering,
     /// The columns of all headers and paths, and of the rows so far.
     column_names: ColumnNames,
@@ -48,9 +52,12 @@ impl PartBuilder {
         files: &[InputFile],
         headers: &[FileHeader],
     ) -> anyhow::Result<Self> {
+        let origins =
+            Vec::from_iter(files.iter().zip(headers).map(|(file, header)| (&*file.name, &header.origin)));
+        check_single_export(&origins)?;
         if !options.allow_partial_export {
             check_export_is_complete(&Vec::from_iter(
-                headers.iter().flat_map(|header| &header.export_file_name),
+                origins.iter().flat_map(|(_, origin)| &origin.file_name),
             ))?;
         }
         if let Some(current) = &schema {
@@ -58,7 +65,8 @@ impl PartBuilder {
         }
         let mut partitions = Partitions::default();
         // An export is restored as it was, wherever it is kept.
-        for (file, header) in files.iter().zip(headers).filter(|(_, header)| !header.is_exported) {
+        for (file, header) in files.iter().zip(headers).filter(|(_, header)| header.origin.identity.is_none())
+        {
             partitions.add_path(&file.name, &header.column_names)?;
         }
         let header_names = headers.iter().flat_map(|header| &header.column_names);
@@ -68,6 +76,7 @@ impl PartBuilder {
         }
         Ok(Self {
             numbering: RowNumbering::new(options.first_id, files),
+            inherited_attributes: schema.as_ref().map(|schema| schema.attributes.clone()).unwrap_or_default(),
             schema,
             options,
             types,
@@ -79,9 +88,13 @@ impl PartBuilder {
     }
 
     /// `path` names the file of `chunk`.
-    pub fn build_parts(&mut self, path: &str, mut chunk: Chunk) -> anyhow::Result<Vec<Part>> {
+    pub fn build_part(&mut self, path: &str, mut chunk: Chunk) -> anyhow::Result<Option<Part>> {
         if chunk.rows.is_empty() && chunk.schema.dimension.is_none() {
-            return Ok(Vec::new());
+            return Ok(None);
+        }
+        for declared in [&chunk.schema, &self.types.schema.typed] {
+            self.inherited_attributes
+                .retain(|name, attribute| declared.attributes.get(name) != Some(attribute));
         }
         convert_texts(&mut chunk, self.schema.as_ref(), &self.types);
         let types = self.types.choose_types(
@@ -92,8 +105,7 @@ impl PartBuilder {
         if !chunk.rows.is_empty() {
             self.numbering.assign_ids(&mut chunk).with_context(|| chunk.locations.describe_row(0))?;
         }
-        let get_type = |name: &str| Some(types.attributes.get(name)?.attribute_type.scalar);
-        self.partitions.add_attributes(path, &mut chunk, &self.options, get_type)?;
+        self.partitions.add_attributes(path, &mut chunk, &self.options, &types, &self.types.schema.typed)?;
         let Chunk { mut rows, has_ids, locations, column_names, input_bytes, .. } = chunk;
         self.column_names.extend(column_names);
         self.types.convert_datetimes(&types, &mut rows.attributes);
@@ -118,13 +130,9 @@ impl PartBuilder {
                 self.distinct_ids = Err(error);
             }
         }
-        let batches = request.upserts.split_by_bytes(MAX_PART_BYTES);
-        let input_bytes = input_bytes / batches.len() as u64;
+        schema.attributes.retain(|name, attribute| self.inherited_attributes.get(name) != Some(attribute));
         let has_implicit_ids = self.numbering.has_implicit_ids();
-        Ok(batches
-            .into_iter()
-            .map(|rows| Part { rows, schema: schema.clone(), has_implicit_ids, input_bytes })
-            .collect())
+        Ok(Some(Part { rows: request.upserts, schema, has_implicit_ids, input_bytes }))
     }
 
     /// Makes the checks that need all rows. Returns what the user should know about the ids.

@@ -1,42 +1,53 @@
 //! Expands the command's paths and URLs into files.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
+use pagevec_storage::ObjectEntry;
 use walkdir::WalkDir;
 
-use crate::bulk::bucket::{find_object, list_directory, open_bucket, split_bucket_url};
+use super::table_logs::{check_bucket_ancestors, check_local_ancestors, check_table_log};
+use crate::bulk::bucket::{Bucket, find_object, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
 use crate::cli::ConnectionArguments;
-
-/// Delta Lake and Hudi keep the files of deleted and overwritten rows, and only their log tells which are current.
-const TABLE_LOG_DIRECTORIES: [&str; 2] = ["_delta_log", ".hoodie"];
 
 /// Returns the files in the order of `locations`. A directory stands for all files below it, in numeric order.
 pub async fn resolve_files(
     locations: &[String],
     connection: &ConnectionArguments,
 ) -> anyhow::Result<Vec<InputFile>> {
-    let (mut files, mut stores) = (Vec::new(), BTreeMap::new());
+    let (mut files, mut buckets, mut checked_urls) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
     for location in locations.iter().filter(|location| locations.len() == 1 || !is_job_marker(location)) {
         let Some((bucket_url, key)) = split_bucket_url(location) else {
             files.extend(resolve_local_path(location)?);
             continue;
         };
-        if !stores.contains_key(bucket_url) {
-            stores.insert(bucket_url, open_bucket(bucket_url, connection)?);
+        if !buckets.contains_key(bucket_url) {
+            buckets.insert(bucket_url, Bucket::open(bucket_url, connection)?);
         }
-        let store = &stores[bucket_url];
-        let entries = if key.is_empty() || key.ends_with('/') {
-            let entries =
-                list_directory(store, key).await.with_context(|| format!("cannot list {location}"))?;
-            select_data_files(location, entries, |entry| &entry.key[key.len()..])?
-        } else {
-            vec![find_object(store, key).await.with_context(|| format!("cannot open {location}"))?]
-        };
-        files.extend(entries.iter().map(|entry| InputFile::from_object(store.clone(), bucket_url, entry)));
+        let bucket = &buckets[bucket_url];
+        let entries = resolve_key(bucket, location, key).await?;
+        check_bucket_ancestors(bucket, key, &mut checked_urls).await?;
+        files.extend(entries.iter().map(|entry| InputFile::from_object(bucket, entry)));
     }
     Ok(files)
+}
+
+async fn resolve_key(bucket: &Bucket, location: &str, key: &str) -> anyhow::Result<Vec<ObjectEntry>> {
+    let may_be_object = !key.is_empty() && !key.ends_with('/');
+    let object = match may_be_object {
+        true => find_object(&bucket.store, key).await.with_context(|| format!("cannot open {location}"))?,
+        false => None,
+    };
+    // A listing shows the marker `name/` of a directory as the empty object `name`.
+    let entries = match &object {
+        Some(entry) if entry.size > 0 => Vec::new(),
+        _ => list_directory(&bucket.store, key).await.with_context(|| format!("cannot list {location}"))?,
+    };
+    if may_be_object && entries.is_empty() {
+        return Ok(vec![object.with_context(|| format!("cannot open {location}: there is no such object"))?]);
+    }
+    select_data_files(location, entries, |entry| &entry.key[key.len()..])
 }
 
 /// Whether Spark, Hadoop or Dask wrote the file beside the data. The shell's expansion of `directory/*` includes these.
@@ -50,6 +61,7 @@ fn is_job_marker(path: &str) -> bool {
 
 pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
     let root = std::path::Path::new(location);
+    check_local_ancestors(&root.canonicalize().with_context(|| format!("cannot open {location}"))?)?;
     if !root.is_dir() {
         return Ok(vec![InputFile::from_path(location)?]);
     }
@@ -58,7 +70,6 @@ pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
         !root.ends_with("_temporary"),
         "{location} holds the unfinished output of a job; pass its parent directory"
     );
-    check_table_log(location, root.file_name().and_then(|name| name.to_str()).into_iter())?;
     let mut paths = Vec::new();
     for entry in WalkDir::new(location).follow_links(true) {
         let entry = entry.with_context(|| format!("cannot list {location}"))?;
@@ -69,16 +80,6 @@ pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
     }
     let paths = select_data_files(location, paths, |path| &path[location.len()..])?;
     paths.iter().map(|path| InputFile::from_path(path)).collect()
-}
-
-fn check_table_log<'a>(directory: &str, mut names: impl Iterator<Item = &'a str>) -> anyhow::Result<()> {
-    if let Some(name) = names.find(|name| TABLE_LOG_DIRECTORIES.contains(name)) {
-        bail!(
-            "{directory} contains {name}, so its files may include deleted and overwritten rows; write the \
-             table's current version as plain Parquet, and import that"
-        );
-    }
-    Ok(())
 }
 
 fn select_data_files<T>(

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use anyhow::Context;
-use pagevec_index::ScalarType;
+use pagevec_index::{ScalarType, SchemaUpdate};
 use percent_encoding::percent_decode_str;
 
-use super::text_types::parse_scalar;
+use super::text_types::{parse_literal, parse_scalar};
 use crate::bulk::formats::{Chunk, ColumnNames, ColumnRole, ReadOptions};
 
 /// How Hive, Spark and Arrow write a null.
@@ -44,13 +44,22 @@ impl Partitions {
         Ok(())
     }
 
-    /// Adds the values of `path` to the rows that lack them. `get_type` returns a column's type, if it is known.
+    /// Returns a text that identifies the values of `paths`. It is empty if they have none.
+    pub fn format_values<'a>(&self, paths: impl Iterator<Item = &'a str>) -> String {
+        let values =
+            paths.enumerate().filter_map(|(index, path)| Some((index, self.values_by_path.get(path)?)));
+        values.map(|entry| format!("{entry:?}")).collect()
+    }
+
+    /// Adds the values of `path` to the rows that lack them. `known` has all types so far, and
+    /// `declared` those of `--schema`.
     pub fn add_attributes(
         &self,
         path: &str,
         chunk: &mut Chunk,
         options: &ReadOptions,
-        get_type: impl Fn(&str) -> Option<ScalarType>,
+        known: &SchemaUpdate,
+        declared: &SchemaUpdate,
     ) -> anyhow::Result<()> {
         for (name, text) in self.values_by_path.get(path).into_iter().flatten() {
             let role = options.classify_column(name);
@@ -62,7 +71,10 @@ impl Partitions {
                 continue;
             }
             let inferred = if self.text_columns.contains(name) { ScalarType::Text } else { ScalarType::Int };
-            let value = parse_scalar(text, get_type(name).unwrap_or(inferred));
+            let scalar = known.attributes.get(name).map_or(inferred, |known| known.attribute_type.scalar);
+            // Only a declaration makes a code such as `00501` or `+49` a number.
+            let is_number = declared.attributes.contains_key(name) || parse_literal(text).is_some();
+            let value = parse_scalar(text, scalar).filter(|_| is_number);
             // Validation converts the text, or reports that it does not have the column's type.
             let value = value.unwrap_or_else(|| text.as_str().into());
             for attributes in chunk.rows.attributes.iter_mut().filter(|row| row.get(name).is_none()) {

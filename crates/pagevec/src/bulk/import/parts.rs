@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
+use anyhow::{Context, anyhow};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_index::Schema;
@@ -11,13 +12,15 @@ use tokio::sync::mpsc;
 use super::builder::{Part, PartBuilder};
 use super::types::TypeOptions;
 use crate::bulk::formats::{ReadOptions, open_file};
-use crate::bulk::input::InputFile;
+use crate::bulk::input::{CHANGED_FILE_MESSAGE, InputFile};
 use crate::bulk::run_blocking;
 
 pub struct PartStream {
     pub parts: BoxStream<'static, anyhow::Result<Part>>,
     /// What the user should know about the ids, if anything. It is set before `parts` ends.
     pub id_notice: Arc<OnceLock<String>>,
+    /// Identifies the attributes that the paths supply, which depend on how the paths are spelled.
+    pub partition_values: String,
 }
 
 /// The context of an error that a file's content causes, so that repeating the import cannot help.
@@ -26,17 +29,29 @@ pub struct PartStream {
 pub struct InvalidFile(Arc<str>);
 
 fn name_file(error: anyhow::Error, name: &Arc<str>) -> anyhow::Error {
-    let is_store_error = error.chain().any(|cause| {
-        cause
-            .downcast_ref::<std::io::Error>()
-            .and_then(|error| error.get_ref())
-            .is_some_and(|cause| cause.is::<StoreError>())
-    });
-    if is_store_error {
+    let is_read_error =
+        error.chain().filter_map(|cause| cause.downcast_ref::<std::io::Error>()).any(|error| {
+            error.raw_os_error().is_some() || error.get_ref().is_some_and(|cause| cause.is::<StoreError>())
+        });
+    if is_read_error {
         error.context(format!("cannot read {name}"))
     } else {
         error.context(InvalidFile(name.clone()))
     }
+}
+
+/// Fails if the rows may be a mixture of two versions of a file.
+async fn check_consistent_reads(files: Vec<InputFile>) -> anyhow::Result<()> {
+    const CONCURRENCY: usize = 32;
+    let check_file = async |file: InputFile| match file
+        .has_consistent_reads()
+        .await
+        .with_context(|| format!("cannot read {}", file.name))?
+    {
+        true => Ok(()),
+        false => Err(anyhow!(CHANGED_FILE_MESSAGE).context(InvalidFile(file.name))),
+    };
+    futures::stream::iter(files).map(Ok).try_for_each_concurrent(CONCURRENCY, check_file).await
 }
 
 /// Checks the headers of all files, and then streams their parts. About `concurrency` chunks are in memory.
@@ -58,6 +73,8 @@ pub async fn read_parts(
     });
     let headers: Vec<_> = checks.buffered(concurrency).try_collect().await?;
     let mut builder = PartBuilder::new(namespace_schema, options.clone(), types.clone(), &files, &headers)?;
+    let partition_values = builder.partitions.format_values(files.iter().map(|file| &*file.name));
+    let consistency_check = check_consistent_reads(files.clone());
 
     let (chunk_sender, mut chunk_receiver) = mpsc::channel(concurrency.div_ceil(2));
     let reader = run_blocking(move || {
@@ -77,12 +94,11 @@ pub async fn read_parts(
     let notice_slot = id_notice.clone();
     let validator = run_blocking(move || {
         while let Some((name, chunk)) = chunk_receiver.blocking_recv() {
-            let parts =
-                futures::executor::block_on(chunk).and_then(|chunk| builder.build_parts(&name, chunk));
-            for part in parts.map_err(|error| name_file(error, &name))? {
-                if part_sender.blocking_send(part).is_err() {
-                    return Ok(());
-                }
+            let part = futures::executor::block_on(chunk).and_then(|chunk| builder.build_part(&name, chunk));
+            if let Some(part) = part.map_err(|error| name_file(error, &name))?
+                && part_sender.blocking_send(part).is_err()
+            {
+                return Ok(());
             }
         }
         futures::executor::block_on(reader)?;
@@ -94,10 +110,14 @@ pub async fn read_parts(
         Ok(())
     });
     // A stage that fails or panics closes its channel early, so the stream must end with the stages' outcomes.
-    let outcomes = futures::stream::once(async move { validator.await.map(|()| None) });
+    let outcomes = futures::stream::once(async move {
+        validator.await?;
+        consistency_check.await.map(|()| None)
+    });
     let parts = futures::stream::poll_fn(move |context| part_receiver.poll_recv(context)).map(Ok);
     Ok(PartStream {
         parts: parts.chain(outcomes.filter_map(async |outcome| outcome.transpose())).boxed(),
         id_notice,
+        partition_values,
     })
 }

@@ -82,10 +82,21 @@ fn check_file_list(files: &[InputFile]) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Whether two names differ only in their numbers, and `first` has more digits: `emb_10.npy` and `emb_2.npy`.
+/// Whether `first` has a longer and larger number where the names start to differ: `emb_10_3f.npy` and `emb_2_a0.npy`.
 fn is_misordered(first: &str, second: &str) -> bool {
     let remove_digits = |name: &str| name.replace(|character: char| character.is_ascii_digit(), "");
-    first.len() > second.len()
-        && remove_digits(first) == remove_digits(second)
+    let differ_only_in_digits = remove_digits(first) == remove_digits(second);
+    let common_length = first.bytes().zip(second.bytes()).take_while(|(left, right)| left == right).count();
+    let [first_digit_count, second_digit_count] = [first, second].map(|name| {
+        let remainder = &name.as_bytes()[common_length..];
+        let digit_count = remainder.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        let is_number = name.as_bytes()[..common_length + digit_count].last().is_some_and(u8::is_ascii_digit);
+        // The digits of a hexadecimal hash imply no order.
+        let is_hash = remainder.get(digit_count).is_some_and(u8::is_ascii_hexdigit);
+        (is_number && !is_hash).then_some(digit_count)
+    });
+    let has_longer_number =
+        first_digit_count.zip(second_digit_count).is_some_and(|(left, right)| left > right);
+    (has_longer_number || (differ_only_in_digits && first.len() > second.len()))
         && alphanumeric_sort::compare_str(first, second).is_gt()
 }

@@ -19,7 +19,7 @@ pub fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Value> {
 }
 
 /// Parses a boolean, or a JSON number or array. `007`, `+49` and an integer of more than 64 bits are codes, not numbers.
-fn parse_literal(text: &str) -> Option<Value> {
+pub fn parse_literal(text: &str) -> Option<Value> {
     match text.as_bytes().first()? {
         b'-' | b'0'..=b'9' | b'[' => parse_json_value(text)
             .ok()?

@@ -110,7 +110,7 @@ impl TypeOptions {
         stored
     }
 
-    /// Applies the entries without a type to the inferred `schema`. Only the first part's schema is sent to the nodes.
+    /// Applies the entries without a type to the inferred `schema`.
     pub fn apply_untyped_entries(&self, schema: &mut Schema) -> anyhow::Result<()> {
         for (name, filterable) in &self.schema.untyped {
             let attribute = schema.attributes.get_mut(name).with_context(|| {

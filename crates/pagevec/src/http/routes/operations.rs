@@ -16,8 +16,9 @@ use crate::wire::{FailedNamespace, MemberStatus, NamespaceStatus, NodeList, Stat
 
 const DESCRIBE_CONCURRENCY: usize = 32;
 
-pub async fn check_health() -> Json<JsonValue> {
-    Json(json!({"status": "OK"}))
+/// The id lets a client verify an advertised address before it sends its key there.
+pub async fn check_health(State(state): State<ApiState>) -> Json<JsonValue> {
+    Json(json!({"status": "OK", "node_id": state.node.get_local_member().id.to_string()}))
 }
 
 pub async fn check_readiness(State(state): State<ApiState>) -> Result<Json<JsonValue>, ApiError> {

@@ -229,3 +229,103 @@ async fn an_export_without_checksums_is_checked_by_its_names() {
     assert_rows(&rename_fixture(fixture, &[2]), "--allow-partial-export", json!([{"id": 8}])).await;
     assert_rows(&rename_fixture("index_range.parquet", &[2]), "", json!([{"id": 0}, {"id": 1}])).await;
 }
+
+#[tokio::test]
+async fn periods_are_refused_unless_excluded() {
+    let files = [open_fixture("periods.parquet")];
+    assert_refused(&files, "", r#"column "month": a pandas Period"#).await;
+    assert_rows(&files, "--exclude-column month", json!([{"id": 0}])).await;
+}
+
+#[tokio::test]
+async fn row_numbers_do_not_replace_a_lost_pandas_index() {
+    let files = [open_fixture("index_partition.parquet")];
+    assert_refused(&files, "", "index=True").await;
+    assert_rows(&files, "--first-id 7", json!([{"id": 7}, {"id": 8}])).await;
+}
+
+#[tokio::test]
+async fn a_code_in_a_directory_name_is_a_number_only_by_declaration() {
+    let [first] = create_rows_file(&[r#""matter":501"#]);
+    let create_files = |code: &str| {
+        [first.clone(), rename_file(&create_lines_file("[1]"), &format!("matter={code}/0.jsonl"))]
+    };
+    let expected = json!([{"id": 0, "matter": 501}, {"id": 1, "matter": 501}]);
+    assert_rows(&create_files("501"), "", expected.clone()).await;
+    for code in ["00501", "+501"] {
+        assert_refused(&create_files(code), "", r#"attribute "matter": expected int"#).await;
+        assert_rows(&create_files(code), r#"--schema {"matter":"int"}"#, expected.clone()).await;
+    }
+}
+
+#[tokio::test]
+async fn the_order_of_a_shell_is_refused_whatever_follows_the_number() {
+    let create_files =
+        |names: [&str; 2]| names.map(|name| rename_file(&create_lines_file("[1]"), &format!("{name}.jsonl")));
+    for names in [
+        ["e_11_3fa2", "e_1_77c0"],
+        ["e_19_a", "e_2_bcd"],
+        ["s_10/p-ab", "s_2/p-cd"],
+        ["e_10_50rows", "e_2_1000rows"],
+    ] {
+        assert_refused(&create_files(names), "", "numeric order").await;
+    }
+    for names in
+        [["e_9_ff", "e_10_00"], ["p-19af", "p-2b00"], ["train_10", "test_2"], ["é1", "è"], ["e_10", "e_last"]]
+    {
+        assert_rows(&create_files(names), "", json!([{"id": 0}, {"id": 1}])).await;
+    }
+}
+
+#[test]
+fn no_part_of_a_table_with_a_log_is_read() {
+    for log_name in ["_delta_log/0.json", ".hoodie/0.commit", "metadata/v1.metadata.json"] {
+        let directory = tempfile::tempdir().unwrap();
+        let create_file = |name: &str| {
+            let path = directory.path().join(name);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, "").unwrap();
+        };
+        let resolve_path = |name: &str| resolve_local_path(directory.path().join(name).to_str().unwrap());
+        let names = ["data", "data/matter=m7", "data/matter=m7/0.parquet"];
+        [names[2], "metadata/notes.json"].into_iter().for_each(create_file);
+        assert!(names.iter().all(|name| resolve_path(name).is_ok()));
+        create_file(log_name);
+        for name in names {
+            assert!(resolve_path(name).err().unwrap().to_string().contains("deleted and overwritten rows"));
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_empty_compressed_file_is_truncated() {
+    for name in ["a.jsonl.gz", "a.csv.GZ", "a.json.zst"] {
+        assert_refused(&[create_lines_file("[1]"), InputFile::from_bytes(name, "".into())], "", "truncated")
+            .await;
+    }
+    assert_rows(
+        &[create_lines_file("[1]"), InputFile::from_bytes("a.jsonl", "".into())],
+        "",
+        json!([{"id": 0}]),
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn zstd_may_start_with_a_skippable_frame() {
+    let content =
+        [&b"\x50\x2a\x4d\x18\x01\0\0\0\xff"[..], &zstd::encode_all(&b"[1]"[..], 0).unwrap()].concat();
+    assert_rows(&[InputFile::from_bytes("a.jsonl.zst", content.into())], "", json!([{"id": 0}])).await;
+}
+
+#[tokio::test]
+async fn a_local_file_that_changes_after_it_was_opened_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let [path, replacement] = ["rows.jsonl", "rows.new"].map(|name| directory.path().join(name));
+    std::fs::write(&path, "[1]").unwrap();
+    std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let files = resolve_local_path(path.to_str().unwrap()).unwrap();
+    std::fs::write(&replacement, "[2]").unwrap();
+    std::fs::rename(replacement, path).unwrap();
+    assert_refused(&files, "", "changed or replaced").await;
+}

@@ -14,6 +14,7 @@ use super::parts::read_parts;
 use super::types::{TypeOptions, parse_schema_flag};
 use crate::bulk::formats::ReadOptions;
 use crate::bulk::input::InputFile;
+use crate::bulk::protocol::WireSchema;
 
 /// One row per chunk, a few rows, and the whole file.
 const CHUNK_SIZES: [usize; 3] = [1, 300, 1 << 16];
@@ -213,4 +214,28 @@ async fn damaged_matrix_files_never_panic() {
         read_rows(&[InputFile::from_bytes("a.npy", bytes.into())], &ReadOptions::default(), json!({}), 300)
             .await;
     assert!(!outcome.unwrap_err().contains("panic"));
+}
+
+#[tokio::test]
+async fn a_row_group_with_large_rows_does_not_shrink_the_other_parts() {
+    let files = vec![open_fixture("row_groups.parquet")];
+    let stream =
+        read_parts(files, &ReadOptions::default(), &TypeOptions::default(), None, 2000, 2).await.unwrap();
+    let row_counts: Vec<_> = stream.parts.map_ok(|part| part.rows.len()).try_collect().await.unwrap();
+    assert_eq!(row_counts, [2, 1]);
+}
+
+#[tokio::test]
+async fn a_part_does_not_declare_what_only_the_namespace_defines() {
+    let schema = json!({"id": "uint", "vector": "[1]f32", "note": {"type": "string", "filterable": false}});
+    let schema = WireSchema { distance_metric: Some("cosine_distance".into()), schema: Some(schema) }
+        .parse_schema()
+        .unwrap();
+    let files = vec![create_lines_file(r#"{"vector":[1],"note":"a","pages":2}"#)];
+    let mut stream =
+        read_parts(files, &ReadOptions::default(), &TypeOptions::default(), Some(schema), 2000, 2)
+            .await
+            .unwrap();
+    let part = stream.parts.try_next().await.unwrap().unwrap();
+    assert_eq!(Vec::from_iter(part.schema.attributes.keys()), ["pages"]);
 }

@@ -1,0 +1,39 @@
+//! Imports and exports that an earlier release began.
+
+use pagevec_catalog::{format_part_key, make_artifact_id};
+use pagevec_node::ConflictPolicy;
+use pagevec_serving::state::JobKind;
+
+use crate::deployment::{Deployment, wait_until_settled};
+use crate::rows::{FIXTURES, STAGED_WRITE, Write};
+use crate::{
+    RELEASED_VERSIONS, apply_write, check_lookups, compute_stored_table, find_job_id, is_export, read_state,
+};
+
+#[tokio::test(start_paused = true)]
+async fn a_part_of_each_version_can_be_repeated_only_with_equal_rows() {
+    for version in RELEASED_VERSIONS {
+        let (deployment, fixture) = (Deployment::load(version).await, &FIXTURES[2]);
+        let (node, name) = (deployment.start_query_node().await, fixture.name);
+        let (head, _) = read_state(&deployment.store, name).await;
+        let import_id = find_job_id(&head, |kind| matches!(kind, JobKind::Import(_)));
+        let put_part = |write: &Write| node.put_import_part(name, import_id, 0, fixture.create_rows(write));
+        // The state after the old node has stopped between the rows and the summary.
+        deployment
+            .store
+            .delete(vec![format_part_key(name, make_artifact_id(import_id, 0), 1)])
+            .await
+            .unwrap();
+        let error = put_part(&Write { revision: 99, ..STAGED_WRITE }).await.unwrap_err();
+        assert!(error.message.contains("other rows"), "{error}");
+        put_part(&STAGED_WRITE).await.unwrap();
+
+        node.cancel_job(name, find_job_id(&head, is_export)).await.unwrap();
+        node.commit_import(name, import_id, 1, ConflictPolicy::Replace).await.unwrap();
+        deployment.start_indexer(fixture).await;
+        wait_until_settled(&node, name).await;
+        let mut expected = compute_stored_table(fixture);
+        apply_write(&mut expected, fixture, &STAGED_WRITE);
+        check_lookups(&node, fixture, &expected).await;
+    }
+}

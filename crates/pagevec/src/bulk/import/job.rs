@@ -1,0 +1,221 @@
+//! The requests of one import. Other commands with the same files and flags may share the job.
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, bail, ensure};
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use pagevec_index::{RowBatch, Schema};
+use pagevec_node::ConflictPolicy;
+use serde_json::json;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::build_display::BuildDisplay;
+use super::builder::Part;
+use super::parts::InvalidFile;
+use crate::bulk::node_pool::{CLEANUP_TIMEOUT, NodePool, has_status, is_refusal};
+use crate::bulk::progress::{BYTES_TEMPLATE, start_progress_bar};
+use crate::bulk::protocol::{
+    BeginImportRequest, BeginImportResponse, CommitImportRequest, ImportState, PartResponse, WireSchema,
+    format_digest,
+};
+use crate::bulk::run_blocking;
+use crate::output::{eprint_line, print_line};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Any node with default settings accepts a part of this decoded size, so a request can move to a smaller node.
+const MAX_UPLOAD_BYTES: usize = 36 << 20;
+/// Covers the header and the checksum of an encoded part.
+const ENCODING_OVERHEAD_BYTES: usize = 64;
+
+/// The job has a part with other rows than this command has read, and was therefore cancelled.
+#[derive(Debug, thiserror::Error)]
+#[error("the uploaded part {0} has other rows than the files give now")]
+pub struct PartMismatch(u32);
+
+pub struct ImportJob {
+    pool: NodePool,
+    path: String,
+    /// The schema that this command began the job with.
+    initial_schema: Schema,
+    max_part_bytes: usize,
+}
+
+impl ImportJob {
+    /// Begins a job, or finds the one with `resume_key`.
+    pub async fn begin(
+        pool: NodePool,
+        namespace: &str,
+        initial_schema: Schema,
+        resume_key: String,
+    ) -> anyhow::Result<Self> {
+        let WireSchema { distance_metric, schema } = WireSchema::new(&initial_schema);
+        let request = BeginImportRequest {
+            distance_metric,
+            schema,
+            resume_key: Some(resume_key),
+            resume_published: true,
+        };
+        let path = format!("/v1/namespaces/{namespace}/imports");
+        let BeginImportResponse { import_id, max_part_bytes } = pool.post_json(&path, &request).await?;
+        let max_part_bytes = max_part_bytes.saturating_sub(ENCODING_OVERHEAD_BYTES).min(MAX_UPLOAD_BYTES);
+        Ok(Self { pool, path: format!("{path}/{import_id}"), initial_schema, max_part_bytes })
+    }
+
+    pub async fn get_state(&self) -> anyhow::Result<ImportState> {
+        // Every node answers 500 for an import that keeps failing, so that request is not repeated.
+        let request = self.pool.send_request(async |client| match client.get_json(&self.path).await {
+            Err(error) if !has_status(&error, 500) => Err(error),
+            state => Ok(state),
+        });
+        request.await.flatten()
+    }
+
+    async fn post_action(&self, action: &str, body: &impl serde::Serialize) -> anyhow::Result<()> {
+        self.pool.post_action(&format!("{}/{action}", self.path), body).await
+    }
+
+    pub async fn upload_and_commit(
+        &self,
+        parts: impl Stream<Item = anyhow::Result<Part>>,
+        stored_parts: BTreeSet<u32>,
+        total_bytes: u64,
+        concurrency: usize,
+    ) -> anyhow::Result<()> {
+        if !stored_parts.is_empty() {
+            eprint_line!("resuming: {} parts are already uploaded", stored_parts.len());
+        }
+        let start_time = Instant::now();
+        let upload = async {
+            let (request, row_count) =
+                self.upload_parts(parts, &stored_parts, total_bytes, concurrency).await?;
+            self.post_action("commit", &request).await.map(|()| row_count)
+        };
+        match upload.await {
+            Ok(row_count) => {
+                print_line!("uploaded {row_count} rows in {:.1} s", start_time.elapsed().as_secs_f64())
+            }
+            Err(error) => self.handle_failure(error).await?,
+        }
+        Ok(())
+    }
+
+    /// Returns the request that commits the parts, and their number of rows.
+    async fn upload_parts(
+        &self,
+        parts: impl Stream<Item = anyhow::Result<Part>>,
+        stored_parts: &BTreeSet<u32>,
+        total_bytes: u64,
+        concurrency: usize,
+    ) -> anyhow::Result<(CommitImportRequest, usize)> {
+        let progress = &start_progress_bar("uploading", BYTES_TEMPLATE, total_bytes);
+        let (mut schema, mut row_count, mut on_conflict) =
+            (self.initial_schema.clone(), 0, ConflictPolicy::Replace);
+        let batches = parts.and_then(|part| {
+            if part.has_implicit_ids {
+                on_conflict = ConflictPolicy::Fail;
+            }
+            row_count += part.rows.len();
+            let has_new_types = std::mem::replace(&mut schema, part.schema.clone()) != part.schema;
+            async move {
+                // The values alone do not imply every type, and no option.
+                if has_new_types {
+                    self.post_action("schema", &WireSchema::new(&part.schema)).await?;
+                }
+                let max_bytes = self.max_part_bytes;
+                let batches = run_blocking(move || Ok(part.rows.split_by_bytes(max_bytes))).await?;
+                let input_bytes = part.input_bytes / batches.len() as u64;
+                let batches = batches.into_iter().filter(|rows| !rows.is_empty());
+                Ok(futures::stream::iter(batches.map(move |rows| anyhow::Ok((rows, input_bytes)))))
+            }
+        });
+        let (mut part_count, stored_row_count) = (0, &Cell::new(0));
+        let uploads = batches.try_flatten().try_for_each_concurrent(concurrency, |(rows, input_bytes)| {
+            let part_index = part_count;
+            part_count += 1;
+            async move {
+                let stored = self.upload_part(part_index, rows, stored_parts.contains(&part_index)).await?;
+                stored_row_count.update(|count| count + stored.row_count);
+                progress.inc(input_bytes);
+                Ok(())
+            }
+        });
+        uploads.await?;
+        let stored_row_count = stored_row_count.get();
+        ensure!(
+            stored_row_count == row_count,
+            "the nodes have stored {stored_row_count} of {row_count} rows"
+        );
+        Ok((CommitImportRequest { part_count, on_conflict }, row_count))
+    }
+
+    async fn upload_part(
+        &self,
+        part_index: u32,
+        rows: RowBatch,
+        is_stored: bool,
+    ) -> anyhow::Result<PartResponse> {
+        let body = run_blocking(move || Ok(Bytes::from(rows.encode()))).await?;
+        let path = format!("{}/parts/{part_index}", self.path);
+        // A part of an earlier format has no digest, so it is sent again, and the node compares the rows.
+        if is_stored
+            && let stored = self.pool.get_json::<PartResponse>(&path).await?
+            && let Some(digest) = &stored.digest
+        {
+            ensure!(*digest == format_digest(xxh3_128(&body)), PartMismatch(part_index));
+            return Ok(stored);
+        }
+        let response = self.pool.put_bytes(&path, body).await?;
+        serde_json::from_slice(&response).with_context(|| format!("cannot decode the response of {path}"))
+    }
+
+    /// Succeeds if the request was refused because an earlier attempt or an equal command has committed the job.
+    /// Invalid input cancels an uncommitted job. Any other failure leaves it for the same command to resume.
+    async fn handle_failure(&self, error: anyhow::Error) -> anyhow::Result<()> {
+        if is_refusal(&error)
+            && let Ok(ImportState::Building { .. } | ImportState::Done { .. }) = self.get_state().await
+        {
+            eprint_line!("resuming: the import is already committed");
+            return Ok(());
+        }
+        if !(error.is::<InvalidFile>()
+            || error.is::<PartMismatch>()
+            || has_status(&error, 400)
+            || has_status(&error, 413))
+        {
+            return Err(error.context("the import was interrupted; repeat the command to resume it"));
+        }
+        let outcome = tokio::time::timeout(CLEANUP_TIMEOUT, self.post_action("abort", &json!({}))).await;
+        match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            Ok(()) => Err(error.context("nothing was imported")),
+            Err(abort_error) => bail!("{error:#}\n{} was not cancelled: {abort_error:#}", self.path),
+        }
+    }
+
+    pub async fn wait_until_published(&self) -> anyhow::Result<u64> {
+        let mut display = BuildDisplay::start_display();
+        loop {
+            let state = match self.get_state().await {
+                // Only an import with implicit ids can be refused after its commit.
+                Err(error) if has_status(&error, 400) => bail!(
+                    "{error:#}\nThe files have no id column, so their ids are row numbers from 0. Pass a --first-id \
+                     above the namespace's ids to add the rows, --first-id 0 to replace rows, or --id-column"
+                ),
+                state => state.context("cannot follow the committed import")?,
+            };
+            match state {
+                ImportState::Done { index_version } => return Ok(index_version),
+                ImportState::Building { progress: Some(progress) } => display.show_progress(progress),
+                _ => {}
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// From now on, the same files and flags begin a new import.
+    pub async fn acknowledge_publication(&self) -> anyhow::Result<()> {
+        self.post_action("acknowledge", &json!({})).await
+    }
+}
