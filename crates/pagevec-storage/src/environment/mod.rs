@@ -15,8 +15,9 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 #[cfg(feature = "test-support")]
 pub use self::{simulated::ProcessState, simulated_cpu::CpuCosts};
 
-const HEAVY_NICE_VALUE: i32 = 5;
-const BACKGROUND_NICE_VALUE: i32 = 19;
+/// A thread with this value gets a quarter of a core that it shares with a normal thread. With 19 it would get 1.4%,
+/// and builds would miss the erasure deadline on a busy machine.
+const LOW_PRIORITY_NICE_VALUE: i32 = 5;
 
 /// Every source of nondeterminism other than the store, the transport and tokio's clock.
 #[derive(Clone)]
@@ -35,6 +36,15 @@ enum Kind {
 impl Environment {
     /// Uses the operating system, with three pools of `compute_thread_count` threads. 0 means one per core.
     pub fn system(compute_thread_count: usize) -> Self {
+        Self::create_pools(compute_thread_count, || ())
+    }
+
+    /// Like [`Self::system`], but the heavy pool and the background pool yield the CPU to queries.
+    pub fn with_query_priority(compute_thread_count: usize) -> Self {
+        Self::create_pools(compute_thread_count, lower_thread_priority)
+    }
+
+    fn create_pools(compute_thread_count: usize, set_low_priority: fn()) -> Self {
         let build_pool = |name: &'static str, on_start: fn()| {
             ThreadPoolBuilder::new()
                 .num_threads(compute_thread_count)
@@ -45,8 +55,8 @@ impl Environment {
         };
         Self(Arc::new(Kind::System {
             foreground: build_pool("compute", || ()),
-            heavy: build_pool("heavy", || lower_thread_priority(HEAVY_NICE_VALUE)),
-            background: build_pool("background", || lower_thread_priority(BACKGROUND_NICE_VALUE)),
+            heavy: build_pool("heavy", set_low_priority),
+            background: build_pool("background", set_low_priority),
         }))
     }
 
@@ -130,7 +140,7 @@ impl Environment {
         }
     }
 
-    /// Runs the `work` of an expensive query on a pool whose priority is between those of the other two.
+    /// Runs the `work` of an expensive query on its own low-priority pool.
     pub async fn compute_heavy<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.count_event_if(true, "computation on the heavy pool");
         match &*self.0 {
@@ -198,11 +208,10 @@ async fn run_on_pool<T: Send + 'static>(pool: &ThreadPool, work: impl FnOnce() -
 }
 
 /// Raises the nice value of the calling thread. Only Linux keeps that value per thread.
-#[cfg_attr(not(target_os = "linux"), expect(unused_variables))]
-fn lower_thread_priority(nice_value: i32) {
+fn lower_thread_priority() {
     #[cfg(target_os = "linux")]
-    if rustix::process::getpriority_process(None).is_ok_and(|current| current < nice_value)
-        && let Err(error) = rustix::process::setpriority_process(None, nice_value)
+    if rustix::process::getpriority_process(None).is_ok_and(|current| current < LOW_PRIORITY_NICE_VALUE)
+        && let Err(error) = rustix::process::setpriority_process(None, LOW_PRIORITY_NICE_VALUE)
     {
         tracing::warn!(%error, "cannot lower the priority of a background thread");
     }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use anyhow::Context;
-use pagevec_cluster::TcpTransport;
+use pagevec_cluster::{Role, TcpTransport};
 use pagevec_node::Node;
 use pagevec_storage::{Environment, Store};
 use pagevec_vector::Cpu;
@@ -37,9 +37,12 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
     };
     let thread_count = arguments.get_thread_count().get();
     let start_node = async {
-        let environment = Environment::system(thread_count);
-        let store = Store::connect(&store_config, environment.clone()).await?;
         let config = arguments.create_node_config(http_address);
+        let environment = match config.cluster.role.includes(Role::Query) {
+            true => Environment::with_query_priority(thread_count),
+            false => Environment::system(thread_count),
+        };
+        let store = Store::connect(&store_config, environment.clone()).await?;
         super::allocator::configure_allocator(config.cluster.role, config.cluster.memory_bytes)?;
         tokio::spawn(super::allocator::release_idle_memory(environment.clone()));
         anyhow::Ok(Node::start(config, store, environment, Arc::new(transport)).await?)

@@ -125,3 +125,25 @@ async fn logs_carry_request_ids_and_metrics_carry_no_client_text() {
     let line = lines.iter().find(|line| line["code"] == "unsupported").unwrap();
     assert_eq!(line["span"]["request_id"], reply.headers["x-request-id"].to_str().unwrap());
 }
+
+/// Returns the nice value of each thread of `node` that runs builds.
+fn list_build_nice_values(node: &Node) -> Vec<i32> {
+    let read_nice_value = |thread: std::io::Result<std::fs::DirEntry>| {
+        let thread = thread.ok()?;
+        let name = std::fs::read_to_string(thread.path().join("comm")).ok()?;
+        let id = rustix::process::Pid::from_raw(thread.file_name().to_str()?.parse().ok()?);
+        rustix::process::getpriority_process(id).ok().filter(|_| name.starts_with("background-"))
+    };
+    let threads = std::fs::read_dir(format!("/proc/{}/task", node.child.id().unwrap())).unwrap();
+    threads.filter_map(read_nice_value).collect()
+}
+
+#[tokio::test]
+async fn builds_keep_a_share_of_a_busy_machine() {
+    let (store, inherited_value) = (start_store(), rustix::process::getpriority_process(None).unwrap());
+    for (role, expected_value) in [("indexer", inherited_value), ("all", inherited_value.max(5))] {
+        let node = Node::start(&store, &["--role", role]).await;
+        let description = format!("the builds of the role {role} have the nice value {expected_value}");
+        wait_until(&description, async || list_build_nice_values(&node) == [expected_value; 2]).await;
+    }
+}
