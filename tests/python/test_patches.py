@@ -153,3 +153,18 @@ def test_an_invalid_patch_changes_nothing(namespace, fields, cause):
 def test_a_patch_creates_no_namespace(namespace):
     with pytest.raises(turbopuffer.NotFoundError):
         namespace.write(patch_rows=[{"id": 1, "matter": "m9"}])
+
+
+def test_a_row_that_a_filter_and_its_id_select_is_reported_once(namespace):
+    row_id, matter_filter = str(uuid.UUID(int=0xABC)), ("matter", "Eq", "m1")
+    namespace.write(upsert_rows=[ROWS[0] | {"id": row_id}], schema={"id": "uuid"})
+    result = namespace.write(
+        patch_by_filter={"filters": matter_filter, "patch": {"revision": 2}},
+        patch_rows=[{"id": row_id, "tags": []}],
+        return_affected_ids=True,
+    )
+    assert (result.rows_patched, result.patched_ids) == (1, [row_id])
+    result = namespace.write(
+        delete_by_filter=matter_filter, deletes=[row_id.upper()], return_affected_ids=True
+    )
+    assert result.deleted_ids == [row_id]

@@ -7,23 +7,27 @@ use std::time::Duration;
 use pagevec_catalog::{Job, Pin};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{RowBatch, Schema};
+use pagevec_index::{Filter, RowBatch, Schema, SelectMode};
 use pagevec_serving::state::{Head, create_missing_job_error};
 use pagevec_serving::{
-    Artifacts, Control, MemoryClass, MemoryPool, MemoryReservation, Namespace, NamespaceRegistry, Snapshot,
+    Artifacts, Control, MemoryClass, MemoryPool, MemoryReservation, Namespace, NamespaceRegistry,
+    QueryService, Snapshot,
 };
 use pagevec_storage::Priority;
 use parking_lot::Mutex;
 
+use crate::patched_rows::PatchedRows;
 use crate::source::{Source, SourceReader};
 use crate::term::CatalogClient;
 
-/// A pinned version, divided into parts of one read each.
+/// A pinned version, divided into parts.
 struct Export {
     job_id: u64,
     snapshot: Snapshot,
-    /// The runs, and then the log entries.
+    /// The runs, and then the log entries. Each extent is a part, without its patched rows.
     sources: Vec<Source>,
+    /// The remaining parts. Patches can make the rows of one extent thousands of times larger.
+    patched_rows: Vec<PatchedRows>,
 }
 
 /// The export of a namespace that this node served last, while its job is live.
@@ -42,6 +46,10 @@ async fn evict_ended_export(namespace: Weak<Namespace>, export: Weak<Export>) {
 }
 
 impl Export {
+    fn count_stored_parts(&self) -> usize {
+        self.sources.iter().map(|source| source.extents.len()).sum()
+    }
+
     fn has_ended(&self, head: &Head) -> bool {
         head.version > self.job_id && head.find_job(self.job_id).is_none()
     }
@@ -65,6 +73,7 @@ pub struct ExportService {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) namespaces: Arc<NamespaceRegistry>,
     pub(crate) catalog: CatalogClient,
+    pub(crate) query_service: Arc<QueryService>,
     pub(crate) reader: SourceReader,
 }
 
@@ -84,7 +93,7 @@ impl ExportService {
     /// Describes a live export.
     pub async fn get_export(&self, name: &str, job_id: u64) -> Result<ExportDescription> {
         let export = self.load_export(&self.namespaces.open(name)?, job_id).await?;
-        let part_count = export.sources.iter().map(|source| source.extents.len() as u32).sum();
+        let part_count = (export.count_stored_parts() + export.patched_rows.len()) as u32;
         Ok(ExportDescription {
             job_id,
             version: export.snapshot.head.version,
@@ -107,19 +116,26 @@ impl ExportService {
         let part = (export.sources.iter().enumerate())
             .flat_map(|(source_index, source)| source.split().map(move |part| (source_index, part)))
             .nth(part_index as usize);
-        let (source_index, source) = part.ok_or_else(|| {
-            Error::new(ErrorCode::InvalidInput, format!("export {job_id} has no part {part_index}"))
-        })?;
         let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);
+        let Some((source_index, source)) = part else {
+            let rows = export
+                .patched_rows
+                .get(part_index as usize - export.count_stored_parts())
+                .ok_or_else(|| {
+                    Error::new(ErrorCode::InvalidInput, format!("export {job_id} has no part {part_index}"))
+                })?;
+            let byte_count = rows.estimate_memory_bytes(&export.snapshot);
+            let memory = memory_pool.reserve_bytes(MemoryClass::Result, byte_count as usize).await?;
+            return Ok((rows.read_rows(&artifacts, &export.snapshot).await?, memory));
+        };
         let byte_count = source.size.byte_count + source.extents[0].length;
         let memory = memory_pool.reserve_bytes(MemoryClass::Result, byte_count as usize).await?;
         let mut rows =
             self.reader.read_rows(&artifacts, vec![source], export.snapshot.get_schema().dimension).await?;
-        if source_index < export.snapshot.index.manifest.runs.len() {
-            let is_live: Vec<_> = rows.ids.iter().map(|id| !export.snapshot.log.masks(id)).collect();
-            rows.retain_rows(|index| is_live[index]);
-        }
-        export.snapshot.log.get_patches().patch_rows(&mut rows);
+        let (log, is_run) = (&export.snapshot.log, source_index < export.snapshot.index.manifest.runs.len());
+        let is_changed = |id| is_run && log.masks(id) || log.get_patches().find_patch(id).is_some();
+        let is_excluded: Vec<_> = rows.ids.iter().map(is_changed).collect();
+        rows.retain_rows(|index| !is_excluded[index]);
         Ok((rows, memory))
     }
 
@@ -140,6 +156,21 @@ impl ExportService {
         pin.map(Cow::into_owned).ok_or_else(|| create_missing_job_error(job_id))
     }
 
+    async fn find_patched_rows(
+        &self,
+        namespace: &Namespace,
+        snapshot: &Snapshot,
+    ) -> Result<Vec<PatchedRows>> {
+        let patches = snapshot.log.get_patches();
+        if patches.is_empty() {
+            return Ok(Vec::new());
+        }
+        let filter = Some(Filter::id_in(patches.list_ids().cloned().collect()));
+        let reply =
+            self.query_service.select_rows(namespace, snapshot, filter, SelectMode::Positions).await?;
+        PatchedRows::pack_matches(snapshot, reply.matches)
+    }
+
     async fn load_export(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<Arc<Export>> {
         let pin = self.find_pin(namespace, job_id).await?;
         if let Some(export) =
@@ -152,7 +183,8 @@ impl ExportService {
         let run_sources =
             (0..snapshot.index.tops.len()).map(|run_index| Source::from_run(&snapshot.index, run_index));
         let sources = run_sources.chain(Source::list_log(&snapshot)).collect();
-        let export = Arc::new(Export { job_id, snapshot, sources });
+        let patched_rows = self.find_patched_rows(namespace, &snapshot).await?;
+        let export = Arc::new(Export { job_id, snapshot, sources, patched_rows });
         *namespace.get_state::<CachedExport>().lock() = Some(export.clone());
         self.cluster.spawn(evict_ended_export(Arc::downgrade(namespace), Arc::downgrade(&export)));
         Ok(export)

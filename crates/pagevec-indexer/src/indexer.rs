@@ -70,6 +70,7 @@ impl Indexer {
                 cluster: cluster.clone(),
                 namespaces: namespaces.clone(),
                 catalog: catalog.clone(),
+                query_service: serving.query_service.clone(),
                 reader: reader.clone(),
             },
             recall_service: RecallService {

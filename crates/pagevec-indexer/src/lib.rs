@@ -25,6 +25,7 @@ mod indexer;
 mod jobs;
 mod memory_budget;
 mod namespace_copy;
+mod patched_rows;
 mod planner;
 mod prefetcher;
 mod progress;

@@ -87,10 +87,10 @@ impl Simulation {
             assert!(outcome.version > version, "{outcome:?} precedes the commit at version {version}");
             let table = self.with_namespace(name, |namespace| namespace.get_version(outcome.version).table);
             let mut rewritten = Table::clone(&table);
-            let counts = write.apply(&mut rewritten).get_targets().map(<[u64]>::len);
+            let effects = write.apply(&mut rewritten);
             assert_eq!(
-                [counts[0] + counts[2], counts[1]],
-                [outcome.patched_count, outcome.upserted_count].map(|count| count as usize)
+                [effects.count_patched_rows(), effects.upserted_ids.len() as u64],
+                [outcome.patched_count, outcome.upserted_count]
             );
             assert_eq!(rewritten, *table, "{name} dropped an attempt and reported success: {outcome:?}");
             self.count_event("keyless attempt after a later version");

@@ -1,6 +1,6 @@
 //! Writes as the model executes them, and their conversion to requests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use pagevec_index::{FilterPatch, Operator, RowId, Value, WriteConditions, WriteRequest};
 
@@ -92,6 +92,11 @@ pub struct Effects {
 }
 
 impl Effects {
+    /// A row that both the filter and its id select counts once.
+    pub fn count_patched_rows(&self) -> u64 {
+        BTreeSet::from_iter(self.filter_patched_ids.iter().chain(&self.patched_ids)).len() as u64
+    }
+
     /// Returns the lists other than `matched_ids`.
     pub fn get_targets(&self) -> [&[u64]; 4] {
         [&self.filter_patched_ids, &self.upserted_ids, &self.patched_ids, &self.deleted_ids]

@@ -10,13 +10,12 @@ use crate::write::{Effects, Write};
 
 /// Panics unless `outcome` reports the `effects` of `write`, whose request also deletes a marker.
 pub(crate) fn check_outcome(write: &Write, effects: &Effects, outcome: &WriteOutcome) {
-    let [filter_patched_count, upserted_count, patched_count, deleted_count] =
-        effects.get_targets().map(|ids| ids.len() as u64);
+    let [_, upserted_count, _, deleted_count] = effects.get_targets().map(|ids| ids.len() as u64);
     let deleted_count =
         deleted_count + u64::from(write.delete_condition.is_none()) + effects.matched_ids.len() as u64;
     assert_eq!(
         (outcome.upserted_count, outcome.patched_count, outcome.deleted_count),
-        (upserted_count, filter_patched_count + patched_count, deleted_count),
+        (upserted_count, effects.count_patched_rows(), deleted_count),
         "{write:?}"
     );
     let convert_ids =

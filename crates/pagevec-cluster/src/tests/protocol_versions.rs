@@ -2,6 +2,9 @@
 
 use super::*;
 
+const CURRENT_VERSION: u16 = *PROTOCOL_VERSIONS.start();
+const NEXT_VERSION: u16 = CURRENT_VERSION + 1;
+
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 struct OldRow {
     id: u64,
@@ -38,7 +41,7 @@ impl Rpc for NewRequest {
     type Reply = Vec<NewRow>;
 
     fn get_min_protocol_version(&self) -> u16 {
-        if self.excluded_id.is_some() { 4 } else { 3 }
+        if self.excluded_id.is_some() { NEXT_VERSION } else { CURRENT_VERSION }
     }
 }
 
@@ -47,7 +50,7 @@ async fn start_nodes_with_versions(ranges: &[RangeInclusive<u16>]) -> (Fixture, 
     for (index, range) in ranges.iter().enumerate() {
         fixture.protocol_versions = range.clone();
         let node = fixture.start_node(&format!("peer{index}")).await;
-        if *range.end() == 3 {
+        if *range.end() == CURRENT_VERSION {
             node.register(async |request: OldRequest| Ok(request.rows));
         } else {
             node.register(async |NewRequest { excluded_id, rows }| {
@@ -65,7 +68,8 @@ fn create_new_request(excluded_id: Option<u64>) -> NewRequest {
 
 #[tokio::test(start_paused = true)]
 async fn two_protocol_versions_share_a_cluster() {
-    let (_fixture, nodes) = start_nodes_with_versions(&[3..=4, 3..=3, 3..=4]).await;
+    let ranges = [NEXT_VERSION, CURRENT_VERSION, NEXT_VERSION].map(|version| CURRENT_VERSION..=version);
+    let (_fixture, nodes) = start_nodes_with_versions(&ranges).await;
     assert_one_cluster(&nodes).await;
     let (old_member, new_member) = (nodes[1].get_local_member(), nodes[2].get_local_member());
     let reply = nodes[1].call(&new_member, OldRequest { rows: vec![OldRow { id: 5 }] }, TIMEOUT).await;
@@ -77,7 +81,9 @@ async fn two_protocol_versions_share_a_cluster() {
         }
         let call = |member, excluded_id| nodes[0].call(member, create_new_request(excluded_id), TIMEOUT);
         let error = call(&old_member, Some(4)).await.unwrap_err();
-        assert!(error.message.contains("needs protocol version 4, and the connection has 3"), "{error}");
+        let expected =
+            format!("needs protocol version {NEXT_VERSION}, and the connection has {CURRENT_VERSION}");
+        assert!(error.message.contains(&expected), "{error}");
         assert_eq!(call(&new_member, Some(4)).await.unwrap(), []);
         assert_eq!(call(&old_member, None).await.unwrap(), [NewRow { weight: 0, id: 4 }]);
         assert_eq!(call(&new_member, None).await.unwrap(), [NewRow { weight: 9, id: 4 }]);

@@ -65,13 +65,9 @@ impl LogPatches {
         let mut combined_patches = FxHashMap::default();
         for id in ids {
             let combine = |earlier: &mut Arc<Patch>| {
-                let (_, combined) = combined_patches.entry(Arc::as_ptr(earlier)).or_insert_with(|| {
-                    let mut combined = Patch::clone(earlier);
-                    patch
-                        .list_changes()
-                        .for_each(|(name, value)| combined.set_attribute(name, value.cloned()));
-                    (earlier.clone(), Arc::new(combined))
-                });
+                let (_, combined) = combined_patches
+                    .entry(Arc::as_ptr(earlier))
+                    .or_insert_with(|| (earlier.clone(), Arc::new(earlier.combine_with(patch))));
                 *earlier = combined.clone();
             };
             self.patches_by_id.entry(id.clone()).and_modify(combine).or_insert_with(|| patch.clone());

@@ -1,6 +1,6 @@
 //! The conditions of writes: filters on the stored row, whose operands can name the values being written.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
@@ -116,6 +116,18 @@ impl Condition {
             if let Self::Filter(filter) = leaf { filter.get_memory_bytes() } else { size_of::<Self>() }
         };
         self.list_leaves().into_iter().map(measure).sum()
+    }
+
+    /// Estimated bytes of memory of the result of [`Self::bind_values`], in which each reference is a copy.
+    pub fn estimate_filter_bytes(&self, new_values: &Attributes) -> usize {
+        let value_bytes: BTreeMap<_, _> = (new_values.iter())
+            .map(|(name, value)| (name, size_of_val(value.get_elements()) + value.get_logical_bytes()))
+            .collect();
+        let measure_operand = |leaf: &Self| match leaf {
+            Self::Reference { new_attribute, .. } => value_bytes.get(new_attribute.as_str()).copied(),
+            _ => None,
+        };
+        self.get_memory_bytes() + self.list_leaves().into_iter().filter_map(measure_operand).sum::<usize>()
     }
 
     /// Groups the written `rows` by the values that the condition references, and returns those values.

@@ -51,7 +51,7 @@ impl RowId {
     }
 
     /// Checks the id against `id_type`. JSON has no UUID type, so a string is parsed where one is expected.
-    pub(super) fn conform(&mut self, id_type: IdType) -> Result<(), InvalidInput> {
+    pub fn conform(&mut self, id_type: IdType) -> Result<(), InvalidInput> {
         match (&*self, id_type) {
             (Self::Text(text), IdType::Uuid) => *self = Self::Uuid(parse_uuid(text)?),
             (Self::Text(text), IdType::Text) => {

@@ -14,7 +14,7 @@ use super::{Attributes, Filter, RowId, Value};
 pub struct Patch {
     pub values: Attributes,
     /// The attributes that the row loses. `values` has none of them.
-    pub removed_names: Vec<String>,
+    pub removed_names: Vec<Arc<str>>,
 }
 
 /// A patch of the rows that match a filter.
@@ -36,12 +36,12 @@ pub struct PatchGroup {
 impl Patch {
     /// Sets the attribute `name`, or removes it if `value` is `None`.
     pub fn set_attribute(&mut self, name: &str, value: Option<Value>) {
-        self.removed_names.retain(|other| other != name);
+        self.removed_names.retain(|other| &**other != name);
         if let Some(value) = value {
             self.values.insert(name, value);
         } else {
             self.values.retain(|other| other != name);
-            self.removed_names.push(name.to_owned());
+            self.removed_names.push(name.into());
         }
     }
 
@@ -51,23 +51,34 @@ impl Patch {
     }
 
     fn removes_attribute(&self, name: &str) -> bool {
-        self.removed_names.iter().any(|other| other == name)
+        self.removed_names.iter().any(|other| &**other == name)
     }
 
     /// Returns each changed attribute with its new value, if it has one.
     pub fn list_changes(&self) -> impl Iterator<Item = (&str, Option<&Value>)> {
-        let removals = self.removed_names.iter().map(|name| (name.as_str(), None));
+        let removals = self.removed_names.iter().map(|name| (&**name, None));
         self.values.iter().map(|(name, value)| (name, Some(value))).chain(removals)
     }
 
+    /// The result shares the values of the patch.
     pub fn apply_to(&self, attributes: &mut Attributes) {
         attributes.retain(|name| !self.removes_attribute(name));
-        self.values.iter().for_each(|(name, value)| attributes.insert(name, value.clone()));
+        attributes.insert_shared(&self.values);
+    }
+
+    /// Returns the patch with the effect of `self` and then `later`. It shares their names and values.
+    pub(crate) fn combine_with(&self, later: &Self) -> Self {
+        let kept_removals = self.removed_names.iter().filter(|name| later.get_change(name).is_none());
+        let removed_names = kept_removals.chain(&later.removed_names).cloned().collect();
+        let mut values = self.values.clone();
+        later.apply_to(&mut values);
+        Self { values, removed_names }
     }
 
     /// Estimated bytes of memory that the patch occupies, heap included.
     pub fn get_memory_bytes(&self) -> usize {
-        let name_bytes: usize = self.removed_names.iter().map(|name| size_of::<String>() + name.len()).sum();
+        let name_bytes: usize =
+            self.removed_names.iter().map(|name| 2 * size_of::<Arc<str>>() + name.len()).sum();
         size_of::<Self>() + self.values.get_memory_bytes() + name_bytes
     }
 }
@@ -86,10 +97,12 @@ impl PatchGroup {
     }
 
     /// Estimated bytes of memory that the group occupies in a log: a log object, the table by id and a set for
-    /// filters each hold the ids.
+    /// filters each hold the ids. Each row can have a combined patch of its own, with a pointer to each change.
     pub fn get_memory_bytes(&self) -> usize {
         let id_bytes: usize = self.ids.iter().map(|id| id.get_memory_bytes() + size_of::<usize>()).sum();
-        3 * id_bytes + self.patch.get_memory_bytes()
+        let pointer_bytes =
+            self.patch.values.len() * size_of::<usize>() + size_of_val(self.patch.removed_names.as_slice());
+        3 * id_bytes + self.ids.len() * pointer_bytes + self.patch.get_memory_bytes()
     }
 }
 

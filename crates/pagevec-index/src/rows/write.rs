@@ -233,7 +233,7 @@ fn conform_row(schema: &Schema, rows: &mut RowBatch, index: usize) -> Result<(),
 }
 
 fn conform_patch(schema: &Schema, patch: &mut Patch) -> Result<(), InvalidInput> {
-    patch.removed_names.retain(|name| schema.attributes.contains_key(name));
+    patch.removed_names.retain(|name| schema.attributes.contains_key(&**name));
     conform_attributes(schema, &mut patch.values)
 }
 

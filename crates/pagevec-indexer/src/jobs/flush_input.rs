@@ -1,19 +1,16 @@
 //! The rows that a flush indexes: those of the log, and a new copy of each patched row.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Extent, IdUnion, Patch, RowBatch, SelectMatch};
-use pagevec_serving::{ReadSet, Snapshot, pack_by_bytes, read_matches};
-use pagevec_storage::{Priority, retry_on_corruption};
+use pagevec_error::Result;
+use pagevec_index::{Extent, IdUnion, SelectMatch};
+use pagevec_serving::Snapshot;
+use pagevec_storage::Priority;
 use roaring::RoaringBitmap;
 
 use super::context::Job;
+use crate::patched_rows::PatchedRows;
 use crate::source::{Encoding, Source, encode_section};
 
-/// The patched rows of one temporary object. They can take 20 times as much once decoded.
-const MAX_OBJECT_BYTES: u64 = 4 << 20;
-/// The rows of one round of reads. A read also covers small gaps between records.
-const ROUND_ROW_COUNT: usize = 256;
 const OBJECT_CONCURRENCY: usize = 2;
 
 pub struct FlushInput {
@@ -42,18 +39,7 @@ pub async fn prepare_flush_input(job: &Job, snapshot: &Snapshot) -> Result<Flush
     let indexed_ids: Vec<_> = patches.list_ids().filter(|id| !log.masks(id)).cloned().collect();
     patched_rows
         .extend(job.retry_step(|| job.resolver.find_ids(&snapshot.index.run_set, 0, &indexed_ids)).await?);
-    let (found_count, expected_count) = (patched_rows.len(), patches.list_ids().len());
-    if found_count != expected_count {
-        let message =
-            format!("the log patches {expected_count} rows, but {found_count} live rows have their ids");
-        return Err(Error::new(ErrorCode::Internal, message));
-    }
-
-    patched_rows.sort_unstable_by_key(|found| found.record);
-    let measure_row = |found: &SelectMatch| {
-        found.record.length + patches.find_patch(&found.id).map_or(0, Patch::get_memory_bytes) as u64
-    };
-    let uploads = pack_by_bytes(patched_rows, MAX_OBJECT_BYTES, measure_row)
+    let uploads = PatchedRows::pack_matches(snapshot, patched_rows)?
         .into_iter()
         .map(|rows| store_patched_rows(job, snapshot, rows));
     let copies: Vec<_> =
@@ -63,20 +49,10 @@ pub async fn prepare_flush_input(job: &Job, snapshot: &Snapshot) -> Result<Flush
     Ok(FlushInput { sources, masked_ids: log.list_changed_ids(), temporary_keys })
 }
 
-/// Returns the key and the description of a new object with the current form of `matches`.
-async fn store_patched_rows(
-    job: &Job,
-    snapshot: &Snapshot,
-    matches: Vec<SelectMatch>,
-) -> Result<(String, Source)> {
-    let (artifacts, dimension) =
-        (job.term.open_artifacts(Priority::Background), snapshot.get_schema().dimension);
-    let mut rows = RowBatch::new(dimension);
-    for round in matches.chunks(ROUND_ROW_COUNT) {
-        let read_round = || async { read_matches(&ReadSet::new(artifacts.clone()), round, dimension).await };
-        rows.append(retry_on_corruption(Error::is_corrupt, read_round).await?);
-    }
-    snapshot.log.get_patches().patch_rows(&mut rows);
+/// Returns the key and the description of a new object with the current form of `rows`.
+async fn store_patched_rows(job: &Job, snapshot: &Snapshot, rows: PatchedRows) -> Result<(String, Source)> {
+    let artifacts = job.term.open_artifacts(Priority::Background);
+    let rows = rows.read_rows(&artifacts, snapshot).await?;
     let artifact_id = job.candidate_builder.ids.allocate_id();
     let key = artifacts.format_key(artifact_id, 0);
     let bytes = encode_section(&key, 0, &rows);

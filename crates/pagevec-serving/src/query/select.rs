@@ -63,7 +63,7 @@ impl QueryService {
     }
 
     /// Evaluates `filter` on the live rows of `snapshot`: on the runs' owners, and locally on the log.
-    pub(crate) async fn select_rows(
+    pub async fn select_rows(
         &self,
         namespace: &Namespace,
         snapshot: &Snapshot,

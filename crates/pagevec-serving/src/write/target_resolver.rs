@@ -20,6 +20,7 @@ use super::operation::Operation;
 use super::pending_schema::conform_write;
 use crate::artifacts::Artifacts;
 use crate::limits::Limits;
+use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
 use crate::packing::pack_by_bytes;
 use crate::query::{QueryService, ReadSet, read_matches};
@@ -29,6 +30,8 @@ use crate::state::{ConflictPolicy, Head, list_committed_imports};
 /// One select has a copy of a condition for each distinct `$ref_new` value, up to this size.
 const MAX_SELECT_CONDITION_BYTES: u64 = 8 << 10;
 const SELECT_CONCURRENCY: usize = 16;
+/// The filter of a condition exists as bound, as rewritten for patches, and in the calls to the owners.
+const FILTER_COPY_COUNT: usize = 3;
 /// A number counts 8 bytes toward the limit on a row's attributes, and a record stores it in at least 2.
 const MAX_LOGICAL_BYTES_PER_STORED_BYTE: usize = 4;
 /// The large rows that the check of their size reads at once.
@@ -48,9 +51,11 @@ pub struct WriteTargets {
 impl WriteTargets {
     pub fn count_rows(&self) -> AppliedCounts {
         let count = |ids: &IdSet| ids.get_ids().len() as u32;
+        let overlap = self.patched_ids.get_ids().iter().filter(|id| self.filter_patched_ids.contains(id));
         AppliedCounts {
             upserted_count: count(&self.upserted_ids),
-            patched_count: count(&self.patched_ids) + count(&self.filter_patched_ids),
+            patched_count: count(&self.patched_ids) + count(&self.filter_patched_ids)
+                - overlap.count() as u32,
             deleted_count: count(&self.deleted_ids),
             has_remaining_rows: self.has_remaining_rows,
         }
@@ -263,6 +268,14 @@ impl StoredRows<'_> {
             groups.sort_by_cached_key(|(ids, _)| ranks[&ids[0]]);
         }
         let select_batch = async |groups: Vec<(Vec<RowId>, Attributes)>| {
+            let filter_bytes: usize =
+                groups.iter().map(|(_, values)| condition.estimate_filter_bytes(values)).sum();
+            let (pool, byte_count) =
+                (&self.resolver.query_service.memory_pool, FILTER_COPY_COUNT * filter_bytes);
+            pool.check_size(byte_count).map_err(|error| {
+                Error::new(error.code, format!("condition with its $ref_new values: {}", error.message))
+            })?;
+            let _memory = pool.reserve_bytes(MemoryClass::Match, byte_count).await?;
             let all_ids = Filter::id_in(groups.iter().flat_map(|(ids, _)| ids).cloned().collect());
             let (is_single, mut alternatives) = (groups.len() == 1, Vec::new());
             for (ids, new_values) in groups {

@@ -17,11 +17,11 @@ struct TokenCosts {
 /// A JSON tree, beside the value that is converted from it. An object is at least one B-tree node.
 const TREE_COSTS: TokenCosts =
     TokenCosts { comma: 2 * ELEMENT_BYTES, colon: 96, array: 8 * ELEMENT_BYTES, object: 640, text: 2 };
-/// Rows, columns and ids are converted one element at a time.
+/// Rows, columns and ids are converted one element at a time. A comma and a colon together cost one attribute.
 const ROW_COSTS: TokenCosts =
-    TokenCosts { comma: ELEMENT_BYTES, colon: 24, array: 4 * ELEMENT_BYTES, object: 96, text: 1 };
+    TokenCosts { comma: ELEMENT_BYTES, colon: 48, array: 4 * ELEMENT_BYTES, object: 0, text: 1 };
 const VECTOR_COSTS: TokenCosts =
-    TokenCosts { comma: size_of::<f32>(), array: 2 * ELEMENT_BYTES, ..ROW_COSTS };
+    TokenCosts { comma: size_of::<f32>(), colon: 0, array: 2 * ELEMENT_BYTES, ..ROW_COSTS };
 /// The nesting of an array attribute's elements in a write. Deeper values are invalid, but are parsed as trees first.
 const MAX_ROW_DEPTH: usize = 4;
 

@@ -104,7 +104,11 @@ impl WriteSummary {
     }
 }
 
-fn unite_ids(mut ids: Vec<RowId>, other_ids: Vec<RowId>) -> Vec<RowId> {
+/// `ids` have the type of the namespace. `other_ids` can be those of the request, in which a UUID is a string.
+fn unite_ids(mut ids: Vec<RowId>, mut other_ids: Vec<RowId>) -> Vec<RowId> {
+    if let Some(id_type) = ids.first().map(RowId::get_id_type) {
+        other_ids.iter_mut().for_each(|id| id.conform(id_type).expect("the committer has accepted the id"));
+    }
     ids.extend(other_ids);
     ids.sort_unstable();
     ids.dedup();

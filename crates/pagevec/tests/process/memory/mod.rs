@@ -2,6 +2,7 @@
 
 mod deletes;
 mod indexer;
+mod patches;
 mod requests;
 
 use std::time::Duration;
