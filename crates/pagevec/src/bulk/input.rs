@@ -5,6 +5,7 @@ use std::io::{self, BufReader, Read};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, ensure};
@@ -30,6 +31,8 @@ pub struct InputFile {
     /// Changes when the content changes.
     pub revision: String,
     content: Content,
+    /// The decoders of some formats keep only the text of a read error, so its kind is recorded here.
+    has_failed_read: Arc<AtomicBool>,
 }
 
 #[derive(Clone)]
@@ -53,7 +56,13 @@ impl InputFile {
         let modified_ns = metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
         let revision = format!("{}@{modified_ns}", std::fs::canonicalize(path)?.display());
         let content = Content::Local(get_change_stamp(&metadata));
-        Ok(Self { name: path.into(), size: metadata.len(), revision, content })
+        Ok(Self {
+            name: path.into(),
+            size: metadata.len(),
+            revision,
+            content,
+            has_failed_read: Arc::default(),
+        })
     }
 
     pub fn from_object(bucket: &Bucket, entry: &ObjectEntry) -> Self {
@@ -65,7 +74,7 @@ impl InputFile {
             confirms_reads: true,
             runtime: Handle::current(),
         };
-        Self { name: name.into(), size: entry.size, revision, content }
+        Self { name: name.into(), size: entry.size, revision, content, has_failed_read: Arc::default() }
     }
 
     pub fn from_bytes(name: &str, bytes: Bytes) -> Self {
@@ -74,6 +83,7 @@ impl InputFile {
             size: bytes.len() as u64,
             revision: name.to_owned(),
             content: Content::Memory(bytes),
+            has_failed_read: Arc::default(),
         }
     }
 
@@ -96,27 +106,33 @@ impl InputFile {
         }
     }
 
+    /// Whether the disk or the store has failed a read, so that an error need not be due to the content.
+    pub fn has_failed_read(&self) -> bool {
+        self.has_failed_read.load(Ordering::Relaxed)
+    }
+
     /// Reads `ranges` and concatenates them. It blocks, so it must not run on an I/O thread.
     pub fn read_ranges(&self, ranges: &[Range<u64>]) -> io::Result<Bytes> {
         if let Some(range) = ranges.iter().find(|range| range.start > range.end || range.end > self.size) {
             let message = format!("bytes {range:?} are beyond the file's size of {} bytes", self.size);
             return Err(io::Error::new(io::ErrorKind::UnexpectedEof, message));
         }
+        let record_failure = |_: &io::Error| self.has_failed_read.store(true, Ordering::Relaxed);
         let pieces: Vec<Bytes> = match &self.content {
             Content::Memory(bytes) => {
                 ranges.iter().map(|range| bytes.slice(range.start as usize..range.end as usize)).collect()
             }
             Content::Local(stamp) => {
-                let file = File::open(&*self.name)?;
+                let file = File::open(&*self.name).inspect_err(record_failure)?;
                 let read_range = |range: &Range<u64>| {
                     let mut buffer = vec![0; (range.end - range.start) as usize];
                     file.read_exact_at(&mut buffer, range.start).map(|()| buffer.into())
                 };
                 let pieces = ranges.iter().map(read_range).collect::<io::Result<_>>();
-                if get_change_stamp(&file.metadata()?) != *stamp {
+                if get_change_stamp(&file.metadata().inspect_err(record_failure)?) != *stamp {
                     return Err(io::Error::other(CHANGED_FILE_MESSAGE));
                 }
-                pieces?
+                pieces.inspect_err(record_failure)?
             }
             Content::Remote { bucket, entry, confirms_reads, runtime } => {
                 let ranges = ranges.iter().flat_map(|range| {
@@ -128,7 +144,7 @@ impl InputFile {
                     false => bucket.download_range(&entry.key, range).await,
                 });
                 let pieces = futures::stream::iter(reads).buffered(PARALLEL_READ_COUNT).try_collect();
-                runtime.block_on(pieces).map_err(io::Error::other)?
+                runtime.block_on(pieces).map_err(io::Error::other).inspect_err(record_failure)?
             }
         };
         Ok(<[Bytes; 1]>::try_from(pieces).map_or_else(|pieces| pieces.concat().into(), |[piece]| piece))

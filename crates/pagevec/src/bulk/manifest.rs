@@ -56,21 +56,27 @@ pub struct ExportOrigin {
     pub file_name: Option<ExportFileName>,
     /// Equal in the files of one export. `None` unless `pagevec export` is known to have written the file.
     pub identity: Option<String>,
-    /// A single file of release 0.1.0, and a file that another program has rewritten, have only this.
+    /// A file that another program has rewritten may still have this.
     index_version: Option<String>,
 }
 
 impl ExportOrigin {
     pub fn from_metadata(metadata: &FileMetaData, path: &str) -> Self {
-        let (file_name, checksum) = match FileManifest::from_metadata(metadata) {
+        let (file_name, file_identity) = match FileManifest::from_metadata(metadata) {
             Some(manifest) => (manifest.file_name, Some(manifest.checksum)),
-            None => (find_metadata(metadata, PARQUET_SCHEMA_KEY).and(ExportFileName::parse_path(path)), None),
+            None if find_metadata(metadata, PARQUET_SCHEMA_KEY).is_some() => {
+                // Release 0.1.0 left the name of the Parquet library in the footer.
+                let is_original =
+                    metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs "));
+                (ExportFileName::parse_path(path), is_original.then(|| path.to_owned()))
+            }
+            None => (None, None),
         };
         Self {
             identity: file_name
                 .as_ref()
                 .map(|name| format!("{}/{}", name.export_name, name.file_count))
-                .or(checksum),
+                .or(file_identity),
             file_name,
             index_version: find_metadata(metadata, INDEX_VERSION_KEY).map(str::to_owned),
         }

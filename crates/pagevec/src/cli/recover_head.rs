@@ -5,6 +5,7 @@ use pagevec_node::{check_namespace_name, recover_head};
 use pagevec_storage::{Environment, Store};
 
 use super::ConnectionArguments;
+use crate::output::print_line;
 
 #[derive(Debug, clap::Args)]
 pub struct RecoverHeadArguments {
@@ -28,9 +29,9 @@ pub async fn run_recover_head(arguments: RecoverHeadArguments) -> anyhow::Result
     let recovery = (recover_head(&store, &namespace, accept_data_loss).await)
         .with_context(|| format!("cannot recover the head of namespace {namespace:?}"))?;
     match recovery.source_version {
-        0 => println!("{namespace}: deleted at version {}", recovery.version),
+        0 => print_line!("{namespace}: deleted at version {}", recovery.version),
         source_version => {
-            println!("{namespace}: version {} has the rows of version {source_version}", recovery.version)
+            print_line!("{namespace}: version {} has the rows of version {source_version}", recovery.version)
         }
     }
     Ok(())

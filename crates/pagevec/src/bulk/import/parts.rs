@@ -6,7 +6,6 @@ use anyhow::{Context, anyhow};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_index::Schema;
-use pagevec_storage::StoreError;
 use tokio::sync::mpsc;
 
 use super::builder::{Part, PartBuilder};
@@ -28,15 +27,11 @@ pub struct PartStream {
 #[error("{0}")]
 pub struct InvalidFile(Arc<str>);
 
-fn name_file(error: anyhow::Error, name: &Arc<str>) -> anyhow::Error {
-    let is_read_error =
-        error.chain().filter_map(|cause| cause.downcast_ref::<std::io::Error>()).any(|error| {
-            error.raw_os_error().is_some() || error.get_ref().is_some_and(|cause| cause.is::<StoreError>())
-        });
-    if is_read_error {
-        error.context(format!("cannot read {name}"))
+fn name_file(error: anyhow::Error, file: &InputFile) -> anyhow::Error {
+    if file.has_failed_read() {
+        error.context(format!("cannot read {}", file.name))
     } else {
-        error.context(InvalidFile(name.clone()))
+        error.context(InvalidFile(file.name.clone()))
     }
 }
 
@@ -65,7 +60,7 @@ pub async fn read_parts(
 ) -> anyhow::Result<PartStream> {
     let reader_options = options.clone();
     let open = move |file: &InputFile| {
-        open_file(file.clone(), &reader_options, chunk_bytes).map_err(|error| name_file(error, &file.name))
+        open_file(file.clone(), &reader_options, chunk_bytes).map_err(|error| name_file(error, file))
     };
     let checks = futures::stream::iter(files.clone()).map(|file| {
         let open = open.clone();
@@ -80,9 +75,9 @@ pub async fn read_parts(
     let reader = run_blocking(move || {
         for file in files {
             for task in open(&file)?.1 {
-                let task = task.map_err(|error| name_file(error, &file.name))?;
+                let task = task.map_err(|error| name_file(error, &file))?;
                 // A closed channel means that a later stage has failed, and that stage reports the error.
-                if chunk_sender.blocking_send((file.name.clone(), run_blocking(task))).is_err() {
+                if chunk_sender.blocking_send((file.clone(), run_blocking(task))).is_err() {
                     return Ok(());
                 }
             }
@@ -93,9 +88,10 @@ pub async fn read_parts(
     let id_notice = Arc::new(OnceLock::new());
     let notice_slot = id_notice.clone();
     let validator = run_blocking(move || {
-        while let Some((name, chunk)) = chunk_receiver.blocking_recv() {
-            let part = futures::executor::block_on(chunk).and_then(|chunk| builder.build_part(&name, chunk));
-            if let Some(part) = part.map_err(|error| name_file(error, &name))?
+        while let Some((file, chunk)) = chunk_receiver.blocking_recv() {
+            let part =
+                futures::executor::block_on(chunk).and_then(|chunk| builder.build_part(&file.name, chunk));
+            if let Some(part) = part.map_err(|error| name_file(error, &file))?
                 && part_sender.blocking_send(part).is_err()
             {
                 return Ok(());

@@ -41,8 +41,8 @@ async fn count_rows(api: &Api) -> Json {
 
 /// Stores every part of `location`, without the commit.
 async fn upload_without_commit(api: &Api, location: &Path) {
-    let proxy = start_refusing_proxy(api, "/commit", StatusCode::NOT_FOUND).await;
-    let message = expect_failure(&mut create_import(&proxy, location)).await;
+    let proxy = start_refusing_proxy(api, "/commit", StatusCode::BAD_GATEWAY).await;
+    let message = expect_failure(create_import(&proxy, location).args(["--retry-timeout", "1s"])).await;
     assert!(message.contains("repeat the command"), "{message}");
 }
 
@@ -114,6 +114,17 @@ async fn a_path_with_other_partition_values_is_another_import() {
     let stderr = expect_success(create_import(&node.api, "rows.npy").current_dir(partition)).await;
     assert_has_vectors(&node.api, "docs").await;
     assert!(!stderr.contains("resuming"), "{stderr}");
+}
+
+#[tokio::test]
+async fn a_refusal_that_is_not_due_to_the_input_keeps_the_upload() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, path) = (Node::start(&store, &["--role", "query"]).await, write_vectors(directory.path()));
+    for status in [StatusCode::UNAUTHORIZED, StatusCode::NOT_FOUND] {
+        expect_failure(&mut create_import(&start_refusing_proxy(&node.api, "/parts/3", status).await, &path))
+            .await;
+        assert_eq!(node.api.get_path("/v1/namespaces/docs/imports/1").await.body["state"], "uploading");
+    }
 }
 
 #[tokio::test]

@@ -329,3 +329,11 @@ async fn a_local_file_that_changes_after_it_was_opened_is_refused() {
     std::fs::rename(replacement, path).unwrap();
     assert_refused(&files, "", "changed or replaced").await;
 }
+
+#[tokio::test]
+async fn a_single_file_without_a_checksum_is_still_an_export() {
+    let files = ["date=2027-01-08/a.parquet", "b.parquet"]
+        .map(|name| rename_file(&open_fixture("export_0.1.0.parquet"), name));
+    assert_rows(&files[..1], "", json!([{"id": 8}])).await;
+    assert_refused(&files, "", "different exports").await;
+}

@@ -5,12 +5,15 @@ mod nested;
 mod text_files;
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
+use arrow_array::{ArrayRef, RecordBatch, StringArray};
 use futures::TryStreamExt;
 use pagevec_index::{RowBatch, RowId};
+use parquet::arrow::ArrowWriter;
 use serde_json::{Value as Json, json};
 
-use super::parts::read_parts;
+use super::parts::{InvalidFile, read_parts};
 use super::types::{TypeOptions, parse_schema_flag};
 use crate::bulk::formats::ReadOptions;
 use crate::bulk::input::InputFile;
@@ -238,4 +241,29 @@ async fn a_part_does_not_declare_what_only_the_namespace_defines() {
             .unwrap();
     let part = stream.parts.try_next().await.unwrap().unwrap();
     assert_eq!(Vec::from_iter(part.schema.attributes.keys()), ["pages"]);
+}
+
+#[tokio::test]
+async fn a_failed_read_is_not_invalid_input() {
+    let directory = tempfile::tempdir().unwrap();
+    let [csv_path, parquet_path] = ["rows.csv", "rows.parquet"].map(|name| directory.path().join(name));
+    let vectors = Vec::from_iter((1..200_000).map(|number| format!("[{number}]")));
+    std::fs::write(&csv_path, format!("vector\n{}", vectors.join("\n"))).unwrap();
+    let batch =
+        RecordBatch::try_from_iter([("vector", Arc::new(StringArray::from(vectors)) as ArrayRef)]).unwrap();
+    let mut writer =
+        ArrowWriter::try_new(std::fs::File::create(&parquet_path).unwrap(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.close().unwrap();
+    for path in [csv_path, parquet_path] {
+        let files = vec![InputFile::from_path(path.to_str().unwrap()).unwrap()];
+        let mut stream = read_parts(files, &ReadOptions::default(), &TypeOptions::default(), None, 50_000, 1)
+            .await
+            .unwrap();
+        // The bounded queues keep the reader near the start of the file.
+        stream.parts.try_next().await.unwrap();
+        std::fs::remove_file(path).unwrap();
+        let error = stream.parts.map_ok(drop).try_collect::<()>().await.unwrap_err();
+        assert!(!error.is::<InvalidFile>(), "{error:#}");
+    }
 }
