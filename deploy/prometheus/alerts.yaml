@@ -4,7 +4,7 @@ groups:
     rules:
       - alert: PagevecRequestsFail
         expr: |
-          sum by (job) (rate(pagevec_http_requests_total{status=~"429|5..", code!="not_ready"}[5m]))
+          sum by (job) (rate(pagevec_http_requests_total{status=~"429|499|5..", code!="not_ready"}[5m]))
             / sum by (job) (rate(pagevec_http_requests_total{route=~"/v.*"}[5m])) > 0.01
         for: 5m
         labels: {severity: critical}

@@ -287,6 +287,8 @@ proptest! {
             let transferred = postcard::from_bytes(&postcard::to_stdvec(&filter).unwrap()).unwrap();
             let first_row = sampler.random.random_range(0..row_count);
             let mut expected: Vec<bool> = rows[first_row..].iter().map(|row| filter.matches(&row.0, &row.1)).collect();
+            let matcher = RowMatcher::new(filter.clone());
+            prop_assert!(rows[first_row..].iter().map(|row| matcher.matches(&row.0, &row.1)).eq(expected.clone()), "{:?}", filter);
             expected.resize(expected.len().next_multiple_of(64), false);
             prop_assert_eq!(evaluate_filter(&transferred, &columns, first_row), expected, "{:?}", filter);
         }

@@ -155,6 +155,31 @@ fn filters_follow_the_documented_semantics() {
 }
 
 #[test]
+fn datetime_operand_between_two_milliseconds_is_compared_exactly_or_refused() {
+    let (before_row, after_row) = ([vec![2], vec![0, 1]], [vec![0, 2], vec![1]]);
+    for (operand, [lower_ids, higher_ids]) in [
+        ("2019-05-31T23:59:59.999999Z", &before_row),
+        ("2019-06-01T00:00:00.000001Z", &after_row),
+        ("2019-06-01 02:00:00,0009+02", &after_row),
+        ("20190601T000000.000000000001Z", &after_row),
+    ] {
+        for (operator, expected) in
+            [("Lt", lower_ids), ("Lte", lower_ids), ("Gt", higher_ids), ("Gte", higher_ids)]
+        {
+            let expected = expected.iter().copied().map(RowId::Integer).collect();
+            assert_eq!(select_ids(&json!(["sent", operator, operand])), Ok(expected), "{operator} {operand}");
+        }
+        for operator in ["Eq", "NotEq", "In", "NotIn"] {
+            assert_refused(select_ids(&json!(["sent", operator, operand])), "fraction of a millisecond");
+        }
+    }
+    assert_eq!(
+        select_ids(&json!(["sent", "Eq", "2019-06-01T00:00:00.000000Z"])),
+        Ok(vec![RowId::Integer(0)])
+    );
+}
+
+#[test]
 fn invalid_filters_are_refused_with_their_cause() {
     let condition = json!(["id", "Eq", 1]);
     for (filter, expected) in [

@@ -152,6 +152,14 @@ impl Node {
         self.serving.query_service.admit_query()
     }
 
+    /// Runs `request` within the query timeout. The reads and the waits inside it share that one deadline.
+    pub async fn run_with_query_deadline<T, E: From<pagevec_error::Error>>(
+        &self,
+        request: impl Future<Output = Result<T, E>> + Unpin,
+    ) -> Result<T, E> {
+        self.serving.query_service.run_with_deadline(request).await
+    }
+
     /// Finds the nearest rows in a version that includes every write acknowledged before this call.
     pub async fn query(&self, name: &str, request: SearchRequest) -> Result<QueryOutcome> {
         self.query_page(name, request, 0).await

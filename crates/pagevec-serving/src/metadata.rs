@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use futures::future::Either;
 use pagevec_catalog::Pin;
 use pagevec_cluster::Cluster;
 use pagevec_error::Result;
+use pagevec_index::{CodeWidth, LogView};
 use pagevec_storage::Store;
 
 use crate::election::Election;
@@ -15,8 +17,8 @@ use crate::namespace_listing::list_existing_namespaces;
 use crate::query::QueryService;
 use crate::request::{NamespaceDescription, NamespacePage};
 use crate::retention::PurgeStatus;
-use crate::snapshot::SnapshotCache;
-use crate::state::{Head, JobKind, create_missing_namespace_error};
+use crate::snapshot::{LoadedIndex, SnapshotCache};
+use crate::state::{Head, JobKind, Manifest, Run, create_missing_namespace_error, get_log_index_extent};
 
 /// Answers the requests about namespaces as a whole.
 pub struct MetadataService {
@@ -30,28 +32,46 @@ pub struct MetadataService {
     pub(crate) query_service: Arc<QueryService>,
 }
 
+/// Returns the mean bits per dimension of the codes in memory, unless there is no run.
+fn compute_code_bits(runs: &[Run]) -> Option<f64> {
+    let count_bits = |Run { info, .. }: &Run| {
+        f64::from(info.row_count)
+            * match info.code_width {
+                CodeWidth::Narrow => 1.0,
+                CodeWidth::Medium => 1.5,
+                CodeWidth::Full => 2.0,
+            }
+    };
+    let row_count: f64 = runs.iter().map(|run| f64::from(run.info.row_count)).sum();
+    let mean = runs.iter().map(count_bits).sum::<f64>() / row_count;
+    mean.is_finite().then(|| (mean * 100.0).round() / 100.0)
+}
+
 impl MetadataService {
     /// Describes the current version of a namespace.
     pub async fn describe_namespace(&self, name: &str) -> Result<NamespaceDescription> {
         let namespace = self.namespaces.open(name)?;
-        let snapshot =
-            self.query_service.run_read(|| self.snapshot_cache.confirm_snapshot(&namespace)).await?;
-        let (head, runs) = (&snapshot.head, &snapshot.index.manifest.runs);
+        let (head, manifest, log) =
+            self.query_service.run_read(|| self.read_current_version(&namespace)).await?;
+        let manifest = match &manifest {
+            Either::Left(index) => &index.manifest,
+            Either::Right(manifest) => manifest,
+        };
+        let (head, runs) = (&head, &manifest.runs);
         let unindexed_bytes = head.log.iter().map(|entry| entry.length).sum();
-        let patched_count =
-            snapshot.log.get_patches().list_ids().filter(|id| !snapshot.log.masks(id)).count() as u64;
+        let patched_count = log.get_patches().list_ids().filter(|id| !log.masks(id)).count() as u64;
         let list_job_ids = |has_kind: fn(&JobKind) -> bool| {
             head.jobs.iter().filter(|job| has_kind(&job.kind)).map(|job| job.id).collect()
         };
         Ok(NamespaceDescription {
             version: head.version,
-            schema: snapshot.get_schema().clone(),
+            schema: head.schema.clone().ok_or_else(|| create_missing_namespace_error(name))?,
             created_at_ms: head.created_at_ms,
             updated_at_ms: head.updated_at_ms,
-            approximate_row_count: snapshot.get_approximate_row_count(),
+            approximate_row_count: manifest.count_live_rows(&[]) + log.get_live_row_count(),
             approximate_logical_bytes: runs.iter().map(|run| run.get_live_bytes()).sum::<u64>()
                 + unindexed_bytes,
-            unindexed_row_count: snapshot.log.get_live_row_count() + patched_count,
+            unindexed_row_count: log.get_live_row_count() + patched_count,
             unindexed_bytes,
             run_count: runs.len(),
             unconverted_row_count: runs
@@ -59,7 +79,7 @@ impl MetadataService {
                 .filter(|run| run.info.has_older_format())
                 .map(|run| run.get_live_count())
                 .sum(),
-            code_bits: snapshot.index.run_set.compute_code_bits(),
+            code_bits: compute_code_bits(runs),
             is_settled: head.maintenance_due_ms != Some(0),
             committer_address: self.election.elect_committer(&namespace).http_address.to_string(),
             open_import_ids: list_job_ids(|kind| matches!(kind, JobKind::Import(_))),
@@ -69,6 +89,26 @@ impl MetadataService {
             purge: PurgeStatus::new(head),
             publications: head.publications.iter().copied().collect(),
         })
+    }
+
+    /// A namespace that is not loaded stays so, because its top layers and segments could evict those of namespaces
+    /// that are in use.
+    async fn read_current_version(
+        &self,
+        namespace: &Arc<Namespace>,
+    ) -> Result<(Arc<Head>, Either<Arc<LoadedIndex>, Manifest>, LogView)> {
+        if self.snapshot_cache.get_snapshot(namespace).is_some() {
+            let snapshot = self.snapshot_cache.confirm_snapshot(namespace).await?;
+            return Ok((snapshot.head.clone(), Either::Left(snapshot.index.clone()), snapshot.log.clone()));
+        }
+        let head = self.head_reader.confirm_head(namespace).await?;
+        let extents = Vec::from_iter(head.log.iter().map(get_log_index_extent));
+        let result = futures::try_join!(
+            self.snapshot_cache.read_manifest(&namespace.name, head.get_manifest_id()),
+            self.snapshot_cache.load_evictable_log(namespace.clone(), LogView::default(), &extents)
+        );
+        let (manifest, log) = self.snapshot_cache.check_for_lost_object(namespace, &head, result).await?;
+        Ok((head, Either::Right(manifest), log))
     }
 
     /// Returns the newest version of a namespace that this node has seen, without a store request.

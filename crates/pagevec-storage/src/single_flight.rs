@@ -17,39 +17,22 @@ pub struct SingleFlight<K, V>(Arc<Mutex<State<K, V>>>);
 struct State<K, V> {
     loads: FxHashMap<K, Load<V>>,
     started_load_count: u64,
-    is_memoizing: bool,
 }
 
-enum Load<V> {
-    InProgress { id: u64, handle: WeakLoad<V> },
-    Memoized(SharedLoad<V>),
+struct Load<V> {
+    id: u64,
+    handle: WeakLoad<V>,
 }
 
 impl<K, V> Default for SingleFlight<K, V> {
     fn default() -> Self {
-        Self::new(false)
-    }
-}
-
-impl<K, V> SingleFlight<K, V> {
-    /// Creates an instance that keeps a handle to every load, so that each key is loaded at most once.
-    pub fn with_memoization() -> Self {
-        Self::new(true)
-    }
-
-    fn new(is_memoizing: bool) -> Self {
-        Self(Arc::new(Mutex::new(State { loads: FxHashMap::default(), started_load_count: 0, is_memoizing })))
+        Self(Arc::new(Mutex::new(State { loads: FxHashMap::default(), started_load_count: 0 })))
     }
 }
 
 impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> SingleFlight<K, V> {
     pub fn contains_key(&self, key: &K) -> bool {
         self.0.lock().loads.contains_key(key)
-    }
-
-    /// Folds the keys of all loads, in no particular order.
-    pub fn fold_keys<T>(&self, initial: T, combine: impl FnMut(T, &K) -> T) -> T {
-        self.0.lock().loads.keys().fold(initial, combine)
     }
 
     /// Returns the load of `key`. If there is none, calls `start_load`, which must not use this instance.
@@ -71,29 +54,22 @@ impl<K: Clone + Eq + Hash + Send + 'static, V: Clone + Send + Sync + 'static> Si
         F: Future<Output = V> + Send + 'static,
     {
         let mut state = self.0.lock();
-        match state.loads.get(&key) {
-            Some(Load::InProgress { handle, .. }) if let Some(load) = handle.upgrade() => return Ok(load),
-            Some(Load::Memoized(load)) => return Ok(load.clone()),
-            _ => {}
-        }
-        let future = start_load(&key)?;
-        if state.is_memoizing {
-            let load = SharedLoad::new(future);
-            state.loads.insert(key, Load::Memoized(load.clone()));
+        if let Some(load) = state.loads.get(&key).and_then(|load| load.handle.upgrade()) {
             return Ok(load);
         }
+        let future = start_load(&key)?;
         state.started_load_count += 1;
         let id = state.started_load_count;
         let registration = scopeguard::guard((self.0.clone(), key.clone()), move |(state, key)| {
             // Between the drop of the last handle and this call, another load can replace the entry.
             if let Entry::Occupied(entry) = state.lock().loads.entry(key)
-                && matches!(entry.get(), Load::InProgress { id: current_id, .. } if *current_id == id)
+                && entry.get().id == id
             {
                 entry.remove();
             }
         });
         let load = SharedLoad::new(future.inspect(move |_| drop(registration)));
-        state.loads.extend(load.downgrade().map(|handle| (key, Load::InProgress { id, handle })));
+        state.loads.extend(load.downgrade().map(|handle| (key, Load { id, handle })));
         Ok(load)
     }
 }
@@ -113,16 +89,7 @@ mod tests {
         assert_eq!(second.clone().await, 1);
         assert_eq!(loads.join_load('a', |_| ready(4)).await, 4);
         drop(loads.join_load('a', |_| pending()));
-        assert_eq!(loads.fold_keys(0, |count, _| count + 1), 0);
-    }
-
-    #[tokio::test]
-    async fn memoized_load_outlives_its_handles() {
-        let loads = SingleFlight::with_memoization();
-        drop(loads.join_load('a', |_| ready(1)));
-        for value in [2, 3] {
-            assert_eq!(loads.join_load('a', |_| ready(value)).await, 1);
-        }
+        assert!(loads.0.lock().loads.is_empty());
     }
 
     #[tokio::test]

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::LogIndex;
 use crate::rows::{Attributes, Filter, IdSet, Patch, PatchGroup, RewriteCache, RowBatch, RowId};
 
-/// Bounds the size of a filter times the number of distinct patches, and so the time and memory of a rewrite.
+/// Bounds the time and the memory of a rewrite, beyond one copy of the filter.
 const MAX_REWRITE_BYTES: usize = 256 << 20;
 
 /// The combined patch of each live row that has one since it was last written.
@@ -129,7 +129,9 @@ impl LogPatches {
         }
         let (groups, filter_bytes) =
             (self.groups.get_or_init(|| self.group_ids()), filter.get_memory_bytes());
-        if groups.len() * filter_bytes > MAX_REWRITE_BYTES.max(filter_bytes) {
+        if filter.estimate_rewrite_bytes(groups.len(), &self.attribute_names)
+            > MAX_REWRITE_BYTES + filter_bytes
+        {
             let message = format!(
                 "a filter of {filter_bytes} bytes is too large for the {} distinct unindexed patches of its \
                  attributes; it is accepted once they are indexed",

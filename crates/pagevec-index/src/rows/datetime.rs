@@ -36,6 +36,12 @@ pub(super) fn parse_datetime(text: &str) -> Result<i64, InvalidInput> {
     })
 }
 
+/// Returns whether [`parse_datetime`] rounds the valid `text` down. chrono ignores the digits beyond nanoseconds.
+pub(super) fn has_submilliseconds(text: &str) -> bool {
+    let fraction = text.split_once(['.', ',']).map_or("", |(_, fraction)| fraction);
+    fraction.bytes().take_while(u8::is_ascii_digit).skip(3).any(|digit| digit != b'0')
+}
+
 /// Returns the date and time that start `text`, and the remainder.
 fn parse_local_time(text: &str) -> Option<(NaiveDateTime, &str)> {
     let (date, remainder) = NaiveDate::parse_and_remainder(text, "%Y-%m-%d").ok()?;

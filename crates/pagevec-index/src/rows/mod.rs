@@ -25,7 +25,7 @@ pub(crate) use columns::{
     retain_set_bits,
 };
 pub use condition::{Condition, WriteConditions};
-pub use filter::{Filter, IdSet, Operator, ResolvedFilter, RewriteCache};
+pub use filter::{Filter, IdSet, Operator, ResolvedFilter, RewriteCache, RowMatcher};
 pub(crate) use filter::{IdCondition, PagedKeys, Test};
 pub use id::{IdType, RowId};
 pub use id_digest::IdDigest;

@@ -1,10 +1,12 @@
 //! The flat scan of the log.
 
+use std::sync::Arc;
+
 use super::context::Context;
 use super::pool::Pool;
 use super::segment_scan::SegmentScan;
 use super::{ScanQuery, SearchBackend};
-use crate::{Extent, LogEntry, SegmentData};
+use crate::{Extent, Filter, FormatError, LogEntry, LogIndex, SegmentData};
 
 /// The state after scanning a prefix of the log, in commit order.
 #[derive(Debug)]
@@ -45,23 +47,47 @@ impl LogScan {
             extents if extents.is_empty() => Default::default(),
             extents => context.backend.load_columns(extents).await?.into_iter(),
         };
-        let mut scanner = None;
-        for (entry, extents) in entries.iter().zip(column_extents) {
+        let create_input = |(entry, extents): (&LogEntry, Vec<Extent>)| {
             let mut data = SegmentData::new(entry.index.get_segment().clone());
             data.columns.extend(columns.by_ref().take(extents.len()));
             data.deleted.extend((!entry.superseded.is_empty()).then(|| entry.superseded.clone()));
+            (entry.index.clone(), data)
+        };
+        let inputs = Vec::from_iter(entries.iter().zip(column_extents).map(create_input));
+        let run_count = context.index.get_runs().len();
+        if inputs.is_empty() || !query.get_filter().is_some_and(Filter::is_costly) {
+            return Ok(self.scan_objects(&inputs, run_count)?);
+        }
+        for input in inputs {
+            // If the future is dropped, the next call starts again.
+            let mut scan = std::mem::replace(self, Self::new(&self.query, self.initial_bound));
+            *self = context
+                .backend
+                .compute(move || scan.scan_objects(&[input], run_count).map(|()| scan))
+                .await?;
+        }
+        Ok(())
+    }
+
+    fn scan_objects(
+        &mut self,
+        inputs: &[(Arc<LogIndex>, SegmentData)],
+        run_count: usize,
+    ) -> Result<(), FormatError> {
+        let (query, mut scanner) = (&self.query, None);
+        for (index, data) in inputs {
             if data.segment.get_row_count() > 0 {
-                let source = (context.index.get_runs().len() + self.extents.len()) as u32;
+                let source = (run_count + self.extents.len()) as u32;
                 let rotated = query.rotated.get_query(None, &data.segment.page)?;
-                let mut scan = SegmentScan::new(query, (source, &data), &mut self.pool, &mut scanner)?;
+                let mut scan = SegmentScan::new(query, (source, data), &mut self.pool, &mut scanner)?;
                 // An exhaustive search needs error bounds that hold for any data.
                 if !query.parameters.is_exhaustive {
-                    scan.refinement = Some((&entry.index.quantized_rows, rotated.get_values()));
+                    scan.refinement = Some((&index.quantized_rows, rotated.get_values()));
                 }
                 scan.scan_all_blocks();
                 self.scanned_code_count += scan.selection.statistics.scanned_row_count;
             }
-            self.extents.push(entry.index.get_extent());
+            self.extents.push(index.get_extent());
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 use pagevec_error::Result;
 use serde::{Deserialize, Serialize};
 
-use crate::{Extent, Filter, FormatError, LogView};
+use crate::{Extent, Filter, FormatError, LogView, RowMatcher};
 
 /// A filter on the current attributes of rows.
 #[derive(Debug, Serialize, Deserialize)]
@@ -16,11 +16,13 @@ pub struct ScanFilter {
     /// `filter` as one on the stored attributes.
     #[serde(skip)]
     rewritten: OnceLock<Filter>,
+    #[serde(skip)]
+    matcher: OnceLock<RowMatcher>,
 }
 
 impl From<Filter> for ScanFilter {
     fn from(filter: Filter) -> Self {
-        Self { filter, log_extents: Vec::new(), rewritten: OnceLock::new() }
+        Self { filter, log_extents: Vec::new(), rewritten: OnceLock::new(), matcher: OnceLock::new() }
     }
 }
 
@@ -49,6 +51,16 @@ impl ScanFilter {
         let rewritten = log.get_prefix_patches(self.log_extents.len()).rewrite_filter(self.filter.clone())?;
         self.rewritten.get_or_init(|| rewritten);
         Ok(())
+    }
+
+    /// See [`Filter::is_costly`].
+    pub fn is_costly(&self) -> bool {
+        self.rewritten.get().unwrap_or(&self.filter).is_costly()
+    }
+
+    /// Returns [`Self::get_stored_filter`] for single rows.
+    pub(super) fn get_row_matcher(&self) -> &RowMatcher {
+        self.matcher.get_or_init(|| RowMatcher::new(self.get_stored_filter().clone()))
     }
 
     /// Returns the filter on the stored attributes.

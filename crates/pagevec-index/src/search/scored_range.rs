@@ -45,6 +45,23 @@ pub struct RangeScorer {
 }
 
 impl RangeScorer {
+    /// Returns whether `other` gives the same result for each read. The extent of a read determines its metric.
+    pub fn has_same_inputs(&self, other: &Self) -> bool {
+        let Self { scorer: _, request, filter } = self;
+        *request == other.request
+            && match (filter, &other.filter) {
+                (Some(left), Some(right)) => {
+                    Arc::ptr_eq(left, right) || left.get_stored_filter() == right.get_stored_filter()
+                }
+                (left, right) => left.is_none() && right.is_none(),
+            }
+    }
+
+    /// Returns whether [`Self::score_range`] can take too long for an I/O thread.
+    pub fn is_costly(&self) -> bool {
+        self.filter.as_deref().is_some_and(ScanFilter::is_costly)
+    }
+
     /// Verifies and scores the records of `read`, which has returned `bytes`.
     pub fn score_range(&self, read: &RangeRead, bytes: &[u8]) -> Result<ScoredRange, FormatError> {
         let (Self { scorer, request, filter }, mut records, mut range) = (self, Vec::new(), Vec::new());
@@ -63,7 +80,7 @@ impl RangeScorer {
                 let matches = |filter: &ScanFilter| {
                     record
                         .decode_id_and_attributes()
-                        .map(|row| filter.get_stored_filter().matches(&row.0, &row.1))
+                        .map(|row| filter.get_row_matcher().matches(&row.0, &row.1))
                 };
                 if !is_candidate && (open_count == 0 || !filter.as_deref().map_or(Ok(true), matches)?) {
                     continue;

@@ -4,6 +4,7 @@ mod fleet;
 mod lost_nodes;
 mod outcomes;
 mod overload;
+mod slow_link;
 mod store_link;
 #[path = "../placement/workload.rs"]
 #[expect(dead_code, reason = "the placement tests use further kinds of traffic")]

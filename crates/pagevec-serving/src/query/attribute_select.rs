@@ -8,7 +8,7 @@ use pagevec_index::{
     RowOrder, ScalarType, Schema, SelectMatch, SelectMode, SelectQuery,
 };
 
-use super::quota::ReadQuota;
+use super::backend::ReadSet;
 use super::service::QueryService;
 use crate::namespace::Namespace;
 use crate::request::{GroupCount, GroupCountRequest, GroupLimit, LookupRequest};
@@ -33,7 +33,7 @@ impl QueryService {
         namespace: &Namespace,
         snapshot: &Snapshot,
         request: &LookupRequest,
-        quota: &ReadQuota,
+        reads: &ReadSet,
     ) -> Result<Vec<SelectMatch>> {
         let (schema, mut attributes) = (snapshot.get_schema(), Vec::new());
         for key in &request.sort_keys {
@@ -53,7 +53,7 @@ impl QueryService {
                 max_group_row_count: request.group_limit.as_ref().map(|limit| limit.max_row_count),
             }),
         };
-        let mut scan = AttributeScan::new(self, namespace, snapshot, request.filter.clone(), quota)?;
+        let mut scan = AttributeScan::new(self, namespace, snapshot, request.filter.clone(), reads)?;
         if schema.id_type == pagevec_index::IdType::Text && !request.sort_keys.is_empty() {
             // This narrows the filter. Otherwise every segment would load the pages of its own first ids.
             scan.select_entries(create_select(None)).await?;
@@ -73,7 +73,7 @@ impl QueryService {
         namespace: &Namespace,
         snapshot: &Snapshot,
         GroupCountRequest { filter, keys, limit }: &GroupCountRequest,
-        quota: &ReadQuota,
+        reads: &ReadSet,
     ) -> Result<Vec<GroupCount>> {
         if keys.is_empty() || keys.iter().filter(|key| key.is_per_element).count() > 1 {
             return Err(InvalidInput::new(
@@ -89,7 +89,7 @@ impl QueryService {
             attributes: keys.iter().map(|key| key.attribute.clone()).collect(),
             output: AttributeOutput::GroupCounts { limit: *limit },
         };
-        let reply = AttributeScan::new(self, namespace, snapshot, filter.clone(), quota)?
+        let reply = AttributeScan::new(self, namespace, snapshot, filter.clone(), reads)?
             .select_entries(select)
             .await?;
         let groups = reply.groups.into_iter().map(|(keys, row_count)| GroupCount {
@@ -105,7 +105,7 @@ struct AttributeScan<'a> {
     service: &'a QueryService,
     namespace: &'a Namespace,
     snapshot: &'a Snapshot,
-    quota: &'a ReadQuota,
+    reads: &'a ReadSet,
     charged_bytes: usize,
     filter: Option<Filter>,
     /// A condition that all of the first rows are known to satisfy.
@@ -118,12 +118,12 @@ impl<'a> AttributeScan<'a> {
         namespace: &'a Namespace,
         snapshot: &'a Snapshot,
         mut filter: Option<Filter>,
-        quota: &'a ReadQuota,
+        reads: &'a ReadSet,
     ) -> Result<Self> {
         if let Some(filter) = &mut filter {
             snapshot.get_schema().conform_filter(filter)?;
         }
-        Ok(Self { service, namespace, snapshot, quota, charged_bytes: 0, filter, bound: None })
+        Ok(Self { service, namespace, snapshot, reads, charged_bytes: 0, filter, bound: None })
     }
 
     /// Executes `select` on the current attributes. The columns lack the log's patches, so the patched rows are fetched
@@ -157,7 +157,9 @@ impl<'a> AttributeScan<'a> {
         }
         // Every segment can return a full reply, so many runs take several stages.
         let (mut run_indexes, mut entry_bytes) = (0..0, INITIAL_ENTRY_BYTES);
-        let max_stage_bytes = service.memory_pool.get_max_reservation_bytes() / STAGE_MEMORY_DIVISOR;
+        // The stages of all queries of a request leave at least half of the reservation for the results.
+        let divisor = STAGE_MEMORY_DIVISOR.max(2 * self.reads.query_count);
+        let max_stage_bytes = service.memory_pool.get_max_reservation_bytes() / divisor;
         loop {
             let mut stage_bytes = 0;
             for run in &runs[run_indexes.end..] {
@@ -220,6 +222,6 @@ impl<'a> AttributeScan<'a> {
     fn charge_peak(&mut self, byte_count: usize) -> Result<()> {
         let added_bytes = byte_count.saturating_sub(self.charged_bytes);
         self.charged_bytes += added_bytes;
-        self.quota.charge_bytes(added_bytes)
+        self.reads.quota.charge_bytes(added_bytes)
     }
 }

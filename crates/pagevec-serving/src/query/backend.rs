@@ -2,18 +2,22 @@
 
 use std::hash::Hash;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, join, join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
     ColumnPage, Extent, RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
 };
-use pagevec_storage::{Priority, SingleFlight};
+use pagevec_storage::Priority;
 use parking_lot::Mutex;
+use scopeguard::ScopeGuard;
 
 use super::quota::ReadQuota;
+use super::read_memo::ReadMemo;
 use super::shared_round::RoundTicket;
 use super::stages::{Stage, enter_stage};
 use crate::artifacts::Artifacts;
@@ -23,13 +27,22 @@ use crate::segments::{RunSet, SegmentClient};
 /// A larger round would take all of the store client's in-flight bytes, and other queries would queue behind it.
 pub(super) const MAX_CONCURRENT_READ_COUNT: usize = 640;
 
+type ScoredReads = Arc<ReadMemo<RangeRead, ScoredRange>>;
+
 /// The range reads of one request. A search that is repeated on a newer version reuses them, whether or
-/// not they have ended. They include distances, so another request needs another set.
+/// not they have ended.
 pub struct ReadSet {
     artifacts: Artifacts,
     pub(super) quota: ReadQuota,
-    plain_reads: SingleFlight<Extent, Result<Bytes>>,
-    scored_reads: SingleFlight<RangeRead, Result<ScoredRange>>,
+    plain_reads: ReadMemo<Extent, Bytes>,
+    /// They are valid only for an equal scorer, whose filter depends on the patches of a version.
+    scored_reads: Mutex<Option<(Arc<RangeScorer>, ScoredReads)>>,
+    /// The rounds whose callers have been dropped. The next round joins the reads that it needs, and cancels the others.
+    abandoned_rounds: Mutex<FuturesUnordered<BoxFuture<'static, ()>>>,
+    /// The number of started reads and their bytes.
+    read_totals: Mutex<(u64, u64)>,
+    /// The number of queries that share `quota`.
+    pub(super) query_count: usize,
     ticket: Mutex<Option<RoundTicket>>,
     /// Shared by the reads of a request whose stages must not overlap.
     pub(super) stage_lock: Option<Arc<tokio::sync::Mutex<()>>>,
@@ -40,8 +53,11 @@ impl ReadSet {
         Self {
             artifacts,
             quota: ReadQuota::default(),
-            plain_reads: SingleFlight::with_memoization(),
-            scored_reads: SingleFlight::with_memoization(),
+            plain_reads: ReadMemo::default(),
+            scored_reads: Mutex::default(),
+            abandoned_rounds: Mutex::default(),
+            read_totals: Mutex::default(),
+            query_count: 1,
             ticket: Mutex::default(),
             stage_lock: None,
         }
@@ -72,25 +88,37 @@ impl ReadSet {
 
     /// Returns the number of reads and their bytes.
     pub fn count_reads(&self) -> (u64, u64) {
-        let add_read = |(count, bytes), extent: &Extent| (count + 1, bytes + extent.length);
-        self.scored_reads.fold_keys(self.plain_reads.fold_keys((0, 0), add_read), |sums, read| {
-            add_read(sums, &read.extent)
-        })
+        *self.read_totals.lock()
+    }
+
+    /// A task that drops a round and keeps this set must call this whenever it is polled. Otherwise the reads of that
+    /// round keep their permits of the store client.
+    pub(super) fn poll_abandoned_rounds(&self, context: &mut Context<'_>) {
+        while self.abandoned_rounds.lock().poll_next_unpin(context) == Poll::Ready(Some(())) {}
+    }
+
+    /// Returns the reads of `scorer`, and drops those of any other.
+    fn open_scored_reads(&self, scorer: &Arc<RangeScorer>) -> ScoredReads {
+        let mut scored_reads = self.scored_reads.lock();
+        scored_reads.take_if(|(known, _)| !known.has_same_inputs(scorer));
+        scored_reads.get_or_insert_with(|| (scorer.clone(), Arc::default())).1.clone()
     }
 
     /// Reads `extents` in parallel.
     pub async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
         let quota = self.quota.clone();
         let retain = move |_: &Extent, bytes: Bytes| quota.charge_bytes(bytes.len()).map(|()| bytes);
-        self.read_round(&self.plain_reads, extents, |&extent| extent, retain).await
+        self.read_round(&self.plain_reads, extents, |&extent| extent, false, retain).await
     }
 
-    /// Reads the extents of `keys` in parallel, and passes each range to `decode` when it arrives.
+    /// Reads the extents of `keys` in parallel, and passes each range to `decode` when it arrives: on a compute thread if
+    /// that `is_costly`.
     async fn read_round<K: Clone + Eq + Hash + Send + 'static, T: Clone + Send + Sync + 'static>(
         &self,
-        reads: &SingleFlight<K, Result<T>>,
+        reads: &ReadMemo<K, T>,
         keys: Vec<K>,
         get_extent: fn(&K) -> Extent,
+        is_costly: bool,
         decode: impl FnOnce(&K, Bytes) -> Result<T> + Clone + Send + Sync + 'static,
     ) -> Result<Vec<T>> {
         if self.artifacts.priority == Priority::Query && self.count_reads().0 == 0 {
@@ -106,19 +134,34 @@ impl ReadSet {
             let (extent, key) = (get_extent(key), key.clone());
             let (artifacts, decode) = (self.artifacts.clone(), decode.clone());
             let shared_read = ticket.as_ref().map(|ticket| ticket.request_extent(extent));
+            let (read_count, read_bytes) = &mut *self.read_totals.lock();
+            *read_count += 1;
+            *read_bytes += extent.length;
             async move {
                 let bytes =
                     if let Some(read) = shared_read { read.await } else { artifacts.read(extent).await };
-                decode(&key, bytes?)
+                let decode = move || decode(&key, bytes?);
+                if is_costly {
+                    artifacts.store.get_environment().compute_heavy(decode).await
+                } else {
+                    decode()
+                }
             }
         };
-        let round: Vec<_> = keys.into_iter().map(|key| reads.join_load(key, create_read)).collect();
+        let round: Vec<_> = keys.into_iter().map(|key| reads.join_read(key, create_read)).collect();
         drop(ticket);
         if round.len() > MAX_CONCURRENT_READ_COUNT {
+            self.abandoned_rounds.lock().clear();
             let reads = stream::iter(round.clone()).buffer_unordered(MAX_CONCURRENT_READ_COUNT);
             reads.try_for_each(|_| std::future::ready(Ok(()))).await?;
         }
-        try_join_all(round).await
+        let abandonment = scopeguard::guard(round.clone(), |round| {
+            self.abandoned_rounds.lock().push(join_all(round).map(drop).boxed());
+        });
+        // The round is polled first, so that it joins the store requests of abandoned reads with equal extents.
+        let (results, ()) = join(try_join_all(round), async { self.abandoned_rounds.lock().clear() }).await;
+        ScopeGuard::into_inner(abandonment);
+        results
     }
 }
 
@@ -155,7 +198,8 @@ impl SearchBackend for Backend<'_> {
     async fn read_scored(&self, reads: Vec<RangeRead>, scorer: Arc<RangeScorer>) -> Result<Vec<ScoredRange>> {
         // The reads hold the timer, because they outlast a search that is repeated on a newer version.
         let round_timer = Arc::new(time_read_round());
-        let quota = self.reads.quota.clone();
+        let (scored_reads, quota) = (self.reads.open_scored_reads(&scorer), self.reads.quota.clone());
+        let is_costly = scorer.is_costly();
         let score = move |read: &RangeRead, bytes: Bytes| {
             drop(round_timer);
             let range = scorer.score_range(read, &bytes)?;
@@ -164,7 +208,7 @@ impl SearchBackend for Backend<'_> {
             )?;
             Ok(range)
         };
-        self.reads.read_round(&self.reads.scored_reads, reads, |read| read.extent, score).await
+        self.reads.read_round(&scored_reads, reads, |read| read.extent, is_costly, score).await
     }
 
     async fn load_columns(&self, extents: Vec<Extent>) -> Result<Vec<Arc<ColumnPage>>> {
@@ -187,5 +231,60 @@ impl SearchBackend for Backend<'_> {
 
     fn may_have_deletes(&self, run_index: u32) -> bool {
         self.run_set.get_runs()[self.first_run_index + run_index as usize].deletes.get_count() > 0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+    use std::time::Duration;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use pagevec_storage::{Environment, Store};
+
+    use super::super::speculation::drive_abandoned_rounds;
+    use super::*;
+
+    const ROUND_LENGTH: u64 = MAX_CONCURRENT_READ_COUNT as u64;
+
+    fn list_extents(round_index: u64) -> Vec<Extent> {
+        let offsets = round_index * ROUND_LENGTH..(round_index + 1) * ROUND_LENGTH;
+        offsets.map(|offset| Extent { artifact_id: 1, part: 0, offset, length: 1 }).collect()
+    }
+
+    /// Returns four sets whose abandoned rounds together hold all permits of the store client.
+    async fn abandon_rounds() -> [ReadSet; 4] {
+        let config = ThrottleConfig { wait_get_per_call: Duration::from_millis(20), ..Default::default() };
+        let store =
+            Store::new(Arc::new(ThrottledStore::new(InMemory::new(), config)), Environment::simulated(1));
+        let artifacts = Artifacts::new(&store, &"documents".into(), Priority::Query);
+        artifacts.put(1, 0, vec![7; 8 * MAX_CONCURRENT_READ_COUNT].into()).await.unwrap();
+        let sets = [(); 4].map(|()| ReadSet::new(artifacts.clone()));
+        let rounds = join_all(sets.iter().zip(0..).map(|(reads, index)| reads.read(list_extents(index))));
+        tokio::time::timeout(Duration::from_millis(1), rounds).await.unwrap_err();
+        sets
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn next_round_cancels_the_abandoned_reads_that_it_does_not_need() {
+        let sets = abandon_rounds().await;
+        try_join_all(sets.iter().zip(4..).map(|(reads, index)| reads.read(list_extents(index))))
+            .await
+            .unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn abandoned_reads_block_no_other_request_and_are_reused() {
+        let sets = abandon_rounds().await;
+        let other_reads = sets[0].create_sibling();
+        let other_round = pin!(other_reads.read(list_extents(4)));
+        let poll_sets =
+            |context: &mut Context<'_>| sets.iter().for_each(|set| set.poll_abandoned_rounds(context));
+        drive_abandoned_rounds(other_round, poll_sets).await.unwrap();
+        for (reads, index) in sets.iter().zip(0..) {
+            reads.read(list_extents(index)).await.unwrap();
+            assert_eq!(reads.count_reads(), (ROUND_LENGTH, ROUND_LENGTH));
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::task::Context;
 
 use futures::FutureExt;
 use futures::future::try_join_all;
@@ -14,10 +15,10 @@ use rustc_hash::FxHashMap;
 use super::backend::ReadSet;
 use super::group_search::{GroupSearch, PartialSearch};
 use super::quota::ReadQuota;
-use super::search::{create_search, patch_hits};
+use super::search::patch_hits;
 use super::service::{QueryService, collect_statistics};
 use super::shared_round::{RoundTicket, Savings};
-use super::speculation::speculate_read;
+use super::speculation::{drive_abandoned_rounds, speculate_read};
 use crate::artifacts::Artifacts;
 use crate::namespace::Namespace;
 use crate::request::{BatchOutcome, ReadRequest, ReadResult};
@@ -35,14 +36,25 @@ pub(super) struct BatchReads {
 }
 
 impl BatchReads {
-    pub fn new(service: &QueryService, namespace: &Namespace, quota: &ReadQuota) -> Self {
+    pub fn new(
+        service: &QueryService,
+        namespace: &Namespace,
+        requests: &[ReadRequest],
+        quota: &ReadQuota,
+    ) -> Self {
         let artifacts = Artifacts::new(&service.store, &namespace.name, Priority::Query);
-        let lookups = ReadSet::new(artifacts.clone()).with_quota(quota);
+        let mut lookups = ReadSet::new(artifacts.clone()).with_quota(quota);
+        lookups.query_count = requests.len();
         Self { artifacts, lookups, searches: Mutex::default(), savings: Savings::default() }
     }
 
     fn open_search_reads(&self, key: SearchKey) -> Arc<ReadSet> {
         self.searches.lock().entry(key).or_insert_with(|| self.lookups.create_sibling().into()).clone()
+    }
+
+    fn poll_abandoned_rounds(&self, context: &mut Context<'_>) {
+        self.lookups.poll_abandoned_rounds(context);
+        self.searches.lock().values().for_each(|reads| reads.poll_abandoned_rounds(context));
     }
 
     /// Returns the number of reads that the searches have sent, and their bytes.
@@ -79,33 +91,41 @@ impl QueryService {
             return Ok(self.query_page(name, request.clone(), *offset, quota).await?.into());
         }
         let namespace = &self.namespaces.open(name)?;
-        let attempt = || async {
-            let reads = &BatchReads::new(self, namespace, quota);
-            let confirmation = pin!(self.snapshot_cache.confirm_snapshot(namespace));
-            let needs_records = requests.iter().any(ReadRequest::needs_records);
-            let (confirmed, outcome) =
-                match self.snapshot_cache.get_snapshot(namespace).filter(|_| needs_records) {
-                    Some(known) => {
-                        let reader = VersionReader { service: self, namespace, snapshot: &known, reads };
-                        speculate_read(confirmation, &known, reader.execute_batch(requests).boxed()).await?
-                    }
-                    None => (confirmation.await?, None),
-                };
-            let reader = VersionReader { service: self, namespace, snapshot: &confirmed, reads };
-            let outcome = match outcome {
-                Some(outcome) => BatchOutcome { version: confirmed.head.version, ..outcome },
-                None => reader.execute_batch(requests).await?,
-            };
-            if requests.iter().any(|request| matches!(request, ReadRequest::Search { .. })) {
-                self.indexer_notifier.record_search(
-                    namespace,
-                    &confirmed.head,
-                    reads.count_search_reads().0 as usize,
-                );
-            }
-            Ok(outcome)
+        let needs_records = requests.iter().any(ReadRequest::needs_records);
+        let attempt = |known: Option<_>| async move {
+            let reads = &BatchReads::new(self, namespace, requests, quota);
+            let known = known.filter(|_| needs_records);
+            let read = pin!(self.read_confirmed_version(namespace, known, requests, reads));
+            drive_abandoned_rounds(read, |context| reads.poll_abandoned_rounds(context)).await
         };
-        self.run_read(attempt).boxed().await
+        self.run_speculative_read(namespace, quota, attempt).boxed().await
+    }
+
+    async fn read_confirmed_version(
+        &self,
+        namespace: &Arc<Namespace>,
+        known: Option<Arc<Snapshot>>,
+        requests: &[ReadRequest],
+        reads: &BatchReads,
+    ) -> Result<BatchOutcome> {
+        let confirmation = pin!(self.snapshot_cache.confirm_snapshot(namespace));
+        let (confirmed, outcome) = match known {
+            Some(known) => {
+                let reader = VersionReader { service: self, namespace, snapshot: &known, reads };
+                speculate_read(confirmation, &known, reader.execute_batch(requests).boxed()).await?
+            }
+            None => (confirmation.await?, None),
+        };
+        let reader = VersionReader { service: self, namespace, snapshot: &confirmed, reads };
+        let outcome = match outcome {
+            Some(outcome) => BatchOutcome { version: confirmed.head.version, ..outcome },
+            None => reader.execute_batch(requests).await?,
+        };
+        if requests.iter().any(|request| matches!(request, ReadRequest::Search { .. })) {
+            let read_count = reads.count_search_reads().0 as usize;
+            self.indexer_notifier.record_search(namespace, &confirmed.head, read_count);
+        }
+        Ok(outcome)
     }
 }
 
@@ -145,7 +165,7 @@ impl VersionReader<'_> {
                         GroupSearch::new(self, index, request, limit)?.find_page(*offset, ticket).await?
                     }
                     None => {
-                        let search = create_search(snapshot, request.clone(), *offset)?;
+                        let search = service.create_search(snapshot, request.clone(), *offset).await?;
                         self.run_search((index, None), search, ticket).await?
                     }
                 };
@@ -161,9 +181,9 @@ impl VersionReader<'_> {
                     service.select_rows(namespace, snapshot, filter.clone(), SelectMode::Count).await?;
                 ReadResult::Count(reply.count)
             }
-            ReadRequest::GroupCounts(request) => ReadResult::Groups(
-                service.count_groups(namespace, snapshot, request, &reads.lookups.quota).await?,
-            ),
+            ReadRequest::GroupCounts(request) => {
+                ReadResult::Groups(service.count_groups(namespace, snapshot, request, &reads.lookups).await?)
+            }
         };
         Ok((result, work))
     }

@@ -6,6 +6,7 @@ mod backend;
 mod batch;
 mod group_search;
 mod quota;
+mod read_memo;
 mod search;
 mod select;
 mod service;

@@ -15,7 +15,7 @@ use tokio::sync::oneshot;
 use super::backend::{Backend, ReadSet};
 use super::quota::ReadQuota;
 use super::service::{QueryService, collect_statistics};
-use super::speculation::speculate_read;
+use super::speculation::{drive_abandoned_rounds, speculate_read};
 use crate::artifacts::Artifacts;
 use crate::namespace::Namespace;
 use crate::request::QueryOutcome;
@@ -31,27 +31,14 @@ pub(super) fn conform_search(snapshot: &Snapshot, mut request: SearchRequest) ->
     Ok(request)
 }
 
-pub(super) fn create_search(snapshot: &Snapshot, request: SearchRequest, offset: usize) -> Result<Search> {
-    create_conformed_search(snapshot, conform_search(snapshot, request)?, offset)
-}
-
-/// The filter of `request` must be derived from a conformed one, and may exceed the size limits.
-pub(super) fn create_conformed_search(
-    snapshot: &Snapshot,
-    request: SearchRequest,
-    offset: usize,
-) -> Result<Search> {
-    let filter = request.filter.clone().map(|filter| ScanFilter::new(filter, &snapshot.log)).transpose()?;
-    let (view, effort, boost) = (&snapshot.index.view, snapshot.get_effort(), snapshot.get_boost());
-    Ok(Search::with_boost(view.clone(), request, effort, boost).with_filter(filter).with_offset(offset))
-}
-
-/// Returns whether [`create_search`] gives the same search for `request` in both versions.
-fn has_same_search(left: &Snapshot, right: &Snapshot, request: &SearchRequest) -> bool {
-    let patches = [left.log.get_patches(), right.log.get_patches()];
+/// Returns whether a search for `request` that has run on `known` can continue on `confirmed`: both give
+/// the same search, and the log has only grown, as [`Search::run`] requires. A restore can shorten or replace it.
+fn has_same_search(known: &Snapshot, confirmed: &Snapshot, request: &SearchRequest) -> bool {
+    let patches = [known.log.get_patches(), confirmed.log.get_patches()];
     let is_rewritten = |filter| patches.iter().any(|patches| patches.affects_filter(filter));
-    left.head.index == right.head.index
-        && left.head.schema == right.head.schema
+    known.head.index == confirmed.head.index
+        && known.head.schema == confirmed.head.schema
+        && confirmed.head.log.starts_with(&known.head.log)
         && (Arc::ptr_eq(patches[0], patches[1]) || !request.filter.as_ref().is_some_and(is_rewritten))
 }
 
@@ -66,6 +53,33 @@ pub(super) fn patch_hits(snapshot: &Snapshot, mut output: SearchOutput) -> Searc
 }
 
 impl QueryService {
+    pub(super) async fn create_search(
+        &self,
+        snapshot: &Snapshot,
+        request: SearchRequest,
+        offset: usize,
+    ) -> Result<Search> {
+        self.create_conformed_search(snapshot, conform_search(snapshot, request)?, offset).await
+    }
+
+    /// The filter of `request` must be derived from a conformed one, and may exceed the size limits.
+    pub(super) async fn create_conformed_search(
+        &self,
+        snapshot: &Snapshot,
+        request: SearchRequest,
+        offset: usize,
+    ) -> Result<Search> {
+        let filter = match request.filter.clone() {
+            Some(filter) if snapshot.log.get_patches().affects_filter(&filter) && filter.is_costly() => {
+                let log = snapshot.log.clone();
+                Some(self.environment.compute_heavy(move || ScanFilter::new(filter, &log)).await?)
+            }
+            filter => filter.map(|filter| ScanFilter::new(filter, &snapshot.log)).transpose()?,
+        };
+        let (view, effort, boost) = (&snapshot.index.view, snapshot.get_effort(), snapshot.get_boost());
+        Ok(Search::with_boost(view.clone(), request, effort, boost).with_filter(filter).with_offset(offset))
+    }
+
     /// Finds the nearest rows in a version that includes every write acknowledged before this call, and omits the
     /// first `offset` of the `request.top_k` rows. Pages of one version are disjoint.
     pub async fn query_page(
@@ -76,7 +90,8 @@ impl QueryService {
         quota: &ReadQuota,
     ) -> Result<QueryOutcome> {
         let namespace = self.namespaces.open(name)?;
-        let search = pin!(self.run_read(|| self.attempt_query(&namespace, &request, offset, quota)));
+        let attempt = |known| self.attempt_query(&namespace, known, &request, offset, quota);
+        let search = pin!(self.run_speculative_read(&namespace, quota, attempt));
         if request.strategy == Strategy::LookAhead {
             self.admission.run_search(search).await
         } else {
@@ -87,13 +102,16 @@ impl QueryService {
     async fn attempt_query(
         &self,
         namespace: &Arc<Namespace>,
+        known: Option<Arc<Snapshot>>,
         request: &SearchRequest,
         offset: usize,
         quota: &ReadQuota,
     ) -> Result<QueryOutcome> {
         let reads =
             ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query)).with_quota(quota);
-        let (snapshot, output) = self.search_confirmed_version(namespace, request, offset, &reads).await?;
+        let search = pin!(self.search_confirmed_version(namespace, known, request, offset, &reads));
+        let (snapshot, output) =
+            drive_abandoned_rounds(search, |context| reads.poll_abandoned_rounds(context)).await?;
         let statistics = collect_statistics(&snapshot, &reads, output.read_rounds, output.scanned_code_count);
         self.indexer_notifier.record_search(namespace, &snapshot.head, statistics.store_reads as usize);
         Ok(QueryOutcome {
@@ -106,16 +124,17 @@ impl QueryService {
     async fn search_confirmed_version(
         &self,
         namespace: &Arc<Namespace>,
+        known: Option<Arc<Snapshot>>,
         request: &SearchRequest,
         offset: usize,
         reads: &ReadSet,
     ) -> Result<(Arc<Snapshot>, SearchOutput)> {
         let confirmation = self.snapshot_cache.confirm_snapshot(namespace);
         // A request that the known schema refuses may still be valid at the confirmed version.
-        let mut speculation = self
-            .snapshot_cache
-            .get_snapshot(namespace)
-            .and_then(|known| Some((create_search(&known, request.clone(), offset).ok()?, known)));
+        let mut speculation = match known {
+            Some(known) => self.create_search(&known, request.clone(), offset).await.ok().zip(Some(known)),
+            None => None,
+        };
         let confirmed = match &mut speculation {
             None => confirmation.await?,
             Some((search, known)) => {
@@ -141,9 +160,10 @@ impl QueryService {
             }
         };
         metrics::counter!("pagevec_queries_brought_forward_total").increment(1);
+        self.environment.count_event_if(speculation.is_some(), "search that began on other content");
         let mut search = match speculation {
             Some((search, known)) if has_same_search(&known, &confirmed, request) => search,
-            _ => create_search(&confirmed, request.clone(), offset)?,
+            _ => self.create_search(&confirmed, request.clone(), offset).await?,
         };
         let output = search.run(&confirmed.log, &self.create_backend(&confirmed, reads)).await?;
         Ok((confirmed, output))
@@ -157,7 +177,8 @@ impl QueryService {
         reads: &ReadSet,
     ) -> Result<SearchOutput> {
         let backend = self.create_backend(snapshot, reads);
-        Ok(patch_hits(snapshot, create_search(snapshot, request, 0)?.run(&snapshot.log, &backend).await?))
+        let mut search = self.create_search(snapshot, request, 0).await?;
+        Ok(patch_hits(snapshot, search.run(&snapshot.log, &backend).await?))
     }
 
     pub(super) fn create_backend<'a>(&'a self, snapshot: &'a Snapshot, reads: &'a ReadSet) -> Backend<'a> {

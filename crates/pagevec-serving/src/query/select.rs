@@ -37,7 +37,7 @@ impl QueryService {
             let mode = SelectMode::FirstById { limit: request.limit, descending: request.descending };
             self.select_rows(namespace, snapshot, request.filter.clone(), mode).await?.matches
         } else {
-            self.select_ordered_rows(namespace, snapshot, request, &reads.quota).await?
+            self.select_ordered_rows(namespace, snapshot, request, reads).await?
         };
         let needs_records = (request.include_vector || request.include_attributes) && !matches.is_empty();
         let rows = if needs_records {
@@ -148,8 +148,14 @@ impl QueryService {
     ) -> Result<SelectReply> {
         let _stage = enter_stage(Stage::Search);
         let mode = log_query.mode.clone();
-        log_query.filter =
-            log_query.filter.map(|filter| snapshot.log.get_patches().rewrite_filter(filter)).transpose()?;
+        if let Some(filter) =
+            log_query.filter.take_if(|filter| snapshot.log.get_patches().affects_filter(filter))
+        {
+            let (patches, is_costly) = (snapshot.log.get_patches().clone(), filter.is_costly());
+            let rewrite = move || patches.rewrite_filter(filter);
+            log_query.filter =
+                Some(if is_costly { self.environment.compute_heavy(rewrite).await } else { rewrite() }?);
+        }
         let is_selected = |entry: &&pagevec_index::LogEntry| {
             let id = entry.index.get_segment().get_run_id();
             run_indexes.start == 0

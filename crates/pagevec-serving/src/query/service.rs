@@ -1,11 +1,13 @@
 //! Admission, the timeout and the restarts that all kinds of reads share.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{Environment, Store, retry_on_corruption};
+use tokio::time::{Instant, timeout_at};
 
 use super::admission::{Admission, QueryPermit};
 use super::backend::ReadSet;
@@ -18,6 +20,10 @@ use crate::snapshot::{Snapshot, SnapshotCache};
 
 /// The times that a query starts again because an object of its version was collected.
 const MAX_RESTART_COUNT: usize = 3;
+
+tokio::task_local! {
+    static DEADLINE: Instant;
+}
 
 /// Coordinates searches, lookups and counts.
 pub struct QueryService {
@@ -66,12 +72,19 @@ impl QueryService {
                 }
             }
         };
+        self.run_with_deadline(pin!(read)).await
+    }
+
+    /// Runs `request` within the query timeout. The reads and the waits inside it share that one deadline.
+    pub async fn run_with_deadline<T, E: From<Error>>(
+        &self,
+        request: impl Future<Output = Result<T, E>> + Unpin,
+    ) -> Result<T, E> {
         let timeout = self.timeout;
-        tokio::time::timeout(timeout, read).await.unwrap_or_else(|_| {
-            Err(Error::new(
-                ErrorCode::DeadlineExceeded,
-                format!("the query did not finish within {timeout:?}"),
-            ))
+        let deadline = DEADLINE.try_get().unwrap_or_else(|_| Instant::now() + timeout);
+        timeout_at(deadline, DEADLINE.scope(deadline, request)).await.unwrap_or_else(|_| {
+            let message = format!("the query did not finish within {timeout:?}");
+            Err(Error::new(ErrorCode::DeadlineExceeded, message).into())
         })
     }
 }

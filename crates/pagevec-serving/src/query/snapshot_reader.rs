@@ -11,14 +11,14 @@ use super::service::QueryService;
 use super::stages::{Stage, enter_stage};
 use crate::namespace::Namespace;
 use crate::request::{BatchOutcome, ReadRequest};
-use crate::snapshot::Snapshot;
+use crate::snapshot::PinnedVersion;
 use crate::state::find_snapshot;
 
 /// Reads one pinned version.
 pub struct SnapshotReader<'a> {
     service: &'a QueryService,
     namespace: Arc<Namespace>,
-    snapshot: Arc<Snapshot>,
+    version: PinnedVersion,
 }
 
 impl QueryService {
@@ -30,25 +30,26 @@ impl QueryService {
             let head = self.snapshot_cache.head_reader.confirm_head(&namespace).await?;
             let _stage = enter_stage(Stage::VersionLoad);
             self.snapshot_cache
-                .load_pinned_version(name, find_snapshot(name, &head, snapshot_name)?.1.clone())
+                .load_pinned_version(&namespace, find_snapshot(name, &head, snapshot_name)?.1.clone())
                 .await
         };
-        let snapshot = self.run_read(load_version).await?;
-        Ok(SnapshotReader { service: self, namespace, snapshot })
+        let version = self.run_read(load_version).await?;
+        Ok(SnapshotReader { service: self, namespace, version })
     }
 }
 
 impl SnapshotReader<'_> {
     /// Returns the schema of the version.
     pub fn get_schema(&self) -> &Schema {
-        self.snapshot.get_schema()
+        self.version.snapshot.get_schema()
     }
 
     /// Like [`QueryService::read_batch`].
     pub async fn read_batch(&self, requests: &[ReadRequest], quota: &ReadQuota) -> Result<BatchOutcome> {
-        let Self { service, namespace, snapshot } = self;
+        let Self { service, namespace, version: PinnedVersion { snapshot, .. } } = self;
         let attempt = || async {
-            let mut reads = BatchReads::new(service, namespace, quota);
+            quota.release_charges();
+            let mut reads = BatchReads::new(service, namespace, requests, quota);
             // The segments may never fit in memory. Concurrent stages would then exceed the limit on cold bytes each time.
             reads.lookups.stage_lock = Some(Arc::default());
             VersionReader { service, namespace, snapshot, reads: &reads }.execute_batch(requests).await

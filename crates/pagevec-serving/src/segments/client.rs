@@ -25,7 +25,7 @@ use super::fleet::Owner;
 use super::key_client::KeyClient;
 use super::locator::SegmentLocator;
 use super::pages::{NamespaceKey, PageLoader, SegmentPage, list_large_columns};
-use super::routing::{Exclusions, Group, Router};
+use super::routing::{Exclusions, Group, Router, get_replica_health};
 use super::run_set::{Routes, RunSet, SegmentAddress};
 use super::subquery::{
     MaskedSelect, MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem, SubqueryReply,
@@ -324,6 +324,11 @@ impl<O: Operation> Scatter<'_, O> {
                 mark_search_sheddable();
                 repeat_elsewhere(true).await.or(Err(error))
             }
+            // The other replicas may reach the store, or need no page.
+            Err(error) if error.code == ErrorCode::StoreUnavailable => {
+                metrics::counter!("pagevec_subquery_failovers_total").increment(1);
+                repeat_elsewhere(false).await.or(Err(error))
+            }
             Err(error) => Err(error),
         }
     }
@@ -348,7 +353,7 @@ impl<O: Operation> Scatter<'_, O> {
         if !is_hedge && !self.operation.is_long() && has_replicas() && hedging.lock().budget.try_spend() {
             return;
         }
-        while cluster.get_health(&owner.member) < self.get_avoided_health() || !has_replicas() {
+        while get_replica_health(cluster, &owner.member) < self.get_avoided_health() || !has_replicas() {
             sleep(HEALTH_POLL_INTERVAL).await;
         }
     }

@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::config::SegmentsConfig;
 use crate::artifacts::Artifacts;
 use crate::memory_pool::{MemoryClass, MemoryPool};
+use crate::snapshot::LoadLimits;
 
 /// Caps the admitted bytes on large nodes at what the store delivers in a few seconds.
 const MAX_COLD_BYTES: u64 = 1 << 30;
@@ -104,6 +105,7 @@ pub struct PageLoader {
     /// The limit on `cold_bytes`.
     pub max_cold_bytes: u64,
     pub memory_pool: Arc<MemoryPool>,
+    pub load_limits: LoadLimits,
 }
 
 impl PageLoader {
@@ -112,6 +114,7 @@ impl PageLoader {
         let cache = PageCache::new(config.memory_bytes);
         Self {
             memory_pool: MemoryPool::new(config.memory_pool, cache.clone()),
+            load_limits: LoadLimits::new(config.memory_bytes),
             cache,
             cluster,
             store,
@@ -206,7 +209,29 @@ impl PageLoader {
             let memory_bytes = bitmap.serialized_size() as u64;
             Ok((bitmap, memory_bytes))
         };
-        self.cache.get_or_load(namespace.get_deletes_key(artifact_id), retention, 0, read).await
+        self.load_detached(namespace.get_deletes_key(artifact_id), retention, || read).await
+    }
+
+    /// Returns the page `key`. A new load gets a task, so that it finishes even if all of its waiters time out.
+    pub async fn load_detached<
+        T: Send + Sync + 'static,
+        F: Future<Output = Result<(T, u64)>> + Send + 'static,
+    >(
+        &self,
+        key: PageKey,
+        retention: Retention,
+        start_load: impl FnOnce() -> F,
+    ) -> Result<Arc<T>> {
+        let mut is_new = false;
+        let load = self.cache.try_join_load(key, retention, 0, || {
+            is_new = true;
+            Ok(start_load())
+        })?;
+        let load = SharedLoad::new(load);
+        if is_new {
+            self.cluster.spawn(load.clone().map(drop));
+        }
+        load.await
     }
 
     /// Loads attribute columns that are too large to be part of their segment.

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use pagevec_cluster::{Cluster, Health, NodeId};
+use pagevec_cluster::{Cluster, Health, Member, NodeId};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -29,6 +29,11 @@ const PREFERRED_NEIGHBOR_COUNT: usize = 4;
 const RELOAD_DURATION: Duration = Duration::from_secs(20);
 /// After this many nodes have reported a segment as not resident, one is asked to load it.
 const MAX_MISS_COUNT: usize = 4;
+
+/// A node that has lost the store answers pings, but can load no page, so it is called last.
+pub fn get_replica_health(cluster: &Cluster, member: &Member) -> Health {
+    if cluster.is_disconnected(member) { Health::Suspected } else { cluster.get_health(member) }
+}
 
 /// The nodes that earlier attempts at the same segments have ruled out.
 #[derive(Clone, Default)]
@@ -271,7 +276,7 @@ impl<'a, 'b> Router<'a, 'b> {
 
     fn observe_node(&mut self, owner: &'a Owner) -> usize {
         *self.node_indexes.entry(owner.member.id).or_insert_with(|| {
-            let health = self.cluster.get_health(&owner.member);
+            let health = get_replica_health(self.cluster, &owner.member);
             let observations = owner.observations.lock();
             let latency = observations.latency.get(self.now);
             let base_cost = if self.cluster.is_local(&owner.member) {

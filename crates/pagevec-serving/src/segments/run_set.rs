@@ -77,21 +77,6 @@ impl RunSet {
             + self.usage.size.segment_bytes[CodeWidth::Narrow as usize]
     }
 
-    /// Returns the bits per dimension of the resident codes, as a mean over the rows, rounded to two decimals.
-    pub fn compute_code_bits(&self) -> Option<f64> {
-        let count_bits = |RunState { info, .. }: &RunState| {
-            f64::from(info.row_count)
-                * match info.code_width {
-                    CodeWidth::Narrow => 1.0,
-                    CodeWidth::Medium => 1.5,
-                    CodeWidth::Full => 2.0,
-                }
-        };
-        let row_count: f64 = self.runs.iter().map(|run| f64::from(run.info.row_count)).sum();
-        let mean = self.runs.iter().map(count_bits).sum::<f64>() / row_count;
-        mean.is_finite().then(|| (mean * 100.0).round() / 100.0)
-    }
-
     pub fn get_usage(&self) -> &MemoryUsage {
         &self.usage
     }

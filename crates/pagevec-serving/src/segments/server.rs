@@ -128,9 +128,11 @@ impl SegmentServer {
         if let Some(filter) = operation.get_scan_filter()
             && let Some(extents) = filter.get_missing_log()
         {
-            filter.set_log(
-                &self.segment_cache.source.clone().load_log_prefix(namespace.name.clone(), extents).await?,
-            )?;
+            let log =
+                self.segment_cache.source.clone().load_log_prefix(namespace.name.clone(), extents).await?;
+            let operation = operation.clone();
+            let rewrite = move || operation.get_scan_filter().map_or(Ok(()), |filter| filter.set_log(&log));
+            if filter.is_costly() { self.environment.compute_heavy(rewrite).await? } else { rewrite()? }
         }
         let context = Context { namespace, operation, runs };
         let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();

@@ -1,17 +1,15 @@
 //! Loading a version for queries: the manifest, the top layers and the log's index sections.
 
 use std::collections::VecDeque;
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::BoxFuture;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagevec_catalog::{ArtifactId, LogEntry, ManifestDelta};
+use pagevec_catalog::{ArtifactId, ManifestDelta, get_epoch};
 use pagevec_cluster::{Cluster, Role, Rpc};
-use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Extent, IndexView, LogIndex, LogView, Metric, RunInfo, Schema};
-use pagevec_storage::{Priority, Store};
+use pagevec_error::{Error, ErrorCode, Result, catch_panic};
+use pagevec_index::{Extent, IndexView, LogView, Metric, RunInfo, Schema};
+use pagevec_storage::{Priority, SingleFlight, Store};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -19,17 +17,16 @@ use tokio::sync::mpsc::UnboundedSender;
 use tokio::time::Instant;
 
 use super::candidates::Candidates;
-use super::loaded::{LoadedIndex, ReservedLog, ReservedTop, Snapshot};
-use super::log_prefix::load_log_prefix;
+use super::detached_load::join_detached_load;
+use super::loaded::{LoadedIndex, ReservedTop, Snapshot};
 use super::recent_logs::LogFetcher;
 use super::tops::load_tops;
 use crate::artifacts::Artifacts;
-use crate::fallback::race_with_fallback;
 use crate::head::HeadReader;
 use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::query::{Stage, enter_stage};
 use crate::segments::{PageLoader, RunSet, RunSetChange, RunSetSource, RunState, ShardNode};
-use crate::state::{Head, Manifest, create_missing_namespace_error, get_log_index_extent};
+use crate::state::{Head, Manifest, create_missing_namespace_error};
 
 const CLOSE_IDLE_INTERVAL: Duration = Duration::from_secs(5);
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(10);
@@ -39,9 +36,6 @@ const MAX_RECENT_INDEX_COUNT: usize = 16;
 const RECENT_INDEX_LIFETIME: Duration = Duration::from_secs(15);
 /// Such an index is released at once if the top layers of its retired runs exceed this fraction of the page cache.
 const RETIRED_TOP_CAPACITY_DIVISOR: u64 = 64;
-const LOAD_CONCURRENCY: usize = 256;
-/// Time without the committer's copy of a log index after which a node also reads it from the store.
-const LOG_READ_DELAY: Duration = Duration::from_millis(40);
 /// A node that lacks more of a mask's log loads the current version. Otherwise it would index those objects again for
 /// each longer mask.
 const MAX_MISSING_LOG_BYTES: u64 = 256 << 10;
@@ -102,7 +96,8 @@ type RecentIndex = (Instant, Arc<LoadedIndex>);
 struct CacheEntry {
     /// The newest version that is loaded for queries.
     snapshot: Mutex<Option<Arc<Snapshot>>>,
-    load_lock: tokio::sync::Mutex<()>,
+    /// The one load that may replace `snapshot`. It yields its version and its result.
+    version_load: SingleFlight<(), (u64, Result<Arc<Snapshot>>)>,
     candidates: Mutex<Candidates<Arc<LoadedIndex>, (ArtifactId, pagevec_index::CodeWidth)>>,
     /// Oldest first, each with its expiration.
     recent_indexes: Arc<Mutex<VecDeque<RecentIndex>>>,
@@ -214,38 +209,55 @@ impl SnapshotCache {
     pub async fn confirm_snapshot(&self, namespace: &Arc<Namespace>) -> Result<Arc<Snapshot>> {
         let _stage = enter_stage(Stage::VersionCheck);
         let head = self.head_reader.confirm_head(namespace).await?;
-        let find_loaded =
-            || self.get_snapshot(namespace).filter(|snapshot| snapshot.head.version >= head.version);
-        if let Some(snapshot) = find_loaded() {
+        self.wait_for_version(namespace, head.version).await
+    }
+
+    /// Returns a snapshot of at least `min_version`, which the node has seen. Each load is a task of its own, so that it
+    /// keeps its progress when its waiters time out.
+    async fn wait_for_version(&self, namespace: &Arc<Namespace>, min_version: u64) -> Result<Arc<Snapshot>> {
+        loop {
+            if let Some(snapshot) = self.find_loaded_version(namespace, min_version) {
+                return Ok(snapshot);
+            }
+            let _stage = enter_stage(Stage::VersionLoad);
+            let load = join_detached_load(
+                &self.cluster,
+                &namespace.get_state::<CacheEntry>().version_load,
+                (),
+                || {
+                    let (cache, namespace) = (self.clone(), namespace.clone());
+                    async move {
+                        let head = namespace.get_newest_head();
+                        let (version, load) = (head.version, cache.replace_snapshot(&namespace, head));
+                        (version, catch_panic("the load of a version", load).await.flatten())
+                    }
+                },
+            );
+            let (version, result) = load.await;
+            if version >= min_version {
+                return result;
+            }
+        }
+    }
+
+    fn find_loaded_version(&self, namespace: &Namespace, min_version: u64) -> Option<Arc<Snapshot>> {
+        self.get_snapshot(namespace).filter(|snapshot| snapshot.head.version >= min_version)
+    }
+
+    /// Loads `head`, and makes it the version on which queries start.
+    async fn replace_snapshot(&self, namespace: &Arc<Namespace>, head: Arc<Head>) -> Result<Arc<Snapshot>> {
+        if let Some(snapshot) = self.find_loaded_version(namespace, head.version) {
             return Ok(snapshot);
         }
-        let _stage = enter_stage(Stage::VersionLoad);
         let entry = namespace.get_state::<CacheEntry>();
-        let _loading = entry.load_lock.lock().await;
-        if let Some(snapshot) = find_loaded() {
-            return Ok(snapshot);
-        }
-        let head = namespace.get_newest_head();
         if head.schema.is_none() {
             *entry.snapshot.lock() = None;
             entry.candidates.lock().remove_indexes(|_| true);
             entry.recent_indexes.lock().clear();
             _ = self.changes.send(RunSetChange::Removed(namespace.name.clone()));
         }
-        let snapshot = match self.load_snapshot(namespace, head.clone()).await {
-            // Garbage collection never deletes an object that the current version references.
-            Err(error)
-                if error.code == ErrorCode::VersionRetired
-                    && self.head_reader.confirm_head(namespace).await?.has_same_content(&head) =>
-            {
-                let message = format!(
-                    "version {} of namespace {:?} is current, but {error}: restore that object",
-                    head.version, namespace.name
-                );
-                return Err(Error::new(ErrorCode::CorruptData, message));
-            }
-            result => Arc::new(result?),
-        };
+        let result = self.build_snapshot(namespace, head.clone()).await;
+        let snapshot = Arc::new(self.check_for_lost_object(namespace, &head, result).await?);
         let previous = entry.snapshot.lock().replace(snapshot.clone());
         if previous.as_ref().is_none_or(|previous| !Arc::ptr_eq(&previous.index, &snapshot.index)) {
             previous.inspect(|previous| self.retain_recent_index(namespace, previous.index.clone()));
@@ -256,20 +268,45 @@ impl SnapshotCache {
         Ok(snapshot)
     }
 
+    /// Returns `result`, which is from a load of `head`. A missing object is lost if `head` is still current, because
+    /// garbage collection never deletes an object of the current version.
+    pub(crate) async fn check_for_lost_object<T>(
+        &self,
+        namespace: &Arc<Namespace>,
+        head: &Head,
+        result: Result<T>,
+    ) -> Result<T> {
+        match result {
+            Err(error)
+                if error.code == ErrorCode::VersionRetired
+                    && self.head_reader.confirm_head(namespace).await?.has_same_content(head) =>
+            {
+                let message = format!(
+                    "version {} of namespace {:?} is current, but {error}: restore that object",
+                    head.version, namespace.name
+                );
+                Err(Error::new(ErrorCode::CorruptData, message))
+            }
+            result => result,
+        }
+    }
+
     /// Loads exactly the version `head`, reusing what the node holds of other versions.
     pub async fn load_snapshot(&self, namespace: &Namespace, head: Arc<Head>) -> Result<Snapshot> {
+        if head.version == namespace.get_newest_head().version {
+            self.wait_for_version(&self.namespaces.open(&namespace.name)?, head.version).await?;
+        }
+        self.build_snapshot(namespace, head).await
+    }
+
+    /// Like [`Self::load_snapshot`], but all reads belong to the caller.
+    async fn build_snapshot(&self, namespace: &Namespace, head: Arc<Head>) -> Result<Snapshot> {
         let schema = head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(&namespace.name))?;
         let previous = self.get_snapshot(namespace);
-        let (index, log_indexes) = futures::try_join!(
+        let (index, (log, log_indexes)) = futures::try_join!(
             self.load_index(namespace, schema, head.get_manifest_id(), None),
-            self.load_log_indexes(namespace, &head.log, previous.as_deref())
+            self.load_log(namespace, &head.log, previous.as_deref())
         )?;
-        let (mut log, reused_count) =
-            match previous.filter(|previous| head.log.starts_with(&previous.head.log)) {
-                Some(previous) => (previous.log.clone(), previous.head.log.len()),
-                None => (LogView::default(), 0),
-            };
-        log_indexes[reused_count..].iter().for_each(|entry| log.push(entry.index.clone()));
         Ok(Snapshot { head, index, log, log_indexes })
     }
 
@@ -289,14 +326,20 @@ impl SnapshotCache {
         let derived = derivation.and_then(|Derivation { base_manifest_id, delta }| {
             Some(delta.apply(&loaded.iter().find(|index| index.manifest_id == base_manifest_id)?.manifest))
         });
-        let manifest = match (derived, manifest_id) {
-            (Some(manifest), _) => manifest,
-            (None, Some(id)) => {
-                Manifest::read_from_store(&self.store, &namespace.name, id, Priority::Warming).await?
-            }
-            (None, None) => Manifest::default(),
+        let manifest = match derived {
+            Some(manifest) => manifest,
+            None => self.read_manifest(&namespace.name, manifest_id).await?,
         };
         self.create_index(namespace, schema, manifest_id, manifest, loaded).await
+    }
+
+    pub(crate) async fn read_manifest(
+        &self,
+        name: &str,
+        manifest_id: Option<ArtifactId>,
+    ) -> Result<Manifest> {
+        let Some(id) = manifest_id else { return Ok(Manifest::default()) };
+        Ok(Manifest::read_from_store(&self.store, name, id, Priority::Warming).await?)
     }
 
     /// Returns the current index, the candidates, the recent indexes and `known`.
@@ -357,33 +400,6 @@ impl SnapshotCache {
             tops,
         }))
     }
-
-    async fn load_log_indexes(
-        &self,
-        namespace: &Namespace,
-        entries: &[LogEntry],
-        previous: Option<&Snapshot>,
-    ) -> Result<Vec<Arc<ReservedLog>>> {
-        let find_loaded = |entry: &LogEntry| {
-            let position = previous?.head.log.binary_search_by_key(&entry.id, |entry| entry.id).ok()?;
-            Some(previous?.log_indexes[position].clone())
-        };
-        let mut indexes: Vec<_> = entries.iter().map_while(find_loaded).collect();
-        let loads = stream::iter(entries[indexes.len()..].to_vec())
-            .map(|entry| self.load_log_index(namespace, get_log_index_extent(&entry)));
-        indexes.extend(loads.buffered(LOAD_CONCURRENCY).try_collect::<Vec<_>>().await?);
-        Ok(indexes)
-    }
-
-    async fn load_log_index(&self, namespace: &Namespace, extent: Extent) -> Result<Arc<ReservedLog>> {
-        let decode = |bytes| ready(LogIndex::decode(&extent, bytes).map_err(Error::from));
-        let artifacts = Artifacts::new(&self.store, &namespace.name, Priority::Head);
-        let store_read = artifacts.read_decoded(extent, decode);
-        let fetch = async { decode(self.log_fetcher.fetch_log(namespace, extent.artifact_id).await?).await };
-        let index = race_with_fallback(fetch, LOG_READ_DELAY, store_read).await?;
-        let _reservation = self.page_loader.cache.reserve(index.get_memory_bytes() as u64);
-        Ok(Arc::new(ReservedLog { index: Arc::new(index), _reservation }))
-    }
 }
 
 impl RunSetSource for SnapshotCache {
@@ -393,20 +409,16 @@ impl RunSetSource for SnapshotCache {
         extents: &[Extent],
     ) -> BoxFuture<'_, Result<LogView>> {
         Box::pin(async move {
-            let (namespace, loader) = (self.namespaces.open(&name)?, self.page_loader.clone());
-            let mut known_log =
-                self.get_snapshot(&namespace).map(|snapshot| snapshot.log.clone()).unwrap_or_default();
-            let known_count = known_log.count_common_entries(extents);
-            let missing_bytes: u64 = extents[known_count..].iter().map(|extent| extent.length).sum();
-            if missing_bytes > MAX_MISSING_LOG_BYTES {
+            let namespace = self.namespaces.open(&name)?;
+            let known = self.get_snapshot(&namespace).map(|known| (known.head.version, known.log.clone()));
+            let (known_version, mut known_log) = known.unwrap_or_default();
+            // An older object that `known_log` lacks belongs to a pinned or a flushed version.
+            let newer_extents = extents.iter().filter(|extent| get_epoch(extent.artifact_id) > known_version);
+            if newer_extents.map(|extent| extent.length).sum::<u64>() > MAX_MISSING_LOG_BYTES {
                 known_log =
                     self.confirm_snapshot(&namespace).await.map_or(known_log, |current| current.log.clone());
             }
-            let load_index = move |extent| {
-                let (cache, namespace) = (self.clone(), namespace.clone());
-                async move { Ok(cache.load_log_index(&namespace, extent).await?.index.clone()) }.boxed()
-            };
-            load_log_prefix(loader, &name, known_log, extents, load_index).await
+            self.load_evictable_log(namespace, known_log, extents).await
         })
     }
 

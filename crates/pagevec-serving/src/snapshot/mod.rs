@@ -2,12 +2,17 @@
 
 mod cache;
 mod candidates;
+mod detached_load;
+mod load_limits;
 mod loaded;
 mod log_prefix;
+mod log_sections;
 mod pinned;
 mod recent_logs;
 mod tops;
 
 pub use self::cache::{Derivation, Prepare, Refresh, SnapshotCache};
+pub(crate) use self::load_limits::LoadLimits;
 pub use self::loaded::{LoadedIndex, Snapshot};
+pub use self::pinned::PinnedVersion;
 pub use self::recent_logs::{LogFetcher, RecentLogs};

@@ -1,8 +1,11 @@
 //! Freshness, completeness and reproducibility of answers.
 
+mod speculation;
+mod version_loads;
+
 use std::time::Duration;
 
-use pagevec_index::{Filter, Operator, RowId, SearchRequest, Strategy};
+use pagevec_index::{Filter, Operator, RowId, SearchRequest, Strategy, Value};
 use pagevec_node::QueryOutcome;
 use pagevec_simulation::{Query, StoreFaults, Topology, run_scenario};
 use tokio::time::{Instant, sleep};
@@ -141,6 +144,27 @@ fn only_large_filters_and_large_results_use_the_heavy_pool() {
                 "top_k {top_k}, {condition_count} conditions"
             );
         }
+    });
+}
+
+#[test]
+fn each_read_and_subquery_of_a_search_with_a_long_list_uses_the_heavy_pool() {
+    run_scenario(create_large_topology(), async |simulation| {
+        index_rows(&simulation, 0, 0..2000).await;
+        let groups = Value::Array((1..=65_536).rev().map(Value::Int).collect());
+        let filter = Some(Filter::compare("group", Operator::In, groups));
+        let request =
+            SearchRequest { vector: vec![1.0; SHAPE.dimension], filter, ..SearchRequest::default() };
+        let get_counts = || {
+            ["computation on the heavy pool", "subquery execution"]
+                .map(|event| simulation.get_event_count(event))
+        };
+        let initial_counts = get_counts();
+        let outcome =
+            simulation.call_node(0, async move |node| node.query(NAME, request).await).await.unwrap();
+        let [heavy_count, subquery_count] = [0, 1].map(|index| get_counts()[index] - initial_counts[index]);
+        assert_eq!(outcome.hits.len(), 10);
+        assert_eq!(heavy_count, subquery_count + outcome.statistics.store_reads);
     });
 }
 

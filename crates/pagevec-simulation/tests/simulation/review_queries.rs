@@ -309,3 +309,62 @@ async fn check_reads_are_shared(archive: &Archive, random: &Random, center: &[f3
     }
     assert!(2 * shared.statistics.store_reads <= separate_read_count, "{:?}", shared.statistics);
 }
+
+/// Returns rows with long ids and five values of `score`.
+fn create_scored_rows(row_count: i64) -> Vec<FoundRow> {
+    let random = &Random::new(4);
+    let create_row = |number| FoundRow {
+        id: RowId::Text(format!("{number:0>200}")),
+        vector: Some(draw_vector(random, &[0.0; SHAPE.dimension], 1.0)),
+        attributes: Some(Attributes::from_iter([("score", Value::Int(number % 5))])),
+    };
+    (0..row_count).map(create_row).collect()
+}
+
+fn count_by_score() -> ReadRequest {
+    let keys = vec![GroupKey { attribute: "score".to_owned(), is_per_element: false }];
+    ReadRequest::GroupCounts(GroupCountRequest { filter: None, keys, limit: 10_000 })
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_by_an_attribute_succeed_with_thousands_of_distinct_patches() {
+    let mut archive = Archive::start(create_scored_rows(2000), |_| {}).await;
+    let create_patch = |(id, score): (&RowId, i64)| {
+        let mut patch = Patch::default();
+        patch.set_attribute("score", Some(Value::Int(score)));
+        (id.clone(), patch)
+    };
+    let patches = archive.rows.keys().zip(0..).map(create_patch).collect();
+    archive.write_rows(Vec::new(), patches, Vec::new()).await;
+    let sort_keys = vec![SortKey { attribute: "score".to_owned(), is_descending: true }];
+    let lookup = ReadRequest::Lookup(LookupRequest {
+        sort_keys,
+        limit: 10,
+        include_vector: true,
+        include_attributes: true,
+        ..LookupRequest::default()
+    });
+    let scores = Value::Array((0..20_000).rev().map(|number| Value::Int(7 * number)).collect());
+    let filter = Some(Filter::compare("score", Operator::In, scores));
+    let request = SearchRequest { filter, ..create_search(&[0.0; SHAPE.dimension], 10) };
+    let search = ReadRequest::Search { request, offset: 0, group_limit: None };
+    archive.read_checked(&[lookup, count_by_score(), search]).await;
+}
+
+fn configure_small_pool(config: &mut NodeConfig) {
+    config.indexer.max_run_row_count = 400;
+    config.segments.memory_pool = MemoryPoolConfig { min_bytes: 4 << 20, max_bytes: 4 << 20 };
+}
+
+async fn read_with_quota(node: &Node, requests: &[ReadRequest]) -> Result<BatchOutcome> {
+    let quota = ReadQuota::new(node.get_memory_pool().create_reservation(MemoryClass::Result));
+    node.read_batch(NAME, requests, &quota).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn sixteen_small_group_counts_fit_in_one_request() {
+    let archive = Archive::start(create_scored_rows(1500), configure_small_pool).await;
+    let requests = vec![count_by_score(); 16];
+    let outcome = read_with_quota(&archive.nodes[0], &requests).await.unwrap();
+    assert_eq!(outcome.results, archive.read_checked(&requests).await.results);
+}

@@ -1,15 +1,18 @@
 //! The stage histograms of queries, and the slow-query log.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::middleware::Next;
 use axum::response::Response;
 use metrics::Histogram;
-use pagevec_node::{Stage, measure_stages};
+use pagevec_node::{Stage, StageDurations, get_stage_durations, measure_stages};
+use scopeguard::ScopeGuard;
 
 use super::ApiState;
 use super::log_limiter::LogLimiter;
+use super::telemetry::CLIENT_CLOSED_STATUS;
 use crate::wire::convert_to_milliseconds;
 
 /// The state of [`observe_query`].
@@ -27,28 +30,41 @@ impl QueryObserver {
         );
         Self { slow_query_threshold, log_limiter: LogLimiter::new(), stage_histograms }
     }
+
+    fn log_if_slow(&self, status: u16, durations: StageDurations) {
+        let total_duration: Duration = durations.iter().sum();
+        if total_duration >= self.slow_query_threshold && self.log_limiter.acquire_slot() {
+            let [queue_ms, version_check_ms, version_load_ms, search_ms, subquery_ms, read_ms] =
+                durations.map(convert_to_milliseconds);
+            tracing::info!(
+                target: "pagevec::slow_query",
+                status,
+                duration_ms = convert_to_milliseconds(total_duration),
+                queue_ms, version_check_ms, version_load_ms, search_ms, subquery_ms, read_ms,
+                "slow query"
+            );
+        }
+    }
 }
 
 /// Middleware that measures the stages of a query.
 pub async fn observe_query(State(state): State<ApiState>, request: Request, next: Next) -> Response {
     let observer = &state.query_observer;
-    let (response, durations) = measure_stages(next.run(request)).await;
+    let (response, durations) = measure_stages(async {
+        let query = pin!(next.run(request));
+        // It is dropped before `query`, whose stage therefore gets the time since the last poll.
+        let cancellation =
+            scopeguard::guard((), |()| observer.log_if_slow(CLIENT_CLOSED_STATUS, get_stage_durations()));
+        let response = query.await;
+        ScopeGuard::into_inner(cancellation);
+        response
+    })
+    .await;
     if response.status().is_success() {
         for (histogram, duration) in observer.stage_histograms.iter().zip(durations) {
             histogram.record(duration);
         }
     }
-    let total_duration: Duration = durations.iter().sum();
-    if total_duration >= observer.slow_query_threshold && observer.log_limiter.acquire_slot() {
-        let [queue_ms, version_check_ms, version_load_ms, search_ms, subquery_ms, read_ms] =
-            durations.map(convert_to_milliseconds);
-        tracing::info!(
-            target: "pagevec::slow_query",
-            status = response.status().as_u16(),
-            duration_ms = convert_to_milliseconds(total_duration),
-            queue_ms, version_check_ms, version_load_ms, search_ms, subquery_ms, read_ms,
-            "slow query"
-        );
-    }
+    observer.log_if_slow(response.status().as_u16(), durations);
     response
 }

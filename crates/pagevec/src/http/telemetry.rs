@@ -7,12 +7,15 @@ use axum::http::{HeaderName, HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::Response;
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
+use scopeguard::ScopeGuard;
 use tracing::Instrument;
 
 use super::log_limiter::LogLimiter;
 use super::{ApiError, Code};
 
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
+/// The status in logs and metrics of a request whose client has left before the response, as in nginx.
+pub const CLIENT_CLOSED_STATUS: u16 = 499;
 const MAX_REQUEST_ID_LENGTH: usize = 128;
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const DURATION_BUCKETS: [f64; 17] =
@@ -50,7 +53,12 @@ pub async fn observe_request(request: Request, next: Next) -> Response {
     // A path without a route is arbitrary client input, such as a row id.
     let path = matched_path.map_or("unknown", |_| request.uri().path());
     let span = tracing::info_span!("request", request_id, method, path, key = tracing::field::Empty);
+    // The server drops this future if the client closes its connection, as after a timeout.
+    let route = scopeguard::guard(route, |route| {
+        record_request(method, route, CLIENT_CLOSED_STATUS, "client_closed", start_time.elapsed());
+    });
     let mut response = next.run(request).instrument(span.clone()).await;
+    let route = ScopeGuard::into_inner(route);
 
     let duration = start_time.elapsed();
     let duration_ms = duration.as_millis() as u64;
@@ -72,6 +80,14 @@ pub async fn observe_request(request: Request, next: Next) -> Response {
             tracing::debug!(target: "pagevec::access", parent: &span, status, code, duration_ms, "request served")
         }
     }
+    record_request(method, route, status, code, duration);
+    if let Ok(value) = HeaderValue::try_from(request_id) {
+        response.headers_mut().insert(REQUEST_ID, value);
+    }
+    response
+}
+
+fn record_request(method: &'static str, route: String, status: u16, code: &'static str, duration: Duration) {
     let outcome = if status < 400 { "success" } else { "error" };
     metrics::histogram!(
         "pagevec_http_request_duration_seconds",
@@ -83,10 +99,6 @@ pub async fn observe_request(request: Request, next: Next) -> Response {
         "method" => method, "route" => route, "status" => status.to_string(), "code" => code
     )
     .increment(1);
-    if let Ok(value) = HeaderValue::try_from(request_id) {
-        response.headers_mut().insert(REQUEST_ID, value);
-    }
-    response
 }
 
 fn get_method_label(method: &Method) -> &'static str {

@@ -1,10 +1,11 @@
 //! Validation of a filter against a schema.
 
 use super::{Filter, Operator};
+use crate::rows::datetime::has_submilliseconds;
 use crate::rows::limits::{
     MAX_FILTER_DEPTH, MAX_FILTER_ID_COUNT, MAX_FILTER_NODE_COUNT, MAX_FILTER_VALUE_COUNT,
 };
-use crate::rows::{ID_FIELD, InvalidInput, RowId, Schema, Value, abbreviate_text, ensure_input};
+use crate::rows::{ID_FIELD, InvalidInput, RowId, ScalarType, Schema, Value, abbreviate_text, ensure_input};
 
 impl Schema {
     /// Checks the filter's size, attributes and operators, and converts its operands to the schema's types.
@@ -64,14 +65,14 @@ impl Validator<'_> {
                 }
                 Ok(())
             }
-            Filter::Compare { attribute, operator, value } => {
-                let (name, operator) = (abbreviate_text(&attribute), *operator);
+            Filter::Compare { attribute, operator: conformed_operator, value } => {
+                let (name, operator) = (abbreviate_text(&attribute), *conformed_operator);
                 let add_context =
                     |error: InvalidInput| error.with_context(format_args!("{operator:?} on {name:?}"));
                 check_operand_shape(operator, value.as_ref()).map_err(add_context)?;
                 if attribute != ID_FIELD {
                     return self
-                        .conform_attribute_condition(attribute, operator, value.as_mut())
+                        .conform_attribute_condition(attribute, conformed_operator, value.as_mut())
                         .map_err(add_context);
                 }
                 if let Some(operand) = value {
@@ -85,7 +86,7 @@ impl Validator<'_> {
     fn conform_attribute_condition(
         &mut self,
         attribute: &str,
-        operator: Operator,
+        operator: &mut Operator,
         operand: Option<&mut Value>,
     ) -> Result<(), InvalidInput> {
         let Some(declared) = self.schema.attributes.get(attribute) else {
@@ -96,12 +97,12 @@ impl Validator<'_> {
         let attribute_type = declared.attribute_type;
         if attribute_type.is_array {
             ensure_input!(
-                requires_array_attribute(operator) || matches!(operator, Operator::In | Operator::NotIn),
+                requires_array_attribute(*operator) || matches!(operator, Operator::In | Operator::NotIn),
                 "operator does not apply to type {attribute_type}; use Contains or ContainsAny"
             );
         } else {
             ensure_input!(
-                !requires_array_attribute(operator),
+                !requires_array_attribute(*operator),
                 "operator needs an array, got type {attribute_type}"
             );
         }
@@ -110,10 +111,15 @@ impl Validator<'_> {
             self.value_count <= MAX_FILTER_VALUE_COUNT,
             "more than {MAX_FILTER_VALUE_COUNT} values"
         );
-        operand
-            .get_elements_mut()
-            .iter_mut()
-            .try_for_each(|element| element.conform_scalar(attribute_type.scalar))
+        for element in operand.get_elements_mut() {
+            let is_rounded = attribute_type.scalar == ScalarType::Datetime
+                && matches!(element, Value::Text(text) if has_submilliseconds(text));
+            element.conform_scalar(attribute_type.scalar)?;
+            if is_rounded {
+                *operator = adapt_to_rounded_datetime(*operator, element)?;
+            }
+        }
+        Ok(())
     }
 
     /// Rewrites a list of ids as an [`IdSet`](super::IdSet), whose lookup table all segments share.
@@ -139,6 +145,18 @@ impl Validator<'_> {
             Ok(id)
         })
         .collect()
+    }
+}
+
+/// Returns the operator that gives on the operand `rounded` what `operator` gives on a time within the next millisecond.
+/// No stored value equals such a time, not even one that was written with it, so a test for equality is a mistake.
+fn adapt_to_rounded_datetime(operator: Operator, rounded: &Value) -> Result<Operator, InvalidInput> {
+    match operator {
+        Operator::Lt | Operator::Lte => Ok(Operator::Lte),
+        Operator::Gt | Operator::Gte => Ok(Operator::Gt),
+        _ => Err(InvalidInput::new(format!(
+            "the operand has a fraction of a millisecond, but datetimes are stored in whole milliseconds; use {rounded}"
+        ))),
     }
 }
 

@@ -6,6 +6,7 @@
 mod conform;
 mod delete_guard;
 mod id_set;
+mod matcher;
 mod paged;
 mod patched;
 mod resolve;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 pub use id_set::IdSet;
+pub use matcher::RowMatcher;
 pub(crate) use paged::{IdCondition, PagedKeys};
 pub use patched::RewriteCache;
 pub use resolve::ResolvedFilter;
@@ -135,13 +137,26 @@ impl Filter {
     /// Returns the number of leaf conditions, to which the cost of an evaluation is about proportional.
     pub fn count_conditions(&self) -> usize {
         const IDS_PER_CONDITION: usize = 1024;
+        const VALUES_PER_CONDITION: usize = 128;
         match self {
             Self::And(children) | Self::Or(children) => children.iter().map(Self::count_conditions).sum(),
             Self::Not(child) => child.count_conditions(),
-            Self::Compare { .. } => 1,
+            // Each segment searches its dictionary for each value.
+            Self::Compare { value, .. } => {
+                1 + value.as_ref().map_or(0, |value| value.get_elements().len()) / VALUES_PER_CONDITION
+            }
             // Its first use builds a table. See `journal/client-isolation.md`.
             Self::IdIn(set) => 1 + set.get_ids().len() / IDS_PER_CONDITION,
         }
+    }
+
+    /// Returns whether an evaluation on many rows or patches takes too long for an I/O thread. The size of a set of ids
+    /// hardly affects that time.
+    pub fn is_costly(&self) -> bool {
+        const MAX_INLINE_CONDITION_COUNT: usize = 64;
+        let count_conditions =
+            |leaf: &Self| if let Self::IdIn(_) = leaf { 1 } else { leaf.count_conditions() };
+        self.list_conditions().into_iter().map(count_conditions).sum::<usize>() > MAX_INLINE_CONDITION_COUNT
     }
 
     /// Estimated bytes of memory that the filter occupies.
@@ -160,28 +175,41 @@ impl Filter {
         size_of::<Self>() + heap_bytes
     }
 
-    /// Evaluates the filter on one row. Both must conform to the same schema.
+    /// Evaluates the filter on one row. Both must conform to the same schema. For many rows, use a [`RowMatcher`].
     pub fn matches(&self, id: &RowId, attributes: &Attributes) -> bool {
+        self.evaluate_row(id, attributes, <[Value]>::contains)
+    }
+
+    fn evaluate_row(&self, id: &RowId, attributes: &Attributes, search_list: ListSearch) -> bool {
+        let evaluate_child = |child: &Self| child.evaluate_row(id, attributes, search_list);
         match self {
-            Self::And(children) => children.iter().all(|child| child.matches(id, attributes)),
-            Self::Or(children) => children.iter().any(|child| child.matches(id, attributes)),
-            Self::Not(child) => !child.matches(id, attributes),
+            Self::And(children) => children.iter().all(evaluate_child),
+            Self::Or(children) => children.iter().any(evaluate_child),
+            Self::Not(child) => !evaluate_child(child),
             Self::IdIn(ids) => ids.contains(id),
             Self::Compare { attribute, operator, value } if attribute == ID_FIELD => {
-                compare_values(Some(&id.clone().into()), *operator, value.as_ref())
+                compare_values(Some(&id.clone().into()), *operator, value.as_ref(), search_list)
             }
             Self::Compare { attribute, operator, value } => {
-                compare_values(attributes.get(attribute), *operator, value.as_ref())
+                compare_values(attributes.get(attribute), *operator, value.as_ref(), search_list)
             }
         }
     }
 }
 
-fn compare_values(actual: Option<&Value>, operator: Operator, operand: Option<&Value>) -> bool {
+/// Returns whether a list has a value.
+type ListSearch = fn(&[Value], &Value) -> bool;
+
+fn compare_values(
+    actual: Option<&Value>,
+    operator: Operator,
+    operand: Option<&Value>,
+    search_list: ListSearch,
+) -> bool {
     let (test, is_negated) = operator.decompose();
     let is_match = match (test, actual, operand) {
         (Test::Member, Some(actual), Some(operand)) => {
-            actual.get_elements().iter().any(|element| operand.get_elements().contains(element))
+            actual.get_elements().iter().any(|element| search_list(operand.get_elements(), element))
         }
         (Test::Member, ..) => actual == operand,
         (Test::Less, ..) => actual.partial_cmp(&operand) == Some(Ordering::Less),

@@ -3,9 +3,10 @@
 //! A condition on a patched attribute has a known result for each patched row. So the rewritten filter selects these
 //! rows by id, and no segment, column or record has to know of patches.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Mutex};
 
+use super::matcher::search_sorted_list;
 use super::{Filter, IdSet, compare_values};
 use crate::rows::Patch;
 
@@ -31,6 +32,25 @@ impl Filter {
         Self::And(conjuncts)
     }
 
+    /// Returns a bound on the bytes that [`Self::rewrite_for_patches`] visits or copies for `patch_count` patches. It
+    /// tests each condition once per patch, copies it once per combination of results, and shares the sets of ids.
+    pub(crate) fn estimate_rewrite_bytes(
+        &self,
+        patch_count: usize,
+        patched_names: &BTreeSet<String>,
+    ) -> usize {
+        let (conditions, mut class_count, mut copy_bytes) = (self.list_conditions(), 1, 0);
+        for condition in &conditions {
+            if let Self::Compare { attribute, .. } = condition {
+                copy_bytes += condition.get_memory_bytes();
+                if patched_names.contains(attribute) {
+                    class_count = patch_count.min(3 * class_count);
+                }
+            }
+        }
+        patch_count * conditions.len() * size_of::<Self>() + class_count * copy_bytes
+    }
+
     fn into_conjuncts(self) -> Vec<Self> {
         match self {
             Self::And(children) => children.into_iter().flat_map(Self::into_conjuncts).collect(),
@@ -38,7 +58,8 @@ impl Filter {
         }
     }
 
-    fn split_by_patch(self, patches: &[(Arc<IdSet>, Arc<Patch>)], cache: &RewriteCache) -> Self {
+    fn split_by_patch(mut self, patches: &[(Arc<IdSet>, Arc<Patch>)], cache: &RewriteCache) -> Self {
+        self.sort_operands();
         // Patches that give every condition the same result share one alternative.
         let (conditions, mut classes, mut results) = (self.list_conditions(), BTreeMap::new(), Vec::new());
         for (ids, patch) in patches {
@@ -68,10 +89,10 @@ impl Filter {
         Self::Or(alternatives)
     }
 
-    /// Returns the result of this node, if it compares an attribute that `patch` changes.
+    /// Returns the result of this node, if it compares an attribute that `patch` changes. Its list must be sorted.
     fn evaluate_patch(&self, patch: &Patch) -> Option<bool> {
         let Self::Compare { attribute, operator, value } = self else { return None };
-        Some(compare_values(patch.get_change(attribute)?, *operator, value.as_ref()))
+        Some(compare_values(patch.get_change(attribute)?, *operator, value.as_ref(), search_sorted_list))
     }
 
     /// Returns what remains to be tested on a row that has `patch`.

@@ -20,7 +20,7 @@ use rustc_hash::FxHashSet;
 use self::plan::Planner;
 use super::attribute_select::get_group_types;
 use super::batch::VersionReader;
-use super::search::{conform_search, create_conformed_search};
+use super::search::conform_search;
 use super::shared_round::RoundTicket;
 use crate::request::GroupLimit;
 
@@ -59,6 +59,20 @@ fn list_step_widths(top_k: usize) -> Vec<usize> {
 
 fn compare_hits(left: &Hit, right: &Hit) -> std::cmp::Ordering {
     left.distance.total_cmp(&right.distance).then_with(|| left.id.cmp(&right.id))
+}
+
+/// Appends the first `step_hits` that `answer` lacks and whose groups have fewer than `max_row_count` rows in it, until it
+/// has as many rows as the step. A wider step can find a nearer row of a full group, but then has one row less of that
+/// group in common with `answer`, so enough hits remain.
+fn extend_answer(answer: &mut Vec<GroupedHit>, mut step_hits: Vec<GroupedHit>, max_row_count: usize) {
+    let row_count = step_hits.len();
+    if row_count > answer.len() {
+        let ids = FxHashSet::from_iter(answer.iter().map(|(_, hit)| &hit.id));
+        step_hits.retain(|(_, hit)| !ids.contains(&hit.id));
+        answer.append(&mut step_hits);
+        retain_first_of_groups(answer, max_row_count, |(group, _)| group);
+        answer.truncate(row_count);
+    }
 }
 
 impl<'a> GroupSearch<'a> {
@@ -114,17 +128,16 @@ impl<'a> GroupSearch<'a> {
                 remainder.groups.iter().flat_map(|group| group_outputs[group].0.clone()).collect();
             steps.push(self.finish_step(width, group_hits, remainder, output).boxed());
         }
-        let (mut output, mut answer, mut ids) = (SearchOutput::default(), Vec::new(), FxHashSet::default());
+        let (mut output, mut answer) = (SearchOutput::default(), Vec::new());
         let group_works = group_outputs.into_values().map(|(_, work)| (Vec::new(), work));
         for (hits, work) in try_join_all(steps).await?.into_iter().chain(group_works) {
-            let added_count = hits.len().saturating_sub(answer.len());
-            let new_hits = hits.into_iter().map(|(_, hit)| hit).filter(|hit| ids.insert(hit.id.clone()));
-            answer.extend(new_hits.take(added_count));
+            extend_answer(&mut answer, hits, self.limit.max_row_count);
             output.read_rounds = output.read_rounds.max(work.read_rounds);
             output.scanned_code_count += work.scanned_code_count;
         }
         output.scanned_code_count += planner.scanned_code_count;
-        output.hits = answer.into_iter().take(top_k).skip(offset).map(Arc::unwrap_or_clone).collect();
+        let page = answer.into_iter().take(top_k).skip(offset);
+        output.hits = page.map(|(_, hit)| Arc::unwrap_or_clone(hit)).collect();
         output.hits.sort_by(compare_hits);
         Ok(output)
     }
@@ -174,7 +187,7 @@ impl<'a> GroupSearch<'a> {
         ticket: Option<RoundTicket>,
     ) -> Result<PartialOutput> {
         let request = SearchRequest { include_attributes: true, ..self.request.clone() };
-        let search = self.create_search(request, &partial)?;
+        let search = self.create_search(request, &partial).await?;
         let mut output = self.reader.run_search((self.request_index, Some(partial)), search, ticket).await?;
         let add_group = |mut hit: Hit| {
             let values = self.limit.attributes.iter().map(|name| hit.attributes.as_ref()?.get(name));
@@ -185,18 +198,15 @@ impl<'a> GroupSearch<'a> {
         Ok((output.hits.drain(..).map(add_group).collect(), output))
     }
 
-    fn create_search(&self, request: SearchRequest, partial: &PartialSearch) -> Result<Search> {
+    async fn create_search(&self, request: SearchRequest, partial: &PartialSearch) -> Result<Search> {
         let condition = (!partial.groups.is_empty()).then(|| {
             let is_inside = self.create_group_filter(&Vec::from_iter(&partial.groups), 0);
             if partial.is_outside { !is_inside } else { is_inside }
         });
         let filter =
             condition.into_iter().chain(request.filter).reduce(|left, right| Filter::And(vec![left, right]));
-        create_conformed_search(
-            self.reader.snapshot,
-            SearchRequest { filter, top_k: partial.top_k, ..request },
-            0,
-        )
+        let request = SearchRequest { filter, top_k: partial.top_k, ..request };
+        self.reader.service.create_conformed_search(self.reader.snapshot, request, 0).await
     }
 
     /// Matches the rows of the sorted `groups`, among those with their common first `depth` values.
@@ -221,5 +231,29 @@ impl<'a> GroupSearch<'a> {
             alternatives.push(Filter::compare(attribute, Operator::In, Value::Array(values)));
         }
         if alternatives.len() == 1 { alternatives.swap_remove(0) } else { Filter::Or(alternatives) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nearer_row_of_a_full_group_yields_to_the_next_admitted_row() {
+        // The last digit of an id is its group, and the id is its distance.
+        let create_hits = |ids: &[u64]| {
+            Vec::from_iter(ids.iter().map(|&id| {
+                let hit = Hit { id: id.into(), distance: id as f32, vector: None, attributes: None };
+                (vec![ValueKey::from_value(Some(&Value::Uint(id % 10)))], Arc::new(hit))
+            }))
+        };
+        for (max_row_count, first_step, second_step, expected) in [
+            (1, [21, 32], [11, 32, 43, 54], [21, 32, 43, 54]),
+            (2, [31, 42], [11, 21, 42, 53], [31, 42, 11, 53]),
+        ] {
+            let mut answer = create_hits(&first_step);
+            extend_answer(&mut answer, create_hits(&second_step), max_row_count);
+            assert_eq!(answer, create_hits(&expected));
+        }
     }
 }

@@ -103,8 +103,10 @@ impl<'a> Planner<'a> {
         let request = SearchRequest { strategy: Strategy::LookAhead, recall_target: None, ..request.clone() };
         let partial =
             PartialSearch { groups: self.large_groups.keys().cloned().collect(), is_outside: true, top_k };
-        let (mut search, backend) =
-            (self.search.create_search(request, &partial)?, service.create_backend(snapshot, &reads.lookups));
+        let (mut search, backend) = (
+            self.search.create_search(request, &partial).await?,
+            service.create_backend(snapshot, &reads.lookups),
+        );
         let estimates = search.estimate_nearest_rows(&snapshot.log, &backend).await?;
         self.scanned_code_count += estimates.scanned_code_count;
         let mut positions = BTreeMap::<_, RoaringBitmap>::new();

@@ -1,5 +1,6 @@
 //! Routes that search a namespace.
 
+use std::pin::pin;
 use std::time::Instant;
 
 use axum::extract::{Request, State};
@@ -7,7 +8,9 @@ use axum::response::Response;
 use futures::FutureExt;
 use pagevec_index::limits::MAX_DIMENSION;
 use pagevec_index::{Filter, format_metric, round_top_k};
-use pagevec_node::{BatchOutcome, ReadQuota, ReadRequest, RecallSample, SnapshotReader};
+use pagevec_node::{
+    BatchOutcome, MemoryReservation, QueryPermit, ReadQuota, ReadRequest, RecallSample, SnapshotReader,
+};
 use serde::Serialize;
 
 use crate::http::response::ResponseEncoder;
@@ -32,9 +35,25 @@ pub async fn query_namespace(
     let body = state.read_body(request).await?;
     // Taken after the body has arrived, so that a stalled client holds no permit.
     let permit = state.node.admit_query()?;
-    let (mut query, mut body_reservation) = body.parse(parse_query).await?;
+    let answer = pin!(async {
+        let (query, body_reservation) = body.parse(parse_query).await?;
+        answer_query(&state, &namespace, query, permit, body_reservation, start_time).await
+    });
+    let (response, reservation) = state.node.run_with_query_deadline(answer).await?;
+    encoder.encode_query_response(&state.codec_pool, response, reservation).await
+}
+
+/// Returns the response, and the reservation for its rows.
+async fn answer_query(
+    state: &ApiState,
+    namespace: &str,
+    mut query: ParsedQuery,
+    permit: QueryPermit,
+    mut body_reservation: MemoryReservation,
+    start_time: Instant,
+) -> Result<(QueryResponse, Option<MemoryReservation>), ApiError> {
     let snapshot = match &query.snapshot_name {
-        Some(snapshot_name) => Some(state.node.open_snapshot(&namespace, snapshot_name).await?),
+        Some(snapshot_name) => Some(state.node.open_snapshot(namespace, snapshot_name).await?),
         None => None,
     };
     let snapshot_schema = snapshot.as_ref().map(SnapshotReader::get_schema);
@@ -53,12 +72,12 @@ pub async fn query_namespace(
     let filter_bytes: usize = filters.map(Filter::get_memory_bytes).sum();
     body_reservation.grow_to(FILTER_COPY_COUNT * filter_bytes)?;
     let resources = QueryResources::new(permit, body_reservation)
-        .reserve_rows(&state, &namespace, row_count, dimension)
+        .reserve_rows(state, namespace, row_count, dimension)
         .await?;
     if filter_bytes > MAX_INLINE_FILTER_BYTES {
         let schema = match snapshot_schema {
             Some(schema) => schema.clone(),
-            None => state.node.describe_namespace(&namespace).await?.schema,
+            None => state.node.describe_namespace(namespace).await?.schema,
         };
         let conform_ids = move || {
             let mut filters = query.requests.iter_mut().filter_map(ReadRequest::get_filter_mut);
@@ -70,7 +89,7 @@ pub async fn query_namespace(
     if !query.expected_metrics.is_empty() {
         let actual = match snapshot_schema {
             Some(schema) => schema.metric,
-            None => state.node.describe_namespace(&namespace).await?.schema.metric,
+            None => state.node.describe_namespace(namespace).await?.schema.metric,
         };
         if let Some(&expected) = query.expected_metrics.iter().find(|&&metric| metric != actual) {
             let (expected, actual) = (format_metric(expected), format_metric(actual));
@@ -81,8 +100,8 @@ pub async fn query_namespace(
     }
 
     let execution_start_time = Instant::now();
-    let execute = |quota| execute_query(&state, &namespace, snapshot.as_ref(), &query, quota);
-    let (BatchOutcome { version, results, statistics }, quota) = resources.run_query(&state, execute).await?;
+    let execute = |quota| execute_query(state, namespace, snapshot.as_ref(), &query, quota);
+    let (BatchOutcome { version, results, statistics }, quota) = resources.run_query(state, execute).await?;
     let results =
         results.into_iter().zip(query.formats).map(|(result, format)| QueryResult::new(result, format));
     let mut results = results.collect::<Result<Vec<_>, _>>()?;
@@ -93,7 +112,7 @@ pub async fn query_namespace(
     drop(quota);
     let response =
         QueryResponse::new(result, version, statistics, execution_start_time.elapsed(), start_time.elapsed());
-    encoder.encode_query_response(&state.codec_pool, response, reservation).await
+    Ok((response, reservation))
 }
 
 async fn execute_query(

@@ -1,0 +1,42 @@
+//! Evaluates a filter on many single rows.
+
+use std::cmp::Ordering;
+
+use super::Filter;
+use crate::rows::{Attributes, RowId, Value};
+
+/// A conformed filter with sorted lists, so that a row costs the logarithm of their length per element.
+#[derive(Debug)]
+pub struct RowMatcher(Filter);
+
+impl RowMatcher {
+    pub fn new(mut filter: Filter) -> Self {
+        filter.sort_operands();
+        Self(filter)
+    }
+
+    /// Returns the result of [`Filter::matches`].
+    pub fn matches(&self, id: &RowId, attributes: &Attributes) -> bool {
+        self.0.evaluate_row(id, attributes, search_sorted_list)
+    }
+}
+
+impl Filter {
+    pub(super) fn sort_operands(&mut self) {
+        match self {
+            Self::And(children) | Self::Or(children) => children.iter_mut().for_each(Self::sort_operands),
+            Self::Not(child) => child.sort_operands(),
+            Self::Compare { value: Some(Value::Array(list)), .. } => list.sort_by(compare_scalars),
+            Self::Compare { .. } | Self::IdIn(_) => {}
+        }
+    }
+}
+
+pub(super) fn search_sorted_list(list: &[Value], value: &Value) -> bool {
+    list.binary_search_by(|element| compare_scalars(element, value)).is_ok()
+}
+
+/// Only NaN has no order, and no conformed value is NaN.
+fn compare_scalars(left: &Value, right: &Value) -> Ordering {
+    left.partial_cmp(right).unwrap_or(Ordering::Less)
+}
