@@ -1,7 +1,7 @@
 //! Copies a namespace as an export whose parts are those of an import.
 //!
-//! The import's resume key names the source, the idempotency key and the export, so a repeated request on any node
-//! continues the copy.
+//! The commit of that import decides the request: it records the identity, and requires an empty destination. The
+//! import names its call and its export, so another attempt on any node continues the copy.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,17 +9,16 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::WriteIdentity;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Schema, SchemaUpdate};
-use pagevec_serving::state::{ConflictPolicy, Head, find_import};
-use pagevec_serving::{Control, MemoryPool};
+use pagevec_serving::state::{CopyCall, CopyState, Head, find_import_commit, list_copies};
+use pagevec_serving::{Artifacts, Control, CopyChange, MemoryPool};
+use pagevec_storage::{Priority, seal};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::export_service::ExportService;
 use crate::import_service::{ImportService, ImportStatus};
+use crate::staged::read_summary;
 
 const PARALLEL_PART_COUNT: usize = 4;
-/// A resume key has 32 bits for the source, 32 for the idempotency key and 64 for the id of the export.
-const SOURCE_HASH_SHIFT: u32 = 96;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// A published copy.
@@ -27,8 +26,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct CopyOutcome {
     /// The version of the destination that published the rows.
     pub version: u64,
-    /// Number of indexed rows at that version, unless the head no longer lists its publication.
-    pub row_count: Option<u64>,
+    /// Number of rows in the copied version of the source.
+    pub row_count: u64,
 }
 
 /// One request to copy the namespace `source` to the empty namespace `name`.
@@ -41,127 +40,202 @@ pub struct NamespaceCopy<'a> {
     pub identity: WriteIdentity,
 }
 
+/// Returns the import id and the state of the unpublished copy of `call`.
+fn find_copy(head: &Head, call: CopyCall) -> Option<(u64, &CopyState)> {
+    list_copies(head).find(|(_, copy)| copy.call == call)
+}
+
+fn is_uploading(head: &Head, import_id: u64) -> bool {
+    head.find_job(import_id).is_some() && find_import_commit(head, import_id).is_err()
+}
+
 impl NamespaceCopy<'_> {
     /// Copies the rows and the schema of one version, and waits until they are published.
     pub async fn copy_rows(&self) -> Result<CopyOutcome> {
-        let head = self.confirm_head().await?;
-        let import_id = match self.find_open_jobs(&head) {
-            Some((import_id, export_id))
-                if self.identity.may_be_repetition()
-                    && find_import(&head, import_id)?.resume_key
-                        == Some(self.create_resume_key(export_id)) =>
-            {
-                import_id
-            }
-            open_jobs => {
-                // The rows of an unfinished copy may be older than this request.
-                if let Some((import_id, export_id)) = open_jobs {
-                    self.import_service.cancel_job(self.name, import_id).await?;
-                    self.export_service.finish_export(self.source, export_id).await.ok();
-                }
-                self.begin_jobs().await?
-            }
-        };
-        let open_jobs = self.find_open_jobs(&*self.confirm_head().await?);
-        if let Some((_, export_id)) = open_jobs.filter(|(id, _)| *id == import_id) {
-            self.transfer_parts(import_id, export_id).await?;
-            self.export_service.finish_export(self.source, export_id).await.ok();
+        let call = self.identify_call().await?;
+        if let Some(outcome) = self.wait_for_committed_attempt(call).await? {
+            return Ok(outcome);
         }
-        self.wait_for_publication(import_id).await.map_err(|error| match error.is_transient() {
-            true => Error::new(
-                ErrorCode::OutcomeUnknown,
-                format!("the copy may still be published as import {import_id}: {error}"),
-            ),
-            false => error,
-        })
+        match self.upload_and_commit(call).await {
+            Ok((import_id, row_count)) if call.key_hash.is_none() => {
+                self.wait_for_publication(import_id, row_count).await
+            }
+            // A concurrent attempt with this key can have committed another import.
+            Ok(_) => (self.wait_for_committed_attempt(call).await)
+                .and_then(|outcome| outcome.ok_or_else(|| self.create_displacement_error()))
+                .map_err(create_unpublished_copy_error),
+            Err(error) if self.identity.may_be_repetition() && error.code == ErrorCode::Conflict => {
+                self.wait_for_committed_attempt(call).await?.ok_or(error)
+            }
+            Err(error) => Err(error),
+        }
     }
 
-    async fn confirm_head(&self) -> Result<Arc<Head>> {
+    async fn confirm_head(&self, name: &str) -> Result<Arc<Head>> {
         let ImportService { catalog, namespaces, .. } = self.import_service;
-        catalog.head_reader.confirm_head(&namespaces.open(self.name)?).await
+        catalog.head_reader.confirm_head(&namespaces.open(name)?).await
     }
 
-    fn create_resume_key(&self, export_id: u64) -> u128 {
-        let [source_hash, key_hash] = [xxh3_64(self.source.as_bytes()), self.identity.key_hash.unwrap_or(0)]
-            .map(|hash| u128::from(hash as u32));
-        source_hash << SOURCE_HASH_SHIFT | key_hash << u64::BITS | u128::from(export_id)
+    async fn commit_control(&self, control: Control) -> Result<u64> {
+        let ImportService { catalog, namespaces, .. } = self.import_service;
+        Ok(catalog.commit_client.commit_control(&namespaces.open(self.name)?, control).await?.version)
     }
 
-    /// Returns the ids of the import and the export of an unpublished copy from the same source.
-    fn find_open_jobs(&self, head: &Head) -> Option<(u64, u64)> {
-        head.jobs.iter().find_map(|job| {
-            let key = find_import(head, job.id).ok()?.resume_key?;
-            (key >> SOURCE_HASH_SHIFT == self.create_resume_key(0) >> SOURCE_HASH_SHIFT)
-                .then_some((job.id, key as u64))
-        })
-    }
-
-    /// Returns the id of the import. For a repeated idempotency key, it is that of the first request.
-    async fn begin_jobs(&self) -> Result<u64> {
-        let export = self.export_service.begin_export(self.source, None).await?;
-        let Schema { dimension, metric, id_type, attributes } = export.schema;
-        let declaration = SchemaUpdate {
-            dimension: Some(dimension),
-            metric: Some(metric),
-            id_type: Some(id_type),
-            attributes,
-        };
-        let control = Control::BeginCopy { declaration, resume_key: self.create_resume_key(export.job_id) };
-        let commit = async {
-            let client = &self.import_service.catalog.commit_client;
-            let import_id =
-                client.commit_keyed_control(self.name, control, Some(self.identity)).await?.version;
-            Result::<_>::Ok((import_id, self.find_open_jobs(&*self.confirm_head().await?)))
-        };
-        let result = commit.await;
-        if !result.as_ref().is_ok_and(|(import_id, jobs)| *jobs == Some((*import_id, export.job_id))) {
-            // If this fails, the export expires.
-            self.export_service.finish_export(self.source, export.job_id).await.ok();
+    async fn identify_call(&self) -> Result<CopyCall> {
+        let WriteIdentity { key_hash, fingerprint, .. } = self.identity;
+        let mut content_hash = 0;
+        if key_hash.is_none() {
+            let head = self.confirm_head(self.source).await?;
+            let content = (head.get_manifest_id(), head.log.last(), &head.schema, head.updated_at_ms);
+            content_hash = xxh3_64(&seal("", &content));
         }
-        result.map(|(import_id, _)| import_id).map_err(|error| match error.code {
-            ErrorCode::Conflict if self.identity.is_retry && self.identity.key_hash.is_none() => Error::new(
-                ErrorCode::OutcomeUnknown,
-                format!("an earlier attempt may have made the copy: {error}"),
-            ),
-            _ => error,
-        })
+        Ok(CopyCall { key_hash, fingerprint, content_hash })
     }
 
-    async fn wait_for_publication(&self, import_id: u64) -> Result<CopyOutcome> {
-        loop {
-            if let ImportStatus::Done { version } =
-                self.import_service.get_import(self.name, import_id).await?
+    fn create_displacement_error(&self) -> Error {
+        let message =
+            format!("another request has ended or committed the upload of this copy into {:?}", self.name);
+        Error::new(ErrorCode::Conflict, message)
+    }
+
+    /// Returns the outcome of a committed attempt of `call`, or `None` if this attempt may be executed.
+    async fn wait_for_committed_attempt(&self, call: CopyCall) -> Result<Option<CopyOutcome>> {
+        let client = &self.import_service.catalog.commit_client;
+        // The commit can fall between the two lookups of the first pass.
+        for _ in 0..2 {
+            let head = self.confirm_head(self.name).await?;
+            if let Some((import_id, copy)) =
+                find_copy(&head, call).filter(|_| self.identity.may_be_repetition())
+                && !is_uploading(&head, import_id)
             {
-                let head = self.confirm_head().await?;
-                let publication = head.publications.iter().find(|publication| publication.version == version);
-                return Ok(CopyOutcome {
-                    version,
-                    row_count: publication.map(|publication| publication.row_count),
-                });
+                if call.key_hash.is_none() {
+                    client.record_attempt(self.name, self.identity).await?;
+                }
+                self.release_export(copy).await;
+                return self.wait_for_publication(import_id, copy.row_count).await.map(Some);
+            }
+            let Some(committed) = client.find_earlier_result(self.name, self.identity).await? else {
+                return Ok(None);
+            };
+            if let Some(row_count) = committed.get_copied_row_count() {
+                return Ok(Some(CopyOutcome { version: committed.version, row_count }));
+            }
+        }
+        let message = "a copy with this Idempotency-Key was committed, but its publication is not recorded; if it \
+                       was cancelled, repeat it with a new key";
+        Err(Error::new(ErrorCode::OutcomeUnknown, message))
+    }
+
+    /// Returns the import id and the row count of the committed copy.
+    async fn upload_and_commit(&self, call: CopyCall) -> Result<(u64, u64)> {
+        let (import_id, copy) = self.open_jobs(call).await?;
+        let commit = async {
+            let (part_count, row_count) = self.transfer_parts(import_id, copy.export_id).await?;
+            let (change, head) = (
+                CopyChange::Commit { job_id: import_id, part_count, row_count },
+                self.confirm_head(self.name).await?,
+            );
+            let client = &self.import_service.catalog.commit_client;
+            client.commit_keyed_control(self.name, change, Some(self.identity)).await?;
+            self.release_unused_exports(&head).await;
+            Ok::<_, Error>((import_id, row_count))
+        };
+        match commit.await {
+            // After any other error, another attempt can continue the upload.
+            Err(error) if !error.is_transient() && error.code != ErrorCode::OutcomeUnknown => {
+                let is_displaced = !is_uploading(&*self.confirm_head(self.name).await?, import_id);
+                if !is_displaced {
+                    self.commit_control(Control::AbortImport { job_id: import_id }).await.ok();
+                }
+                self.release_export(&copy).await;
+                Err(if is_displaced { self.create_displacement_error() } else { error })
+            }
+            result => result,
+        }
+    }
+
+    /// Returns the import id and the state of the upload that this attempt begins or continues.
+    async fn open_jobs(&self, call: CopyCall) -> Result<(u64, CopyState)> {
+        let (head, may_resume) = (self.confirm_head(self.name).await?, self.identity.may_be_repetition());
+        if let Some((job_id, copy)) = find_copy(&head, call).filter(|_| may_resume) {
+            if self.confirm_head(self.source).await?.find_job(copy.export_id).is_some() {
+                return Ok((job_id, copy.clone()));
+            }
+            // The export has ended, for example with a deletion of the source.
+            self.commit_control(Control::AbortImport { job_id }).await.ok();
+        }
+        let export = self.export_service.begin_export(self.source, None).await?;
+        let copy = CopyState { call, source: self.source.to_owned(), export_id: export.job_id, row_count: 0 };
+        let begin = async {
+            let change =
+                CopyChange::Begin { declaration: export.schema.into(), copy: copy.clone(), may_resume };
+            let version = self.commit_control(change.into()).await?;
+            self.release_unused_exports(&head).await;
+            if !may_resume {
+                return Ok((version, copy.clone()));
+            }
+            let head = self.confirm_head(self.name).await?;
+            let (job_id, copy) = find_copy(&head, call).ok_or_else(|| self.create_displacement_error())?;
+            Ok((job_id, copy.clone()))
+        };
+        let result: Result<_> = begin.await;
+        if !result.as_ref().is_ok_and(|(_, used_copy)| *used_copy == copy) {
+            self.release_export(&copy).await;
+        }
+        result
+    }
+
+    /// If this fails, the export expires.
+    async fn release_export(&self, copy: &CopyState) {
+        self.export_service.finish_export(&copy.source, copy.export_id).await.ok();
+    }
+
+    /// Releases the exports of those copies in `earlier_head` that are no longer uploading.
+    async fn release_unused_exports(&self, earlier_head: &Head) {
+        let Ok(head) = self.confirm_head(self.name).await else { return };
+        for (import_id, copy) in list_copies(earlier_head) {
+            if !is_uploading(&head, import_id) {
+                self.release_export(copy).await;
+            }
+        }
+    }
+
+    async fn wait_for_publication(&self, import_id: u64, row_count: u64) -> Result<CopyOutcome> {
+        loop {
+            let status = self.import_service.get_import(self.name, import_id).await;
+            if let ImportStatus::Done { version } = status.map_err(create_unpublished_copy_error)? {
+                return Ok(CopyOutcome { version, row_count });
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
 
-    /// Stores the parts that the import lacks, and commits it. It never replaces a row that was written meanwhile.
-    async fn transfer_parts(&self, import_id: u64, export_id: u64) -> Result<()> {
+    /// Stores the parts that the import lacks, and returns the numbers of all its parts and rows.
+    async fn transfer_parts(&self, import_id: u64, export_id: u64) -> Result<(u32, u64)> {
         let Self { import_service, export_service, name, source, .. } = *self;
-        let ImportStatus::Uploading { part_indexes } = import_service.get_import(name, import_id).await?
+        let ImportStatus::Uploading { part_indexes } = &import_service.get_import(name, import_id).await?
         else {
-            return Ok(());
+            return Err(self.create_displacement_error());
         };
         let part_count = export_service.get_export(source, export_id).await?.part_count;
-        let missing_indexes: Vec<_> =
-            (0..part_count).filter(|index| part_indexes.binary_search(index).is_err()).collect();
+        let artifacts = &Artifacts::new(&import_service.catalog.store, &name.into(), Priority::Background);
         let transfer_part = |index| async move {
+            if part_indexes.binary_search(&index).is_ok() {
+                return Ok(read_summary(artifacts, import_id, index).await?.ids.len() as u64);
+            }
             let (rows, _memory) =
                 export_service.get_export_part(source, export_id, index, self.memory_pool).await?;
-            import_service.put_import_part(name, import_id, index, rows).await
+            let row_count = rows.len() as u64;
+            import_service.put_import_part(name, import_id, index, rows).await.map(|()| row_count)
         };
-        stream::iter(missing_indexes)
-            .map(Ok)
-            .try_for_each_concurrent(PARALLEL_PART_COUNT, transfer_part)
-            .await?;
-        import_service.commit_import(name, import_id, part_count, ConflictPolicy::Fail).await
+        let transfers = stream::iter(0..part_count).map(transfer_part).buffer_unordered(PARALLEL_PART_COUNT);
+        Ok((part_count, transfers.try_collect::<Vec<u64>>().await?.into_iter().sum()))
     }
+}
+
+/// After the commit of a copy, no error may deny its effect.
+fn create_unpublished_copy_error(cause: Error) -> Error {
+    let message =
+        format!("the copy was committed, but it is unknown whether it is or will be published: {cause}");
+    Error::new(ErrorCode::OutcomeUnknown, message)
 }

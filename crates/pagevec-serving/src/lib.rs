@@ -45,4 +45,4 @@ pub use segments::{
 };
 pub use serving::Serving;
 pub use snapshot::{Derivation, LoadedIndex, Prepare, Refresh, Snapshot, SnapshotCache};
-pub use write::{CommitClient, Committed, Control, IndexChange, WriteTargets};
+pub use write::{CommitClient, Committed, Control, CopyChange, IndexChange, WriteTargets};

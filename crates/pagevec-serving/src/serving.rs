@@ -21,8 +21,8 @@ use crate::segments::{
 };
 use crate::snapshot::{LogFetcher, Prepare, Refresh, SnapshotCache};
 use crate::write::{
-    CommitClient, Committer, DeleteMatcher, IdempotencyStore, ImportReconciler, RepetitionResolver,
-    TargetResolver,
+    CommitClient, Committer, CopyChecker, DeleteMatcher, IdempotencyStore, ImportReconciler,
+    RepetitionResolver, TargetResolver,
 };
 
 /// The components that other crates call.
@@ -208,6 +208,10 @@ impl Serving {
             indexer_notifier: indexer_notifier.clone(),
             segment_cache: segment_cache.clone(),
             delete_matcher,
+            copy_checker: CopyChecker {
+                snapshot_cache: snapshot_cache.clone(),
+                query_service: query_service.clone(),
+            },
             target_resolver,
             import_reconciler,
             idempotency_store,

@@ -15,7 +15,7 @@ pub type Manifest = pagevec_catalog::Manifest<RunInfo>;
 pub type Run = pagevec_catalog::Run<RunInfo>;
 
 /// An import job as the head records it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ImportState {
     /// Lets a restarted client find its import.
     pub resume_key: Option<u128>,
@@ -25,6 +25,29 @@ pub struct ImportState {
     pub schema: Option<Schema>,
     /// `None` while parts are accepted.
     pub commit: Option<ImportCommit>,
+    /// Set if the import copies a namespace.
+    #[serde(default)]
+    pub copy: Option<CopyState>,
+}
+
+/// The origin of the rows of a copy.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyState {
+    pub call: CopyCall,
+    pub source: String,
+    /// The job that pins the copied version in `source` until the commit.
+    pub export_id: u64,
+    /// Number of copied rows, or 0 before the commit.
+    pub row_count: u64,
+}
+
+/// What a repeated request must have in common with a copy to continue it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyCall {
+    pub key_hash: Option<u64>,
+    pub fingerprint: u64,
+    /// 0 with a key. Otherwise it identifies the content of the source, since a retry can belong to a later call.
+    pub content_hash: u64,
 }
 
 /// The client's statement that an import is complete.
@@ -74,6 +97,14 @@ impl ImportCommit {
 pub fn list_committed_imports(head: &Head) -> impl Iterator<Item = (u64, ImportCommit)> {
     head.jobs.iter().filter_map(|job| match &job.kind {
         JobKind::Import(import) => Some((job.id, import.commit?)),
+        _ => None,
+    })
+}
+
+/// Returns the job id and the state of each unpublished copy.
+pub fn list_copies(head: &Head) -> impl Iterator<Item = (u64, &CopyState)> {
+    head.jobs.iter().filter_map(|job| match &job.kind {
+        JobKind::Import(import) => Some((job.id, import.copy.as_ref()?)),
         _ => None,
     })
 }

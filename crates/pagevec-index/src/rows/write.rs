@@ -27,6 +27,8 @@ pub struct WriteRequest {
     /// Whether the outcome omits the ids that `delete_filter` matches. The log can then hold digests of long ones.
     #[serde(default)]
     pub omits_matched_ids: bool,
+    /// Whether the write fails, instead of creating the namespace, if that is missing at its commit.
+    pub requires_existing_namespace: bool,
     /// Changes to existing rows. An absent id is skipped.
     pub patches: Vec<(RowId, Patch)>,
     pub filter_patch: Option<FilterPatch>,

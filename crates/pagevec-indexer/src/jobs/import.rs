@@ -4,7 +4,7 @@ use futures::FutureExt;
 use futures::future::try_join;
 use pagevec_error::Result;
 use pagevec_serving::Control;
-use pagevec_serving::state::{ConflictPolicy, ImportCommit, create_missing_job_error};
+use pagevec_serving::state::{ConflictPolicy, ImportCommit, create_missing_job_error, find_import};
 use tokio_util::sync::CancellationToken;
 
 use super::context::Job;
@@ -28,8 +28,9 @@ pub async fn run_import(
     let built = built.ok_or_else(|| create_missing_job_error(import_id))?;
     let publish = async {
         let built = built?;
+        let copy = find_import(&job.term.namespace.get_newest_head(), import_id)?.copy.clone();
         publish_import(&job, &built).await?;
-        log_publication(&job, &built).await;
+        log_publication(&job, &built, copy.map(|copy| copy.source)).await;
         Ok(())
     };
     let result = publish.await;
@@ -37,13 +38,13 @@ pub async fn run_import(
 }
 
 /// Writes the audit line. Those of the import's requests have the same job id, and the name of the key.
-async fn log_publication(job: &Job, import: &BuiltImport) {
+async fn log_publication(job: &Job, import: &BuiltImport, source: Option<String>) {
     let head = job.retry_step(|| job.term.confirm_head()).await;
     let mut finished_imports = head.iter().flat_map(|head| &head.finished_imports);
     let index_version = finished_imports.find(|(id, _)| *id == import.import_id).map(|(_, version)| version);
     tracing::info!(
         target: AUDIT_LOG_TARGET, operation = "publish_import", namespace = &*job.term.namespace.name, outcome = "ok",
-        index_version, row_count = import.row_count, job_id = import.import_id, "audit"
+        index_version, row_count = import.row_count, job_id = import.import_id, source, "audit"
     );
 }
 

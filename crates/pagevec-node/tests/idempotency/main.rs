@@ -1,6 +1,7 @@
 //! Repeated writes of clients, on real nodes in virtual time, with limits that a few writes exceed.
 
 mod ambiguous_attempts;
+mod copies;
 mod key_capacity;
 
 use std::ops::Range;
@@ -368,35 +369,18 @@ async fn a_clock_jump_hides_no_record_from_a_retry_without_a_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_retry_continues_an_interrupted_copy_and_a_new_request_replaces_it() {
-    for (first_key, second_key, is_retry, expected_count) in [
-        (None, None, true, 30),
-        (None, None, false, 29),
-        (Some(6), Some(6), false, 30),
-        (Some(6), Some(7), false, 29),
-        (None, Some(7), false, 29),
-        (Some(6), None, true, 29),
-    ] {
-        let deployment = Deployment::start().await;
-        let node = &deployment.node;
-        for first_id in [0, 10, 20] {
-            node.write("source", create_upsert(first_id..first_id + 10, 1.0)).await.unwrap();
-        }
-        let mut copy =
-            Box::pin(node.copy_namespace(NAME, "source", deployment.create_identity(first_key, 1, false)));
-        while node.get_cached_head(NAME).unwrap().jobs.is_empty() {
-            assert!(futures::poll!(&mut copy).is_pending());
-            sleep(Duration::from_millis(1)).await;
-        }
-        drop(copy);
-        node.write("source", create_delete(4)).await.unwrap();
-        let outcome =
-            node.copy_namespace(NAME, "source", deployment.create_identity(second_key, 1, is_retry)).await;
-        assert_eq!(
-            (outcome.unwrap().row_count, deployment.count_rows().await),
-            (Some(expected_count), expected_count)
-        );
-        assert!(node.describe_namespace("source").await.unwrap().open_export_ids.is_empty());
-        assert!(node.describe_namespace(NAME).await.unwrap().open_import_ids.is_empty());
-    }
+async fn a_write_that_requires_its_namespace_does_not_create_it_after_a_deletion() {
+    let deployment = Deployment::start().await;
+    let request = WriteRequest { requires_existing_namespace: true, ..create_upsert(0..1, 1.0) };
+    let send_keyed = |key_hash| {
+        deployment.send_write(request.clone(), deployment.create_identity(Some(key_hash), 1, false))
+    };
+    deployment.node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
+    let version = send_keyed(2).await.unwrap();
+    let (deletion, write) = futures::join!(deployment.node.delete_namespace(NAME), send_keyed(3));
+    assert_eq!(
+        (deletion.is_ok(), write, send_keyed(2).await),
+        (true, Err(ErrorCode::NamespaceNotFound), Ok(version))
+    );
+    assert_eq!(deployment.node.count(NAME, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
 }

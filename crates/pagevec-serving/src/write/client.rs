@@ -68,6 +68,23 @@ impl CommitClient {
         self.commit_client_operation(name, Operation::Control(control.into()), identity).await
     }
 
+    /// Decides the attempt `identity` of a control operation as far as the records do. Returns the first result of its
+    /// key, or `None` if the attempt would be executed now.
+    pub async fn find_earlier_result(
+        &self,
+        name: &str,
+        identity: WriteIdentity,
+    ) -> Result<Option<Committed>> {
+        let committed = self.commit_client_operation(name, Operation::FindRepetition, Some(identity)).await?;
+        Ok(Some(committed).filter(|committed| committed.version > 0))
+    }
+
+    /// Records the keyless retry `identity`, which is about to succeed without being executed.
+    pub async fn record_attempt(&self, name: &str, identity: WriteIdentity) -> Result<()> {
+        let operation = Operation::RecordAttempt { expected_counts: None };
+        self.commit_client_operation(name, operation, Some(identity)).await.map(drop)
+    }
+
     async fn commit_client_operation(
         &self,
         name: &str,

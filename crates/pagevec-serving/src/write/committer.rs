@@ -17,6 +17,7 @@ use pagevec_storage::{Environment, Priority, Store};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+use super::copy_jobs::{CopyChecker, create_result_record};
 use super::delete_matcher::DeleteMatcher;
 use super::group::{Group, GroupFootprint, Proposal};
 use super::idempotency::{EqualRequests, IdempotencyStore, Repetition};
@@ -155,6 +156,7 @@ pub struct Committer {
     pub indexer_notifier: Arc<IndexerNotifier>,
     pub segment_cache: Arc<crate::segments::SegmentCache>,
     pub delete_matcher: DeleteMatcher,
+    pub copy_checker: CopyChecker,
     pub target_resolver: Arc<TargetResolver>,
     pub import_reconciler: ImportReconciler,
     pub idempotency_store: IdempotencyStore,
@@ -169,6 +171,12 @@ impl Committer {
 
     async fn handle_commit(self: Arc<Self>, request: Commit) -> Result<CommitReply> {
         let namespace = self.namespaces.open(&request.namespace)?;
+        if let (Operation::FindRepetition, Some(identity)) = (&*request.operation, request.identity) {
+            let stored = self.head_reader.read_stored_head(&namespace).await?;
+            let repetition = self.idempotency_store.find_repetition(&namespace, &stored, identity).await?;
+            return Ok(repetition
+                .map_or(CommitReply::Committed(Committed::from_record(0, 0, None)), CommitReply::Repeated));
+        }
         let memory = match &*request.operation {
             Operation::Write(write) => {
                 let byte_count = REQUEST_OVERHEAD_BYTES + WRITE_COPY_COUNT * write.get_memory_bytes();
@@ -336,14 +344,12 @@ impl Committer {
                 deleted_ids,
             ));
         }
-        let check_key_capacity = |pending: &Pending| match pending.request.identity {
-            Some(WriteIdentity { key_hash: Some(_), .. }) => {
-                self.idempotency_store.check_key_capacity(namespace, &base.head)
-            }
-            _ => Ok(()),
-        };
+        let mut preconditions = Vec::new();
+        for pending in &*group {
+            preconditions.push(self.check_preconditions(namespace, &base.head, &pending.request).await);
+        }
         let inputs = Group {
-            preconditions: group.iter().map(check_key_capacity).collect(),
+            preconditions,
             name: namespace.name.clone(),
             base: base.head.clone(),
             targets: join_all(resolutions).await,
@@ -392,8 +398,13 @@ impl Committer {
                 let receipt =
                     Receipt { request_id: request.request_id, version, matched_count, applied_counts };
                 receipts.record(receipt, self.limits.retained_receipt_count);
+                let time_ms = self.environment.get_unix_time_ms();
+                receipts.idempotency.records.extend(create_result_record(
+                    &base.head,
+                    &request.operation,
+                    time_ms,
+                ));
                 if let Some(identity) = request.identity {
-                    let time_ms = self.environment.get_unix_time_ms();
                     let was_skipped = matches!(*request.operation, Operation::RecordAttempt { .. });
                     let record =
                         IdempotencyRecord { was_skipped, ..identity.create_record(receipt, time_ms) };
@@ -454,6 +465,18 @@ impl Committer {
             }
         }
         Ok(newest)
+    }
+
+    async fn check_preconditions(
+        &self,
+        namespace: &Namespace,
+        base: &Arc<Head>,
+        request: &Commit,
+    ) -> Result<()> {
+        if let Some(WriteIdentity { key_hash: Some(_), .. }) = request.identity {
+            self.idempotency_store.check_key_capacity(namespace, base)?;
+        }
+        self.copy_checker.check_destination(namespace, base, &request.operation).await
     }
 
     async fn store_log_object(&self, namespace: &Namespace, head: &Head, bytes: Bytes) -> Result<()> {

@@ -17,7 +17,7 @@ use super::pending_schema::conform_write;
 use super::target_resolver::WriteTargets;
 use crate::later_writes::append_delete_filter;
 use crate::limits::Limits;
-use crate::state::{Head, list_committed_imports};
+use crate::state::{Head, create_missing_namespace_error, list_committed_imports};
 
 /// The 8-bit vector of a near-duplicate is padded to at least this length.
 const MIN_QUANTIZED_ROW_BYTES: usize = 128;
@@ -126,7 +126,7 @@ impl Group {
                 Operation::Write(request) => {
                     self.admit_write(&mut head, request.clone(), index).map(|write| writes.push(write))
                 }
-                Operation::RecordAttempt { .. } => Ok(()),
+                Operation::RecordAttempt { .. } | Operation::FindRepetition => Ok(()),
             });
         }
         let log_object = head.schema.as_ref().and_then(|schema| self.encode_log(schema, writes));
@@ -145,6 +145,9 @@ impl Group {
     }
 
     fn admit_write(&self, head: &mut Head, mut request: WriteRequest, index: usize) -> Result<WriteRequest> {
+        if request.requires_existing_namespace && head.schema.is_none() {
+            return Err(create_missing_namespace_error(&self.name));
+        }
         let schema = conform_write(head, &mut request)?;
         if index == 0
             && let Err(error) = &self.delete_matches

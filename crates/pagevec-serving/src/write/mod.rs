@@ -2,9 +2,11 @@
 
 mod client;
 mod committer;
+mod copy_jobs;
 mod delete_matcher;
 mod group;
 mod idempotency;
+mod import_jobs;
 mod import_reconciler;
 mod operation;
 mod pending_schema;
@@ -15,6 +17,7 @@ mod target_resolver;
 
 pub use self::client::CommitClient;
 pub use self::committer::Committer;
+pub use self::copy_jobs::{CopyChange, CopyChecker};
 pub use self::delete_matcher::DeleteMatcher;
 pub use self::idempotency::IdempotencyStore;
 pub use self::import_reconciler::ImportReconciler;

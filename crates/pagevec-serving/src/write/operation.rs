@@ -5,13 +5,14 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, SchemaUpdate, WriteRequest};
 use serde::{Deserialize, Serialize};
 
+use super::copy_jobs::CopyChange;
 use super::idempotency::{RecordedCounts, Repetition};
-use super::pending_schema::merge_pending_schemas;
+use super::import_jobs::{begin_import, commit_import, find_uploading_import};
 use super::retention::RetentionChange;
 use crate::limits::Limits;
 use crate::state::{
-    ConflictPolicy, Head, ImportCommit, ImportState, JobKind, create_missing_job_error,
-    create_missing_namespace_error, find_import, find_snapshot, list_committed_imports,
+    ConflictPolicy, Head, ImportState, JobKind, create_missing_job_error, create_missing_namespace_error,
+    find_import, find_snapshot,
 };
 
 /// These bound the size of the head. An import holds two schemas, and one import of the largest schema fits.
@@ -29,6 +30,8 @@ pub enum Operation {
     RecordAttempt {
         expected_counts: Option<RecordedCounts>,
     },
+    /// Only looks up the identity, and commits nothing. Without a repetition, the result has the version 0.
+    FindRepetition,
 }
 
 impl Operation {
@@ -55,11 +58,7 @@ pub enum Control {
         declaration: SchemaUpdate,
         resume_key: Option<u128>,
     },
-    /// Like `BeginImport`, but only in a namespace without rows.
-    BeginCopy {
-        declaration: SchemaUpdate,
-        resume_key: u128,
-    },
+    Copy(CopyChange),
     ExtendImportSchema {
         job_id: u64,
         schema: Schema,
@@ -159,7 +158,6 @@ impl Control {
     /// Applies the operation to `head`, whose version is already that of the swap.
     pub fn apply(&self, name: &str, head: &mut Head, now_ms: u64, limits: &Limits) -> Result<()> {
         let version = head.version;
-        let expires_at_ms = Some(now_ms + limits.job_lifetime.as_millis() as u64);
         head.log_only_until_ms = None;
         match self {
             Self::Retention(change) => change.apply(name, head, now_ms, limits)?,
@@ -167,51 +165,23 @@ impl Control {
                 let import = ImportState {
                     resume_key: *resume_key,
                     declaration: declaration.clone(),
-                    schema: head.schema.clone(),
-                    commit: None,
+                    ..Default::default()
                 };
-                add_client_job(head, JobKind::Import(import), expires_at_ms)?;
-                check_job_bytes(head)?;
+                begin_import(head, import, now_ms, limits)?;
             }
-            Self::BeginCopy { declaration, resume_key } => {
-                if head.index.and(head.publications.back()).is_some_and(|last| last.row_count > 0)
-                    || head.log.iter().any(|entry| entry.row_count > 0)
-                    || list_committed_imports(head).next().is_some()
-                {
-                    let message =
-                        format!("the destination of a copy must be empty, but namespace {name:?} has rows");
-                    return Err(Error::new(ErrorCode::Conflict, message));
-                }
-                WriteRequest { schema: declaration.clone(), ..Default::default() }
-                    .conform(head.schema.as_ref())?;
-                Self::BeginImport { declaration: declaration.clone(), resume_key: Some(*resume_key) }
-                    .apply(name, head, now_ms, limits)?;
-            }
+            Self::Copy(change) => change.apply(head, now_ms, limits)?,
             Self::ExtendImportSchema { job_id, schema } => {
                 let import = find_uploading_import(head, *job_id)?;
                 import.schema = Some(merge_schemas(import.schema.as_ref(), schema)?);
                 check_job_bytes(head)?;
             }
             Self::CommitImport { job_id, part_count, conflict_policy } => {
-                let import = find_uploading_import(head, *job_id)?;
-                import.commit = Some(ImportCommit {
-                    part_count: *part_count,
-                    version,
-                    time_ms: now_ms,
-                    conflict_policy: *conflict_policy,
-                    write_set_version: None,
-                });
-                // Without parts, nothing has applied the declaration yet.
-                let mut declaration =
-                    WriteRequest { schema: import.declaration.clone(), ..Default::default() };
-                let schema = declaration.conform(import.schema.as_ref())?;
-                import.schema = Some(schema.clone());
-                if head.schema.is_none() {
-                    adopt_schema(head, schema, now_ms);
+                if find_import(head, *job_id)?.copy.is_some() {
+                    let message =
+                        format!("import {job_id} belongs to a copy, which only its own request can commit");
+                    return Err(Error::new(ErrorCode::Conflict, message));
                 }
-                merge_pending_schemas(head)?;
-                check_job_bytes(head)?;
-                head.jobs.iter_mut().filter(|job| job.id == *job_id).for_each(|job| job.expires_at_ms = None);
+                commit_import(head, *job_id, *part_count, *conflict_policy, now_ms)?;
             }
             Self::MarkImportAdditive { job_id } => {
                 let kind = head.jobs.iter_mut().find(|job| job.id == *job_id).map(|job| &mut job.kind);
@@ -240,7 +210,7 @@ impl Control {
                     None if head.schema.is_some() => Pin::new(version - 1, None, now_ms),
                     None => return Err(create_missing_namespace_error(name)),
                 };
-                add_client_job(head, JobKind::Pin(pin), expires_at_ms)?;
+                add_client_job(head, JobKind::Pin(pin), now_ms, limits)?;
             }
             Self::EndJob { job_id } | Self::ExpireJob { job_id } => {
                 let is_expiry = matches!(self, Self::ExpireJob { .. });
@@ -334,17 +304,18 @@ fn is_import_or_export(job: &Job<ImportState>) -> bool {
     !is_maintenance(job) && job.get_pin().is_none_or(|pin| pin.name.is_none())
 }
 
-fn add_client_job(head: &mut Head, kind: JobKind, expires_at_ms: Option<u64>) -> Result<()> {
+pub(super) fn add_client_job(head: &mut Head, kind: JobKind, now_ms: u64, limits: &Limits) -> Result<()> {
     let job_ids: Vec<_> = head.jobs.iter().filter(|job| is_import_or_export(job)).map(|job| job.id).collect();
     if job_ids.len() >= MAX_JOB_COUNT {
         let message = format!("the namespace has reached its limit of open imports and exports: {job_ids:?}");
         return Err(Error::new(ErrorCode::Overloaded, message));
     }
+    let expires_at_ms = Some(now_ms + limits.job_lifetime.as_millis() as u64);
     head.jobs.push(Job { id: head.version, expires_at_ms, kind });
     Ok(())
 }
 
-fn check_job_bytes(head: &Head) -> Result<()> {
+pub(super) fn check_job_bytes(head: &Head) -> Result<()> {
     let byte_count =
         pagevec_storage::seal("", &Vec::from_iter(head.jobs.iter().filter(|job| is_import_or_export(job))))
             .len();
@@ -355,16 +326,6 @@ fn check_job_bytes(head: &Head) -> Result<()> {
         return Err(Error::new(ErrorCode::Overloaded, message));
     }
     Ok(())
-}
-
-fn find_uploading_import(head: &mut Head, job_id: u64) -> Result<&mut ImportState> {
-    match head.jobs.iter_mut().find(|job| job.id == job_id).map(|job| &mut job.kind) {
-        Some(JobKind::Import(import)) if import.commit.is_none() => Ok(import),
-        Some(JobKind::Import(_)) => {
-            Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} is already committed")))
-        }
-        _ => Err(create_missing_job_error(job_id)),
-    }
 }
 
 fn merge_schemas(current: Option<&Schema>, addition: &Schema) -> Result<Schema> {

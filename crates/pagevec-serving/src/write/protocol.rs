@@ -58,6 +58,11 @@ pub struct Committed {
 }
 
 impl Committed {
+    /// Returns the row count if this is the recorded result of a published copy.
+    pub fn get_copied_row_count(&self) -> Option<u64> {
+        self.applied_counts.map(u64::from)
+    }
+
     /// The result as a receipt or an idempotency record has it, which is without ids.
     pub(super) fn from_record(
         version: u64,

@@ -1,5 +1,7 @@
 //! One log line for each request that changes, pins or exports rows. It has no id, value or filter.
 
+use std::sync::{Arc, OnceLock};
+
 use axum::extract::rejection::RawPathParamsRejection;
 use axum::extract::{MatchedPath, RawPathParams, Request, State};
 use axum::middleware::Next;
@@ -8,14 +10,27 @@ use pagevec_node::{AUDIT_LOG_TARGET, ErrorCode, WriteOutcome};
 
 use super::{ApiError, ApiState, Code};
 
-/// What only the handler knows about an audited request.
+/// The names in the body of an audited request. A handler sets them first, so the line has them without a response too.
+#[derive(Default)]
+pub struct AuditSubject {
+    /// The namespace that a write copies.
+    pub source: OnceLock<String>,
+    pub snapshot: OnceLock<String>,
+}
+
+impl AuditSubject {
+    /// Returns the subject that [`audit_request`] logs for `request`.
+    pub fn from_request(request: &Request) -> Arc<Self> {
+        request.extensions().get().cloned().unwrap_or_default()
+    }
+}
+
+/// What only the handler knows about the result of an audited request.
 #[derive(Clone, Default)]
 pub struct AuditDetails {
     pub version: Option<u64>,
     pub job_id: Option<u64>,
     pub snapshot: Option<String>,
-    /// The namespace that a write has copied.
-    pub source: Option<String>,
     pub row_count: Option<u64>,
     /// The upserted, patched and deleted rows of a write.
     pub write_counts: Option<[u64; 3]>,
@@ -70,18 +85,21 @@ struct AuditLine<'a> {
     namespace: &'a str,
     /// `None` if the request has had no effect.
     outcome: Option<&'static str>,
+    subject: Arc<AuditSubject>,
     details: AuditDetails,
 }
 
 impl Drop for AuditLine<'_> {
     fn drop(&mut self) {
-        let Self { key_name, operation, namespace, outcome: Some(outcome), details } = &*self else { return };
+        let Self { key_name, operation, namespace, outcome: Some(outcome), subject, details } = &*self else {
+            return;
+        };
         let [rows_upserted, rows_patched, rows_deleted] =
             [0, 1, 2].map(|index| details.write_counts.map(|counts| counts[index]));
         tracing::info!(
             target: AUDIT_LOG_TARGET, key = key_name, operation, namespace, outcome, index_version = details.version,
             rows_upserted, rows_patched, rows_deleted, row_count = details.row_count, job_id = details.job_id,
-            snapshot = details.snapshot, source = details.source, "audit"
+            snapshot = details.snapshot.as_ref().or(subject.snapshot.get()), source = subject.source.get(), "audit"
         );
     }
 }
@@ -91,7 +109,7 @@ pub async fn audit_request(
     State(state): State<ApiState>,
     route: MatchedPath,
     parameters: Result<RawPathParams, RawPathParamsRejection>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let operation = find_operation(request.method().as_str(), route.as_str());
@@ -107,6 +125,7 @@ pub async fn audit_request(
         operation,
         namespace: find_parameter("namespace").unwrap_or_default(),
         outcome: Some("unknown"),
+        subject: request.extensions_mut().get_or_insert_default::<Arc<AuditSubject>>().clone(),
         details: AuditDetails { job_id, snapshot: snapshot.clone(), ..AuditDetails::default() },
     };
     let mut response = next.run(request).await;

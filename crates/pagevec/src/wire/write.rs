@@ -41,7 +41,6 @@ pub struct ParsedWrite {
     pub copy_source: Option<String>,
     pub request: WriteRequest,
     pub returns_affected_ids: bool,
-    pub requires_existing_namespace: bool,
     /// Whether to wait for indexing instead of refusing the write when the log is full.
     pub waits_for_backlog: bool,
 }
@@ -105,9 +104,14 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
         filter.check_has_condition().map_err(|error| error.with_context("delete_by_filter"))?;
     }
     let allows_partial_delete = delete_filter.is_some() && body.delete_by_filter_allow_partial == Some(true);
+    let upserts = upserts.unwrap_or_default();
+    // Deletes and patches cannot create a namespace. If it is missing, 404 says so better than a schema error.
+    let can_create_namespace =
+        !upserts.is_empty() || declaration.schema.dimension.is_some() || declaration.schema.id_type.is_some();
     Ok(ParsedWrite {
         request: WriteRequest {
-            upserts: upserts.unwrap_or_default(),
+            upserts,
+            requires_existing_namespace: !can_create_namespace || body.create_namespace == Some(false),
             deletes: body.deletes.into_iter().flatten().map(|id| id.0).collect(),
             delete_filter,
             allows_partial_delete,
@@ -119,7 +123,6 @@ pub fn parse_write(bytes: &[u8]) -> Result<ParsedWrite, ApiError> {
         },
         copy_source: None,
         returns_affected_ids: body.return_affected_ids == Some(true),
-        requires_existing_namespace: body.create_namespace == Some(false),
         waits_for_backlog: has_patches
             || has_conditions
             || allows_partial_delete
@@ -146,7 +149,7 @@ fn parse_condition(
 
 /// Parses the body of a schema update, which is a write without rows.
 pub fn parse_schema_update(bytes: &[u8]) -> Result<WriteRequest, ApiError> {
-    parse_declaration(parse_json(bytes)?)
+    Ok(WriteRequest { requires_existing_namespace: true, ..parse_declaration(parse_json(bytes)?)? })
 }
 
 fn parse_declaration(ExactJson(json): ExactJson) -> Result<WriteRequest, ApiError> {

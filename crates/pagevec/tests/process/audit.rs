@@ -101,3 +101,31 @@ async fn a_write_whose_client_disconnects_has_an_unknown_outcome() {
     let expected = json!({"key": "api-key", "operation": "write", "namespace": "docs", "outcome": "unknown"});
     wait_until("the line is written", async || read_lines(&log_file).last() == Some(&expected)).await;
 }
+
+#[tokio::test]
+async fn the_lines_of_a_copy_whose_client_disconnects_name_its_source() {
+    let (store, log_file, indexer_log_file) =
+        (start_store(), NamedTempFile::new().unwrap(), NamedTempFile::new().unwrap());
+    let start_node = async |role, log_file: &NamedTempFile| {
+        Node::spawn(
+            create_serve_command(&store, &FLAGS).args(["--role", role]).stderr(log_file.reopen().unwrap()),
+        )
+        .await
+    };
+    let node = start_node("query", &log_file).await;
+    let api = node.api.with_key(ADMIN_KEY);
+    api.upsert_row("privileged", 1).await.expect_success();
+    tokio::select! {
+        reply = api.post_body("docs", json!({"copy_from_namespace": "privileged"})) => panic!("{reply:?}"),
+        () = wait_until("the copy is committed", async || {
+            api.get_path("/v1/namespaces/docs/imports/1").await.body["state"] == "building"
+        }) => {}
+    }
+    let _indexer = start_node("indexer", &indexer_log_file).await;
+    for (log_file, operation) in [(&log_file, "write"), (&indexer_log_file, "publish_import")] {
+        let find_line = || read_lines(log_file).into_iter().find(|line| line["namespace"] == "docs");
+        wait_until("the line is written", async || find_line().is_some()).await;
+        let line = find_line().unwrap();
+        assert!(line["operation"] == operation && line["source"] == "privileged", "{line}");
+    }
+}

@@ -31,13 +31,12 @@ async fn affected_ids_are_complete_when_a_receipt_proves_the_commit() {
 async fn a_retry_that_cannot_look_for_its_first_attempt_denies_no_effect() {
     let store = start_store();
     let node = Node::start(&store, &["--role", "query"]).await;
-    node.api.upsert_row("docs", 1).await.expect_success();
     let send_attempt = async |retry_count: u32| {
         let request = node.api.create_request(Method::POST, "/v2/namespaces/docs");
         let body = json!({"deletes": [1], "create_namespace": false}).to_string();
         Reply::receive(request.header("x-stainless-retry-count", retry_count).body(body)).await
     };
-    send_attempt(0).await.expect_success();
+    // The node has never read this head, so it cannot know which records it has.
     store.configure(|settings| {
         (settings.error_rate, settings.fault_key_substring) = (1.0, "heads/".to_owned())
     });

@@ -10,6 +10,7 @@ use serde::de::DeserializeOwned;
 use serde_json::{Value as JsonValue, json};
 
 use super::namespaces::format_time;
+use crate::http::audit::AuditSubject;
 use crate::http::idempotency::AttemptHeaders;
 use crate::http::{AdminAccess, ApiError, ApiState, AuditDetails, ReadAccess, WriteAccess};
 use crate::wire::parse_json;
@@ -79,9 +80,11 @@ pub async fn create_snapshot(
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
+    let audit_subject = AuditSubject::from_request(&request);
     let (CreateSnapshotBody { name }, identity) = parse_request(&state, attempt, request).await?;
+    audit_subject.snapshot.get_or_init(|| name.clone());
     let version = state.node.get_retention_service().create_snapshot(&namespace, &name, identity).await?;
-    let details = AuditDetails { snapshot: Some(name.clone()), ..AuditDetails::from_version(version) };
+    let details = AuditDetails::from_version(version);
     Ok(details.attach_to(Json(json!({"status": "OK", "name": name, "index_version": version}))))
 }
 

@@ -10,6 +10,7 @@ use pagevec_index::{RowId, WriteRequest};
 use pagevec_node::{ErrorCode, MemoryClass, Node, WriteIdentity, WriteOutcome};
 use serde_json::json;
 
+use crate::http::audit::AuditSubject;
 use crate::http::auth::Access;
 use crate::http::idempotency::AttemptHeaders;
 use crate::http::response::ResponseEncoder;
@@ -31,19 +32,16 @@ pub async fn write_rows(
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
     let encoder = ResponseEncoder::new(request.headers());
+    let audit_subject = AuditSubject::from_request(&request);
     let parse_body = move |bytes: &[u8]| Ok((parse_write(bytes)?, attempt.identify_write(bytes)));
     let ((write, identity), mut reservation) = state.read_body(request).await?.parse(parse_body).await?;
     // The write is encoded for the committer, and cloned if it may be repeated.
     reservation.resize_to((2 + usize::from(write.waits_for_backlog)) * write.request.get_memory_bytes())?;
     if let Some(source) = &write.copy_source {
         principal.require_access(source, Access::ReadOnly)?;
+        audit_subject.source.get_or_init(|| source.clone());
         return copy_namespace(&state.node, &namespace, source, identity).await;
     }
-    if write.requires_existing_namespace {
-        state.node.describe_namespace(&namespace).await?;
-    }
-    let WriteRequest { upserts, schema, .. } = &write.request;
-    let needs_namespace = upserts.is_empty() && schema.dimension.is_none() && schema.id_type.is_none();
     let summary = WriteSummary::new(&write.request, write.returns_affected_ids);
 
     let result = if write.waits_for_backlog {
@@ -51,10 +49,6 @@ pub async fn write_rows(
     } else {
         state.node.write_with_identity(&namespace, write.request, Some(identity)).await
     };
-    // Deletes and patches cannot create a namespace. If it is missing, 404 says so better than a schema error.
-    if needs_namespace && result.as_ref().is_err_and(|error| error.code == ErrorCode::InvalidInput) {
-        state.node.describe_namespace(&namespace).await?;
-    }
     let outcome = result?;
     let (version, details) = (outcome.version, AuditDetails::from_write(&outcome));
     let _matched_id_memory = match outcome.matched_ids.as_ref().filter(|ids| !ids.is_empty()) {
@@ -79,19 +73,14 @@ async fn copy_namespace(
     identity: WriteIdentity,
 ) -> Result<Response, ApiError> {
     let outcome = node.copy_namespace(namespace, source, identity).await?;
-    let message = match outcome.row_count {
-        Some(_) => "the namespace is copied",
-        None => "an earlier request has copied the namespace, and its row count is no longer known",
-    };
     let body = json!({
         "status": "OK",
-        "message": message,
+        "message": "the namespace is copied",
         "index_version": outcome.version,
-        "rows_affected": outcome.row_count.unwrap_or(0),
+        "rows_affected": outcome.row_count,
         "billing": {"billable_logical_bytes_written": 0},
     });
-    let (source, row_count) = (Some(source.to_owned()), outcome.row_count);
-    Ok(AuditDetails { source, row_count, ..AuditDetails::from_version(outcome.version) }
+    Ok(AuditDetails { row_count: Some(outcome.row_count), ..AuditDetails::from_version(outcome.version) }
         .attach_to(Json(body)))
 }
 
@@ -121,11 +110,16 @@ pub async fn update_schema(
 ) -> Result<Response, ApiError> {
     let parse_body = move |bytes: &[u8]| Ok((parse_schema_update(bytes)?, attempt.identify_write(bytes)));
     let ((write, identity), _reservation) = state.read_body(request).await?.parse(parse_body).await?;
-    state.node.describe_namespace(&namespace).await?;
+    let declaration = write.schema.to_json();
     let version = state.node.write_with_identity(&namespace, write, Some(identity)).await?.version;
-    let description = state.node.describe_namespace(&namespace).await.map_err(|error| {
-        let message = format!("the update is committed, but reading the schema failed: {error}");
-        ApiError::new(Code::Node(ErrorCode::OutcomeUnknown), message)
-    })?;
-    Ok(AuditDetails::from_version(version).attach_to(Json(description.schema.to_json())))
+    let schema = match state.node.describe_namespace(&namespace).await {
+        Ok(description) => description.schema.to_json(),
+        // A deletion has followed the update.
+        Err(error) if error.code == ErrorCode::NamespaceNotFound => declaration,
+        Err(error) => {
+            let message = format!("the update is committed, but reading the schema failed: {error}");
+            return Err(ApiError::new(Code::Node(ErrorCode::OutcomeUnknown), message));
+        }
+    };
+    Ok(AuditDetails::from_version(version).attach_to(Json(schema)))
 }

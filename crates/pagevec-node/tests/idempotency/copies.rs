@@ -1,0 +1,190 @@
+//! Repeated, concurrent and refused copies.
+
+use std::pin::Pin;
+
+use pagevec_serving::state::{Head, list_committed_imports};
+
+use super::*;
+
+type CopyFuture<'a> = Pin<Box<dyn Future<Output = Result<(u64, u64), ErrorCode>> + 'a>>;
+
+/// Starts a deployment with 30 rows in each of the namespaces `first` and `second`.
+async fn start_with_sources() -> Deployment {
+    let deployment = Deployment::start().await;
+    for (source, first_id) in [("first", 0), ("second", 100)] {
+        deployment.node.write(source, create_upsert(first_id..first_id + 30, 1.0)).await.unwrap();
+    }
+    sleep(MAINTENANCE_DURATION).await;
+    deployment.bucket.config_mut(|config| config.wait_put_per_call = Duration::from_millis(10));
+    deployment
+}
+
+/// Returns the version and the row count of a copy into `NAME`.
+fn send_copy<'a>(
+    deployment: &'a Deployment,
+    source: &'a str,
+    key_hash: Option<u64>,
+    is_retry: bool,
+) -> CopyFuture<'a> {
+    Box::pin(async move {
+        let identity = deployment.create_identity(key_hash, 1000 + source.len() as u64, is_retry);
+        let outcome = tokio::time::timeout(
+            MAINTENANCE_DURATION,
+            deployment.node.copy_namespace(NAME, source, identity),
+        );
+        let outcome = outcome.await.expect("the copy has no response");
+        outcome.map(|outcome| (outcome.version, outcome.row_count)).map_err(|error| error.code)
+    })
+}
+
+/// Runs `copy` until the head of `NAME` satisfies `predicate`.
+async fn poll_until(deployment: &Deployment, copy: &mut CopyFuture<'_>, predicate: fn(&Head) -> bool) {
+    while !predicate(&deployment.node.get_cached_head(NAME).unwrap()) {
+        assert!(futures::poll!(&mut *copy).is_pending());
+        sleep(Duration::from_millis(1)).await;
+    }
+}
+
+fn has_job(head: &Head) -> bool {
+    !head.jobs.is_empty()
+}
+
+fn has_committed_import(head: &Head) -> bool {
+    list_committed_imports(head).next().is_some()
+}
+
+async fn assert_no_open_jobs(deployment: &Deployment) {
+    for name in ["first", "second", NAME] {
+        let description = deployment.node.describe_namespace(name).await.unwrap();
+        assert_eq!((description.open_import_ids, description.open_export_ids), (vec![], vec![]), "{name}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_its_key_or_a_retry_with_an_unchanged_source_continues_an_interrupted_copy() {
+    for (first_key, second_key, is_retry, should_delete_row, is_continued) in [
+        (None, None, true, false, true),
+        (None, None, true, true, false),
+        (None, None, false, true, false),
+        (Some(6), Some(6), false, true, true),
+        (Some(6), Some(6 + (1 << 32)), false, true, false),
+        (None, Some(7), false, true, false),
+        (Some(6), None, true, true, false),
+    ] {
+        let deployment = start_with_sources().await;
+        poll_until(&deployment, &mut send_copy(&deployment, "first", first_key, false), has_job).await;
+        if should_delete_row {
+            deployment.node.write("first", create_delete(4)).await.unwrap();
+        }
+        let (_, row_count) = send_copy(&deployment, "first", second_key, is_retry).await.unwrap();
+        let expected_count = if is_continued { 30 } else { 29 };
+        assert_eq!((row_count, deployment.count_rows().await), (expected_count, expected_count));
+        assert_eq!(deployment.node.get_import(NAME, 1).await.is_ok(), is_continued);
+        assert_no_open_jobs(&deployment).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_waits_for_a_committed_copy_only_if_the_source_is_unchanged() {
+    for (should_delete_row, expected) in [(false, Ok(30)), (true, Err(ErrorCode::OutcomeUnknown))] {
+        let deployment = start_with_sources().await;
+        poll_until(&deployment, &mut send_copy(&deployment, "first", None, false), has_committed_import)
+            .await;
+        if should_delete_row {
+            deployment.node.write("first", create_delete(4)).await.unwrap();
+        }
+        assert_eq!(send_copy(&deployment, "first", None, true).await.map(|(_, count)| count), expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_two_concurrent_copies_gets_a_conflict() {
+    for (source, delay_ms) in
+        ["first", "second"].into_iter().flat_map(|name| (0..8).map(move |step| (name, 15 * step)))
+    {
+        let deployment = start_with_sources().await;
+        let delayed_copy = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            send_copy(&deployment, source, None, false).await
+        };
+        let results =
+            <[_; 2]>::from(futures::join!(send_copy(&deployment, "first", None, false), delayed_copy));
+        let counts = results.map(|result| result.map(|(_, count)| count));
+        assert!(counts.contains(&Ok(30)) && counts.contains(&Err(ErrorCode::Conflict)), "{counts:?}");
+        assert_eq!(deployment.count_rows().await, 30);
+        assert_no_open_jobs(&deployment).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_attempts_with_one_key_get_one_result() {
+    for delay_ms in (0..12).map(|step| 15 * step) {
+        let deployment = start_with_sources().await;
+        let delayed_copy = async {
+            sleep(Duration::from_millis(delay_ms)).await;
+            send_copy(&deployment, "first", Some(6), false).await
+        };
+        let (first, second) = futures::join!(send_copy(&deployment, "first", Some(6), false), delayed_copy);
+        assert_eq!((first.unwrap().1, second), (30, first));
+        assert_no_open_jobs(&deployment).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_copy_does_not_end_a_committed_one() {
+    let deployment = start_with_sources().await;
+    let mut copy = send_copy(&deployment, "first", None, false);
+    poll_until(&deployment, &mut copy, has_committed_import).await;
+    let (write, refused) = futures::join!(
+        deployment.node.write(NAME, create_upsert(500..501, 1.0)),
+        send_copy(&deployment, "first", None, false)
+    );
+    assert_eq!((write.is_ok(), refused), (true, Err(ErrorCode::Conflict)));
+    assert_eq!((copy.await.unwrap().1, deployment.count_rows().await), (30, 31));
+    assert_no_open_jobs(&deployment).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_live_rows_at_its_commit_decide_a_copy_and_a_refusal_keeps_its_key() {
+    let deployment = start_with_sources().await;
+    let mut copy = send_copy(&deployment, "first", Some(6), false);
+    poll_until(&deployment, &mut copy, has_job).await;
+    deployment.node.write(NAME, create_upsert(500..501, 1.0)).await.unwrap();
+    assert_eq!(copy.await, Err(ErrorCode::Conflict));
+    assert_no_open_jobs(&deployment).await;
+    deployment.node.write(NAME, create_delete(500)).await.unwrap();
+    assert_eq!(send_copy(&deployment, "first", Some(6), false).await.unwrap().1, 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_whose_source_is_deleted_keeps_its_key() {
+    for is_interrupted in [false, true] {
+        let deployment = start_with_sources().await;
+        let mut copy = send_copy(&deployment, "first", Some(6), false);
+        poll_until(&deployment, &mut copy, has_job).await;
+        deployment.node.delete_namespace("first").await.unwrap();
+        if !is_interrupted {
+            assert_eq!(copy.await, Err(ErrorCode::JobNotFound));
+        }
+        deployment.node.write("first", create_upsert(0..5, 1.0)).await.unwrap();
+        assert_eq!(send_copy(&deployment, "first", Some(6), false).await.unwrap().1, 5);
+        assert_no_open_jobs(&deployment).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_repeats_the_result_of_a_copy_after_both_namespaces_are_deleted() {
+    let deployment = start_with_sources().await;
+    let expected = send_copy(&deployment, "first", Some(6), false).await.unwrap();
+    deployment.node.delete_namespace(NAME).await.unwrap();
+    let mut other_copy = send_copy(&deployment, "first", Some(7), false);
+    poll_until(&deployment, &mut other_copy, has_committed_import).await;
+    assert_eq!(send_copy(&deployment, "first", Some(6), false).await, Ok(expected));
+    other_copy.await.unwrap();
+    for name in [NAME, "first"] {
+        deployment.node.delete_namespace(name).await.unwrap();
+    }
+    assert_eq!(send_copy(&deployment, "first", Some(6), false).await, Ok(expected));
+    assert_eq!(send_copy(&deployment, "second", Some(6), false).await, Err(ErrorCode::InvalidInput));
+    assert_eq!(deployment.node.count(NAME, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
+}
