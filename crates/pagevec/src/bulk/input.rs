@@ -42,11 +42,19 @@ enum Content {
     Memory(Bytes),
 }
 
-/// The size, modification time and status change time of a local file. No program can preserve the last.
-type ChangeStamp = (u64, [i64; 4]);
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct ChangeStamp {
+    /// The size and the modification time, which are part of the resume key.
+    revision: (u64, i64, i64),
+    /// No program can preserve it, but a change of the permissions also sets it.
+    status_time: (i64, i64),
+}
 
 fn get_change_stamp(metadata: &Metadata) -> ChangeStamp {
-    (metadata.len(), [metadata.mtime(), metadata.mtime_nsec(), metadata.ctime(), metadata.ctime_nsec()])
+    ChangeStamp {
+        revision: (metadata.len(), metadata.mtime(), metadata.mtime_nsec()),
+        status_time: (metadata.ctime(), metadata.ctime_nsec()),
+    }
 }
 
 impl InputFile {
@@ -129,7 +137,10 @@ impl InputFile {
                     file.read_exact_at(&mut buffer, range.start).map(|()| buffer.into())
                 };
                 let pieces = ranges.iter().map(read_range).collect::<io::Result<_>>();
-                if get_change_stamp(&file.metadata().inspect_err(record_failure)?) != *stamp {
+                let current = get_change_stamp(&file.metadata().inspect_err(record_failure)?);
+                if current != *stamp {
+                    // With an equal resume key, a repeated command can compare the stored parts and keep them.
+                    self.has_failed_read.fetch_or(current.revision == stamp.revision, Ordering::Relaxed);
                     return Err(io::Error::other(CHANGED_FILE_MESSAGE));
                 }
                 pieces.inspect_err(record_failure)?

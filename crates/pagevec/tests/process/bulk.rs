@@ -399,6 +399,23 @@ async fn a_schema_entry_without_a_type_takes_the_type_of_the_file() {
 }
 
 #[tokio::test]
+async fn imported_rows_take_the_types_and_options_of_the_namespace() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let schema =
+        json!({"body": {"type": "string", "filterable": false}, "pages": "[]int", "sent": "datetime"});
+    let first_row = json!({"id": 0, "vector": [1.0]});
+    node.api.post_body("docs", json!({"upsert_rows": [first_row], "schema": schema})).await.expect_success();
+    let mut rows = [1, 2].map(|id| json!({"id": id, "vector": [1.0], "body": "x".repeat(5000), "pages": [], "sent": "2020-01-02T00:00:00.000Z"}));
+    rows[1]["rank"] = 3.into();
+    for row in &rows {
+        std::fs::write(directory.path().join(format!("{}.jsonl", row["id"])), row.to_string()).unwrap();
+    }
+    expect_success(&mut create_bulk_command("import", &node.api, "docs", directory.path())).await;
+    assert_eq!(list_rows(&node.api, "docs").await, json!([first_row, rows[0], rows[1]]));
+}
+
+#[tokio::test]
 async fn a_write_refuses_an_integer_that_would_lose_digits() {
     let store = start_store();
     let node = Node::start(&store, &[]).await;

@@ -10,8 +10,6 @@ use pagevec_storage::{Priority, StoreError};
 use crate::bulk::bucket::Bucket;
 
 const LOG_DIRECTORIES: [&str; 2] = ["_delta_log", ".hoodie"];
-/// Iceberg keeps its log in `metadata/`, beside `data/`.
-const ICEBERG_LOG_SUFFIX: &str = ".metadata.json";
 const MAX_LISTED_COUNT: usize = 1000;
 
 /// `names` are the components of the paths in `directory`.
@@ -29,21 +27,36 @@ fn refuse_table(log_location: &str) -> anyhow::Result<()> {
     )
 }
 
-/// Returns each directory that would be the log of a table that contains `path`, and the suffix of its files.
-fn list_possible_logs(path: &Path) -> impl Iterator<Item = (PathBuf, &'static str)> {
-    let logs =
-        path.ancestors().skip(1).flat_map(|ancestor| LOG_DIRECTORIES.map(|name| (ancestor.join(name), "")));
-    let data_directories = path.ancestors().filter(|ancestor| ancestor.ends_with("data"));
-    logs.chain(data_directories.map(|directory| (directory.with_file_name("metadata"), ICEBERG_LOG_SUFFIX)))
+/// Whether `name` is like `v7.metadata.json` or `00007-UUID.metadata.json`.
+fn is_iceberg_log_name(name: &str) -> bool {
+    let split_name =
+        name.strip_prefix('v').map_or(name.split_once('-'), |remainder| remainder.split_once('.'));
+    name.ends_with(".metadata.json") && split_name.is_some_and(|(version, _)| version.parse::<u64>().is_ok())
+}
+
+type NamePredicate = fn(&str) -> bool;
+
+/// Returns each directory that would be the log of a table that contains `path`, and a test for the names of its files.
+fn list_possible_logs(path: &Path) -> Vec<(PathBuf, NamePredicate)> {
+    let mut logs = Vec::<(PathBuf, NamePredicate)>::new();
+    for (child, parent) in path.ancestors().zip(path.ancestors().skip(1)) {
+        for name in LOG_DIRECTORIES {
+            logs.push((parent.join(name), |_| true));
+        }
+        if child.ends_with("data") {
+            logs.push((parent.join("metadata"), is_iceberg_log_name));
+        }
+    }
+    logs
 }
 
 /// Fails if the canonical `path` is a partition or a file of a table.
 pub fn check_local_ancestors(path: &Path) -> anyhow::Result<()> {
-    for (directory, suffix) in list_possible_logs(path) {
-        let mut entries = directory.read_dir().into_iter().flatten().flatten();
-        if (suffix.is_empty() && directory.is_dir())
-            || entries.any(|entry| entry.file_name().to_string_lossy().ends_with(suffix))
-        {
+    for (directory, is_log_name) in list_possible_logs(path) {
+        let Ok(entries) = directory.read_dir() else { continue };
+        // The entry `.` makes an empty log directory count.
+        let mut names = std::iter::once(".".into()).chain(entries.flatten().map(|entry| entry.file_name()));
+        if names.any(|name| is_log_name(&name.to_string_lossy())) {
             refuse_table(&directory.to_string_lossy())?;
         }
     }
@@ -56,7 +69,7 @@ pub async fn check_bucket_ancestors(
     key: &str,
     checked_urls: &mut BTreeSet<String>,
 ) -> anyhow::Result<()> {
-    for (directory, suffix) in list_possible_logs(Path::new(key)) {
+    for (directory, is_log_name) in list_possible_logs(Path::new(key)) {
         let url = format!("{}/{}", bucket.url, directory.display());
         if !checked_urls.insert(url.clone()) {
             continue;
@@ -70,7 +83,7 @@ pub async fn check_bucket_ancestors(
             Err(StoreError::Configuration { .. }) => continue,
             entries => entries.with_context(|| format!("cannot list {url}"))?,
         };
-        if entries.iter().any(|entry| entry.key.ends_with(suffix)) {
+        if entries.iter().any(|entry| entry.key.rsplit('/').next().is_some_and(is_log_name)) {
             refuse_table(&url)?;
         }
     }

@@ -279,7 +279,12 @@ async fn the_order_of_a_shell_is_refused_whatever_follows_the_number() {
 
 #[test]
 fn no_part_of_a_table_with_a_log_is_read() {
-    for log_name in ["_delta_log/0.json", ".hoodie/0.commit", "metadata/v1.metadata.json"] {
+    for log_name in [
+        "_delta_log/0.json",
+        ".hoodie/0.commit",
+        "metadata/v1.metadata.json",
+        "metadata/00001-a.metadata.json",
+    ] {
         let directory = tempfile::tempdir().unwrap();
         let create_file = |name: &str| {
             let path = directory.path().join(name);
@@ -288,7 +293,7 @@ fn no_part_of_a_table_with_a_log_is_read() {
         };
         let resolve_path = |name: &str| resolve_local_path(directory.path().join(name).to_str().unwrap());
         let names = ["data", "data/matter=m7", "data/matter=m7/0.parquet"];
-        [names[2], "metadata/notes.json"].into_iter().for_each(create_file);
+        [names[2], "metadata/7.pdf.metadata.json"].into_iter().for_each(create_file);
         assert!(names.iter().all(|name| resolve_path(name).is_ok()));
         create_file(log_name);
         for name in names {
