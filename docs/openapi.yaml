@@ -837,6 +837,7 @@ components:
             requested_version: {type: integer}
             blocking_snapshots: {type: array, items: {type: string}}
             blocking_export_ids: {type: array, items: {type: integer}}
+            blocking_import_ids: {type: array, items: {type: integer}}
     Snapshot:
       type: object
       properties:

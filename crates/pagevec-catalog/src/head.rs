@@ -92,11 +92,11 @@ pub struct Purge {
 /// The result of deleting all garbage that one listing has found.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErasureProof {
-    /// Only pins can still hold a row that was deleted up to this version.
+    /// Only pins and imports can still hold a row that was deleted up to this version.
     pub purged_version: u64,
     /// No object holds a row that was deleted up to this version.
     pub erased_through_version: u64,
-    /// The pins that keep `erased_through_version` below `purged_version`.
+    /// The pins and imports that keep `erased_through_version` below `purged_version`.
     pub blocking_job_ids: Vec<u64>,
 }
 
@@ -369,7 +369,7 @@ impl<S, I> Head<S, I> {
 }
 
 fn append_to_history<T>(history: &mut VecDeque<T>, entry: T, max_length: usize) {
-    if history.len() == max_length {
+    while history.len() >= max_length {
         history.pop_front();
     }
     history.push_back(entry);

@@ -80,7 +80,9 @@ pub async fn write_pinned_head<S: Clone + Serialize, I: Clone + Serialize>(
     if proposed.find_job(proposed.version).and_then(Job::get_pin).is_none_or(|pin| pin.head_id != id) {
         return Ok(());
     }
-    let head = Head { jobs: Vec::new(), idempotency_archives: Vec::new(), ..base.clone() };
+    let mut head = Head { idempotency_archives: Vec::new(), ..base.clone() };
+    // A purge must know that a committed import has already overwritten rows of this version.
+    head.jobs.retain(|job| matches!(job.kind, JobKind::Import(_)));
     let key = format_part_key(namespace, id, 0);
     store.put(&key, seal(&key, &head), Priority::Head).await
 }

@@ -18,12 +18,24 @@ impl<S, I> Head<S, I> {
         index_ids.chain(archive_ids).chain(self.log.iter().map(|entry| entry.id))
     }
 
-    /// Returns a version such that no artifact of this head and its `manifest` holds a row that was deleted or
-    /// overwritten up to it.
-    pub fn find_erased_version<R>(&self, manifest: &Manifest<R>) -> u64 {
-        let run_versions = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_version());
-        let delete_versions = run_versions.chain(self.log.first().map(|entry| get_epoch(entry.id)));
-        delete_versions.map(|version| version.saturating_sub(1)).fold(self.version, u64::min)
+    /// Returns a version at or before every delete and overwrite in the log. The entry that the publication of an
+    /// import adds has the deletes of earlier filters, so it counts from the beginning of that import.
+    pub fn find_oldest_logged_version(&self) -> Option<u64> {
+        let is_logged = |version| self.log.binary_search_by_key(version, |entry| get_epoch(entry.id)).is_ok();
+        let imports = self.finished_imports.iter().filter(|(_, version)| is_logged(version));
+        Some(imports.map(|(job_id, _)| *job_id).fold(get_epoch(self.log.first()?.id), u64::min))
+    }
+
+    /// Replaces the log with that of `pinned`, and keeps the history that tells the age of its deletes.
+    pub fn restore_log(&mut self, pinned: &Self) {
+        self.log = pinned.log.clone();
+        // An import is built only after the entries of all earlier imports are flushed.
+        let import = pinned.finished_imports.back().filter(|import| !self.finished_imports.contains(import));
+        if let Some(&import) =
+            import.filter(|(_, version)| self.log.iter().any(|entry| get_epoch(entry.id) == *version))
+        {
+            self.finished_imports.push_front(import);
+        }
     }
 }
 
@@ -78,6 +90,11 @@ impl Retained {
         }
     }
 
+    /// Returns the jobs that retain every artifact of their epoch, whatever it holds.
+    pub fn get_job_ids(&self) -> &[u64] {
+        &self.job_ids
+    }
+
     /// Also retains `ids`, which the caller is still reading.
     pub fn add_artifacts(&mut self, ids: &[ArtifactId]) {
         self.referenced_ids.extend(ids);
@@ -102,7 +119,7 @@ struct PinContent {
 pub struct PinCache(BTreeMap<ArtifactId, PinContent>);
 
 impl PinCache {
-    /// Adds the references of its pins to `retained`. Returns the job id and [`Head::find_erased_version`] of
+    /// Adds the references of its pins to `retained`. Returns the job id and `find_erased_version` of
     /// each pin that retains more than the head does.
     pub async fn resolve_pins<
         S: DeserializeOwned,
@@ -113,6 +130,7 @@ impl PinCache {
         store: &Store,
         namespace: &str,
         retained: &mut Retained,
+        find_erased_version: fn(&Head<S, I>, &Manifest<R>) -> u64,
     ) -> Result<Vec<(u64, u64)>, StoreError> {
         self.0.retain(|id, _| retained.pins.values().any(|pin| pin.head_id == *id));
         let mut erased_versions = Vec::new();
@@ -127,7 +145,7 @@ impl PinCache {
                         let manifest: Manifest<R> = read_manifest(store, namespace, &head).await?;
                         let artifact_ids =
                             head.list_artifact_ids().chain(manifest.list_artifact_ids()).collect();
-                        PinContent { artifact_ids, erased_version: head.find_erased_version(&manifest) }
+                        PinContent { artifact_ids, erased_version: find_erased_version(&head, &manifest) }
                     }
                 }),
             };
@@ -165,6 +183,16 @@ mod tests {
         let jobs = [(3, JobKind::Import(())), (5, JobKind::Maintenance { leader_id: 1 })];
         assert_eq!(find_retained_epochs(&jobs, None), [3, 5, 8, 10]);
         assert_eq!(find_retained_epochs(&jobs, Some(5)), [3, 8, 10]);
+    }
+
+    #[test]
+    fn a_restored_log_entry_of_an_import_keeps_the_age_of_its_deletes() {
+        let log = [7, 8].map(|epoch| LogEntry { id: make_artifact_id(epoch, 0), ..LogEntry::default() });
+        let finished_imports = [(1, 2), (3, 8)].into();
+        let pinned = Head::<(), ()> { log: log.into(), finished_imports, ..Head::default() };
+        let mut head = Head::default();
+        head.restore_log(&pinned);
+        assert_eq!([pinned, head].map(|head| head.find_oldest_logged_version()), [Some(3); 2]);
     }
 
     #[test]

@@ -63,7 +63,7 @@ impl FlushPolicy {
         let start_time = arrival_time + config.get_flush_interval();
         let mut plan = FlushPlan { log_size: self.classify_log(head), start_time, is_deferred: false };
         if plan.log_size == LogSize::Large
-            || get_epoch(first.id) <= head.purge.requested_version
+            || head.find_oldest_logged_version() <= Some(head.purge.requested_version)
             || head.get_log_patch_bytes() * FLUSH_FRACTION >= self.limits.max_log_patch_bytes
             || list_committed_imports(head).any(|(_, commit)| commit.is_blocked_by_log(head))
         {

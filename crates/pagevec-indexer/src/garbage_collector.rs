@@ -10,12 +10,13 @@ use std::time::Duration;
 
 use pagevec_catalog::{ArtifactId, GarbageCollector, HeadCopy, ListingStatistics, PinCache, Retained};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{RunInfo, Schema};
+use pagevec_index::Schema;
 use pagevec_serving::Control;
 use pagevec_serving::state::{Head, ImportState, Manifest};
 use tokio::time::Instant;
 
 use crate::config::IndexerConfig;
+use crate::purge::find_erased_version;
 use crate::term::Term;
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(500);
@@ -69,15 +70,15 @@ struct Position {
 struct PassState {
     collector: GarbageCollector,
     pins: PinCache,
-    /// The result of [`PinCache::resolve_pins`] in the last pass.
-    pin_versions: Vec<(u64, u64)>,
+    /// The id of each job that retained objects in the last pass, and the version through which those are erased.
+    job_versions: Vec<(u64, u64)>,
 }
 
 /// The progress of a listing, and of the deletion of all garbage that it finds.
 enum FullCollection {
     Requested,
     Listing,
-    Listed { end_time: Instant, pin_versions: Vec<(u64, u64)> },
+    Listed { end_time: Instant, job_versions: Vec<(u64, u64)> },
 }
 
 /// Runs one pass at a time, for as long as there may be garbage.
@@ -143,9 +144,9 @@ impl GcSchedule {
         (self.last_listing, self.full_collection) = (None, Some(FullCollection::Requested));
     }
 
-    /// Once the last [`Self::request_full_collection`] is complete, returns [`PinCache::resolve_pins`] of its listing.
-    pub fn get_collected_pin_versions(&self) -> Option<&[(u64, u64)]> {
-        let Some(FullCollection::Listed { end_time, pin_versions }) = &self.full_collection else {
+    /// Once the last [`Self::request_full_collection`] is complete, returns [`PassState::job_versions`] of its listing.
+    pub fn get_collected_job_versions(&self) -> Option<&[(u64, u64)]> {
+        let Some(FullCollection::Listed { end_time, job_versions }) = &self.full_collection else {
             return None;
         };
         self.state
@@ -153,7 +154,7 @@ impl GcSchedule {
             .collector
             .list_retirement_times()
             .all(|time| time > *end_time)
-            .then_some(pin_versions)
+            .then_some(job_versions)
     }
 
     /// With `has_failed`, the job may have left uploads that no head references.
@@ -270,8 +271,8 @@ impl GcSchedule {
         }
         match self.full_collection {
             Some(FullCollection::Listing) if matches!(pass.result, Ok(Some(_))) => {
-                let pin_versions = pass.state.pin_versions.clone();
-                self.full_collection = Some(FullCollection::Listed { end_time: now, pin_versions });
+                let job_versions = pass.state.job_versions.clone();
+                self.full_collection = Some(FullCollection::Listed { end_time: now, job_versions });
             }
             Some(FullCollection::Requested | FullCollection::Listing) => self.request_full_collection(),
             _ => {}
@@ -290,8 +291,9 @@ impl PassState {
         is_in_progress: impl Fn(ArtifactId) -> bool,
     ) -> Result<Option<ListingStatistics>> {
         let (store, name) = (&term.catalog.store, &term.namespace.name);
-        self.pin_versions =
-            self.pins.resolve_pins::<Schema, ImportState, RunInfo>(store, name, &mut retained).await?;
+        self.job_versions = self.pins.resolve_pins(store, name, &mut retained, find_erased_version).await?;
+        // The epoch of an import has its parts, and the log objects of the swaps that lost to its registration.
+        self.job_versions.extend(retained.get_job_ids().iter().map(|&job_id| (job_id, job_id - 1)));
         let mut listing = None;
         if should_list {
             let statistics = self.collector.list_garbage(store, name, &retained, is_in_progress).await?;

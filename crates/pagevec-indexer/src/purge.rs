@@ -1,32 +1,61 @@
 //! Proves that a purge is complete. See `journal/pinned-versions.md`.
 //!
 //! The flush policy and the planner rewrite what holds a purged row. Once the current version references no such
-//! object and the jobs that could have copied one have ended, all of them are garbage or belong to a pin.
+//! object and the jobs that could have copied one have ended, all of them are garbage or belong to a pin or an import.
 
 use pagevec_catalog::ErasureProof;
-use pagevec_serving::state::{Head, Manifest, list_committed_imports};
+use pagevec_serving::state::{ConflictPolicy, Head, Manifest, list_committed_imports};
 
 use crate::garbage_collector::GcSchedule;
-
-struct Attempt {
-    purged_version: u64,
-    /// The jobs with lower numbers began on a version that may hold purged rows. `None` once they have ended.
-    first_clean_job_number: Option<u32>,
-}
 
 /// The progress of one term toward an [`ErasureProof`].
 #[derive(Default)]
 pub struct PurgeVerifier(Option<Attempt>);
 
-/// Returns whether the last purge has no proof, or a pin that has limited its proof has been released.
+struct Attempt {
+    /// Later requests do not raise it, because they could keep every attempt from ending.
+    purged_version: u64,
+    phase: Phase,
+}
+
+enum Phase {
+    Rewriting,
+    /// The jobs with lower numbers began on a version that may hold purged rows.
+    WaitingForJobs {
+        first_clean_job_number: u32,
+    },
+    Collecting,
+}
+
+/// Returns whether the last purge has no proof, or a job that has limited its proof has ended.
 pub fn is_proof_due(head: &Head) -> bool {
     let proof = &head.purge.proof;
     proof.purged_version < head.purge.requested_version
         || proof.blocking_job_ids.iter().any(|&job_id| head.find_job(job_id).is_none())
 }
 
+/// Returns a version such that no artifact that `head` or its `manifest` references holds a row that was deleted
+/// or overwritten up to it.
+pub fn find_erased_version(head: &Head, manifest: &Manifest) -> u64 {
+    let run_versions = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_version());
+    // An import overwrites rows at its commit, but only its publication marks them.
+    let import_versions = list_committed_imports(head)
+        .filter(|(_, commit)| commit.conflict_policy == ConflictPolicy::Replace)
+        .map(|(_, commit)| commit.version);
+    let delete_versions = run_versions.chain(import_versions).chain(head.find_oldest_logged_version());
+    delete_versions.map(|version| version.saturating_sub(1)).fold(head.version, u64::min)
+}
+
 impl PurgeVerifier {
-    /// Takes the next step, and returns the proof to commit after the last one.
+    /// Begins an attempt if one is due, and returns the version through which the current attempt erases.
+    pub fn select_purged_version(&mut self, head: &Head) -> Option<u64> {
+        if self.0.is_none() && is_proof_due(head) {
+            self.0 = Some(Attempt { purged_version: head.purge.requested_version, phase: Phase::Rewriting });
+        }
+        self.0.as_ref().map(|attempt| attempt.purged_version)
+    }
+
+    /// Takes the next step of the current attempt, and returns the proof to commit after the last one.
     pub fn advance_proof(
         &mut self,
         head: &Head,
@@ -35,32 +64,26 @@ impl PurgeVerifier {
         next_job_number: u32,
         gc_schedule: &mut GcSchedule,
     ) -> Option<ErasureProof> {
-        if self.0.is_none() && is_proof_due(head) {
-            // An import replaces rows at its commit, and its parts hold the rows that later writes have deleted.
-            let import_versions = list_committed_imports(head).map(|(_, commit)| commit.version - 1);
-            let erased_version = import_versions.fold(head.find_erased_version(manifest), u64::min);
-            let purged_version = head.purge.requested_version;
-            self.0 = (erased_version >= purged_version)
-                .then_some(Attempt { purged_version, first_clean_job_number: Some(next_job_number) });
+        let &mut Attempt { purged_version, ref mut phase } = self.0.as_mut()?;
+        // The publication of such an import adds runs with the rows that later writes have deleted.
+        if matches!(phase, Phase::Rewriting)
+            && list_committed_imports(head).all(|(_, commit)| commit.version > purged_version)
+            && find_erased_version(head, manifest) >= purged_version
+        {
+            *phase = Phase::WaitingForJobs { first_clean_job_number: next_job_number };
         }
-        let attempt = self.0.as_mut()?;
-        if let Some(first_number) = attempt.first_clean_job_number {
-            if oldest_running_job_number.is_some_and(|number| number < first_number) {
-                return None;
-            }
-            attempt.first_clean_job_number = None;
+        if let Phase::WaitingForJobs { first_clean_job_number } = *phase
+            && oldest_running_job_number.is_none_or(|number| number >= first_clean_job_number)
+        {
+            *phase = Phase::Collecting;
             gc_schedule.request_full_collection();
         }
-        let pin_versions = gc_schedule.get_collected_pin_versions()?.iter();
-        let purged_version = self.0.take()?.purged_version;
-        let blocking_pins = pin_versions.filter(|(_, version)| *version < purged_version);
-        Some(ErasureProof {
-            purged_version,
-            erased_through_version: blocking_pins
-                .clone()
-                .map(|(_, version)| *version)
-                .fold(purged_version, u64::min),
-            blocking_job_ids: blocking_pins.map(|(job_id, _)| *job_id).collect(),
-        })
+        let job_versions =
+            gc_schedule.get_collected_job_versions().filter(|_| matches!(phase, Phase::Collecting))?;
+        self.0 = None;
+        let (blocking_job_ids, versions): (_, Vec<_>) =
+            job_versions.iter().copied().filter(|&(_, version)| version < purged_version).unzip();
+        let erased_through_version = versions.into_iter().fold(purged_version, u64::min);
+        Some(ErasureProof { purged_version, erased_through_version, blocking_job_ids })
     }
 }

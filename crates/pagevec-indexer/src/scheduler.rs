@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pagevec_catalog::get_epoch;
 use pagevec_cluster::Role;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_serving::state::{Head, Manifest, find_import, list_committed_imports};
@@ -169,9 +168,9 @@ impl Scheduler {
             return Ok(Some(now));
         }
         // Before the flush, a run would be rewritten twice.
-        let is_flushed = |version| head.log.first().is_none_or(|entry| version < get_epoch(entry.id));
-        self.policy.purged_version =
-            Some(head.purge.requested_version).filter(|&version| version > 0 && is_flushed(version));
+        let is_flushed =
+            |&version: &u64| head.find_oldest_logged_version().is_none_or(|oldest| version < oldest);
+        self.policy.purged_version = self.purge_verifier.select_purged_version(&head).filter(is_flushed);
         let backoff_end =
             [self.flush_backoff.end, self.background_backoff.end].into_iter().filter(|&end| now < end).min();
         let flush = self.services.flush_policy.plan_flush(&self.flush_state, &head, now_ms);
@@ -278,6 +277,8 @@ impl Scheduler {
         } else if let Some((import_id, commit)) =
             list_committed_imports(head).min_by_key(|(_, commit)| commit.version)
             && !commit.is_blocked_by_log(head)
+            // The import stores the validation set, and that of an earlier manifest has the vectors of deleted rows.
+            && self.job_factory.locks.borrow().get_manifest_id() == head.get_manifest_id()
         {
             let cancellation = self.running_import.insert((import_id, CancellationToken::new())).1.clone();
             let mut input = BuildInput::new(snapshot, self.job_factory.publisher.get_validation_set());

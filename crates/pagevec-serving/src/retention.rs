@@ -9,7 +9,7 @@ use pagevec_storage::Store;
 use crate::head::HeadReader;
 use crate::namespace::{NamespaceRegistry, check_namespace_name};
 use crate::snapshot::SnapshotCache;
-use crate::state::{Head, create_missing_namespace_error, find_snapshot};
+use crate::state::{Head, create_missing_namespace_error, find_import, find_snapshot};
 use crate::write::{CommitClient, DELETION_SNAPSHOT_PREFIX, MAX_SNAPSHOT_NAME_LENGTH, RetentionChange};
 
 /// A named, pinned version.
@@ -45,17 +45,21 @@ pub struct PurgeStatus {
     pub blocking_snapshot_names: Vec<String>,
     /// The same for exports.
     pub blocking_export_ids: Vec<u64>,
+    /// The same for imports and copies that began before the purge.
+    pub blocking_import_ids: Vec<u64>,
 }
 
 impl PurgeStatus {
     pub(crate) fn new(head: &Head) -> Self {
         let proof = &head.purge.proof;
-        let pins = proof.blocking_job_ids.iter().filter_map(|&id| Some((id, head.find_job(id)?.get_pin()?)));
+        let job_ids = proof.blocking_job_ids.iter().copied();
+        let pins = job_ids.clone().filter_map(|id| Some((id, head.find_job(id)?.get_pin()?)));
         Self {
             requested_version: head.purge.requested_version,
             erased_through_version: proof.erased_through_version,
             blocking_snapshot_names: pins.clone().filter_map(|(_, pin)| pin.name.clone()).collect(),
             blocking_export_ids: pins.filter(|(_, pin)| pin.name.is_none()).map(|(id, _)| id).collect(),
+            blocking_import_ids: job_ids.filter(|&id| find_import(head, id).is_ok()).collect(),
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::{EditInput, ManifestEdit, RunPositions, get_epoch};
+use pagevec_catalog::{EditInput, ManifestEdit, RunPositions};
 use pagevec_error::Result;
 use pagevec_serving::Snapshot;
 use tokio::sync::Mutex;
@@ -29,8 +29,7 @@ pub async fn run_compactions(
     let input_ids = list_input_runs(&compactions, &index.manifest).map(|run| run.id).collect();
     // No delete that reaches the inputs from now on was committed before this time.
     let oldest_ms = snapshot.head.log.first().map_or(now_ms, |entry| entry.time_ms);
-    let oldest_version =
-        snapshot.head.log.first().map_or(snapshot.head.version + 1, |entry| get_epoch(entry.id));
+    let oldest_version = snapshot.head.find_oldest_logged_version().unwrap_or(snapshot.head.version + 1);
     let removed_region =
         compactions.iter().find(|compaction| compaction.removes_children).map(|merge| merge.region.clone());
     let validation_set = job.publisher.get_validation_set();

@@ -21,7 +21,7 @@ use crate::source::Size;
 pub async fn run_flush(job: Job, snapshot: Arc<Snapshot>, is_large: bool) -> Result<()> {
     let Some((first, last)) = snapshot.head.log.first().zip(snapshot.head.log.last()) else { return Ok(()) };
     let (job, flushed_version, oldest_ms) = (&job, get_epoch(last.id), first.time_ms);
-    let oldest_version = get_epoch(first.id);
+    let oldest_version = snapshot.head.find_oldest_logged_version().expect("the log has entries");
     let FlushInput { sources, masked_ids, temporary_keys } = prepare_flush_input(job, &snapshot).await?;
     let added_row_count = Size::from_sources(&sources).row_count;
     let input = BuildInput {

@@ -67,6 +67,29 @@ pub fn block_reads(simulation: &Simulation, job_id: u64, part: u32) -> Vec<BoxFu
     (0..MAX_BLOCKED_READ_COUNT).map(block_read).collect()
 }
 
+/// Commits an import, and blocks the upload of its manifest until the result is dropped.
+pub async fn stop_import_publication(simulation: &Simulation, job_id: u64) -> impl Sized + use<> {
+    let mut build_reads = block_reads(simulation, job_id, ROWS_PART);
+    simulation.commit_import(2, NAME, job_id, 1).await.unwrap();
+    let build_read = build_reads.remove(0).await;
+    // After the build has begun, only the publication reads the summary.
+    let mut publication_reads = block_reads(simulation, job_id, SUMMARY_PART);
+    drop((build_read, build_reads));
+    drop((publication_reads.remove(0).await, publication_reads));
+    // The publication uploads a preview, and then the manifest that has the writes up to that moment.
+    let is_upload = |node, access, key: &str| {
+        INDEXERS.contains(&node) && access == Access::Put && crate::is_data_key(key)
+    };
+    simulation.intercept(is_upload).await.resume();
+    let manifest_upload = simulation.intercept(is_upload).await;
+    let block_repetition = |_| {
+        let manifest_key = manifest_upload.key.clone();
+        simulation.intercept(move |_, _, key| key == manifest_key)
+    };
+    let repeated_uploads: Vec<_> = (0..8).map(block_repetition).collect();
+    (manifest_upload, repeated_uploads)
+}
+
 /// Makes each flush fail while an import is committed. Its first upload is a write set.
 fn fail_flushes(simulation: &Simulation) {
     let is_write_set_upload = |_, access, key: &str| {
@@ -287,25 +310,8 @@ fn check_delete_filter_during_publication(max_filter_delete_count: usize, expect
             (generate_rows(&simulation, 5..40, 4), generate_rows(&simulation, 30..50, 4));
         let first_id = upload_import(&simulation, &[&first_rows]).await;
         let second_id = upload_import(&simulation, &[&second_rows]).await;
-        let mut build_reads = block_reads(&simulation, first_id, ROWS_PART);
         let second_build_reads = block_reads(&simulation, second_id, ROWS_PART);
-        simulation.commit_import(2, NAME, first_id, 1).await.unwrap();
-        let build_read = build_reads.remove(0).await;
-        // After the build has begun, only the publication reads the summary.
-        let mut publication_reads = block_reads(&simulation, first_id, SUMMARY_PART);
-        drop((build_read, build_reads));
-        drop((publication_reads.remove(0).await, publication_reads));
-        // The publication uploads a preview, and then the manifest that has the writes up to that moment.
-        let is_upload = |node, access, key: &str| {
-            INDEXERS.contains(&node) && access == Access::Put && crate::is_data_key(key)
-        };
-        simulation.intercept(is_upload).await.resume();
-        let manifest_upload = simulation.intercept(is_upload).await;
-        let block_repetition = |_| {
-            let manifest_key = manifest_upload.key.clone();
-            simulation.intercept(move |_, _, key| key == manifest_key)
-        };
-        let repeated_uploads: Vec<_> = (0..8).map(block_repetition).collect();
+        let publication = stop_import_publication(&simulation, first_id).await;
         // A flush would make the import derive its manifest again.
         fail_flushes(&simulation);
 
@@ -314,7 +320,7 @@ fn check_delete_filter_during_publication(max_filter_delete_count: usize, expect
         expected.retain(|_, row| row.group != 1);
         expected.extend(write_rows(&simulation, 20..24, 4).await);
         simulation.commit_import(2, NAME, second_id, 1).await.unwrap();
-        drop((manifest_upload, repeated_uploads));
+        drop(publication);
         let is_published = || !simulation.get_head(NAME).finished_imports.is_empty();
         simulation.wait_until("the first import is published", is_published).await;
         assert_eq!(simulation.get_head(NAME).log.len(), expected_entry_count);

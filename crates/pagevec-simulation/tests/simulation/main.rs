@@ -17,6 +17,7 @@ mod orphans;
 mod panics;
 mod partitioning;
 mod patches;
+mod purges;
 mod queries;
 mod relays;
 mod retention;

@@ -122,6 +122,7 @@ pub async fn get_metadata(
             "requested_version": description.purge.requested_version,
             "blocking_snapshots": description.purge.blocking_snapshot_names,
             "blocking_export_ids": description.purge.blocking_export_ids,
+            "blocking_import_ids": description.purge.blocking_import_ids,
         },
     })))
 }

@@ -1,0 +1,116 @@
+//! What a purge must wait for. Each scenario searches the bytes of all objects when the proof advances.
+
+use std::time::Duration;
+
+use pagevec_simulation::{Topology, run_scenario};
+use tokio::time::sleep;
+
+use super::import_order::{ROWS_PART, block_reads, stop_import_publication, upload_import};
+use super::retention::index_marker_row;
+use super::*;
+
+const MARKER_VECTOR: [f32; 4] = [0.375, -811.5, 92.25, 7013.125];
+
+fn contains_marker(simulation: &Simulation) -> bool {
+    simulation.contains_bytes(&MARKER_VECTOR.map(f32::to_le_bytes).concat())
+}
+
+fn get_erased_version(simulation: &Simulation) -> u64 {
+    simulation.get_head(NAME).purge.proof.erased_through_version
+}
+
+async fn wait_for_erasure(simulation: &Simulation, version: u64) {
+    simulation.wait_until("the purge is complete", || get_erased_version(simulation) >= version).await;
+}
+
+/// Returns an upsert of `ids`. The rows `marker_ids` have [`MARKER_VECTOR`], and only they are in group 1.
+fn generate_marker_rows(simulation: &Simulation, ids: Range<u64>, marker_ids: Range<u64>) -> Write {
+    let mut write = simulation.generate_upserts(SHAPE, ids);
+    for (id, row) in &mut write.upserts {
+        row.group = marker_ids.contains(id).into();
+        if row.group == 1 {
+            row.vector = MARKER_VECTOR.into();
+        }
+    }
+    write
+}
+
+#[test]
+fn purge_erases_imported_rows_that_a_filter_deleted_during_their_publication() {
+    run_scenario(Topology::default(), async |simulation| {
+        let rows = generate_marker_rows(&simulation, 0..40, 7..8).upserts;
+        let job_id = upload_import(&simulation, &[&rows]).await;
+        let publication = stop_import_publication(&simulation, job_id).await;
+        let write = Write { deleted_group: Some(1), ..Write::default() };
+        simulation.write(0, NAME, SHAPE, write).await.unwrap();
+        // The flush of the filter begins before the publication, and ends after it.
+        let flush = simulation.intercept(|node, access, key| {
+            INDEXERS.contains(&node) && access == Access::Put && is_data_key(key)
+        });
+        let version = simulation.purge_namespace(0, NAME).await.unwrap();
+        let flush = flush.await;
+        drop(publication);
+        let is_published = || !simulation.get_head(NAME).finished_imports.is_empty();
+        simulation.wait_until("the import is published", is_published).await;
+        assert_eq!(simulation.get_head(NAME).log.len(), 2);
+        flush.resume();
+        wait_for_erasure(&simulation, version).await;
+        assert!(!contains_marker(&simulation));
+    });
+}
+
+#[test]
+fn purge_names_an_uncommitted_import_and_completes_after_its_cancellation() {
+    run_scenario(Topology::default(), async |simulation| {
+        let write = generate_marker_rows(&simulation, 0..40, 7..8);
+        let job_id = upload_import(&simulation, &[&write.upserts]).await;
+        simulation.write(0, NAME, SHAPE, write).await.unwrap();
+        let delete_version = delete_rows(&simulation, 7..8).await;
+        let version = simulation.purge_namespace(0, NAME).await.unwrap();
+        simulation.begin_import(0, NAME, SHAPE).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        assert!(contains_marker(&simulation) && get_erased_version(&simulation) < delete_version);
+        let description = simulation.call_node(2, async |node| node.describe_namespace(NAME).await);
+        assert_eq!(description.await.unwrap().purge.blocking_import_ids, [job_id]);
+        simulation.cancel_job(1, NAME, job_id).await.unwrap();
+        wait_for_erasure(&simulation, version).await;
+        assert!(!contains_marker(&simulation));
+    });
+}
+
+#[test]
+fn purge_names_a_later_snapshot_with_rows_that_an_earlier_import_overwrites() {
+    run_scenario(Topology::default(), async |simulation| {
+        let marker = index_marker_row(&simulation, 7).await;
+        let job_id = upload_import(&simulation, &[&simulation.generate_upserts(SHAPE, 0..20).upserts]).await;
+        let blocked_reads = block_reads(&simulation, job_id, ROWS_PART);
+        simulation.commit_import(2, NAME, job_id, 1).await.unwrap();
+        let version = simulation.purge_namespace(0, NAME).await.unwrap();
+        simulation.create_snapshot(0, NAME, "hold").await.unwrap();
+        drop(blocked_reads);
+        simulation.wait_until_settled(NAME).await;
+        assert!(simulation.contains_bytes(&marker) && get_erased_version(&simulation) < version);
+        simulation.release_snapshot(0, NAME, "hold").await.unwrap();
+        wait_for_erasure(&simulation, version).await;
+        assert!(!simulation.contains_bytes(&marker));
+    });
+}
+
+#[test]
+fn proofs_advance_while_purges_keep_arriving() {
+    let mut topology = Topology::default();
+    topology.indexer.max_run_row_count = 1000;
+    run_scenario(topology, async |simulation| {
+        simulation.write(0, NAME, SHAPE, generate_marker_rows(&simulation, 0..900, 40..41)).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        let mut versions = Vec::new();
+        while versions.get(40).is_none_or(|&version| get_erased_version(&simulation) < version) {
+            let id = versions.len() as u64;
+            assert!(id < 150, "the proof has stayed at version {}", get_erased_version(&simulation));
+            delete_rows(&simulation, id..id + 1).await;
+            versions.push(simulation.purge_namespace(1, NAME).await.unwrap());
+            sleep(Duration::from_millis(20)).await;
+        }
+        assert!(!contains_marker(&simulation));
+    });
+}
