@@ -11,6 +11,7 @@ use futures::{Stream, TryStreamExt, stream};
 use pagevec_storage::{ObjectEntry, Priority, Store, StoreError};
 use tokio::time::Instant;
 
+use crate::head_store::check_exclusive_directories;
 use crate::keys::{list_artifact_directories, parse_artifact_id};
 use crate::{ArtifactId, Retained, format_part_key, get_epoch, make_artifact_id};
 
@@ -112,6 +113,7 @@ impl GarbageCollector {
         retained: &Retained,
         is_in_progress: impl Fn(ArtifactId) -> bool,
     ) -> Result<ListingStatistics, StoreError> {
+        check_exclusive_directories(store, namespace).await?;
         let mut max_id = 0;
         let is_garbage = |id| {
             max_id = ArtifactId::max(max_id, id);

@@ -105,7 +105,10 @@ impl HeadCopy {
         while self.version < content.0.version || (is_published && !self.includes_head(&content.0)) {
             self = match self.replace_content(store, namespace, content).await? {
                 Some(copy) => copy,
-                None => Self::read::<S, I>(store, namespace).await.map_err(SwapError::without_effect)?,
+                // The conflict can be that of a gateway's repetition.
+                None => Self::read::<S, I>(store, namespace)
+                    .await
+                    .map_err(|cause| SwapError { cause, may_take_effect: true })?,
             };
         }
         Ok(self)

@@ -1,7 +1,9 @@
 //! Reading, swapping and listing heads.
 
+use std::pin::pin;
 use std::sync::Arc;
 
+use futures::TryStreamExt;
 use pagevec_storage::{
     ObjectVersion, Priority, Store, StoreError, SwapError, retry_on_corruption, seal, unseal_upgrading,
 };
@@ -69,8 +71,8 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
 
     /// Tries once to replace this head with its successor `content`.
     ///
-    /// `Ok(None)` means that another swap won. If an error has `may_take_effect`, only the receipts of a head newer
-    /// than this one tell the outcome.
+    /// `Ok(None)` means that this head was replaced, possibly by a gateway's earlier attempt of this swap. Then, and
+    /// after an error with `may_take_effect`, only a head newer than this one tells the outcome.
     pub async fn swap(
         &self,
         store: &Store,
@@ -97,4 +99,30 @@ pub async fn list_recent_namespace_names(store: &Store, count: usize) -> Result<
     let mut entries = store.list(HEAD_DIRECTORY, None, Some(PAGE_SIZE), Priority::Warming).await?;
     entries.sort_by_key(|entry| std::cmp::Reverse(entry.last_modified_ms));
     Ok(entries.iter().filter_map(|entry| parse_head_key(&entry.key)).take(count).map(str::to_owned).collect())
+}
+
+/// Fails if the store gives the artifacts of `namespace` the directories of another name, or the reverse. A listing
+/// would then miss garbage, or take the live objects of another namespace for it.
+pub(crate) async fn check_exclusive_directories(store: &Store, namespace: &str) -> Result<(), StoreError> {
+    if !store.removes_trailing_dots() {
+        return Ok(());
+    }
+    let short_name = namespace.trim_end_matches('.');
+    let prefix = format!("{HEAD_DIRECTORY}/{short_name}.");
+    let mut pages =
+        pin!(store.list_pages(HEAD_DIRECTORY.into(), Some(prefix.clone()), None, Priority::Background));
+    while let Some(page) = pages.try_next().await? {
+        let mut names = page.iter().filter_map(|entry| parse_head_key(&entry.key));
+        if let Some(name) = names.find(|name| name.trim_end_matches('.') == short_name) {
+            let message = format!(
+                "the store removes trailing dots, so the namespaces {short_name:?} and {name:?} share their \
+                 directories: copy {name:?} to another name, and delete its head and the copy of that head"
+            );
+            return Err(StoreError::Configuration { message });
+        }
+        if page.last().is_some_and(|entry| !entry.key.starts_with(&prefix)) {
+            break;
+        }
+    }
+    Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_storage::{Store, StoreError, SwapOutcome, seal, unseal, unseal_upgrading};
+use pagevec_storage::{Priority, Store, StoreError, SwapOutcome, seal, unseal, unseal_upgrading};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -103,9 +103,14 @@ where
     };
     // The leader's plans may derive from a discarded version.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
-    match store.swap(&head_key, seal(&head_key, &(&head, &receipts)), object_version.as_ref()).await {
+    let bytes = seal(&head_key, &(&head, &receipts));
+    match store.swap(&head_key, bytes.clone(), object_version.as_ref()).await {
         SwapOutcome::Applied(_) => Ok(Recovery { source_version, version }),
-        SwapOutcome::Conflict => Err(RecoveryError::Conflict),
+        // A gateway can have repeated the applied request.
+        SwapOutcome::Conflict => match store.get(&head_key, Priority::Head).await? {
+            Some((stored, _)) if stored == bytes => Ok(Recovery { source_version, version }),
+            _ => Err(RecoveryError::Conflict),
+        },
         SwapOutcome::Refused(error) | SwapOutcome::Unknown(error) => Err(error.into()),
     }
 }

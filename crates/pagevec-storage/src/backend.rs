@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
+use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::failure::{classify_error, classify_swap_error, is_bucket_missing, proves_existence};
+use crate::failure::{classify_error, classify_swap_error, is_unconfirmed_absence, proves_existence};
 use crate::{StoreError, SwapError};
 
 /// The store's token for one state of an object. S3 uses the ETag, and GCS the generation.
@@ -41,8 +42,16 @@ pub struct ObjectEntry {
     pub version: ObjectVersion,
 }
 
+/// The position at which a listing continues.
+pub(crate) struct ListCursor {
+    pub start_after: Option<String>,
+    pub page_token: Option<String>,
+}
+
 pub(crate) struct Backend {
     pub client: Arc<dyn ObjectStore>,
+    /// The same client. An in-process store has no page tokens.
+    pub paginated_client: Option<Arc<dyn PaginatedListStore>>,
     /// Empty, or ends with a slash.
     pub prefix: String,
 }
@@ -61,7 +70,7 @@ impl Backend {
     pub async fn get(&self, key: &str) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
         let response = match self.client.get(&self.resolve_key(key)?).await {
             Ok(response) => response,
-            Err(error @ object_store::Error::NotFound { .. }) if !is_bucket_missing(&error) => {
+            Err(error @ object_store::Error::NotFound { .. }) if !is_unconfirmed_absence(&error) => {
                 return Ok(None);
             }
             Err(error) => return Err(classify_error(key, &error)),
@@ -90,30 +99,47 @@ impl Backend {
         let path = self.resolve_key(key).map_err(SwapError::without_effect)?;
         match self.client.put_opts(&path, bytes.into(), mode.into()).await {
             Ok(result) => Ok(Some(ObjectVersion { e_tag: result.e_tag, generation: result.version })),
-            Err(error @ Precondition { .. }) if !is_bucket_missing(&error) => Ok(None),
+            Err(error @ Precondition { .. }) if !is_unconfirmed_absence(&error) => Ok(None),
             Err(error @ AlreadyExists { .. }) if proves_existence(&error) => Ok(None),
             Err(error) => Err(classify_swap_error(key, &error)),
         }
     }
 
-    pub async fn list(
+    /// Returns at most `limit` objects, and a cursor unless the listing has ended. Any page can be short or empty.
+    pub async fn list_page(
         &self,
         directory: &str,
-        start_after: Option<&str>,
+        cursor: &ListCursor,
         limit: usize,
-    ) -> Result<Vec<ObjectEntry>, StoreError> {
+    ) -> Result<(Vec<ObjectEntry>, Option<ListCursor>), StoreError> {
         let path = self.resolve_key(directory)?;
-        let objects = match start_after {
-            Some(key) => self.client.list_with_offset(Some(&path), &self.resolve_key(key)?),
-            None => self.client.list(Some(&path)),
-        };
-        let entries = objects.take(limit).map_ok(|object| ObjectEntry {
-            key: self.strip_prefix(&object.location).to_owned(),
+        let offset = cursor.start_after.as_deref().map(|key| self.resolve_key(key)).transpose()?;
+        let convert_object = |object: ObjectMeta| ObjectEntry {
+            key: self.strip_prefix(object.location.as_ref()).to_owned(),
             size: object.size,
             last_modified_ms: object.last_modified.timestamp_millis().max(0) as u64,
             version: ObjectVersion { e_tag: object.e_tag, generation: object.version },
-        });
-        entries.try_collect().await.map_err(|error| classify_error(directory, &error))
+        };
+        let convert_error = |error| classify_error(directory, &error);
+        let Some(client) = &self.paginated_client else {
+            let objects = self.client.list_with_offset(Some(&path), &offset.unwrap_or_default());
+            let page: Vec<_> =
+                objects.take(limit).map_ok(convert_object).try_collect().await.map_err(convert_error)?;
+            let last_key = page.get(limit - 1).map(|entry| entry.key.clone());
+            return Ok((page, last_key.map(|key| ListCursor { start_after: Some(key), page_token: None })));
+        };
+        let options = PaginatedListOptions {
+            offset: offset.map(String::from),
+            max_keys: Some(limit),
+            page_token: cursor.page_token.clone(),
+            ..PaginatedListOptions::default()
+        };
+        let prefix = (!path.is_root()).then(|| format!("{path}/"));
+        let page = client.list_paginated(prefix.as_deref(), options).await.map_err(convert_error)?;
+        // Azure ends a listing with an empty token.
+        let next_cursor = (page.page_token.filter(|token| !token.is_empty()))
+            .map(|token| ListCursor { start_after: cursor.start_after.clone(), page_token: Some(token) });
+        Ok((page.result.objects.into_iter().map(convert_object).collect(), next_cursor))
     }
 
     /// Deletes the objects of `remaining_keys`, and removes each deleted one from it. A bulk delete reports
@@ -125,18 +151,19 @@ impl Backend {
         let mut outcome = Ok(());
         while let Some(result) = results.next().await {
             match result {
-                Ok(path) => drop(remaining_keys.lock().remove(self.strip_prefix(&path))),
-                Err(error) => match classify_error("bulk delete", &error) {
-                    StoreError::NotFound { .. } => {}
-                    error => outcome = Err(error),
-                },
+                Ok(path) => drop(remaining_keys.lock().remove(self.strip_prefix(path.as_ref()))),
+                // GCS and Azure report each missing object. A 404 of the whole request names no key of it.
+                Err(ref error @ object_store::Error::NotFound { ref path, .. })
+                    if !is_unconfirmed_absence(error)
+                        && remaining_keys.lock().remove(self.strip_prefix(path)) => {}
+                Err(error) => outcome = Err(classify_error("bulk delete", &error)),
             }
         }
         outcome
     }
 
-    fn strip_prefix<'a>(&self, path: &'a Path) -> &'a str {
-        path.as_ref().get(self.prefix.len()..).unwrap_or_default()
+    fn strip_prefix<'a>(&self, path: &'a str) -> &'a str {
+        path.get(self.prefix.len()..).unwrap_or_default()
     }
 
     fn resolve_key(&self, key: &str) -> Result<Path, StoreError> {

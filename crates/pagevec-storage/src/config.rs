@@ -1,38 +1,47 @@
 //! Store settings, and the only place that constructs a cloud client.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use object_store::aws::AmazonS3Builder;
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::client::HttpConnector;
 use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::list::PaginatedListStore;
 use object_store::{Certificate, ClientOptions, ObjectStore, RetryConfig};
 use tower::BoxError;
 
 use crate::backend::Backend;
 use crate::credential_cache::cache_credentials;
+use crate::response_check::ResponseCheck;
 use crate::{S3Settings, StoreError};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// S3 reserves this suffix of bucket names.
 const DIRECTORY_BUCKET_SUFFIX: &str = "--x-s3";
 
-type Client = Arc<dyn ObjectStore>;
+type Client = (Arc<dyn ObjectStore>, Arc<dyn PaginatedListStore>);
 
 /// Completes the builder of any provider. The builders have the same methods, but no common trait.
 macro_rules! build_client {
     ($config:ident, $builder:ident, $connector:ident) => {{
+        let is_expired = Arc::new(AtomicBool::new(false));
         let mut builder = $builder
             .with_retry(create_retry_config())
             .with_client_options($config.create_client_options()?)
-            .with_http_connector($connector);
+            .with_http_connector(ResponseCheck {
+                inner: $connector,
+                is_credential_expired: is_expired.clone(),
+            });
         if let Credentials::Ambient = $config.credentials {
             // Only a built client exposes the provider that the environment selects.
-            let provider = cache_credentials(builder.clone().build()?.credentials());
-            builder = builder.with_credentials(provider);
+            let template = builder.clone();
+            let create_provider = move || Ok(template.clone().build()?.credentials().clone());
+            builder = builder.with_credentials(cache_credentials(Box::new(create_provider), is_expired)?);
         }
-        Ok(Arc::new(builder.build()?))
+        let client = Arc::new(builder.build()?);
+        Ok((client.clone(), client))
     }};
 }
 
@@ -113,7 +122,8 @@ impl StoreConfig {
         if scheme != "s3" {
             tracing::warn!(scheme, "this object store is untested; only s3:// is tested");
         }
-        Ok(Backend { client: client.map_err(|error| self.describe_error(error))?, prefix })
+        let (client, paginated_client) = client.map_err(|error| self.describe_error(error))?;
+        Ok(Backend { client, paginated_client: Some(paginated_client), prefix })
     }
 
     #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]

@@ -1,29 +1,32 @@
 //! Recovery from bytes that were corrupted in transit.
 
-const MAX_ATTEMPT_COUNT: usize = 4;
+/// The same failure in this many attempts shows that the stored bytes are corrupt.
+const MAX_EQUAL_FAILURE_COUNT: usize = 4;
+/// Bounds the reads of an operation that meets many corrupt objects.
+const MAX_ATTEMPT_COUNT: usize = 32;
 
 tokio::task_local! {
     static IS_REREADING: ();
 }
 
-/// Repeats `read_and_decode` while it fails with an error that satisfies `is_corrupt`, up to four attempts.
+/// Repeats `read_and_decode` while it fails with an error that satisfies `is_corrupt`, until one error has
+/// occurred four times. An attempt can have many reads, and damage in transit hits another one each time.
 ///
 /// Range reads that a repeated attempt starts in this task bypass the block cache and replace its entries, so
 /// corrupt bytes do not stay cached.
-pub async fn retry_on_corruption<T, E, F: Future<Output = Result<T, E>>>(
+pub async fn retry_on_corruption<T, E: PartialEq + Clone, F: Future<Output = Result<T, E>>>(
     is_corrupt: impl Fn(&E) -> bool,
     mut read_and_decode: impl FnMut() -> F,
 ) -> Result<T, E> {
-    let mut attempt_count = 0;
+    let mut errors = Vec::new();
     loop {
-        attempt_count += 1;
         let attempt = read_and_decode();
-        let result = if attempt_count == 1 { attempt.await } else { IS_REREADING.scope((), attempt).await };
-        if !result.as_ref().is_err_and(&is_corrupt) {
-            return result;
-        }
+        let result = if errors.is_empty() { attempt.await } else { IS_REREADING.scope((), attempt).await };
+        let Some(error) = result.as_ref().err().filter(|error| is_corrupt(error)) else { return result };
         metrics::counter!("pagevec_store_corrupt_reads_total").increment(1);
-        if attempt_count == MAX_ATTEMPT_COUNT {
+        errors.push(error.clone());
+        let equal_count = errors.iter().filter(|&other| other == error).count();
+        if equal_count == MAX_EQUAL_FAILURE_COUNT || errors.len() == MAX_ATTEMPT_COUNT {
             return result;
         }
     }

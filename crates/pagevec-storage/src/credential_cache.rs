@@ -5,6 +5,7 @@
 
 use std::fmt::Debug;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use object_store::CredentialProvider;
@@ -13,40 +14,60 @@ use tokio::time::{Instant, timeout};
 
 /// The interval between calls to the provider, and the timeout of each. Most calls send no request.
 const REFRESH_INTERVAL: Duration = Duration::from_secs(10);
+/// The interval while the store refuses the credential as expired.
+const EXPIRED_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// The providers do not expose an expiry, but keep a credential only while it is valid for this long.
 const MAX_AGE: Duration = Duration::from_secs(240);
 
 type Provider<T> = Arc<dyn CredentialProvider<Credential = T>>;
+type ProviderFactory<T> = Box<dyn Fn() -> object_store::Result<Provider<T>> + Send + Sync>;
 
 #[derive(Debug)]
 struct Entry<T> {
     credential: Arc<T>,
     expiry_time: Instant,
-    refresh_time: Instant,
+    last_refresh_time: Instant,
 }
 
-#[derive(Debug)]
 struct CacheState<T> {
-    provider: Provider<T>,
+    create_provider: ProviderFactory<T>,
+    provider: Mutex<Provider<T>>,
+    is_expired: Arc<AtomicBool>,
     entry: Mutex<Option<Entry<T>>>,
 }
 
-#[derive(Debug)]
 struct CredentialCache<T>(Arc<CacheState<T>>);
 
-/// Returns a provider that waits for `provider` only if it has no credential that is known to be valid.
-pub(crate) fn cache_credentials<T: Debug + Send + Sync + 'static>(provider: &Provider<T>) -> Provider<T> {
-    Arc::new(CredentialCache(Arc::new(CacheState { provider: provider.clone(), entry: Mutex::default() })))
+impl<T> Debug for CredentialCache<T> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("CredentialCache").finish_non_exhaustive()
+    }
+}
+
+/// Returns a provider that waits for another only if it has no credential that is known to be valid. The caller
+/// sets `is_expired` when the store refuses the credential.
+pub(crate) fn cache_credentials<T: Debug + Send + Sync + 'static>(
+    create_provider: ProviderFactory<T>,
+    is_expired: Arc<AtomicBool>,
+) -> object_store::Result<Provider<T>> {
+    let provider = Mutex::new(create_provider()?);
+    let state = CacheState { create_provider, provider, is_expired, entry: Mutex::default() };
+    Ok(Arc::new(CredentialCache(Arc::new(state))))
 }
 
 impl<T> CacheState<T> {
     async fn refresh_credential(&self) -> object_store::Result<Arc<T>> {
         let start_time = Instant::now();
-        let credential = self.provider.get_credential().await?;
+        // A provider keeps its credential until the local clock, which can be slow, is near the expiry.
+        if self.is_expired.swap(false, Ordering::Relaxed) {
+            *self.provider.lock() = (self.create_provider)()?;
+        }
+        let provider = self.provider.lock().clone();
+        let credential = provider.get_credential().await?;
         *self.entry.lock() = Some(Entry {
             credential: credential.clone(),
             expiry_time: start_time + MAX_AGE,
-            refresh_time: start_time + REFRESH_INTERVAL,
+            last_refresh_time: start_time,
         });
         Ok(credential)
     }
@@ -59,8 +80,10 @@ impl<T: Debug + Send + Sync + 'static> CredentialProvider for CredentialCache<T>
     async fn get_credential(&self) -> object_store::Result<Arc<T>> {
         let now = Instant::now();
         if let Some(entry) = self.0.entry.lock().as_mut().filter(|entry| now < entry.expiry_time) {
-            if now >= entry.refresh_time {
-                entry.refresh_time = now + REFRESH_INTERVAL;
+            let is_expired = self.0.is_expired.load(Ordering::Relaxed);
+            let interval = if is_expired { EXPIRED_REFRESH_INTERVAL } else { REFRESH_INTERVAL };
+            if now >= entry.last_refresh_time + interval {
+                entry.last_refresh_time = now;
                 let state = self.0.clone();
                 tokio::spawn(async move {
                     let error = match timeout(REFRESH_INTERVAL, state.refresh_credential()).await {
@@ -116,7 +139,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn requests_neither_wait_nor_fail_while_the_old_credential_is_valid() {
         let provider = Arc::new(ScriptedProvider { credential: Some(1).into(), ..Default::default() });
-        let cache = cache_credentials(&(provider.clone() as Provider<u32>));
+        let shared: Provider<u32> = provider.clone();
+        let cache = cache_credentials(Box::new(move || Ok(shared.clone())), Arc::default()).unwrap();
         assert_eq!(*cache.get_credential().await.unwrap(), 1);
         *provider.credential.lock() = None;
         assert_eq!(poll_credential(&cache, 100).await, 1);

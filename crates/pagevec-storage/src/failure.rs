@@ -21,8 +21,13 @@ fn has_code(cause: &impl Display, codes: &[&str]) -> bool {
     })
 }
 
-pub(crate) fn is_bucket_missing(cause: &impl Display) -> bool {
+fn is_bucket_missing(cause: &impl Display) -> bool {
     has_code(cause, &["NoSuchBucket", "ContainerNotFound"])
+}
+
+/// Returns true for a 404 that lacks the store's code for a missing object. A gateway without a route sends one.
+pub(crate) fn is_unconfirmed_absence(error: &object_store::Error) -> bool {
+    find_status(error) == Some(404) && !has_code(error, &["NoSuchKey", "BlobNotFound"])
 }
 
 /// `object_store` reports every 409 as `AlreadyExists`, although that of S3 says nothing about the object.
@@ -36,7 +41,7 @@ fn describe_cause(cause: &impl Display) -> String {
 }
 
 pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreError {
-    use object_store::Error::{Generic, NotFound, NotImplemented, NotSupported};
+    use object_store::Error::{Generic, NotFound, NotImplemented, NotSupported, Precondition};
     /// S3 answers a request to a wrong region with a 301 that has no `Location`. The crate reports no status for it.
     const BARE_REDIRECT_MESSAGE: &str = "redirect without LOCATION";
     const NOT_PARTIAL_MESSAGE: &str = "non-partial response";
@@ -45,7 +50,9 @@ pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreErr
         Generic { source, .. } if let Some(error) = source.downcast_ref::<StoreError>() => {
             return error.clone();
         }
-        NotFound { .. } => Some(404),
+        // The crate reports the 404 of a conditional update as `Precondition`.
+        NotFound { .. } | Precondition { .. } if is_unconfirmed_absence(error) => Some(404),
+        NotFound { .. } => return StoreError::NotFound { key: key.to_owned() },
         // The 404 of a credential provider does not show that the object is missing.
         _ if find_status(error) == Some(404) => {
             return StoreError::Configuration { message: format!("{key}: {}", describe_cause(error)) };
@@ -61,20 +68,21 @@ pub(crate) fn classify_error(key: &str, error: &object_store::Error) -> StoreErr
     classify_response(key, status, error)
 }
 
-/// A 5xx, 503 SlowDown included, proves nothing: a proxy can send it after it has forwarded the write.
+/// A transient error proves nothing: a gateway can send it after it has forwarded the write, or relay the response
+/// to its own repetition of that write.
 pub(crate) fn classify_swap_error(key: &str, error: &object_store::Error) -> SwapError {
     let cause = classify_error(key, error);
-    let is_refused = matches!(cause, StoreError::Configuration { .. })
-        || matches!(find_status(error), Some(400 | 409 | 429));
+    let is_refused = matches!(cause, StoreError::Configuration { .. });
     SwapError { cause, may_take_effect: !is_refused }
 }
 
 /// `cause` includes the body of the response, if there was one.
 fn classify_response(key: &str, status: Option<u16>, cause: &impl Display) -> StoreError {
-    const TRANSIENT_CODES: [&str; 4] = ["BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout"];
+    const TRANSIENT_CODES: [&str; 5] =
+        ["BadDigest", "ExpiredToken", "IncompleteBody", "RequestTimeout", "XAmzContentChecksumMismatch"];
     let message = format!("{key}: {}", describe_cause(cause));
     match status {
-        Some(404) if !is_bucket_missing(cause) => StoreError::NotFound { key: key.to_owned() },
+        Some(404) if !is_bucket_missing(cause) => StoreError::Unavailable { message },
         Some(429 | 503) => StoreError::Throttled { message },
         // A bulk delete reports errors inside a 200, for one key or for the whole request.
         None | Some(200) if has_code(cause, &["SlowDown"]) => StoreError::Throttled { message },

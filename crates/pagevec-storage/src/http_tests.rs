@@ -146,13 +146,20 @@ fn invalid_settings_are_refused_before_a_client_exists() {
 #[tokio::test(start_paused = true)]
 async fn swap_is_sent_once_and_only_412_is_a_conflict() {
     for status in [400, 401, 403, 408, 409, 412, 429, 500, 503] {
-        let (store, connector) = open_store(status, "", 0);
+        let (store, connector) = open_store(status, "<Code>RequestTimeout</Code>", 0);
         let outcome = store.swap("head", Bytes::new(), None).await;
         assert_eq!(outcome == SwapOutcome::Conflict, status == 412, "{outcome:?}");
-        assert_eq!(matches!(outcome, SwapOutcome::Unknown(_)), [408, 500, 503].contains(&status));
-        assert_eq!(matches!(outcome, SwapOutcome::Refused(_)), [400, 401, 403, 409, 429].contains(&status));
+        assert_eq!(
+            matches!(outcome, SwapOutcome::Unknown(_)),
+            [400, 408, 409, 429, 500, 503].contains(&status)
+        );
+        assert_eq!(matches!(outcome, SwapOutcome::Refused(_)), [401, 403].contains(&status));
         assert_eq!(connector.take_request_count(), 1);
     }
+    assert!(matches!(
+        open_store(400, "", 0).0.swap("head", Bytes::new(), None).await,
+        SwapOutcome::Refused(_)
+    ));
 }
 
 #[tokio::test(start_paused = true)]
@@ -234,6 +241,62 @@ async fn response_for_another_range_is_an_error() {
 async fn missing_bucket_is_not_a_missing_object() {
     let (store, _) = open_store(404, "<Code>NoSuchBucket</Code>", 0);
     assert!(matches!(store.get("head", Priority::Head).await, Err(StoreError::Configuration { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_404_of_a_gateway_proves_no_absence() {
+    let (_, version) = open_store(200, "", 0).0.get("head", Priority::Head).await.unwrap().unwrap();
+    let (store, _) = open_store(404, "404 page not found", 0);
+    for result in [
+        store.get("head", Priority::Head).await.map(drop),
+        store.get_range("part", 0..4, Priority::Query).await.map(drop),
+        store.list("heads", None, None, Priority::Query).await.map(drop),
+        store.delete(vec!["c".to_owned()]).await,
+    ] {
+        assert!(matches!(result, Err(StoreError::Unavailable { .. })), "{result:?}");
+    }
+    assert!(matches!(store.swap("head", Bytes::new(), Some(&version)).await, SwapOutcome::Unknown(_)));
+    let (store, _) = open_store(404, "<Code>NoSuchKey</Code>", 0);
+    assert!(store.delete(vec!["c".to_owned(), "d".to_owned()]).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn status_200_with_another_body_ends_no_listing_and_confirms_no_write() {
+    for body in [
+        "<Error><Code>InternalError</Code></Error>",
+        "<html><body>maintenance</body></html>",
+        "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+    ] {
+        let (store, _) = open_store(200, body, 0);
+        let error = store.list("heads", None, None, Priority::Query).await.unwrap_err();
+        assert!(error.is_transient() && error.to_string().contains(body), "{error}");
+        assert!(store.put("part", Bytes::new(), Priority::Head).await.unwrap_err().is_transient());
+        assert!(matches!(store.swap("head", Bytes::new(), None).await, SwapOutcome::Unknown(_)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_empty_page_of_a_listing_has_its_own_timeout() {
+    let body = "<ListBucketResult><NextContinuationToken>1</NextContinuationToken></ListBucketResult>";
+    let (store, connector) = open_store(200, body, 0);
+    let send_last_page = async {
+        tokio::time::sleep(std::time::Duration::from_secs(10)).await;
+        let body = "<ListBucketResult><Contents><Key>a/b/nodes/1</Key><Size>0</Size>\
+                    <LastModified>2025-01-01T00:00:00Z</LastModified></Contents></ListBucketResult>";
+        connector.set_response(200, body);
+    };
+    let (entries, ()) = tokio::join!(store.list("nodes", None, None, Priority::Head), send_last_page);
+    assert_eq!(entries.unwrap()[0].key, "nodes/1");
+}
+
+#[tokio::test]
+async fn damaged_reads_of_different_objects_do_not_count_together() {
+    let mut damaged_keys = ["a", "b", "c", "a", "b", "c", "a"].into_iter();
+    let read_objects = || {
+        let create_error = |key: &str| StoreError::Corrupt { key: key.into(), message: "checksum".into() };
+        std::future::ready(damaged_keys.next().map(create_error).map_or(Ok(()), Err))
+    };
+    assert_eq!(retry_on_corruption(StoreError::is_corrupt, read_objects).await, Ok(()));
 }
 
 #[tokio::test(start_paused = true)]

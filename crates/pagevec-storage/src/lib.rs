@@ -17,6 +17,7 @@ mod hedge;
 mod http_tests;
 mod page_cache;
 mod range_cache;
+mod response_check;
 mod s3_settings;
 mod scheduler;
 mod self_test;

@@ -1,9 +1,9 @@
-//! The startup test of the store's conditional writes, on which every commit depends.
+//! The startup test of the store's conditional writes and listings, on which commits and erasure depend.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join_all, try_join};
 
 use crate::{ObjectVersion, Priority, Store, StoreError, SwapOutcome};
 
@@ -12,10 +12,15 @@ const WRITER_COUNT: usize = 4;
 /// A race is repeated if transient errors leave it without a winner.
 const MAX_RACE_COUNT: usize = 8;
 const RACE_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Some stores allow only one write of an object per second.
+const STALE_WRITE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A store that lists in another order passes with a probability of 1 in 8 factorial.
+const LISTED_KEY_COUNT: usize = 8;
 
 impl Store {
     /// Races conditional creates and then conditional updates of a temporary object, and fails if two writers
-    /// win. Passing does not prove that the store stays atomic under its own faults. Returns the object's version.
+    /// win, or if a later write with the same condition gets no conflict.
+    /// Passing does not prove that the store stays atomic under its own faults. Returns the object's version.
     pub async fn verify_conditional_writes(&self) -> Result<ObjectVersion, StoreError> {
         let mut keys = Vec::new();
         let result = loop {
@@ -61,8 +66,11 @@ impl Store {
             }
         }
         match (winner_count, last_error) {
-            (1, _) => Ok(()),
-            (0, Some(error)) => Err(error),
+            (1, _) => self.verify_conflict(key, header, expected).await,
+            // A gateway that repeats the winner's request makes it a conflict too.
+            (0, error) => Err(error.unwrap_or_else(|| StoreError::Unavailable {
+                message: format!("all {WRITER_COUNT} PUTs of {key} with a valid {header} got a conflict"),
+            })),
             _ => Err(StoreError::Configuration {
                 message: format!(
                     "the store lacks atomic conditional writes: {winner_count} of {WRITER_COUNT} concurrent PUTs \
@@ -70,5 +78,62 @@ impl Store {
                 ),
             }),
         }
+    }
+
+    /// Fails unless a write with the outdated `expected` conflicts. The losers of a race may only have been throttled.
+    async fn verify_conflict(
+        &self,
+        key: &str,
+        header: &str,
+        expected: Option<&ObjectVersion>,
+    ) -> Result<(), StoreError> {
+        let mut attempt_count = 0;
+        loop {
+            attempt_count += 1;
+            match self.swap(key, Bytes::from(format!("outdated {header}")), expected).await {
+                SwapOutcome::Conflict => return Ok(()),
+                SwapOutcome::Applied(_) => {
+                    let message = format!(
+                        "the store lacks atomic conditional writes: a PUT of {key} with an outdated {header} succeeded"
+                    );
+                    return Err(StoreError::Configuration { message });
+                }
+                SwapOutcome::Unknown(_) if attempt_count < MAX_RACE_COUNT => {
+                    tokio::time::sleep(STALE_WRITE_RETRY_DELAY).await;
+                }
+                SwapOutcome::Refused(error) | SwapOutcome::Unknown(error) => return Err(error),
+            }
+        }
+    }
+
+    /// Lists temporary objects, and fails unless the result is complete, is in key order and obeys `start_after`.
+    /// Returns whether the store removes the trailing dots of path segments.
+    pub(crate) async fn verify_listings(&self) -> Result<bool, StoreError> {
+        let directory = format!("{DIRECTORY}/{:032x}", self.get_environment().draw_u128());
+        let mut keys = Vec::from_iter((1..LISTED_KEY_COUNT).map(|index| format!("{directory}/{index}")));
+        keys.push(format!("{directory}/a./b"));
+        self.put_empty_objects(keys.iter().rev().cloned().collect(), Priority::Head).await?;
+        let list_keys = async |start_after| {
+            let entries = self.list(&directory, start_after, None, Priority::Head).await?;
+            Ok::<_, StoreError>(Vec::from_iter(entries.into_iter().map(|entry| entry.key)))
+        };
+        let listings = try_join(list_keys(None), list_keys(Some(keys[0].as_str()))).await;
+        self.delete(keys.clone()).await?;
+        let ((all_keys, later_keys), shortened_key) = (listings?, format!("{directory}/a/b"));
+        let removes_trailing_dots = all_keys.contains(&shortened_key);
+        if removes_trailing_dots {
+            keys[LISTED_KEY_COUNT - 1] = shortened_key;
+        }
+        for (actual, expected) in [(all_keys, &keys[..]), (later_keys, &keys[1..])] {
+            if actual != expected {
+                let message = format!(
+                    "the store lacks complete listings in key order: one returned {actual:?}, expected {expected:?}"
+                );
+                return Err(StoreError::Configuration {
+                    message: message.replace(&format!("{directory}/"), ""),
+                });
+            }
+        }
+        Ok(removes_trailing_dots)
     }
 }

@@ -9,7 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use object_store::ObjectStore;
 use parking_lot::Mutex;
 
-use crate::backend::Backend;
+use crate::backend::{Backend, ListCursor};
 use crate::range_cache::{RangeCache, RangeRequest};
 use crate::scheduler::{Operation, Request, Scheduler};
 use crate::transport::TransportFactory;
@@ -46,13 +46,15 @@ struct StoreState {
     environment: Environment,
     failed_read_key: Mutex<Option<String>>,
     warming_window: WarmingWindow,
+    removes_trailing_dots: AtomicBool,
 }
 
 impl Store {
-    /// Opens the store of `config`, and refuses it unless [`Store::verify_conditional_writes`] passes.
+    /// Opens the store of `config`, and refuses it unless its conditional writes and its listings pass a test.
     pub async fn connect(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
         let store = Self::open(config, environment)?;
         let shows_versioning = store.verify_conditional_writes().await?.shows_versioning(&config.url);
+        store.0.removes_trailing_dots.store(store.verify_listings().await?, Ordering::Relaxed);
         if store.record_versioning(shows_versioning).await? {
             tracing::warn!(
                 store = config.url,
@@ -82,7 +84,8 @@ impl Store {
         sizes: RequestSizes,
         environment: Environment,
     ) -> Self {
-        Self::from_backend(Backend { client, prefix: String::new() }, block_cache_bytes, sizes, environment)
+        let backend = Backend { client, paginated_client: None, prefix: String::new() };
+        Self::from_backend(backend, block_cache_bytes, sizes, environment)
     }
 
     pub(crate) fn from_backend(
@@ -101,12 +104,18 @@ impl Store {
             environment,
             failed_read_key: Mutex::default(),
             warming_window: WarmingWindow::new(),
+            removes_trailing_dots: AtomicBool::new(false),
         }))
     }
 
     /// Returns the environment that the store was created with.
     pub fn get_environment(&self) -> &Environment {
         &self.0.environment
+    }
+
+    /// Returns whether [`Store::connect`] has seen the key `a./b` stored as `a/b`, as Azure stores it.
+    pub fn removes_trailing_dots(&self) -> bool {
+        self.0.removes_trailing_dots.load(Ordering::Relaxed)
     }
 
     /// Reads exactly `range` of an immutable object. A range that ends beyond the object is an error.
@@ -241,20 +250,20 @@ impl Store {
         priority: Priority,
     ) -> impl Stream<Item = Result<Vec<ObjectEntry>, StoreError>> {
         let StoreState { backend, scheduler, sizes, .. } = &*self.0;
-        stream::try_unfold((start_after, limit.unwrap_or(usize::MAX)), move |(cursor, remaining_count)| {
+        let cursor = Some(ListCursor { start_after, page_token: None });
+        stream::try_unfold((cursor, limit.unwrap_or(usize::MAX)), move |(cursor, remaining_count)| {
             let directory = directory.clone();
             async move {
-                let page_size = sizes.key_count.min(remaining_count);
-                if page_size == 0 {
-                    return Ok(None);
-                }
+                let Some(cursor) = cursor.filter(|_| remaining_count > 0) else { return Ok(None) };
                 let request =
                     Request { operation: Operation::List, key: &directory, byte_count: 0, priority };
-                let list_page = || backend.list(&directory, cursor.as_deref(), page_size);
-                let page = scheduler.execute(request, list_page).await?;
-                let remaining_count = if page.len() < page_size { 0 } else { remaining_count - page_size };
-                self.0.environment.count_event_if(remaining_count > 0, "several listing pages");
-                let cursor = page.last().map(|entry| entry.key.clone());
+                let list_page =
+                    || backend.list_page(&directory, &cursor, sizes.key_count.min(remaining_count));
+                let (mut page, cursor) = scheduler.execute(request, list_page).await?;
+                page.truncate(remaining_count);
+                let remaining_count = remaining_count - page.len();
+                let has_next_page = cursor.is_some() && remaining_count > 0;
+                self.0.environment.count_event_if(has_next_page, "several listing pages");
                 Ok(Some((page, (cursor, remaining_count))))
             }
         })

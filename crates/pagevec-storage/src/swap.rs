@@ -7,9 +7,10 @@ use crate::{ObjectVersion, StoreError};
 pub enum SwapOutcome {
     /// The object now has the new content and this version.
     Applied(ObjectVersion),
-    /// The object did not have the expected version. This attempt wrote nothing, and never will.
+    /// The object did not have the expected version, so the write is not applied later. A gateway may have repeated
+    /// an applied request, so only a read tells whose write replaced that version.
     Conflict,
-    /// The store refused the request for another reason. This attempt wrote nothing, and never will.
+    /// The store refuses this request, and any repetition of it, until its settings or permissions change.
     Refused(StoreError),
     /// The write may have been applied, or may be applied at any later time while the version still matches.
     Unknown(StoreError),

@@ -127,6 +127,12 @@ impl HeadGuard {
             let cause = format!("{state}, although version {min_version} was published");
             return Err(self.record_head_fault(namespace, ErrorCode::HeadLost, &cause));
         }
+        if is_for_swap && version == 0 && name.ends_with('.') && self.store.removes_trailing_dots() {
+            let message = format!(
+                "namespace {name:?} cannot be created, because the store removes the trailing dots of path segments"
+            );
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        }
         if guard.fault_log_time.lock().take().is_some() {
             tracing::info!(namespace = name, version, "the head is valid again");
         }

@@ -47,21 +47,37 @@ impl HeadReader {
         if let Err(failure) = &mut outcome {
             // Any node that reads the proposal in the copy can publish it.
             failure.may_take_effect |= !matches!(copy, Ok(None));
+            // A gateway can have repeated an applied request on a route that refuses it.
+            if !failure.may_take_effect {
+                let current = self.read_stored_head(namespace).await;
+                failure.may_take_effect =
+                    !current.is_ok_and(|current| current.head.version == base.head.version);
+            }
         }
         if let Some(stored) = outcome? {
             return Ok(Some(stored));
         }
-        let Some(copy) = copy? else { return Ok(None) };
-        // The swap has failed, but another node can have rolled the copy forward, and a recovery would publish it.
+        // The conflict can be with the proposal itself: a gateway has repeated the request, or another node has
+        // rolled the copy forward. A recovery would also publish that copy.
+        let (copy, proposed) = (copy?, &proposal.0);
         let is_rejected = match self.read_stored_head(namespace).await {
-            Ok(current) if copy.is_copy_of(&current.head) => return Ok(Some(StoredHead::clone(&current))),
+            Ok(current)
+                if (current.head.version, current.head.swap_id) == (proposed.version, proposed.swap_id) =>
+            {
+                return Ok(Some(StoredHead::clone(&current)));
+            }
             Ok(current) => {
-                self.copier.make_recoverable(namespace, current.head.version).await?;
-                current.head.version == copy.version
+                let Head { version, base_swap_id, .. } = *current.head;
+                if copy.is_some() {
+                    self.copier.make_recoverable(namespace, version).await?;
+                }
+                version == proposed.version
+                    || (version == proposed.version + 1 && base_swap_id != proposed.swap_id)
             }
-            Err(error) if matches!(error.code, ErrorCode::HeadLost | ErrorCode::CorruptData) => {
-                self.copier.withdraw_proposal(namespace, copy, base).await?
-            }
+            Err(error) if matches!(error.code, ErrorCode::HeadLost | ErrorCode::CorruptData) => match copy {
+                Some(copy) => self.copier.withdraw_proposal(namespace, copy, base).await?,
+                None => true,
+            },
             Err(error) => return Err(error.into()),
         };
         is_rejected.then_some(None).ok_or_else(|| {

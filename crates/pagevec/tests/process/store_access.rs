@@ -29,22 +29,13 @@ async fn start_with_fault(key_substring: &str, inject: fn(&mut Settings)) -> (Te
 
 #[tokio::test]
 async fn a_refused_swap_has_no_effect_and_names_its_cause() {
-    let deny: fn(&mut Settings) = |settings| settings.denied_write_rate = 1.0;
-    let conflict: fn(&mut Settings) = |settings| settings.conflict_rate = 1.0;
-    for (inject, cause, expected_swap_count) in
-        [(deny, "AccessDenied", 1), (conflict, "ConditionalRequestConflict", 8)]
-    {
-        let (store, node) = start_with_fault(HEAD_AND_COPY, inject).await;
-        node.api.post_body("docs", json!({"deletes": [1]})).await.expect_error(
-            503,
-            "store_unavailable",
-            cause,
-        );
-        assert_eq!(store.get_stats().prefixes["test/heads/"].fault_count, expected_swap_count);
-        store.configure(|settings| *settings = Settings::new(settings.profile));
-        node.api.upsert_row("docs", 2).await.expect_success();
-        assert_eq!(node.api.count_rows("docs").await.expect_success()["aggregations"]["count"], 2);
-    }
+    let (store, node) = start_with_fault(HEAD_AND_COPY, |settings| settings.denied_write_rate = 1.0).await;
+    let reply = node.api.post_body("docs", json!({"deletes": [1]})).await;
+    reply.expect_error(503, "store_unavailable", "AccessDenied");
+    assert_eq!(store.get_stats().prefixes["test/heads/"].fault_count, 1);
+    store.configure(|settings| *settings = Settings::new(settings.profile));
+    node.api.upsert_row("docs", 2).await.expect_success();
+    assert_eq!(node.api.count_rows("docs").await.expect_success()["aggregations"]["count"], 2);
 }
 
 #[tokio::test]
@@ -65,11 +56,15 @@ async fn a_denied_swap_whose_copy_was_stored_is_undecided_and_not_repeated() {
 
 #[tokio::test]
 async fn an_unknown_outcome_names_the_last_error_of_the_store() {
-    let (_store, node) = start_with_fault(HEAD_AND_COPY, |settings| {
-        (settings.late_put_rate, settings.late_put_delay_ms) = (1.0, 600_000);
-    })
-    .await;
-    node.api.upsert_row("docs", 2).await.expect_error(500, "outcome_unknown", "late_put_rate");
+    let check_cause = async |inject, cause| {
+        let (_store, node) = start_with_fault(HEAD_AND_COPY, inject).await;
+        node.api.upsert_row("docs", 2).await.expect_error(500, "outcome_unknown", cause);
+    };
+    let delay: fn(&mut Settings) =
+        |settings| (settings.late_put_rate, settings.late_put_delay_ms) = (1.0, 600_000);
+    // S3 also sends this 409 for a gateway's repetition of a request that is still in progress.
+    let conflict: fn(&mut Settings) = |settings| settings.conflict_rate = 1.0;
+    tokio::join!(check_cause(delay, "late_put_rate"), check_cause(conflict, "ConditionalRequestConflict"));
 }
 
 /// The credential is so near its expiry that `object_store` would renew it for every request.

@@ -1,0 +1,186 @@
+//! Gateways in front of the store that repeat or change requests.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::time::{Duration, SystemTime};
+
+use axum::body::{Body, Bytes};
+use axum::http::request::Parts;
+use axum::http::{Method, Response, StatusCode};
+use pagevec_store::TestStore;
+use serde_json::json;
+use tempfile::NamedTempFile;
+use tokio::process::Command;
+
+use crate::support::{Api, Node, Reply, create_command, expect_failure, start_store, wait_until};
+
+/// A request that a gateway has received.
+struct Request {
+    store_api: Api,
+    head: Parts,
+    target: String,
+    body: Bytes,
+}
+
+impl Request {
+    async fn forward_to_store(&self) -> Response<Bytes> {
+        let request = self.store_api.create_request(self.head.method.clone(), &self.target);
+        let reply = request.headers(self.head.headers.clone()).body(self.body.clone()).send().await.unwrap();
+        let (status, headers) = (reply.status(), reply.headers().clone());
+        let mut response = Response::new(reply.bytes().await.unwrap());
+        (*response.status_mut(), *response.headers_mut()) = (status, headers);
+        response
+    }
+}
+
+fn create_error(status: StatusCode, code: &str) -> Response<Bytes> {
+    Response::builder().status(status).body(format!("<Error><Code>{code}</Code></Error>").into()).unwrap()
+}
+
+async fn start_server(router: axum::Router) -> String {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, router).into_future());
+    url
+}
+
+/// Returns the command of a node whose requests to `store` go through `handle_request`.
+async fn start_gateway<F: Future<Output = Response<Bytes>> + Send>(
+    store: &TestStore,
+    handle_request: impl FnOnce(Request) -> F + Clone + Send + Sync + 'static,
+) -> Command {
+    let store_api = Api::new(&store.get_endpoint());
+    let serve_request = move |head: Parts, body: Bytes| async move {
+        handle_request(Request { store_api, target: head.uri.to_string(), head, body }).await.map(Body::from)
+    };
+    let url = start_server(axum::Router::new().fallback(serve_request)).await;
+    let mut command = create_command();
+    command.args(["serve", "--store", "s3://pagevec/test", "--endpoint", &url, "--listen", "127.0.0.1:0"]);
+    command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), ("PAGEVEC_LOG", "warn")]);
+    command
+}
+
+#[tokio::test]
+async fn a_swap_that_a_gateway_repeats_is_not_reported_as_failed() {
+    for (status, code) in [
+        (StatusCode::PRECONDITION_FAILED, "PreconditionFailed"),
+        (StatusCode::CONFLICT, "ConditionalRequestConflict"),
+        (StatusCode::TOO_MANY_REQUESTS, "SlowDown"),
+        (StatusCode::FORBIDDEN, "AccessDenied"),
+    ] {
+        let (store, fails_next_read) = (start_store(), Arc::new(AtomicBool::new(false)));
+        let refuse_repetition = move |request: Request| async move {
+            let response = request.forward_to_store().await;
+            let is_put = request.head.method == Method::PUT;
+            match request.target.contains("/heads/").then(|| fails_next_read.swap(is_put, Ordering::SeqCst)) {
+                Some(_) if is_put => create_error(status, code),
+                Some(true) => create_error(StatusCode::FORBIDDEN, "AccessDenied"),
+                _ => response,
+            }
+        };
+        let node =
+            Node::spawn(start_gateway(&store, refuse_repetition).await.args(["--role", "query"])).await;
+        let reply = node.api.upsert_row("docs", 1).await;
+        assert!(reply.status == 200 || reply.body["code"] == "outcome_unknown", "{status}: {reply:?}");
+        assert_eq!(node.api.count_rows("docs").await.expect_success()["aggregations"]["count"], 1);
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_throttles_in_place_of_a_condition_is_refused() {
+    for header in ["if-none-match", "if-match"] {
+        let (store, request_count) = (start_store(), Arc::new(AtomicU32::new(0)));
+        let ignore_condition = move |mut request: Request| async move {
+            let is_conditional = request.head.headers.remove(header).is_some();
+            if is_conditional && (1..5).contains(&request_count.fetch_add(1, Ordering::SeqCst)) {
+                return create_error(StatusCode::TOO_MANY_REQUESTS, "SlowDown");
+            }
+            request.forward_to_store().await
+        };
+        let message = expect_failure(&mut start_gateway(&store, ignore_condition).await).await;
+        assert!(message.to_lowercase().contains(&format!("an outdated {header} succeeded")), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_ignores_the_order_or_the_start_of_listings_is_refused() {
+    for ignores_start in [false, true] {
+        let change_listing = move |mut request: Request| async move {
+            if ignores_start {
+                request.target = request.target.replace("start-after=", "start-after=0");
+            }
+            let response = request.forward_to_store().await;
+            let body = String::from_utf8_lossy(response.body()).into_owned();
+            let mut pieces: Vec<_> = body.split("<Contents>").collect();
+            if ignores_start || pieces.len() < 4 {
+                return response;
+            }
+            pieces.swap(1, 2);
+            response.map(|_| pieces.join("<Contents>").into())
+        };
+        let message = expect_failure(&mut start_gateway(&start_store(), change_listing).await).await;
+        assert!(message.contains("lacks complete listings in key order"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn a_store_that_removes_trailing_dots_loses_no_namespace() {
+    let (store, is_test_exempt) = (start_store(), Arc::new(AtomicBool::new(true)));
+    let exemption = is_test_exempt.clone();
+    let remove_dots = move |mut request: Request| async move {
+        if !(exemption.load(Ordering::SeqCst) && request.target.contains("self-test")) {
+            request.target = request.target.replace("./", "/");
+        }
+        request.forward_to_store().await
+    };
+    let mut command = start_gateway(&store, remove_dots).await;
+    // Like a node of format 3, this one does not detect the rule.
+    let mut node = Node::spawn(command.args(["--gc-grace", "0s"])).await;
+    node.api.upsert_row("acme.", 1).await.expect_success();
+    crate::support::send_signal(&node.child, rustix::process::Signal::TERM);
+    node.child.wait().await.unwrap();
+
+    is_test_exempt.store(false, Ordering::SeqCst);
+    let Node { child: _child, api } = Node::spawn(&mut command).await;
+    api.upsert_row("other.", 1).await.expect_error(400, "invalid_input", "trailing dots");
+    api.upsert_row("acme", 2).await.expect_success();
+    Reply::receive(api.create_request(Method::POST, "/v1/namespaces/acme/purge")).await.expect_success();
+    wait_until("a collection has ended", async || {
+        let metrics = api.get_path("/metrics").await.body;
+        let is_failure =
+            |line: &str| line.starts_with("pagevec_maintenance_failures_total") && !line.ends_with(" 0");
+        metrics.as_str().unwrap().lines().any(is_failure)
+            || api.get_path("/v2/namespaces/acme/metadata").await.body["erased_through_version"] != 0
+    })
+    .await;
+    let query = json!({"rank_by": ["id", "asc"], "top_k": 3, "include_attributes": ["vector"]});
+    assert_eq!(api.post_body("acme./query", query).await.expect_success()["rows"][0]["id"], 1);
+}
+
+#[tokio::test]
+async fn a_credential_that_the_store_calls_expired_is_renewed() {
+    let credential_count = Arc::new(AtomicU32::new(0));
+    let serve_credential = async move || {
+        let expiration = humantime::format_rfc3339(SystemTime::now() + Duration::from_secs(3600)).to_string();
+        let token = credential_count.fetch_add(1, Ordering::SeqCst).to_string();
+        json!({"AccessKeyId": "test", "SecretAccessKey": "dummy", "Token": token, "Expiration": expiration})
+            .to_string()
+    };
+    let url = start_server(axum::Router::new().fallback(serve_credential)).await;
+    let (store, token_file) = (start_store(), NamedTempFile::new().unwrap());
+    let is_expired = Arc::new(AtomicBool::new(false));
+    let expiry = is_expired.clone();
+    let refuse_first_token = move |request: Request| async move {
+        if expiry.load(Ordering::SeqCst) && request.head.headers["x-amz-security-token"] == "0" {
+            return create_error(StatusCode::BAD_REQUEST, "ExpiredToken");
+        }
+        request.forward_to_store().await
+    };
+    let mut command = start_gateway(&store, refuse_first_token).await;
+    command.arg("--ambient-credentials").env_remove("AWS_ACCESS_KEY_ID").env_remove("AWS_SECRET_ACCESS_KEY");
+    command.envs([("AWS_CONTAINER_CREDENTIALS_FULL_URI", &url), ("AWS_METADATA_ENDPOINT", &url)]);
+    let node = Node::spawn(command.env("AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE", token_file.path())).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    is_expired.store(true, Ordering::SeqCst);
+    wait_until("a query succeeds", async || node.api.count_rows("docs").await.status == 200).await;
+}
