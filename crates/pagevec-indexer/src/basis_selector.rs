@@ -79,7 +79,8 @@ impl BasisSelector {
 
     fn find_newest_basis(&self, index: &LoadedIndex) -> Option<TrainedBasis> {
         let published = index.manifest.runs.iter().zip(index.view.get_runs()).filter_map(|(run, top)| {
-            Some(TrainedBasis { basis: top.get_basis()?.clone(), row_count: run.info.basis_row_count })
+            let basis = top.get_basis().filter(|_| !run.info.has_older_basis())?.clone();
+            Some(TrainedBasis { basis, row_count: run.info.basis_row_count })
         });
         let trained = self
             .trained

@@ -51,7 +51,7 @@ pub struct CompactionPolicy {
     pub max_root_bytes: u64,
     /// A run is converted if its mean segment takes more memory than this, and a new one would be much smaller.
     pub max_segment_bytes: u64,
-    /// The limit on concurrent conversions, of such runs and of those with an older format.
+    /// The limit on concurrent conversions, of such runs and of those with an older format or basis.
     pub max_conversion_count: usize,
     /// A run is rewritten at the latest when its oldest delete has this age.
     pub erasure_delay_ms: u64,
@@ -233,6 +233,7 @@ impl Planner<'_> {
     fn needs_conversion(&self, run: &Run) -> bool {
         let segment_count = run.shards.segments.len() as u64;
         run.info.has_older_format()
+            || run.info.has_older_basis()
             || (run.info.memory_bytes.checked_div(segment_count) > Some(self.policy.max_segment_bytes)
                 && u64::from(run.row_count) / segment_count > 2 * self.capacity.segment_row_count as u64)
     }

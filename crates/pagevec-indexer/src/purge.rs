@@ -37,6 +37,9 @@ pub fn is_proof_due(head: &Head) -> bool {
 /// Returns a version such that no artifact that `head` or its `manifest` references holds a row that was deleted
 /// or overwritten up to it.
 pub fn find_erased_version(head: &Head, manifest: &Manifest) -> u64 {
+    if manifest.runs.iter().any(|run| run.info.has_older_basis()) {
+        return 0;
+    }
     let run_versions = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_version());
     // An import overwrites rows at its commit, but only its publication marks them.
     let import_versions = list_committed_imports(head)

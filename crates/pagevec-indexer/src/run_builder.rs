@@ -11,7 +11,7 @@ use pagevec_catalog::{ArtifactId, DeleteSet, EditInput, ManifestEdit, Region, Re
 use pagevec_cluster::Cluster;
 use pagevec_error::Result;
 use pagevec_index::build::LayoutOptions;
-use pagevec_index::{ExactQuery, RunInfo, RunOptions, Schema};
+use pagevec_index::{Basis, ExactQuery, RunInfo, RunOptions, Schema};
 use pagevec_serving::state::Run;
 use pagevec_serving::{LoadedIndex, Snapshot};
 use parking_lot::Mutex;
@@ -105,6 +105,9 @@ struct BuildPlan {
     options: RunOptions,
     /// See [`RunInfo::basis_row_count`].
     basis_row_count: u64,
+    /// See [`RunInfo::basis_version`].
+    #[serde(default)]
+    basis_version: u8,
     ground_truth: TaskGroundTruth,
 }
 
@@ -202,6 +205,7 @@ impl RunBuilder {
             sample_row_count: self.config.region_sample_row_count,
             options,
             basis_row_count,
+            basis_version: Basis::VERSION,
             ground_truth,
         })
     }
@@ -307,7 +311,7 @@ impl Build<'_> {
                 shards: Default::default(),
                 id: info.id,
                 row_count: info.row_count,
-                info: RunInfo { basis_row_count, ..info },
+                info: RunInfo { basis_row_count, basis_version: self.plan.basis_version, ..info },
                 logical_bytes,
                 region,
                 deletes,

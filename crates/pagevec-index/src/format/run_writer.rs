@@ -98,12 +98,20 @@ pub struct RunInfo {
     /// The size of the namespace when the run's basis was trained, which the indexer sets. It is 0 without a basis.
     #[serde(default)]
     pub basis_row_count: u64,
+    /// The [`Basis::VERSION`] that trained the run's basis, which the indexer sets.
+    #[serde(default)]
+    pub basis_version: u8,
 }
 
 impl RunInfo {
     /// Returns whether an indexer is to rewrite the run in the current format.
     pub fn has_older_format(&self) -> bool {
         self.frame_version < FORMAT_VERSION
+    }
+
+    /// Returns whether the run's basis can hold the vector of a row that was deleted at any time.
+    pub fn has_older_basis(&self) -> bool {
+        self.basis_row_count > 0 && self.basis_version < Basis::VERSION
     }
 
     pub fn get_omitted_row_bytes(&self, code_width: CodeWidth) -> u64 {
@@ -242,6 +250,7 @@ pub async fn stream_run<F: Future<Output = ()>>(
                 as u16
         }),
         basis_row_count: 0,
+        basis_version: 0,
     }
 }
 

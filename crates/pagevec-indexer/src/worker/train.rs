@@ -8,7 +8,9 @@ use pagevec_error::Result;
 use pagevec_index::build::Splitter;
 use pagevec_index::{Basis, Metric};
 use pagevec_serving::Artifacts;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::{StepHeader, Worker};
 use crate::source::{Size, Source, SourceReader, group_sources};
@@ -21,6 +23,8 @@ const SAMPLE_MEMORY_FRACTION: f64 = 0.2;
 const MIN_SAMPLE_EXTENT_COUNT: u64 = 64;
 /// If one child gets this fraction of the sample, the rows are too similar to be partitioned by geometry.
 const MAX_CHILD_FRACTION: f64 = 0.75;
+/// Applies to a sample in which most rows are copies.
+const MIN_DISTINCT_ROWS_PER_CENTER: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub struct TrainPartitioner {
@@ -56,11 +60,15 @@ pub async fn train_basis(worker: Arc<Worker>, request: TrainBasis) -> Result<Opt
     let TrainBasis { header, sample: request @ SampleRequest { dimension, .. }, metric } = request;
     // Training copies the rows, and holds three matrices that are smaller than a full sample together.
     let row_bytes = 10 * dimension as u64;
-    let (sample, memory) =
+    let (mut sample, memory) =
         draw_sample(&worker, &header, request, Basis::MAX_SAMPLE_ROW_COUNT as u64, row_bytes).await?;
     let train = move || {
         let _memory = memory;
-        (!sample.is_empty()).then(|| Basis::train(&sample, dimension, metric))
+        let is_empty = sample.is_empty();
+        let distinct_vectors = select_distinct_vectors(&mut sample, dimension, 1);
+        // The basis of the zero vector reveals nothing, and keeps each job from drawing another sample.
+        (!is_empty)
+            .then(|| Basis::train(distinct_vectors.unwrap_or(&vec![0.0; dimension]), dimension, metric))
     };
     Ok(worker.run_computation(&header, train).await)
 }
@@ -75,14 +83,16 @@ pub async fn train_partitioner(worker: Arc<Worker>, request: TrainPartitioner) -
         request;
     let sample_count = (SAMPLE_ROWS_PER_CHILD * u64::from(child_count)).max(MIN_SAMPLE_ROW_COUNT);
     // A sampled row is held as `f32` and, during training, as 8-bit codes.
-    let (sample, memory) = draw_sample(&worker, &header, request, sample_count, 5 * dimension as u64).await?;
+    let (mut sample, memory) =
+        draw_sample(&worker, &header, request, sample_count, 5 * dimension as u64).await?;
     let train = move || {
         let _memory = memory;
         let sample_count = sample.len() / dimension;
         if sample_count < child_count.into() {
             return None;
         }
-        let partitioner = Splitter::train(&sample, dimension, metric, child_count.into(), 0);
+        let distinct_vectors = select_distinct_vectors(&mut sample, dimension, child_count.into())?;
+        let partitioner = Splitter::train(distinct_vectors, dimension, metric, child_count.into(), 0);
         let mut row_counts = vec![0; partitioner.get_child_count()];
         partitioner.assign(&sample).into_iter().for_each(|child| row_counts[child as usize] += 1);
         let is_balanced =
@@ -94,6 +104,20 @@ pub async fn train_partitioner(worker: Arc<Worker>, request: TrainPartitioner) -
     };
     worker.open_artifacts(&header).put_sealed(header.output_id, 0, &partitioner).await?;
     Ok(Region { splitter_id: Some(header.output_id), child_count: partitioner.get_child_count() as u16 })
+}
+
+/// Moves one copy of each vector to the front of `sample`, and returns those. A trained model outlives its rows, and
+/// a center of many copies would be their vector. Returns `None` if too few remain for `center_count` centers.
+fn select_distinct_vectors(sample: &mut [f32], dimension: usize, center_count: usize) -> Option<&[f32]> {
+    let (row_count, mut hashes) = (sample.len() / dimension, FxHashSet::default());
+    for start in (0..sample.len()).step_by(dimension) {
+        let distinct_length = hashes.len() * dimension;
+        if hashes.insert(xxh3_64(bytemuck::cast_slice(&sample[start..][..dimension]))) {
+            (0..dimension).for_each(|axis| sample.swap(distinct_length + axis, start + axis));
+        }
+    }
+    let min_count = (row_count / 2 + 1).clamp(center_count, center_count * MIN_DISTINCT_ROWS_PER_CENTER);
+    (hashes.len() >= min_count).then_some(&sample[..hashes.len() * dimension])
 }
 
 /// Returns at most `max_row_count` vectors, and the reservation of `row_bytes` for each.

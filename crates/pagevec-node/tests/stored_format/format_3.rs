@@ -75,3 +75,19 @@ async fn version_3_has_a_snapshot_a_patch_and_manifest_deltas() {
     node.get_retention_service().restore_snapshot(NAME, SNAPSHOT_NAME, None).await.unwrap();
     check_rows(&deployment.start_query_node().await, &compute_stored_table(&LONG_IDS)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_purge_replaces_the_basis_of_version_3() {
+    let deployment = Deployment::load_namespace(3, NAME).await;
+    let has_older_basis = |manifest: &Manifest| manifest.runs.iter().any(|run| run.info.has_older_basis());
+    assert!(has_older_basis(&read_state(&deployment.store, NAME).await.1));
+    let node = deployment.start_query_node().await;
+    let version = node.get_retention_service().purge_namespace(NAME, None).await.unwrap();
+    deployment.start_indexer(&LONG_IDS).await;
+    wait_until_settled(&node, NAME).await;
+    let (head, manifest) = read_state(&deployment.store, NAME).await;
+    assert!(!has_older_basis(&manifest));
+    // The snapshot still has that basis.
+    assert_eq!((head.purge.proof.purged_version, head.purge.proof.erased_through_version), (version, 0));
+    check_rows(&node, &compute_patched_table()).await;
+}

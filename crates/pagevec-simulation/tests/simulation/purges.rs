@@ -114,3 +114,21 @@ fn proofs_advance_while_purges_keep_arriving() {
         assert!(!contains_marker(&simulation));
     });
 }
+
+#[test]
+fn no_basis_or_splitter_keeps_the_vector_of_purged_duplicates() {
+    for (min_basis_row_count, max_run_row_count) in [(16, 1000), (1000, 100)] {
+        let mut topology = Topology::default();
+        topology.indexer =
+            pagevec_node::IndexerConfig { min_basis_row_count, max_run_row_count, ..topology.indexer };
+        run_scenario(topology, async |simulation| {
+            let rows = generate_marker_rows(&simulation, 0..400, 0..220).upserts;
+            let job_id = upload_import(&simulation, &[&rows]).await;
+            simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+            simulation.wait_until_settled(NAME).await;
+            delete_rows(&simulation, 0..220).await;
+            wait_for_erasure(&simulation, simulation.purge_namespace(0, NAME).await.unwrap()).await;
+            assert!(!contains_marker(&simulation));
+        });
+    }
+}

@@ -23,6 +23,9 @@ const MAX_DISPLACED_FRACTION: f32 = 0.01;
 /// outside the first band, and this many times as much there as the median row.
 const MAX_TRAILING_ENERGY_RATIO: f32 = 4.0;
 const RARE_ROW_FRACTION: f32 = 0.001;
+/// A median reveals a row if most of its nonzero components are within this fraction of that row's.
+const REVEALING_TOLERANCE: f32 = 0.02;
+const MAX_MEDIAN_COUNT: usize = 4;
 /// Rows that share one pass over the matrix.
 const BATCH_ROW_COUNT: usize = 4;
 
@@ -42,6 +45,8 @@ impl std::fmt::Debug for Basis {
 }
 
 impl Basis {
+    /// The version of [`Self::train`]. In version 0, the center could be the vector of a row.
+    pub const VERSION: u8 = 1;
     /// Training uses at most this many rows.
     pub const MAX_SAMPLE_ROW_COUNT: usize = 16_384;
 
@@ -56,9 +61,9 @@ impl Basis {
             rows.iter_mut().for_each(|row| normalize_vector(row));
         }
         // The median, and unit lengths around it, bound the influence of outliers.
-        let find_median =
-            |axis| *gather_column(&rows, axis).select_nth_unstable_by(rows.len() / 2, f32::total_cmp).1;
-        let mut center = PodVec((0..dimension).into_par_iter().map(find_median).collect());
+        let Some(mut center) = find_aggregate_median(&mut rows) else {
+            return Self::from_center(PodVec(vec![0.0; dimension]));
+        };
         // Rows of widely varying norms are densest around zero, where another center would cost them precision.
         let is_displaced =
             |row: &&Vec<f32>| compute_squared_distance(row, &center) > 4.0 * compute_dot_product(row, row);
@@ -139,6 +144,29 @@ impl Basis {
         }
         output.as_flattened_mut().iter_mut().for_each(|value| *value *= self.step);
     }
+}
+
+/// Returns a per-axis median that reveals no row, because a basis outlives the rows of its sample. Removes from
+/// `rows` those that a median has revealed, such as a majority of near-duplicates.
+fn find_aggregate_median(rows: &mut Vec<Vec<f32>>) -> Option<PodVec<f32>> {
+    let mut removed_rows = Vec::new();
+    for _ in 0..MAX_MEDIAN_COUNT {
+        let find_median =
+            |axis| *gather_column(rows, axis).select_nth_unstable_by(rows.len() / 2, f32::total_cmp).1;
+        let median: Vec<f32> = (0..rows.first()?.len()).into_par_iter().map(find_median).collect();
+        let nonzero_count = median.iter().filter(|&&value| value != 0.0).count();
+        let is_revealed = |row: &mut Vec<f32>| {
+            let is_near = |(value, median): &(&f32, &f32)| {
+                (*value - *median).abs() < REVEALING_TOLERANCE * median.abs()
+            };
+            2 * row.iter().zip(&median).filter(is_near).count() > nonzero_count
+        };
+        removed_rows.extend(rows.extract_if(.., is_revealed));
+        if !removed_rows.iter_mut().any(is_revealed) {
+            return Some(PodVec(median));
+        }
+    }
+    None
 }
 
 fn gather_column(rows: &[Vec<f32>], axis: usize) -> Vec<f32> {

@@ -224,6 +224,21 @@ fn a_basis_of_degenerate_rows_preserves_distances() {
 }
 
 #[test]
+fn the_center_of_a_basis_is_no_row_of_its_sample() {
+    let (rows, mut random) = (Sample::generate(200, 1.0, 1).rows, StdRng::seed_from_u64(1));
+    for (noise, other_count) in [(0.0, 0), (0.0, 40), (1e-3, 0), (1e-3, 40)] {
+        let mut sample = rows[0].repeat(60);
+        sample.iter_mut().for_each(|value| *value *= 1.0 + noise * random.random::<f32>());
+        sample.extend(rows[1..][..other_count].concat());
+        let basis = Basis::train(&sample, 200, Metric::EuclideanSquared);
+        let center = create_projection(200, Some(&basis)).restore_vector(&[0.0; 256]);
+        assert!(
+            compute_squared_distance(&center, &rows[0]) > 0.1 * compute_squared_distance(&rows[0], &rows[1])
+        );
+    }
+}
+
+#[test]
 fn sparse_rows_keep_equal_bits_in_all_bands() {
     let mut random = StdRng::seed_from_u64(1);
     let mut rows = vec![0.0; 3_000 * BASIS_DIMENSION];
