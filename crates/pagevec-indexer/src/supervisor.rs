@@ -12,7 +12,8 @@ use std::time::Duration;
 
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{
-    ArtifactId, PlacementSummary, find_proven_version, get_epoch, list_namespace_names, read_manifest,
+    ArtifactId, PlacementSummary, find_proven_version, get_epoch, list_artifacts, list_namespace_names,
+    read_creation_marker, read_manifest,
 };
 use pagevec_cluster::{Cluster, Member, Role};
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
@@ -211,6 +212,7 @@ impl Supervisor {
             let due_ms = match head
                 .index
                 .is_some_and(|index| is_placement_due(&fleet, &namespace.name, index.placement))
+                || (head.version == 0 && self.has_failed_first_write(&namespace.name).await?)
             {
                 true => Some(0),
                 false => self.find_maintenance_time(namespace, state, &head, stored_ms).await?,
@@ -248,6 +250,16 @@ impl Supervisor {
                 () = state.changed.notified() => {}
             }
         }
+    }
+
+    /// Returns whether `name`, which has no head, has log objects that were uploaded for version 1. The swap that
+    /// begins a term makes them garbage. A marker or any other artifact would show that a head was lost.
+    async fn has_failed_first_write(&self, name: &str) -> Result<bool> {
+        let (artifacts, other_count) =
+            list_artifacts(&self.catalog.store, name, 0, |id| get_epoch(id) == 1).await?;
+        Ok(!artifacts.is_empty()
+            && other_count == 0
+            && read_creation_marker(&self.catalog.store, name).await? == Some(false))
     }
 
     /// Leads a term that `head` has called for. With `is_log_only`, its log is the only work.

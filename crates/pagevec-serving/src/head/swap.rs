@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::Receipts;
+use pagevec_catalog::{Receipts, format_part_key, get_epoch};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{StoreError, SwapError};
 
 use super::copy::HeadCopyState;
 use super::reader::HeadReader;
 use crate::namespace::Namespace;
-use crate::state::{Head, StoredHead};
+use crate::state::{Head, HeadContent, StoredHead};
 
 /// A failed attempt to write a proposed head.
 pub(crate) struct SwapFailure {
@@ -43,7 +43,32 @@ impl HeadReader {
         receipts: Receipts,
     ) -> Result<Option<StoredHead>, SwapFailure> {
         let proposal = base.propose_successor(&self.copier.store, head, receipts);
-        let (mut outcome, copy) = self.copier.swap_and_copy(namespace, base, &proposal).await;
+        let result = self.swap_proposal(namespace, base, &proposal).await;
+        // A node that was paused through a purge has just stored its rows again. The proof shows that neither the
+        // head nor a pin references a log object of that version, and no listing is due that would find it.
+        let erased_version = namespace.get_newest_head().purge.proof.erased_through_version;
+        if let Some(entry) = proposal.0.log.last()
+            && get_epoch(entry.id) == proposal.0.version
+            && proposal.0.version <= erased_version
+            && !matches!(result, Ok(Some(_)))
+        {
+            let (store, key) = (self.copier.store.clone(), format_part_key(&namespace.name, entry.id, 0));
+            self.copier.cluster.spawn(async move {
+                if let Err(error) = store.delete(vec![key]).await {
+                    tracing::warn!(%error, "cannot delete a log object that was stored after a purge");
+                }
+            });
+        }
+        result
+    }
+
+    async fn swap_proposal(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        base: &StoredHead,
+        proposal: &HeadContent,
+    ) -> Result<Option<StoredHead>, SwapFailure> {
+        let (mut outcome, copy) = self.copier.swap_and_copy(namespace, base, proposal).await;
         if let Err(failure) = &mut outcome {
             // Any node that reads the proposal in the copy can publish it.
             failure.may_take_effect |= !matches!(copy, Ok(None));

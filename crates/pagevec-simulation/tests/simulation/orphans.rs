@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::join;
 use pagevec_catalog::{Receipts, format_head_key, format_part_key, get_epoch, parse_artifact_id};
-use pagevec_simulation::{Topology, run_scenario};
+use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use pagevec_storage::seal;
 use tokio::time::sleep;
 
@@ -51,6 +51,21 @@ fn uncommitted_log_object_with_the_epoch_of_the_maintenance_job_is_collected() {
             .await;
         simulation.wait_until_settled(NAME).await;
         simulation.assert_no_garbage(NAME);
+    });
+}
+
+#[test]
+fn log_objects_of_a_failed_first_write_are_collected() {
+    run_scenario(Topology::default(), async |simulation| {
+        let is_swap = |_, access, _: &str| access == Access::Swap;
+        let failing_requests = Some((is_swap as _, Duration::ZERO));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        simulation.write(0, NAME, SHAPE, simulation.generate_upserts(SHAPE, 0..3)).await.unwrap_err();
+        sleep(Duration::from_secs(5)).await;
+        assert!(!simulation.list_objects(NAME).is_empty());
+        simulation.set_store_faults(StoreFaults::default());
+        simulation.wait_until("no object remains", || simulation.list_objects(NAME).is_empty()).await;
+        assert!(simulation.get_head(NAME).schema.is_none());
     });
 }
 

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::FutureExt;
 use pagevec_simulation::{Topology, run_scenario};
 use tokio::time::sleep;
 
@@ -131,4 +132,39 @@ fn no_basis_or_splitter_keeps_the_vector_of_purged_duplicates() {
             assert!(!contains_marker(&simulation));
         });
     }
+}
+
+/// Pauses a committer during the upload of a row, purges that row through another, and lets the upload take effect.
+async fn upload_after_purge(simulation: &Simulation) -> usize {
+    let committer = find_committer(simulation).await;
+    simulation.wait_until_settled(NAME).await;
+    let upload = simulation
+        .intercept(move |node, access, key| node == committer && access == Access::Put && is_data_key(key));
+    let other = choose_other_query_node(committer);
+    let write = simulation.write(other, NAME, SHAPE, generate_marker_rows(simulation, 7..8, 7..8));
+    let (upload, result) = futures::join!(upload.inspect(|_| simulation.pause_node(committer)), write);
+    result.unwrap();
+    simulation.write(other, NAME, SHAPE, Write::from_deletes([7])).await.unwrap();
+    wait_for_erasure(simulation, simulation.purge_namespace(other, NAME).await.unwrap()).await;
+    simulation.wait_until_settled(NAME).await;
+    upload.resume();
+    sleep(Duration::from_secs(1)).await;
+    committer
+}
+
+#[test]
+#[should_panic(expected = "the late upload has stored a purged row")]
+fn upload_that_takes_effect_after_a_purge_stores_no_row() {
+    run_scenario(Topology::default(), async |simulation| {
+        upload_after_purge(&simulation).await;
+        assert!(!contains_marker(&simulation), "the late upload has stored a purged row");
+    });
+}
+
+#[test]
+fn committer_that_was_paused_through_a_purge_deletes_its_upload() {
+    run_scenario(Topology::default(), async |simulation| {
+        simulation.resume_node(upload_after_purge(&simulation).await);
+        simulation.wait_until("the upload is deleted", || !contains_marker(&simulation)).await;
+    });
 }
