@@ -80,12 +80,17 @@ async fn version_3_has_a_snapshot_a_patch_and_manifest_deltas() {
 async fn a_purge_replaces_the_basis_of_version_3() {
     let deployment = Deployment::load_namespace(3, NAME).await;
     let has_older_basis = |manifest: &Manifest| manifest.runs.iter().any(|run| run.info.has_older_basis());
-    assert!(has_older_basis(&read_state(&deployment.store, NAME).await.1));
+    let read_state = async || {
+        let head = StoredHead::read(&deployment.store, NAME, Priority::Query).await.unwrap().head;
+        let manifest = pagevec_catalog::read_manifest(&deployment.store, NAME, &head).await.unwrap();
+        (head, manifest)
+    };
+    assert!(has_older_basis(&read_state().await.1));
     let node = deployment.start_query_node().await;
     let version = node.get_retention_service().purge_namespace(NAME, None).await.unwrap();
     deployment.start_indexer(&LONG_IDS).await;
     wait_until_settled(&node, NAME).await;
-    let (head, manifest) = read_state(&deployment.store, NAME).await;
+    let (head, manifest) = read_state().await;
     assert!(!has_older_basis(&manifest));
     // The snapshot still has that basis.
     assert_eq!((head.purge.proof.purged_version, head.purge.proof.erased_through_version), (version, 0));

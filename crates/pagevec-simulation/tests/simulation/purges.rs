@@ -39,6 +39,7 @@ fn generate_marker_rows(simulation: &Simulation, ids: Range<u64>, marker_ids: Ra
 #[test]
 fn purge_erases_imported_rows_that_a_filter_deleted_during_their_publication() {
     run_scenario(Topology::default(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..5).await;
         let rows = generate_marker_rows(&simulation, 0..40, 7..8).upserts;
         let job_id = upload_import(&simulation, &[&rows]).await;
         let publication = stop_import_publication(&simulation, job_id).await;
