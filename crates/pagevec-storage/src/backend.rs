@@ -139,7 +139,9 @@ impl Backend {
         // Azure ends a listing with an empty token.
         let next_cursor = (page.page_token.filter(|token| !token.is_empty()))
             .map(|token| ListCursor { start_after: cursor.start_after.clone(), page_token: Some(token) });
-        Ok((page.result.objects.into_iter().map(convert_object).collect(), next_cursor))
+        // Azurite ignores the offset.
+        let entries = page.result.objects.into_iter().map(convert_object);
+        Ok((entries.filter(|entry| Some(&entry.key) > cursor.start_after.as_ref()).collect(), next_cursor))
     }
 
     /// Deletes the objects of `remaining_keys`, and removes each deleted one from it. A bulk delete reports

@@ -106,7 +106,7 @@ impl Store {
         }
     }
 
-    /// Lists temporary objects, and fails unless the result is complete, is in key order and obeys `start_after`.
+    /// Lists temporary objects, and fails unless the result is complete and in key order, also with `start_after`.
     /// Returns whether the store removes the trailing dots of path segments.
     pub(crate) async fn verify_listings(&self) -> Result<bool, StoreError> {
         let directory = format!("{DIRECTORY}/{:032x}", self.get_environment().draw_u128());

@@ -103,24 +103,34 @@ async fn a_store_that_throttles_in_place_of_a_condition_is_refused() {
 }
 
 #[tokio::test]
-async fn a_store_that_ignores_the_order_or_the_start_of_listings_is_refused() {
-    for ignores_start in [false, true] {
-        let change_listing = move |mut request: Request| async move {
-            if ignores_start {
-                request.target = request.target.replace("start-after=", "start-after=0");
-            }
-            let response = request.forward_to_store().await;
-            let body = String::from_utf8_lossy(response.body()).into_owned();
-            let mut pieces: Vec<_> = body.split("<Contents>").collect();
-            if ignores_start || pieces.len() < 4 {
-                return response;
-            }
-            pieces.swap(1, 2);
-            response.map(|_| pieces.join("<Contents>").into())
-        };
-        let message = expect_failure(&mut start_gateway(&start_store(), change_listing).await).await;
-        assert!(message.contains("lacks complete listings in key order"), "{message}");
+async fn a_store_with_unordered_listings_is_refused() {
+    let reorder_listing = |request: Request| async move {
+        let response = request.forward_to_store().await;
+        let body = String::from_utf8_lossy(response.body()).into_owned();
+        let mut pieces: Vec<_> = body.split("<Contents>").collect();
+        if pieces.len() < 4 {
+            return response;
+        }
+        pieces.swap(1, 2);
+        response.map(|_| pieces.join("<Contents>").into())
+    };
+    let message = expect_failure(&mut start_gateway(&start_store(), reorder_listing).await).await;
+    assert!(message.contains("lacks complete listings in key order"), "{message}");
+}
+
+#[tokio::test]
+async fn a_listing_starts_at_its_cursor_even_if_the_store_ignores_that() {
+    let ignore_start = |mut request: Request| async move {
+        request.target = request.target.replace("start-after=", "start-after=0");
+        request.forward_to_store().await
+    };
+    let store = start_store();
+    let node = Node::spawn(&mut start_gateway(&store, ignore_start).await).await;
+    for name in ["a", "b"] {
+        node.api.upsert_row(name, 1).await.expect_success();
     }
+    let page = node.api.get_path("/v1/namespaces?cursor=a").await.expect_success();
+    assert_eq!(page["namespaces"], json!([{"id": "b"}]));
 }
 
 #[tokio::test]
