@@ -204,6 +204,19 @@ impl Store {
         self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await
     }
 
+    /// Like [`Store::put`] in the background, with the timeouts and the in-flight bytes of an object that is
+    /// `slowdown_factor` times as large.
+    pub async fn put_over_slow_link(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        slowdown_factor: u64,
+    ) -> Result<(), StoreError> {
+        let byte_count = bytes.len() as u64 * slowdown_factor;
+        let request = Request { operation: Operation::Put, key, byte_count, priority: Priority::Background };
+        self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await
+    }
+
     /// Writes an empty object under each of `keys`.
     pub async fn put_empty_objects(&self, keys: Vec<String>, priority: Priority) -> Result<(), StoreError> {
         const CONCURRENCY: usize = 32;

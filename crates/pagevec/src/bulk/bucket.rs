@@ -20,6 +20,8 @@ pub const MAX_RANGE_BYTES: u64 = 4 << 20;
 /// About a quarter of that timeout.
 const TARGET_READ_DURATION: Duration = Duration::from_secs(4);
 const MAX_DOWNLOAD_COUNT: usize = 10;
+/// The store client expects 16 Mbit/s for each request. This factor lowers that to 1 Mbit/s.
+const SLOW_LINK_FACTOR: u64 = 16;
 
 /// Returns the URL of the bucket and the key, or `None` if `location` is a local path.
 pub fn split_bucket_url(location: &str) -> Option<(&str, &str)> {
@@ -34,13 +36,32 @@ pub struct Bucket {
     pub url: Arc<str>,
     pub store: Store,
     read_window: Arc<TransferWindow>,
+    /// Whether a write has failed with the usual timeouts. From then on, each write holds the lock.
+    has_slow_link: Arc<tokio::sync::Mutex<bool>>,
 }
 
 impl Bucket {
     /// Writes nothing, so the bucket of an input may be read-only.
     pub fn open(url: &str, connection: &ConnectionArguments) -> anyhow::Result<Self> {
-        let store = Store::open(&connection.create_store_config(url)?, Environment::system(1))?;
-        Ok(Self { url: url.into(), store, read_window: Arc::new(TransferWindow::new(TARGET_READ_DURATION)) })
+        Ok(Self::new(url, Store::open(&connection.create_store_config(url)?, Environment::system(1))?))
+    }
+
+    fn new(url: &str, store: Store) -> Self {
+        let read_window = Arc::new(TransferWindow::new(TARGET_READ_DURATION));
+        Self { url: url.into(), store, read_window, has_slow_link: Arc::default() }
+    }
+
+    /// A file is one request, so a slow link needs longer timeouts, and one write at a time.
+    pub async fn write_object(&self, key: &str, content: Bytes) -> Result<(), StoreError> {
+        if !*self.has_slow_link.lock().await {
+            match self.store.put(key, content.clone(), Priority::Background).await {
+                Err(StoreError::Unavailable { .. }) => {}
+                outcome => return outcome,
+            }
+        }
+        let mut has_slow_link = self.has_slow_link.lock().await;
+        *has_slow_link = true;
+        self.store.put_over_slow_link(key, content, SLOW_LINK_FACTOR).await
     }
 
     /// Downloads `range` once, so the result can be damaged.
@@ -93,4 +114,24 @@ pub async fn find_object(store: &Store, key: &str) -> anyhow::Result<Option<Obje
     }
     let entries = store.list(directory, Some(&start_after), Some(100), Priority::Background).await?;
     Ok(entries.into_iter().find(|entry| entry.key == key))
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_object_is_written_over_a_slow_link() {
+        // 20 MB at 2 Mbit/s.
+        let config =
+            ThrottleConfig { wait_put_per_call: Duration::from_secs(80), ..ThrottleConfig::default() };
+        let store =
+            Store::new(Arc::new(ThrottledStore::new(InMemory::new(), config)), Environment::system(1));
+        let bucket = Bucket::new("s3://backup", store);
+        bucket.write_object("file", vec![0; 20_000_000].into()).await.unwrap();
+        assert_eq!(find_object(&bucket.store, "file").await.unwrap().unwrap().size, 20_000_000);
+    }
 }

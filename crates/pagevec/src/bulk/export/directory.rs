@@ -5,7 +5,6 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use pagevec_storage::Priority;
 use tempfile::NamedTempFile;
 
 use crate::bulk::bucket::{Bucket, list_directory, split_bucket_url};
@@ -57,7 +56,7 @@ impl OutputDirectory {
     pub async fn write_file(&self, name: &str, content: Vec<u8>) -> anyhow::Result<()> {
         match self {
             Self::Remote { bucket, prefix } => {
-                Ok(bucket.store.put(&format!("{prefix}{name}"), content.into(), Priority::Background).await?)
+                Ok(bucket.write_object(&format!("{prefix}{name}"), content.into()).await?)
             }
             Self::Local(directory) => {
                 let path = directory.join(name);
