@@ -20,13 +20,15 @@ use crate::patched_rows::PatchedRows;
 use crate::source::{Source, SourceReader};
 use crate::term::CatalogClient;
 
-/// A pinned version, divided into parts.
+/// A pinned version, divided into parts. Clients resume by part index, so the division of a job must not change with
+/// the release.
 struct Export {
     job_id: u64,
     snapshot: Snapshot,
     /// The runs, and then the log entries. Each extent is a part, without its patched rows.
     sources: Vec<Source>,
-    /// The remaining parts. Patches can make the rows of one extent thousands of times larger.
+    /// The remaining parts. Patches can make the rows of one extent thousands of times larger. A job of format 3
+    /// has none, and its patched rows stay in the parts of `sources`.
     patched_rows: Vec<PatchedRows>,
 }
 
@@ -133,9 +135,12 @@ impl ExportService {
         let mut rows =
             self.reader.read_rows(&artifacts, vec![source], export.snapshot.get_schema().dimension).await?;
         let (log, is_run) = (&export.snapshot.log, source_index < export.snapshot.index.manifest.runs.len());
-        let is_changed = |id| is_run && log.masks(id) || log.get_patches().find_patch(id).is_some();
+        let is_in_patch_part =
+            |id| !export.patched_rows.is_empty() && log.get_patches().find_patch(id).is_some();
+        let is_changed = |id| is_run && log.masks(id) || is_in_patch_part(id);
         let is_excluded: Vec<_> = rows.ids.iter().map(is_changed).collect();
         rows.retain_rows(|index| !is_excluded[index]);
+        log.get_patches().patch_rows(&mut rows);
         Ok((rows, memory))
     }
 
@@ -180,10 +185,23 @@ impl ExportService {
         }
         let head = Arc::new(pin.read_head(&self.catalog.store, &namespace.name).await?);
         let snapshot = self.catalog.snapshot_cache.load_snapshot(namespace, head).await?;
+        // Only formats 1 and 2 pin the version of the job itself. They served each log entry as one part.
+        if pin.version == job_id && Source::list_log(&snapshot).any(|source| source.extents.len() > 1) {
+            let message = format!(
+                "export {job_id} was begun by an earlier release, which numbered its parts differently: discard its \
+                 output, send DELETE /v1/namespaces/{}/exports/{job_id}, and export again",
+                namespace.name
+            );
+            return Err(Error::new(ErrorCode::Conflict, message));
+        }
         let run_sources =
             (0..snapshot.index.tops.len()).map(|run_index| Source::from_run(&snapshot.index, run_index));
         let sources = run_sources.chain(Source::list_log(&snapshot)).collect();
-        let patched_rows = self.find_patched_rows(namespace, &snapshot).await?;
+        let patched_rows = if pin.has_patch_parts {
+            self.find_patched_rows(namespace, &snapshot).await?
+        } else {
+            Vec::new()
+        };
         let export = Arc::new(Export { job_id, snapshot, sources, patched_rows });
         *namespace.get_state::<CachedExport>().lock() = Some(export.clone());
         self.cluster.spawn(evict_ended_export(Arc::downgrade(namespace), Arc::downgrade(&export)));

@@ -96,3 +96,20 @@ async fn a_purge_replaces_the_basis_of_version_3() {
     assert_eq!((head.purge.proof.purged_version, head.purge.proof.erased_through_version), (version, 0));
     check_rows(&node, &compute_patched_table()).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_export_of_version_3_keeps_patched_rows_in_their_original_parts() {
+    let deployment = Deployment::load_namespace(3, NAME).await;
+    let head = StoredHead::read(&deployment.store, NAME, Priority::Query).await.unwrap().head;
+    let export_id = find_job_id(&head, is_export);
+    let count_parts = async |node: &Node| node.get_export(NAME, export_id).await.unwrap().part_count;
+    let unpatched_part_count = count_parts(&*deployment.start_query_node().await).await;
+    // Makes the stored export pin the version with the patch.
+    let key = format_part_key(NAME, head.find_job(export_id).unwrap().get_pin().unwrap().head_id, 0);
+    let pinned = Head { jobs: Vec::new(), ..Head::clone(&head) };
+    deployment.store.put(&key, pagevec_storage::seal(&key, &pinned), Priority::Head).await.unwrap();
+
+    let node = deployment.start_query_node().await;
+    assert_eq!(count_parts(&node).await, unpatched_part_count);
+    check_export(&node, NAME, export_id, &compute_patched_table()).await;
+}

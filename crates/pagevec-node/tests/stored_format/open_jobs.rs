@@ -1,8 +1,9 @@
 //! Imports and exports that an earlier release began.
 
 use pagevec_catalog::{format_part_key, make_artifact_id};
-use pagevec_node::ConflictPolicy;
-use pagevec_serving::state::JobKind;
+use pagevec_node::{ConflictPolicy, ErrorCode};
+use pagevec_serving::state::{Head, JobKind};
+use pagevec_storage::{Priority, seal};
 
 use crate::deployment::{Deployment, wait_until_settled};
 use crate::rows::{FIXTURES, STAGED_WRITE, Write};
@@ -35,5 +36,25 @@ async fn a_part_of_each_version_can_be_repeated_only_with_equal_rows() {
         let mut expected = compute_stored_table(fixture);
         apply_write(&mut expected, fixture, &STAGED_WRITE);
         check_lookups(&node, fixture, &expected).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_export_fails_if_its_part_indexes_would_shift() {
+    for version in [1, 2] {
+        let (deployment, name) = (Deployment::load(version).await, FIXTURES[2].name);
+        let (store, (head, _)) = (&deployment.store, read_state(&deployment.store, name).await);
+        let export_id = find_job_id(&head, is_export);
+        let pin = head.find_job(export_id).unwrap().get_pin().unwrap();
+        let mut pinned: Head = pin.read_head(store, name).await.unwrap();
+        // This release divides an entry of that size.
+        pinned.log.iter_mut().for_each(|entry| entry.row_bytes = 200 << 20);
+        let key = format_part_key(name, pin.head_id, 0);
+        store.put(&key, seal(&key, &pinned), Priority::Head).await.unwrap();
+
+        let node = deployment.start_query_node().await;
+        assert_eq!(node.get_export(name, export_id).await.unwrap_err().code, ErrorCode::Conflict);
+        assert_eq!(node.get_export_part(name, export_id, 1).await.unwrap_err().code, ErrorCode::Conflict);
+        node.finish_export(name, export_id).await.unwrap();
     }
 }

@@ -204,9 +204,11 @@ impl Control {
             }
             Self::BeginExport { snapshot_name } => {
                 let pin = match snapshot_name {
-                    Some(snapshot_name) => {
-                        Pin { name: None, ..find_snapshot(name, head, snapshot_name)?.1.clone() }
-                    }
+                    Some(snapshot_name) => Pin {
+                        name: None,
+                        has_patch_parts: true,
+                        ..find_snapshot(name, head, snapshot_name)?.1.clone()
+                    },
                     None if head.schema.is_some() => Pin::new(version - 1, None, now_ms),
                     None => return Err(create_missing_namespace_error(name)),
                 };
