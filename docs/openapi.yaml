@@ -883,6 +883,7 @@ components:
               memory_pool_used_bytes: {type: integer}
               assigned_segment_count: {type: integer}
               missing_segment_count: {type: integer, description: Assigned segments that are not in memory}
+              capacity_used_ratio: {type: number, description: As in the status that this node returns}
               process:
                 type: object
                 properties:
@@ -896,7 +897,8 @@ components:
       type: object
       properties:
         version: {type: string, description: Release of the answering node}
-        capacity_used_ratio: {type: number, description: Fraction of the usable memory of the query nodes that one replica needs with the narrowest codes}
+        capacity_used_ratio: {type: number, description: Fraction of the usable memory of the query nodes that one replica of the namespaces active on the answering node needs with the narrowest codes}
+        excluded_addresses: {type: array, items: {type: string}, description: HTTP addresses of other running nodes that a network partition excludes}
         index_memory_bytes: {type: integer, description: Index data in the memory of the answering node}
         members:
           type: array

@@ -44,7 +44,7 @@ struct Entry {
     unchanged_listing_count: u32,
     /// Whether its address has refused a connection since its last sign of life.
     is_stopped: bool,
-    /// Whether that happened after the last listing. The next one may then show a heartbeat that is older.
+    /// Whether it has stopped or disconnected after the last listing. The next one may then show an older heartbeat.
     has_just_stopped: bool,
     /// Whether it has reported since its last sign of life that it cannot reach the store.
     is_disconnected: bool,
@@ -125,6 +125,7 @@ impl Directory {
         if id == self.local.id {
             self.is_local_disconnected = is_disconnected;
         } else if let Some(entry) = self.peers.get_mut(&id) {
+            entry.has_just_stopped |= is_disconnected && !entry.is_disconnected;
             entry.is_disconnected = is_disconnected;
         }
     }
@@ -177,6 +178,10 @@ impl Directory {
 
     pub fn is_local_excluded(&self) -> bool {
         self.excluded_ids.contains(&self.local.id)
+    }
+
+    pub fn list_excluded_peers(&self) -> Vec<Member> {
+        self.list_live_peers().into_iter().filter(|peer| self.excluded_ids.contains(&peer.id)).collect()
     }
 
     /// Returns `None` for an unknown node.
@@ -237,7 +242,10 @@ impl Directory {
             .peers
             .values()
             .filter(|entry| is_included(entry) && !entry.has_rejected && !entry.is_expired());
-        for member in live_entries.map(|entry| &entry.member) {
+        // A process that has left has deleted its heartbeat, so its successor can have a lower generation.
+        for member in
+            live_entries.map(|entry| &entry.member).filter(|member| member.state != MemberState::Left)
+        {
             let newest = newest_by_slot.entry(member.slot).or_insert(member);
             if member.generation >= newest.generation {
                 *newest = member;

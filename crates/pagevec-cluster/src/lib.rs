@@ -31,6 +31,7 @@ use futures::FutureExt;
 use pagevec_storage::{Environment, Store};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -96,6 +97,8 @@ pub struct Cluster {
     view: Arc<MembershipView>,
     peers: RwLock<FxHashMap<NodeId, Arc<Peer>>>,
     has_unreachable_object: AtomicBool,
+    /// Notified after each successful heartbeat round.
+    round_finished: Notify,
     /// The nodes that peers have asked this node to probe.
     requested_probe_ids: Mutex<BTreeSet<NodeId>>,
     tasks: TaskScope,
@@ -138,6 +141,7 @@ impl Cluster {
             view,
             peers: RwLock::default(),
             has_unreachable_object: AtomicBool::new(false),
+            round_finished: Notify::new(),
             requested_probe_ids: Mutex::default(),
         });
         cluster.view.list_heartbeats(false).await?;

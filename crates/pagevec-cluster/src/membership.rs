@@ -1,6 +1,6 @@
 //! Joining, leaving and heartbeats.
 //!
-//! The bucket is the source of the membership: each node makes one PUT and one LIST per interval,
+//! The bucket is the source of the membership: each node makes one GET, one PUT and one LIST per interval,
 //! whatever the size of the cluster. Changes of state are also announced directly, so that they take
 //! effect at once. Membership only steers requests; no safety property depends on it.
 
@@ -44,6 +44,7 @@ impl Cluster {
         self.view.list_heartbeats(false).await?;
         self.announce().await;
         self.spawn(self.clone().send_heartbeats());
+        self.spawn(self.clone().delete_stale_heartbeats());
         self.spawn(self.clone().check_failed_reads());
         self.spawn(self.clone().monitor_links());
         self.spawn(self.clone().connect_to_members());
@@ -64,7 +65,11 @@ impl Cluster {
     /// Advances the state of the local node, and tells the peers and the bucket.
     pub async fn set_state(self: &Arc<Self>, state: MemberState) {
         self.view.update_directory(|directory| directory.local.state = directory.local.state.max(state));
-        if let ((), Err(error)) = tokio::join!(biased; self.announce(), self.view.write_heartbeat()) {
+        let store_state = async {
+            self.view.write_heartbeat().await?;
+            self.view.delete_earlier_heartbeats().await
+        };
+        if let ((), Err(error)) = tokio::join!(biased; self.announce(), store_state) {
             tracing::warn!(%error, ?state, "cannot store the new state of this node");
         }
     }
@@ -130,12 +135,24 @@ impl Cluster {
         }
     }
 
-    /// A failed write ends the round, because the peers' writes may be failing too.
+    /// A failed renewal ends the round, because those of the peers may be failing too.
     async fn run_heartbeat_round(&self) -> Result<(), Error> {
-        self.view.write_heartbeat().await?;
+        self.view.renew_heartbeat().await?;
         self.view.list_heartbeats(true).await?;
         self.peers.write().retain(|_, peer| peer.is_in_use() || Arc::strong_count(peer) > 1);
-        let stale_keys = self.view.directory.lock().list_stale_keys();
-        self.view.delete_keys(stale_keys).await
+        self.round_finished.notify_one();
+        Ok(())
+    }
+
+    /// Runs beside the heartbeats, because a node that awaited a stalled delete would expire.
+    async fn delete_stale_heartbeats(self: Arc<Self>) {
+        loop {
+            self.round_finished.notified().await;
+            let stale_keys = self.view.directory.lock().list_stale_keys();
+            let deletion = self.view.delete_keys(stale_keys).await;
+            if let Err(error) = deletion.and(self.view.delete_earlier_heartbeats().await) {
+                tracing::warn!(%error, "cannot delete stale heartbeats");
+            }
+        }
     }
 }

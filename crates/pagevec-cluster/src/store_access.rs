@@ -10,10 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pagevec_storage::Priority;
 use serde::{Deserialize, Serialize};
 
-use crate::directory::format_heartbeat_key;
 use crate::{Cluster, Member, NodeId, Role, Rpc};
 
 const PROBED_PEER_COUNT: usize = 3;
@@ -115,10 +113,6 @@ impl Cluster {
     }
 
     async fn probe_store(&self, timeout: Duration) -> bool {
-        let key = format_heartbeat_key(&self.get_local_member());
-        let probe = async {
-            self.store.get(&key, Priority::Head).await.is_ok() && self.view.write_heartbeat().await.is_ok()
-        };
-        tokio::time::timeout(timeout, probe).await.unwrap_or(false)
+        matches!(tokio::time::timeout(timeout, self.view.renew_heartbeat()).await, Ok(Ok(())))
     }
 }

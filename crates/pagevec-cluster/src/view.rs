@@ -67,7 +67,13 @@ impl MembershipView {
         }
     }
 
-    /// Stores the current record of the local node, and deletes its earlier records.
+    /// Reads the heartbeat before it writes it, so that a node that cannot read expires like one that cannot write.
+    pub async fn renew_heartbeat(&self) -> Result<(), Error> {
+        self.store.get(&format_heartbeat_key(&self.get_local_member()), Priority::Head).await?;
+        self.write_heartbeat().await
+    }
+
+    /// Stores the current record of the local node.
     pub async fn write_heartbeat(&self) -> Result<(), Error> {
         let mut writer = self.heartbeat_writer.lock().await;
         let local = self.get_local_member();
@@ -79,8 +85,16 @@ impl MembershipView {
             writer.sequence_number += 1;
             self.store.put(&key, seal(&key, &writer.sequence_number), Priority::Head).await?;
         }
-        self.delete_keys(writer.keys.iter().filter(|&other| *other != key).cloned().collect()).await?;
-        writer.keys.retain(|other| *other == key);
+        Ok(())
+    }
+
+    /// Deletes the records of the local node's earlier states. A slow delete delays no heartbeat.
+    pub async fn delete_earlier_heartbeats(&self) -> Result<(), Error> {
+        let mut keys = self.heartbeat_writer.lock().await.keys.clone();
+        let current_key = format_heartbeat_key(&self.get_local_member());
+        keys.retain(|key| *key != current_key);
+        self.delete_keys(keys.clone()).await?;
+        self.heartbeat_writer.lock().await.keys.retain(|key| !keys.contains(key));
         Ok(())
     }
 

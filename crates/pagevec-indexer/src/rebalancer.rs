@@ -14,8 +14,8 @@ use pagevec_serving::{LoadedIndex, SegmentLocator};
 use crate::code_width::{CodeWidthChanges, find_narrowable_width, find_next_wider_width, needs_width_change};
 use crate::fleet_monitor::{FleetState, PlacementBudget, Stability};
 use crate::shard_assigner::{
-    MAX_UNOPTIMIZED_SEGMENT_COUNT, OPTIMIZATION_DIVISOR, create_shard_options, list_placed_runs,
-    set_shard_members,
+    MAX_UNOPTIMIZED_SEGMENT_COUNT, OPTIMIZATION_DIVISOR, create_shard_options, lacks_replicas,
+    list_placed_runs, set_shard_members,
 };
 
 /// For one publication, a node loads one segment, or up to its spare memory and one part in this many of its memory.
@@ -124,6 +124,7 @@ pub fn needs_rebalancing(summary: &PlacementSummary, budget: &PlacementBudget) -
         && !summary.goal.is_some_and(is_current);
     let has_lost_nodes = summary.goal.is_some_and(|goal| goal.node_count > budget.goal.node_count);
     (is_outdated
+        || lacks_replicas(summary.sharded_segment_count, summary.goal, budget)
         || budget.is_unbalanced
         || summary.extra_bytes > MAX_EXCESS * budget.extra_bytes
         || summary.broadcast_bytes > MAX_EXCESS * budget.broadcast_bytes)

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pagevec_catalog::PlacementGoal;
 use pagevec_catalog::ShardAssignment;
 use pagevec_cluster::Member;
 use pagevec_error::Result;
@@ -29,6 +30,12 @@ pub fn count_sharded_segments(manifest: &Manifest) -> u32 {
 /// Whether so few segments have shards that the nodes of the shards can change without a rebalancing.
 fn can_replace_fleet(manifest: &Manifest) -> bool {
     count_sharded_segments(manifest) <= MAX_UNOPTIMIZED_SEGMENT_COUNT
+}
+
+/// Whether `segment_count` segments that were placed for `goal` may have fewer replicas than `budget` allows.
+pub fn lacks_replicas(segment_count: u32, goal: Option<PlacementGoal>, budget: &PlacementBudget) -> bool {
+    let count_replicas = |goal: PlacementGoal| goal.node_count.min(goal.replica_factor as u32);
+    segment_count > 0 && goal.map_or(1, count_replicas) < count_replicas(budget.goal)
 }
 
 /// Makes `members` the nodes of the shards of `manifest`.
@@ -71,7 +78,9 @@ pub fn assign_runs(
     }
     if can_replace_fleet(&manifest) {
         set_shard_members(&mut manifest, &members);
-        manifest.placement_goal = Some(budget.goal);
+        if !lacks_replicas(count_sharded_segments(&manifest), manifest.placement_goal, budget) {
+            manifest.placement_goal = Some(budget.goal);
+        }
     }
     let (runs, options) =
         (list_placed_runs(draft), create_shard_options(draft, &manifest, &members, budget, seed));

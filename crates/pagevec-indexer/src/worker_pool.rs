@@ -44,15 +44,17 @@ impl WorkerPool {
         }
     }
 
-    /// Waits for a free slot, and takes it on the least busy indexer. An indexer in `failed_ids` is used only if
-    /// there is no other: one that fails every step always has free slots.
+    /// Waits for a free slot, and takes it on the least busy indexer. An indexer in `failed_ids` or without the store
+    /// is used only if there is no other: one that fails every step always has free slots.
     pub async fn acquire_slot(&self, failed_ids: &[NodeId]) -> WorkerSlot<'_> {
         let _turn = self.queue.lock().await;
         loop {
             let mut workers = self.cluster.list_members_with_role(Role::Indexer);
             workers.retain(|worker| self.cluster.get_health(worker) != Health::Suspected);
-            if workers.iter().any(|worker| !failed_ids.contains(&worker.id)) {
-                workers.retain(|worker| !failed_ids.contains(&worker.id));
+            let is_usable =
+                |worker: &Member| !failed_ids.contains(&worker.id) && !self.cluster.is_disconnected(worker);
+            if workers.iter().any(is_usable) {
+                workers.retain(is_usable);
             }
             {
                 let mut counts = self.used_slot_counts.lock();

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_cluster::Rpc;
+use pagevec_cluster::{Member, Rpc};
 use pagevec_error::Result;
 use pagevec_serving::Namespace;
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ pub struct NodeHealth {
     pub assigned_segment_count: usize,
     /// Those of them that are not in memory.
     pub missing_segment_count: usize,
+    /// The fraction of the fleet's usable memory that the namespaces active on this node need at least.
+    pub capacity_used_ratio: f64,
     /// The resources of the whole process.
     pub process: ProcessUsage,
 }
@@ -91,6 +93,11 @@ impl Node {
         }
     }
 
+    /// Returns the other running nodes that are excluded because of a lasting network partition.
+    pub fn list_excluded_peers(&self) -> Vec<Member> {
+        self.cluster.list_excluded_peers()
+    }
+
     /// Describes this node.
     pub fn get_health(&self) -> NodeHealth {
         let (assigned_segment_count, missing_segment_count) =
@@ -103,6 +110,7 @@ impl Node {
             memory_pool_used_bytes: self.get_memory_pool().get_used_bytes(),
             assigned_segment_count,
             missing_segment_count,
+            capacity_used_ratio: self.get_capacity_used_ratio(),
             process: ProcessUsage::read_current(),
         }
     }

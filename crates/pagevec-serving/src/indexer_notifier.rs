@@ -47,10 +47,14 @@ struct NotificationState {
     log_reads: Mutex<(ArtifactId, usize)>,
 }
 
-/// Returns the holder of the maintenance job, if it is a member.
+/// Returns the holder of the maintenance job, if it is a member that has not lost the store.
 pub fn find_job_holder(cluster: &Cluster, head: &Head) -> Option<Member> {
     let (_, leader_id) = head.find_maintenance_job()?;
-    cluster.get_members().iter().find(|member| member.id.0 == leader_id).cloned()
+    cluster
+        .get_members()
+        .iter()
+        .find(|member| member.id.0 == leader_id && !cluster.is_disconnected(member))
+        .cloned()
 }
 
 /// Sends [`Wake`] at a bounded rate per namespace, until an indexer has answered.

@@ -57,6 +57,8 @@ pub struct StoreFaults {
     pub failing_requests: Option<(RequestFilter, Duration)>,
     /// The nodes whose writes and deletes fail.
     pub read_only_nodes: Vec<usize>,
+    /// The node whose reads of objects fail. Its listings succeed.
+    pub write_only_node: Option<usize>,
 }
 
 /// A request that a scenario has stopped before it takes effect. Dropping it lets the request continue.
@@ -168,8 +170,9 @@ impl Bucket {
             || self.random.draw_duration(if draw(faults.delay_rate) { 100..=8000 } else { 5..=40 });
         let (mut request_latency, response_latency) = (draw_latency(), draw_latency());
         let is_throttled = draw(faults.throttle_rate);
-        let is_denied =
-            faults.read_only_nodes.contains(&node) && !matches!(access, Access::Get | Access::List);
+        let is_denied = faults.read_only_nodes.contains(&node)
+            && !matches!(access, Access::Get | Access::List)
+            || faults.write_only_node == Some(node) && access == Access::Get;
         if is_throttled || is_denied || faults.disconnected_node == Some(node) || draw(faults.error_rate) {
             sleep(request_latency).await;
             let throttled = StoreError::Throttled { message: "injected 503".to_owned() };

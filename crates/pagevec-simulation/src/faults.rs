@@ -122,6 +122,7 @@ impl Simulation {
     pub(crate) fn draw_store_faults(&self) -> StoreFaults {
         let draw_rate = || self.random.choose(&[0.0, 0.0, 0.01, 0.1]);
         StoreFaults {
+            write_only_node: None,
             response_delay: Duration::ZERO,
             error_rate: draw_rate(),
             throttle_rate: draw_rate(),

@@ -37,7 +37,11 @@ pub fn choose_excluded_nodes(nodes: &[Member], reports: &[Report]) -> BTreeSet<N
         let Some(index) = candidates.max_by_key(|&index| {
             let role_size =
                 if is_query_node(&index) { query_node_count } else { nodes.len() - query_node_count };
-            (broken_links[index].len(), role_size, report_counts[index], nodes[index].slot)
+            let query_link_count = broken_links[index]
+                .iter()
+                .filter(|peer| is_query_node(&index) && is_query_node(peer))
+                .count();
+            (query_link_count, broken_links[index].len(), role_size, report_counts[index], nodes[index].slot)
         }) else {
             return excluded_ids;
         };

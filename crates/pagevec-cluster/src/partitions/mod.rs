@@ -42,6 +42,11 @@ impl Cluster {
         self.view.directory.lock().is_local_excluded()
     }
 
+    /// The peers that still write heartbeats, but are excluded because of a lasting partition.
+    pub fn list_excluded_peers(&self) -> Vec<Member> {
+        self.view.directory.lock().list_excluded_peers()
+    }
+
     pub(crate) fn register_link_probe_handler(self: &Arc<Self>) {
         self.register_method(self, async |cluster, ProbeLink(ids)| {
             cluster.requested_probe_ids.lock().extend(ids);

@@ -319,3 +319,19 @@ async fn suspicions_of_stalled_peers_open_no_connection() {
     }
     assert_eq!(fixture.network.get_connection_count(), 3 * 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_process_that_has_left_does_not_hide_its_successor() {
+    let fixture = Fixture::new();
+    let mut nodes = fixture.start_nodes(3).await;
+    // The crash gives the second process a higher generation than the third.
+    for is_graceful in [false, true, true] {
+        if is_graceful {
+            nodes[2].leave().await;
+        }
+        nodes[2].stop();
+        nodes[2] = fixture.start_node("peer2").await;
+        assert_one_cluster(&nodes).await;
+        sleep(Duration::from_secs(7)).await;
+    }
+}

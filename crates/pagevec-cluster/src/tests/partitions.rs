@@ -90,6 +90,12 @@ async fn exclusion_spares_the_only_indexer_and_the_majority_of_the_query_nodes()
 }
 
 #[tokio::test(start_paused = true)]
+async fn indexers_beside_one_query_node_do_not_displace_the_others() {
+    let roles = [[Role::Query; 5].as_slice(), &[Role::Indexer; 4]].concat();
+    assert_exclusion(&roles, |source, destination| (source < 4) != (destination < 4), 4..9).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_whose_connections_are_refused_stays_excluded_despite_its_heartbeats() {
     let fixture = Fixture::new();
     let nodes = fixture.start_nodes(3).await;

@@ -282,3 +282,23 @@ async fn a_full_log_evicts_no_replica() {
     fleet.measure_load(Traffic::Uniform, 20).await;
     assert_eq!(fleet.sum_counter("pagevec_page_cache_evictions_total"), 0.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_namespace_of_few_segments_gains_its_second_replica_when_nodes_are_added() {
+    const NODE_BYTES: u64 = 200_000;
+    for has_flush in [false, true] {
+        let mut fleet = start_fleet(1, NODE_BYTES, 400, 400).await;
+        fleet.start_nodes(Role::Query, 1..3, NODE_BYTES).await;
+        let count_replicas = async || {
+            let node = fleet.list_query_nodes()[0];
+            node.lookup(NAME, LookupRequest::default()).await.unwrap();
+            node.get_namespace_health(NAME).unwrap().min_replica_count
+        };
+        assert_eq!(count_replicas().await, Some(1));
+        if has_flush {
+            fleet.flush_rows(400..403).await;
+        }
+        wait_until("each segment has two replicas", async || count_replicas().await >= Some(2)).await;
+        fleet.stop_nodes((0..3).chain([INDEXER_INDEX]));
+    }
+}

@@ -575,7 +575,7 @@ impl SegmentCache {
             let (segment_cache, name) = (self.clone(), name.clone());
             self.cluster.spawn(async move {
                 scopeguard::defer! { segment_cache.residency.write().refreshing.remove(&name); }
-                segment_cache.source.refresh_run_set(&name).await;
+                segment_cache.source.refresh_run_set(&name).await.ok();
                 sleep(REFRESH_INTERVAL).await;
             });
         }

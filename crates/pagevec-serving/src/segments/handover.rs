@@ -8,10 +8,10 @@ use futures::StreamExt;
 use futures::future::join_all;
 use pagevec_catalog::list_recent_namespace_names;
 use pagevec_cluster::{Cluster, Member, MemberState, NodeId, Role, Rpc};
-use pagevec_error::Result;
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::Store;
 use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
@@ -19,6 +19,7 @@ use super::locator::SegmentLocator;
 use super::source::RunSetSource;
 
 const LISTING_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 const RECENT_NAMESPACE_COUNT: usize = 8;
 const NAMESPACE_CONCURRENCY: usize = 32;
 
@@ -106,21 +107,32 @@ impl Handover {
         if peers.is_empty() {
             self.cluster.set_state(MemberState::Warming).await;
         }
-        let replies = self.cluster.broadcast(peers.clone(), ListNamespaces(local.id), LISTING_TIMEOUT).await;
+        while let Err(error) = self.load_share(&peers).await {
+            tracing::warn!(%error, "cannot load this node's share of the index; it stays unready and tries again");
+            sleep(self.store.get_environment().add_jitter(RETRY_DELAY)).await;
+        }
+    }
+
+    async fn load_share(self: &Arc<Self>, peers: &[Member]) -> Result<()> {
+        let request = ListNamespaces(self.cluster.get_local_member().id);
+        let replies = self.cluster.broadcast(peers.to_vec(), request, LISTING_TIMEOUT).await;
         let mut names: BTreeSet<_> = replies.into_iter().flatten().collect();
         if names.is_empty() {
             // After a restart of the whole cluster, nobody knows which namespaces were in use.
-            let recent_names = list_recent_namespace_names(&self.store, RECENT_NAMESPACE_COUNT).await;
-            names.extend(recent_names.into_iter().flatten().map(Arc::from));
+            let recent_names = list_recent_namespace_names(&self.store, RECENT_NAMESPACE_COUNT).await?;
+            names.extend(recent_names.into_iter().map(Arc::from));
         }
         if names.is_empty() {
-            return;
+            return Ok(());
         }
-        if let Err(error) = self.clone().warm_segments(names.into_iter().collect()).await {
-            tracing::warn!(%error, "warming failed; segments will be loaded on demand");
+        match self.clone().warm_segments(names.into_iter().collect()).await {
+            Err(error) if should_retry(&error) => return Err(error),
+            Err(error) => tracing::warn!(%error, "warming failed; segments will be loaded on demand"),
+            Ok(()) => {}
         }
         // The load bound also moves some segments between the other nodes.
-        self.cluster.broadcast(peers, WarmSegments(Vec::new()), self.config.drain_timeout).await;
+        self.cluster.broadcast(peers.to_vec(), WarmSegments(Vec::new()), self.config.drain_timeout).await;
+        Ok(())
     }
 
     fn list_namespaces_of(&self, id: NodeId) -> Vec<Arc<str>> {
@@ -135,14 +147,17 @@ impl Handover {
 
     async fn warm_segments(self: Arc<Self>, names: Vec<Arc<str>>) -> Result<()> {
         let (source, segment_cache) = (&self.source, &self.segment_cache);
-        futures::stream::iter(names)
-            .for_each_concurrent(
-                NAMESPACE_CONCURRENCY,
-                |name| async move { source.refresh_run_set(&name).await },
-            )
-            .await;
+        let refreshes =
+            futures::stream::iter(names).map(|name| async move { source.refresh_run_set(&name).await });
+        let mut results: Vec<_> = refreshes.buffer_unordered(NAMESPACE_CONCURRENCY).collect().await;
         let warm = |run_set: Arc<_>| async move { segment_cache.load_assigned_pages(&run_set, None).await };
         let loads = futures::stream::iter(self.segment_cache.list_active_run_sets()).map(warm);
-        loads.buffer_unordered(NAMESPACE_CONCURRENCY).collect::<Vec<_>>().await.into_iter().collect()
+        results.extend(loads.buffer_unordered(NAMESPACE_CONCURRENCY).collect::<Vec<_>>().await);
+        results.into_iter().filter_map(Result::err).max_by_key(should_retry).map_or(Ok(()), Err)
     }
+}
+
+/// A damaged namespace or a lack of memory does not end by itself, and must not keep a node from serving the rest.
+fn should_retry(error: &Error) -> bool {
+    error.is_transient() && error.code != ErrorCode::Overloaded
 }

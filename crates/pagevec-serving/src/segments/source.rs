@@ -19,7 +19,7 @@ pub enum RunSetChange {
 /// The sender of [`RunSetChange`]s.
 pub trait RunSetSource: Send + Sync {
     /// Reads the current manifest of the namespace `name`, and sends any change before it returns.
-    fn refresh_run_set<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ()>;
+    fn refresh_run_set<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>>;
 
     /// Returns a log of the namespace `name` that starts with the objects whose index sections are at `extents`.
     fn load_log_prefix(self: Arc<Self>, name: Arc<str>, extents: &[Extent])

@@ -93,11 +93,11 @@ impl RunSetSource for TestSource {
         unreachable!("the namespaces of these tests have no log")
     }
 
-    fn refresh_run_set<'a>(&'a self, _name: &'a str) -> BoxFuture<'a, ()> {
+    fn refresh_run_set<'a>(&'a self, _name: &'a str) -> BoxFuture<'a, Result<()>> {
         if let Some(run_set) = self.unsent_run_set.lock().take() {
             self.sender.send(RunSetChange::Replaced(run_set)).unwrap();
         }
-        Box::pin(std::future::ready(()))
+        Box::pin(std::future::ready(Ok(())))
     }
 }
 

@@ -422,11 +422,10 @@ impl RunSetSource for SnapshotCache {
         })
     }
 
-    fn refresh_run_set<'a>(&'a self, name: &'a str) -> BoxFuture<'a, ()> {
+    fn refresh_run_set<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
-            if let Err(error) = self.refresh_namespace(name).await {
-                tracing::warn!(%error, namespace = name, "cannot open the namespace");
-            }
+            (self.refresh_namespace(name).await)
+                .inspect_err(|error| tracing::warn!(%error, namespace = name, "cannot open the namespace"))
         })
     }
 }

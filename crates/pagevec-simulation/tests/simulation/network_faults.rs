@@ -39,6 +39,8 @@ fn majority_serves_and_indexes_during_a_lasting_partition() {
             isolated_nodes.iter().for_each(|&index| simulation.isolate_node(index));
             send_requests_until_recovery(&simulation).await;
             assert_eq!(list_unready_nodes(&simulation).await, isolated_nodes);
+            let excluded_count = simulation.call_node(0, async |node| Ok(node.list_excluded_peers().len()));
+            assert_eq!(excluded_count.await, Ok(isolated_nodes.len()));
             for index in (0..5).filter(|index| !isolated_nodes.contains(index)) {
                 index_rows(&simulation, index, 380..420).await;
                 assert_eq!(simulation.count_rows(index, NAME, None).await, Ok(420));

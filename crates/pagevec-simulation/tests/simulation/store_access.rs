@@ -117,3 +117,71 @@ fn node_whose_heartbeats_work_but_whose_reads_fail_is_unready_unless_all_do() {
         }
     });
 }
+
+#[test]
+fn committer_that_cannot_read_is_replaced_and_unready_until_it_can() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        simulation
+            .set_store_faults(StoreFaults { write_only_node: Some(committer), ..StoreFaults::default() });
+        sleep(DETECTION_DELAY).await;
+        for id in 1..150 {
+            assert_eq!(list_unready_nodes(&simulation).await, [committer]);
+            assert_ne!(find_committer(&simulation).await, committer);
+            upsert_rows(&simulation, choose_other_query_node(committer), id..id + 1).await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        simulation.set_store_faults(StoreFaults::default());
+        sleep(DETECTION_DELAY).await;
+        assert!(list_unready_nodes(&simulation).await.is_empty());
+        assert_eq!(find_committer(&simulation).await, committer);
+    });
+}
+
+#[test]
+fn leading_indexer_that_cannot_read_is_replaced() {
+    run_scenario(Topology::default(), async |simulation| {
+        let upload = start_compaction(&simulation).await;
+        simulation
+            .set_store_faults(StoreFaults { write_only_node: Some(upload.node), ..StoreFaults::default() });
+        sleep(DETECTION_DELAY).await;
+        let start = Instant::now();
+        upsert_rows(&simulation, 0, 40..60).await;
+        simulation.wait_until("the log is indexed", || simulation.get_head(NAME).log.is_empty()).await;
+        assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    });
+}
+
+#[test]
+fn joining_node_is_unready_until_its_reads_of_the_index_succeed() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..400).await;
+        let is_failing: fn(usize, Access, &str) -> bool = |node, _, key| node == 1 && is_data_key(key);
+        let failing_requests = Some((is_failing, Duration::ZERO));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        simulation.restart_node(1);
+        sleep(Duration::from_secs(120)).await;
+        let state = simulation.call_node(1, async |node| Ok(node.get_local_member().state)).await;
+        assert_eq!(state, Ok(pagevec_cluster::MemberState::Joining));
+        simulation.set_store_faults(StoreFaults::default());
+        simulation.wait_until_ready().await;
+        let health = simulation.call_node(1, async |node| Ok(node.get_health())).await.unwrap();
+        assert!(health.assigned_segment_count > 0 && health.missing_segment_count == 0, "{health:?}");
+    });
+}
+
+#[test]
+fn stalled_deletes_expire_no_node() {
+    run_scenario(Topology::default(), async |simulation| {
+        let is_delete: fn(usize, Access, &str) -> bool = |_, access, _| access == Access::Delete;
+        let failing_requests = Some((is_delete, Duration::from_secs(3600)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        simulation.lose_node(4);
+        sleep(Duration::from_secs(30)).await;
+        for second in 0..120 {
+            let member_count = simulation.call_node(second % 4, async |node| Ok(node.list_members().len()));
+            assert_eq!(member_count.await, Ok(4), "second {second}");
+            sleep(Duration::from_secs(1)).await;
+        }
+    });
+}

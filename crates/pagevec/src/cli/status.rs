@@ -42,6 +42,9 @@ pub async fn run_status(arguments: StatusArguments) -> anyhow::Result<()> {
         status.next_cursor = page.next_cursor;
     }
     let NodeList { nodes } = client.get_json("/v1/nodes").await?;
+    // The answering node knows only its own active namespaces, and an indexer has none.
+    status.capacity_used_ratio =
+        nodes.iter().map(|node| node.capacity_used_ratio).fold(status.capacity_used_ratio, f64::max);
     let report = Report { warnings: list_warnings(&status, &nodes), status, nodes };
     let text = if arguments.json { serde_json::to_string_pretty(&report)? } else { format_tables(&report) };
     match writeln!(std::io::stdout(), "{text}") {

@@ -36,6 +36,11 @@ pub fn list_warnings(status: &Status, nodes: &[NodeHealth]) -> Vec<String> {
         let problems = list_node_problems(member, nodes.iter().find(|node| node.id == member.id));
         lines.extend(problems.iter().map(|problem| format!("WARNING {}: {problem}", member.http_address)));
     }
+    for address in &status.excluded_addresses {
+        lines.push(format!(
+            "WARNING {address}: the node runs, but is excluded because of a network partition"
+        ));
+    }
     for namespace @ NamespaceStatus { id, .. } in &status.namespaces {
         lines.extend(
             list_namespace_problems(namespace).iter().map(|problem| format!("WARNING {id}: {problem}")),
@@ -157,6 +162,9 @@ mod tests {
         assert_single_warning("no query node", |status, _| status.members[0].role = Role::Indexer);
         assert_single_warning("takes 70%", |status, _| status.capacity_used_ratio = 0.7);
         assert_single_warning("host:1: the node does not answer", |_, node| node.id = "2".to_owned());
+        assert_single_warning("host:3: the node runs", |status, _| {
+            status.excluded_addresses.push("host:3".to_owned())
+        });
         assert_single_warning("host:1: cause", |_, node| node.unready_cause = Some("cause".to_owned()));
         assert_single_warning("1 of 9 assigned segments", |_, node| node.missing_segment_count = 1);
         assert_single_warning("uses 95%", |_, node| node.process.resident_bytes = 95);

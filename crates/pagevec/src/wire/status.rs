@@ -15,6 +15,9 @@ pub struct Status {
     #[serde(default)]
     pub capacity_used_ratio: f64,
     pub members: Vec<MemberStatus>,
+    /// The HTTP addresses of the other running nodes that are excluded because of a network partition.
+    #[serde(default)]
+    pub excluded_addresses: Vec<String>,
     /// One page of the namespaces.
     pub namespaces: Vec<NamespaceStatus>,
     /// The namespaces of that page that cannot be described.

@@ -46,12 +46,18 @@ async fn status_and_metrics_follow_the_state_of_the_cluster() {
     assert!(report["nodes"][0]["process"]["resident_bytes"].as_u64() > Some(1 << 20), "{report}");
     assert!(create_command().args(["status", "--url", &api.url]).output().await.unwrap().status.success());
 
-    let _indexer = Node::start(&store, &["--role", "indexer", "--gc-grace", "0s"]).await;
+    let indexer = Node::start(&store, &["--role", "indexer", "--gc-grace", "0s"]).await;
     wait_for_gauge("pagevec_recall", |recall| recall >= 0.95).await;
     wait_for_gauge("pagevec_backlog_age_seconds", |seconds| seconds == 0.0).await;
     wait_for_warning(api, Some("a segment has 1 of 2 replicas")).await;
     let mut second_node = Node::start(&store, &["--role", "query"]).await;
-    wait_for_warning(api, None).await;
+    let ratio = wait_for_warning(api, None).await["capacity_used_ratio"].as_f64();
+    assert!(ratio > Some(0.0));
+    wait_until("the indexer reports the memory of the query nodes", async || {
+        let reports = tokio::join!(wait_for_warning(api, None), wait_for_warning(&indexer.api, None));
+        reports.0["capacity_used_ratio"] == reports.1["capacity_used_ratio"]
+    })
+    .await;
     send_signal(&second_node.child, Signal::STOP);
     wait_for_warning(api, Some("a segment has 1 of 2 replicas")).await;
     second_node.child.kill().await.unwrap();

@@ -77,6 +77,11 @@ pub async fn get_status(
         index_memory_bytes: node.get_index_memory_bytes(),
         capacity_used_ratio: node.get_capacity_used_ratio(),
         members: node.list_members().iter().map(MemberStatus::from).collect(),
+        excluded_addresses: node
+            .list_excluded_peers()
+            .iter()
+            .map(|peer| peer.http_address.to_string())
+            .collect(),
         namespaces,
         failed_namespaces,
         next_cursor: page.next_cursor,
