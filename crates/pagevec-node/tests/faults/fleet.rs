@@ -60,8 +60,12 @@ async fn wait_until(condition: impl AsyncFn() -> bool) {
 impl Fleet {
     /// Starts `node_count` query nodes and an indexer, and imports the rows. `FLEET_SEED` selects another run.
     pub async fn start(node_count: usize, traffic: Traffic) -> Self {
-        let random =
-            Environment::simulated(std::env::var("FLEET_SEED").map_or(0, |seed| seed.parse().unwrap()));
+        let seed = std::env::var("FLEET_SEED").map_or(0, |seed| seed.parse().unwrap());
+        Self::start_with_seed(node_count, traffic, seed).await
+    }
+
+    pub async fn start_with_seed(node_count: usize, traffic: Traffic, seed: u64) -> Self {
+        let random = Environment::simulated(seed);
         let row_count = (ROWS_PER_NODE * node_count as u64).max(4000);
         let fleet = Self {
             bucket: Bucket::new(random.clone()),

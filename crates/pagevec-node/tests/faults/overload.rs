@@ -1,5 +1,6 @@
 //! Which queries are refused while the CPUs or the store are overloaded, slow or stalled.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -63,41 +64,53 @@ async fn overloaded_cpus_keep_throughput_and_latency() {
 #[tokio::test(start_paused = true)]
 async fn overloaded_links_to_the_store_keep_throughput_and_latency() {
     let fleet = Fleet::start(8, Traffic::Uniform).await;
-    // These links are as much slower as the records are smaller, so the window of background reads would fill them.
-    fleet.freeze_version();
     *fleet.bucket.transfer_time_per_byte.lock() = Duration::from_nanos(1000);
     let refusals = offer_overload(&fleet, 300, 90).await.select_failures();
     assert!(refusals.compute_percentile_ms(95) <= 100, "{refusals}");
 }
 
-async fn overload_replicas_of_idle_coordinators(load_percent: usize, min_quick_refusal_percent: usize) {
-    let fleet = Fleet::start(12, Traffic::Uniform).await;
+/// Returns the refusals.
+async fn overload_replicas_of_idle_coordinators(fleet: Fleet, load_percent: usize) -> Outcomes {
     fleet.bypassed_indexes.lock().extend(2..12);
     fleet.freeze_version();
     (0..12).for_each(|index| fleet.set_cpu_slowdown(index, if index < 2 { 0.0 } else { 4.0 }));
-    let refusals = offer_overload(&fleet, load_percent, 80).await.select_failures();
-    assert!(refusals.compute_percentile_ms(min_quick_refusal_percent) <= 100, "{refusals}");
+    let refusals = offer_overload(&fleet, load_percent, 90).await.select_failures();
     assert!(refusals.compute_percentile_ms(100) <= 1000, "{refusals}");
+    refusals
 }
 
 #[tokio::test(start_paused = true)]
 async fn overloaded_replicas_keep_throughput_and_latency() {
-    overload_replicas_of_idle_coordinators(300, 90).await;
+    let refusals =
+        overload_replicas_of_idle_coordinators(Fleet::start(12, Traffic::Uniform).await, 300).await;
+    assert!(refusals.compute_percentile_ms(90) <= 100, "{refusals}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn slightly_overloaded_replicas_keep_throughput_and_latency() {
-    overload_replicas_of_idle_coordinators(120, 60).await;
+    let refusals =
+        overload_replicas_of_idle_coordinators(Fleet::start(12, Traffic::Uniform).await, 120).await;
+    assert!(refusals.compute_percentile_ms(60) <= 100, "{refusals}");
+}
+
+/// A known issue: about half of the seeds fail.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "over a tenth of the refusals are slow")]
+async fn slightly_overloaded_replicas_cause_quick_refusals() {
+    for seed in 0..8 {
+        let fleet = Fleet::start_with_seed(12, Traffic::Uniform, seed).await;
+        let refusals = overload_replicas_of_idle_coordinators(fleet, 120).await;
+        assert!(
+            refusals.compute_percentile_ms(90) <= 100,
+            "over a tenth of the refusals are slow: {refusals}"
+        );
+    }
 }
 
 #[tokio::test(start_paused = true)]
 async fn store_that_is_slow_at_any_load_causes_no_refusal() {
     let fleet = Fleet::start(4, Traffic::Uniform).await;
     for latency_ms in [400..401, 350..750, 1100..1300] {
-        if latency_ms.start > 1000 {
-            // With writes, queries then come near their timeout.
-            fleet.freeze_version();
-        }
         let set_fault = |is_slow| {
             *fleet.bucket.latency_ms.lock() = if is_slow { latency_ms.clone() } else { NORMAL_LATENCY_MS }
         };
@@ -106,30 +119,44 @@ async fn store_that_is_slow_at_any_load_causes_no_refusal() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn slow_machines_cause_refusals_only_of_the_queries_that_need_them() {
+/// Slows the machines `slow_indexes` down until queries are refused.
+async fn overload_slow_machines(fleet: &Fleet, slow_indexes: &BTreeSet<usize>) -> Outcomes {
     const RATE: usize = 160;
-    let fleet = Fleet::start(16, Traffic::Uniform).await;
-    let slow_indexes = fleet.bucket.find_only_replicas(3);
-    fleet.bypassed_indexes.lock().extend(&slow_indexes);
+    fleet.bypassed_indexes.lock().extend(slow_indexes);
     fleet.freeze_version();
     // The slowdown that overloads them depends on their segments.
     let mut slowdown = 20.0;
-    let outcomes = loop {
+    loop {
         let set_fault = |is_slow| {
             slow_indexes
                 .iter()
                 .for_each(|&index| fleet.set_cpu_slowdown(index, if is_slow { slowdown } else { 1.0 }))
         };
-        let outcomes = measure_fault(&fleet, RATE, RATE, hold_fault(set_fault)).await;
+        let outcomes = measure_fault(fleet, RATE, RATE, hold_fault(set_fault)).await;
         assert!(outcomes.select_successes().compute_percentile_ms(99) <= 1000, "{outcomes}");
         if outcomes.count_failures() > 0 {
-            break outcomes;
+            return outcomes;
         }
         slowdown *= 1.5;
         assert!(slowdown < 200.0, "{outcomes}");
-    };
+    }
+}
 
+/// A known issue: each query waits for a saturated replica to refuse it.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "refusals wait for a saturated replica")]
+async fn slow_machines_cause_quick_refusals() {
+    let fleet = Fleet::start(16, Traffic::Uniform).await;
+    let outcomes = overload_slow_machines(&fleet, &fleet.bucket.find_only_replicas(3)).await;
+    let refusals = outcomes.select_failures();
+    assert!(refusals.compute_percentile_ms(50) <= 10, "refusals wait for a saturated replica: {refusals}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_machines_cause_refusals_only_of_the_queries_that_need_them() {
+    let fleet = Fleet::start(16, Traffic::Uniform).await;
+    let slow_indexes = fleet.bucket.find_only_replicas(3);
+    let outcomes = overload_slow_machines(&fleet, &slow_indexes).await;
     slow_indexes.iter().for_each(|&index| fleet.network.isolate(&format_address(index)));
     let failures = outcomes.select_failures().0.into_iter();
     let repetitions = join_all(failures.map(|failure| fleet.send_query(failure.vector_seed, 0))).await;

@@ -26,7 +26,8 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
 /// The times in which the limit halves while queries queue, and doubles otherwise.
 const HALVING_DURATION: Duration = Duration::from_millis(250);
 const DOUBLING_DURATION: Duration = Duration::from_secs(4);
-/// The limit is also lifted after this long without evidence of a queue. A refusal counts as evidence.
+/// The limit is also lifted after this long without evidence of a queue. Using over half of the limit counts as
+/// evidence, because random arrivals can leave a second without a refusal even at 1.5 times the capacity.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
 /// The nodes share their queues, so each one's minimum limit is its fraction of this, within the two bounds.
 const MIN_CLUSTER_LIMIT: usize = 64;
@@ -184,7 +185,7 @@ impl State {
     fn update_limit(&mut self, has_local_queue: bool, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
         self.finished_count *= (-elapsed.div_duration_f64(TARGET_LATENCY)).exp();
-        if has_local_queue {
+        if has_local_queue || self.has_evidence(now) && 2.0 * self.running_count as f64 > self.limit {
             self.last_evidence = Some(now);
         }
         let limit = if !self.has_evidence(now) {

@@ -214,10 +214,13 @@ fn swap_that_lands_after_the_indexers_have_scanned_is_indexed() {
         for (id, delay_seconds) in [(1, 10), (2, 100)] {
             simulation.wait_until_settled(NAME).await;
             let swap = simulation.intercept(|_, access, _| access == Access::Swap);
+            // Otherwise a reader of the copy could complete the swap early.
+            let copy_swap = simulation.intercept(|_, access, _| access == Access::CopySwap);
             let write = simulation.write(committer, NAME, SHAPE, simulation.generate_upserts(SHAPE, [id]));
             let (_, swap) = join!(write, swap.inspect(|swap| simulation.restart_node(swap.node)));
             sleep(Duration::from_secs(delay_seconds)).await;
             swap.resume();
+            drop(copy_swap);
             sleep(Duration::from_secs(1)).await;
             assert_eq!(simulation.get_head(NAME).log.len(), 1);
             if delay_seconds > 30 {

@@ -220,3 +220,14 @@ async fn replicas_that_are_slow_at_any_load_cause_no_refusal() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_limit_without_refusals_is_lifted_only_if_it_is_mostly_unused() {
+    for (running_count, is_lifted) in [(99, false), (40, true)] {
+        let (admission, start) = (Admission::new(1024), Instant::now());
+        let mut state = admission.state.lock();
+        (state.limit, state.running_count, state.last_evidence) = (100.0, running_count, Some(start));
+        (1..=20).for_each(|step| state.update_limit(false, start + RELEASE_DELAY * step / 10));
+        assert_eq!(state.limit.is_infinite(), is_lifted, "{running_count} queries");
+    }
+}

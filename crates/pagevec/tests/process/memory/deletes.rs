@@ -39,13 +39,7 @@ async fn a_bulk_delete_of_long_ids_blocks_no_request() {
     let parts = (0..ROW_COUNT).step_by(PART_ROW_COUNT as usize).map(format_part);
     let import = async { wait_for_import(api, &commit_import(api, parts).await).await };
     enforce_memory_limit(&[&nodes[0], &nodes[1]], 320, import).await;
-    // New nodes, so that the memory that the import has freed does not count.
-    for mut node in nodes.into_iter().chain([indexer]) {
-        send_signal(&node.child, Signal::TERM);
-        node.child.wait().await.unwrap();
-    }
-    let nodes = join_all([0, 1].map(|_| start_node(&store, "query", 32, &[]))).await;
-    let api = &nodes[0].api;
+    drop(indexer);
 
     let upsert_row = async |index| {
         let body = format!(r#"{{"upsert_rows":[{}]}}"#, format_row(index));
