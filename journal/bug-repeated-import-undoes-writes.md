@@ -19,3 +19,6 @@ command takes two runs, which the first one says. A command that is killed betwe
 counts as finished; it has printed `published` by then.
 
 **Test.** `only_a_completed_command_is_imported_again`.
+
+**Still open.** Formats 1 and 2 derived other keys, and no earlier format recorded the key of a publication. Repeating
+such an import after the upgrade imports it again. `a_repeated_command_finds_the_import_of_format_2` is expected to fail.

@@ -12,6 +12,9 @@ how rows were divided into parts, and stored parts were skipped by index alone.
 only if the digest equals its own. Otherwise it cancels the upload and starts again. It compares the stored row counts
 with the rows read before it commits.
 
+**Failed attempt.** Always adding the attributes to the key made a command miss the open import of a partitioned input
+that format 3 had begun. They are now added only where the typed path and the canonical path give different ones.
+
 **Rejected without a trial.** Changing only the key: parts also depend on the namespace's schema and on the node's
 limits.
 

@@ -67,7 +67,7 @@ impl PartBuilder {
         // An export is restored as it was, wherever it is kept.
         for (file, header) in files.iter().zip(headers).filter(|(_, header)| header.origin.identity.is_none())
         {
-            partitions.add_path(&file.name, &header.column_names)?;
+            partitions.add_file(file, &header.column_names)?;
         }
         let header_names = headers.iter().flat_map(|header| &header.column_names);
         let column_names = header_names.chain(&partitions.column_names).cloned().collect();

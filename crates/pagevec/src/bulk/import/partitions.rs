@@ -9,6 +9,7 @@ use percent_encoding::percent_decode_str;
 
 use super::text_types::{parse_literal, parse_scalar};
 use crate::bulk::formats::{Chunk, ColumnNames, ColumnRole, ReadOptions};
+use crate::bulk::input::InputFile;
 
 /// How Hive, Spark and Arrow write a null.
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -20,18 +21,29 @@ pub struct Partitions {
     /// The columns with a value that is not an integer in its usual form. `007` is a string.
     text_columns: ColumnNames,
     pub column_names: ColumnNames,
+    /// Describes the paths that have other `name=value` directories as typed than in their canonical form.
+    pub noncanonical_values: String,
+}
+
+fn list_pairs(path: &str) -> Vec<(&str, &str)> {
+    let directory = path.rsplit_once('/').map_or("", |(directory, _)| directory);
+    let pairs = directory.split('/').filter_map(|component| component.split_once('='));
+    pairs.filter(|(name, _)| !name.is_empty()).collect()
 }
 
 impl Partitions {
-    /// A column in `stored_names` is read from the file, with its nulls, and not from `path`.
-    pub fn add_path(&mut self, path: &Arc<str>, stored_names: &ColumnNames) -> anyhow::Result<()> {
-        let directory = path.rsplit_once('/').map_or("", |(directory, _)| directory);
+    /// A column in `stored_names` is read from the file, with its nulls, and not from its path.
+    pub fn add_file(&mut self, file: &InputFile, stored_names: &ColumnNames) -> anyhow::Result<()> {
+        let (path, pairs) = (&file.name, list_pairs(&file.name));
+        // The revision starts with the canonical path.
+        if pairs != list_pairs(&file.revision) {
+            self.noncanonical_values += &format!("{:?}", (&file.revision, &pairs));
+        }
         let decode_text = |text| {
             let decoded = percent_decode_str(text).decode_utf8().map(String::from);
             decoded.with_context(|| format!("{path}: the percent-encoded text {text:?} is not UTF-8"))
         };
-        let pairs = directory.split('/').filter_map(|component| component.split_once('='));
-        for (name, text) in pairs.filter(|(name, _)| !name.is_empty()) {
+        for (name, text) in pairs {
             let (name, text) = (decode_text(name)?, decode_text(text)?);
             self.column_names.insert(name.clone());
             if text != NULL_PARTITION && !stored_names.contains(&name) {
@@ -42,13 +54,6 @@ impl Partitions {
             }
         }
         Ok(())
-    }
-
-    /// Returns a text that identifies the values of `paths`. It is empty if they have none.
-    pub fn format_values<'a>(&self, paths: impl Iterator<Item = &'a str>) -> String {
-        let values =
-            paths.enumerate().filter_map(|(index, path)| Some((index, self.values_by_path.get(path)?)));
-        values.map(|entry| format!("{entry:?}")).collect()
     }
 
     /// Adds the values of `path` to the rows that lack them. `known` has all types so far, and

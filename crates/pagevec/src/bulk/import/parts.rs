@@ -18,7 +18,7 @@ pub struct PartStream {
     pub parts: BoxStream<'static, anyhow::Result<Part>>,
     /// What the user should know about the ids, if anything. It is set before `parts` ends.
     pub id_notice: Arc<OnceLock<String>>,
-    /// Identifies the attributes that the paths supply, which depend on how the paths are spelled.
+    /// Identifies the attributes that the paths supply, as far as their spelling changes them.
     pub partition_values: String,
 }
 
@@ -68,7 +68,7 @@ pub async fn read_parts(
     });
     let headers: Vec<_> = checks.buffered(concurrency).try_collect().await?;
     let mut builder = PartBuilder::new(namespace_schema, options.clone(), types.clone(), &files, &headers)?;
-    let partition_values = builder.partitions.format_values(files.iter().map(|file| &*file.name));
+    let partition_values = std::mem::take(&mut builder.partitions.noncanonical_values);
     let consistency_check = check_consistent_reads(files.clone());
 
     let (chunk_sender, mut chunk_receiver) = mpsc::channel(concurrency.div_ceil(2));

@@ -4,7 +4,9 @@ use std::fs::File;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
+use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::process::Signal;
+use sha2::{Digest, Sha256};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::Notify;
 
@@ -312,4 +314,62 @@ async fn closed_output_streams_do_not_fail_a_transfer() {
             "{subcommand}"
         );
     }
+}
+
+/// Commits a file under the resume key that an earlier release derived from its `read_options`, deletes its row, and
+/// repeats the command.
+async fn repeat_import_of_earlier_release(read_options: &str) {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let path = directory.path().canonicalize().unwrap().join("matter=m7/rows.jsonl");
+    let row = json!({"id": 1, "vector": [1]});
+    std::fs::create_dir(path.parent().unwrap()).unwrap();
+    std::fs::write(&path, row.to_string()).unwrap();
+    File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let key_text = format!(
+        "(\"0.1.0\", TypeOptions {{ metric: None, schema: DeclaredSchema {{ typed: {:?}, untyped: {{}}, filterable_names: \
+         [] }}, datetime_unit: None }}, 16000, ReadOptions {{ format: None, id_column: None, vector_column: None, \
+         {read_options}, first_id: None, allow_partial_export: false }}){:?}",
+        pagevec_index::SchemaUpdate::default(),
+        (format!("{}@0", path.display()), row.to_string().len())
+    );
+    let send = async |method, suffix: &str, body: Json| {
+        let request = node.api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}"));
+        Reply::receive(request.json(&body)).await.expect_success()
+    };
+    send(Method::POST, "", json!({"resume_key": BASE64_STANDARD.encode(Sha256::digest(key_text))})).await;
+    send(Method::PUT, "/1/parts/0", json!({"upsert_rows": [row]})).await;
+    send(Method::POST, "/1/commit", json!({"part_count": 1})).await;
+    wait_until("the import is published", async || count_rows(&node.api).await == 1).await;
+    node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
+    expect_success(&mut create_import(&node.api, path)).await;
+    assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
+}
+
+#[tokio::test]
+async fn a_repeated_command_finds_the_import_of_format_3() {
+    repeat_import_of_earlier_release("excluded_columns: [], unnested_columns: [], no_quoting: false").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted row is back")]
+async fn a_repeated_command_finds_the_import_of_format_2() {
+    repeat_import_of_earlier_release("excluded_columns: []").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the killed export has left its job")]
+async fn a_repeated_export_releases_the_job_of_a_killed_one() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, path) =
+        (Node::start(&store, &["--role", "query"]).await, directory.path().join("rows.parquet"));
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let proxy = start_refusing_proxy(&node.api, "/parts/0", StatusCode::BAD_GATEWAY).await;
+    let mut child =
+        create_bulk_command("export", &proxy, "docs", &path).arg("--no-discovery").spawn().unwrap();
+    let has_job = async || get_metadata(&node.api).await["open_export_ids"] != json!([]);
+    wait_until("the export has begun", has_job).await;
+    child.kill().await.unwrap();
+    expect_success(&mut create_bulk_command("export", &node.api, "docs", &path)).await;
+    assert!(!has_job().await, "the killed export has left its job");
 }
