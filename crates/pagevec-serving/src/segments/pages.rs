@@ -26,6 +26,9 @@ use crate::snapshot::LoadLimits;
 const MAX_COLD_BYTES: u64 = 1 << 30;
 /// A larger page is read at [`Priority::Warming`] even if a query waits, so that record reads do not queue behind it.
 const MAX_QUERY_PRIORITY_BYTES: u64 = 4 << 20;
+/// The load of a larger column may outlast each request that needs it, so it continues without them. Smaller pages are
+/// cancelled, because abandoned requests would queue thousands of them ahead of those of live requests.
+const MAX_CANCELLABLE_BYTES: u64 = 1 << 20;
 /// Covers the wait for a buffer, all requests and the decoding of the largest segment on a slow link.
 const LOAD_TIMEOUT: Duration = Duration::from_secs(300);
 
@@ -209,7 +212,7 @@ impl PageLoader {
             let memory_bytes = bitmap.serialized_size() as u64;
             Ok((bitmap, memory_bytes))
         };
-        self.load_detached(namespace.get_deletes_key(artifact_id), retention, || read).await
+        self.load_detached(namespace.get_deletes_key(artifact_id), retention, 0, || read).await
     }
 
     /// Returns the page `key`. A new load gets a task, so that it finishes even if all of its waiters time out.
@@ -220,10 +223,11 @@ impl PageLoader {
         &self,
         key: PageKey,
         retention: Retention,
+        estimated_bytes: u64,
         start_load: impl FnOnce() -> F,
     ) -> Result<Arc<T>> {
         let mut is_new = false;
-        let load = self.cache.try_join_load(key, retention, 0, || {
+        let load = self.cache.try_join_load(key, retention, estimated_bytes, || {
             is_new = true;
             Ok(start_load())
         })?;
@@ -240,14 +244,19 @@ impl PageLoader {
         namespace: &NamespaceKey,
         extents: Vec<Extent>,
     ) -> Result<Vec<Arc<ColumnPage>>> {
-        try_join_all(extents.into_iter().map(|extent| {
+        try_join_all(extents.into_iter().map(|extent| async move {
             let read =
                 self.clone().read_page(namespace.name.clone(), extent, Priority::Query, |extent, bytes| {
                     let column = ColumnPage::decode(extent, bytes)?;
                     let memory_bytes = column.get_memory_bytes() as u64;
                     Ok((column, memory_bytes))
                 });
-            self.cache.get_or_load(namespace.get_page_key(extent), Retention::Transient, extent.length, read)
+            let key = namespace.get_page_key(extent);
+            if extent.length > MAX_CANCELLABLE_BYTES {
+                self.load_detached(key, Retention::Transient, extent.length, || read).await
+            } else {
+                self.cache.get_or_load(key, Retention::Transient, extent.length, read).await
+            }
         }))
         .await
     }

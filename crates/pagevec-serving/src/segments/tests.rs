@@ -628,3 +628,19 @@ async fn a_second_replica_hides_a_lost_node_beyond_the_hedge_budget() {
     let results = join_all((0..200).map(|seed| nodes[0].search(seed, Strategy::LookAhead))).await;
     assert!(results.iter().all(Result::is_ok) && start.elapsed() < READ_LATENCY, "{:?}", start.elapsed());
 }
+
+#[tokio::test(start_paused = true)]
+async fn loads_of_deletes_and_of_large_columns_outlast_their_callers() {
+    let TestNode { loader, run_set, .. } = Fixture::new(2.0, 2).await.start_node(0, Role::Query).await;
+    let (namespace, call_timeout) = (&run_set.namespace, READ_LATENCY / 4);
+    for (length, is_detached) in [(64 << 10, false), (5 << 20, true)] {
+        let extent = Extent { artifact_id: 7, part: 0, offset: 0, length };
+        assert!(
+            tokio::time::timeout(call_timeout, loader.load_columns(namespace, vec![extent])).await.is_err()
+        );
+        assert_eq!(loader.is_loading(&namespace.get_page_key(extent)), is_detached);
+    }
+    let load = loader.load_deletes(namespace, 8, Retention::Transient, Priority::Query);
+    assert!(tokio::time::timeout(call_timeout, load).await.is_err());
+    assert!(loader.is_loading(&namespace.get_deletes_key(8)));
+}

@@ -30,7 +30,7 @@ impl SnapshotCache {
         let extent = Extent { offset: extents.len() as u64, length: 0, ..last_extent };
         let key = NamespaceKey::new(&namespace.name).get_page_key(extent);
         let start_load = || self.clone().build_evictable_log(namespace, known_log, extents.to_vec());
-        Ok(LogView::clone(&*self.page_loader.load_detached(key, Retention::Transient, start_load).await?))
+        Ok(LogView::clone(&*self.page_loader.load_detached(key, Retention::Transient, 0, start_load).await?))
     }
 
     /// Returns the log of `extents`, and the size of its tables.
