@@ -1,16 +1,24 @@
-# Orders and group counts on a patched attribute got 429
+# Queries and conditions on a patched attribute got 429
 
-**Found by.** A model tester of the queries.
+**Found by.** Model testers of the queries and of the clients.
 
 **Symptom.** While a client patched 1,000 scores per second, 58 of 60 orders by that score were refused for the size of a filter that they
-did not have.
+did not have. After 10,000 distinct patches, so were a list of 1,000 values and a conditional patch of 200 rows. A snapshot with those
+patches refused such queries forever.
 
-**Cause.** Such a query adds the set of patched ids to its filter, and the limit on rewrites multiplied the whole size of a filter by the
-number of patches.
+**Cause.** The limit on rewrites for patches multiplied the whole size of a filter by the number of patches. An order adds the set of all
+patched ids to its filter, and a `$ref_new` condition has one copy per value.
 
-**Fix.** `estimate_rewrite_bytes` counts the real work: one test per condition and patch, and one copy of the values per combination of
-results. Sets of ids are shared. That also admits long lists, such as those of `limit.per`.
+**Fix.** The limit counts the bytes that a rewrite really adds: the conditions that remain open, once per combination of results of the
+patched ones. A filter that requires a set of ids is rewritten only for the patches of those ids, which bounds the time of conditional
+writes.
 
-**Cost.** None.
+**What failed.** A first fix kept an estimate in advance, of one test per condition and patch and up to 3^n combinations of n conditions. It
+admitted orders and lists, but by its formula still refused hundreds of conditions on thousands of patches.
 
-**Test.** `review_queries::reads_by_an_attribute_succeed_with_thousands_of_distinct_patches`.
+**Cost.** A filter of 1,000 conditions on 44,000 distinct patches now runs, with 44 million tests per subquery on the heavy pool. A filter
+whose copies exceed 256 MiB still gets 429, on a snapshot permanently. That takes, for example, a full list of values in one `Or` with
+hundreds of patched conditions that leave it open.
+
+**Tests.** `review_queries::reads_by_an_attribute_succeed_with_thousands_of_distinct_patches` and
+`many_conditions_are_accepted_with_thousands_of_distinct_patches`.

@@ -28,6 +28,4 @@ an omitted row.
 | Its log scan | A prefix of the log | Repeated if a row that it found is superseded |
 | Its liveness checks | The mask of bulk deletes | A masked row stays so in a longer log, and each hit is tested against the whole log |
 | Plans of `limit.per`, counts, orders | The version | Not reused |
-| Charges to the memory quota | The records of both versions | A query that exceeds its quota on two versions starts again on one. Each restart releases its charges |
-
-The last row is tested by `speculation::result_that_fits_is_not_refused_for_the_records_of_an_outdated_version`.
+| Charges to the memory quota | The records of both versions | [Released if they exceed it](bug-restart-charged-twice.md) |

@@ -1,8 +1,8 @@
 //! The rules for writes, schemas and filters, stated in the JSON of the HTTP API.
 
 use pagevec_index::{
-    Attributes, Filter, IdType, InvalidInput, Metric, RowBatch, RowId, Schema, SchemaUpdate, Value,
-    WriteRequest,
+    Attributes, Condition, Filter, IdType, InvalidInput, Metric, RowBatch, RowId, Schema, SchemaUpdate,
+    Value, WriteRequest,
 };
 use proptest::prelude::*;
 use serde_json::{Value as Json, json};
@@ -239,4 +239,51 @@ proptest! {
             let _ = WriteRequest { upserts, ..Default::default() }.conform(None);
         }
     }
+}
+
+#[test]
+fn references_are_checked_even_if_no_row_has_their_value() {
+    let conform_condition = |attribute: &str, operator: &str, new_attribute: &str| {
+        let schema = json!({"tags": "[]string", "matter": "string", "revision": "int", "weight": "float",
+            "sent": "datetime", "owner": "uuid", "is_held": "bool"});
+        let mut request = create_request(json!([{}]), schema);
+        let condition = json!([attribute, operator, {"$ref_new": new_attribute}]);
+        request.conditions.upsert = Some(Condition::from_json(&condition).unwrap());
+        request.conform(None)
+    };
+    for (attribute, operator, new_attribute, expected) in [
+        ("tags", "Gte", "matter", "does not apply"),
+        ("matter", "NotContains", "matter", "needs an array"),
+        ("matter", "NotEq", "tags", "expected one value"),
+        ("revision", "NotEq", "matter", "expected int"),
+        ("id", "NotEq", "is_held", "is_held"),
+    ] {
+        assert_refused(conform_condition(attribute, operator, new_attribute), expected);
+    }
+    let names = ["id", "matter", "revision", "weight", "sent", "owner", "is_held"];
+    for (attribute, operator, new_attribute) in names.map(|name| (name, "Lt", name)).into_iter().chain([
+        ("tags", "ContainsAny", "tags"),
+        ("tags", "Contains", "matter"),
+        ("matter", "In", "tags"),
+        ("revision", "Lt", "weight"),
+        ("revision", "Eq", "id"),
+        ("sent", "Lt", "matter"),
+        ("sent", "Lt", "revision"),
+        ("owner", "Eq", "matter"),
+    ]) {
+        conform_condition(attribute, operator, new_attribute).unwrap();
+    }
+}
+
+#[test]
+fn large_floats_are_accepted_as_javascript_writes_them() {
+    let convert_number = |number: i64| {
+        let mut request = create_request(json!([{"time_ns": number}]), json!({"time_ns": "float"}));
+        request.conform(None).map(|_| request.upserts.attributes[0].get("time_ns").cloned())
+    };
+    assert_eq!(
+        convert_number(-1_700_000_000_123_456_800),
+        Ok(Some(Value::Float(-1.700_000_000_123_456_8e18)))
+    );
+    assert_refused(convert_number(1_700_000_000_123_456_801), "expected float");
 }

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use super::LogIndex;
 use crate::rows::{Attributes, Filter, IdSet, Patch, PatchGroup, RewriteCache, RowBatch, RowId};
 
-/// Bounds the time and the memory of a rewrite, beyond one copy of the filter.
+/// Bounds the memory that a rewrite adds to a filter.
 const MAX_REWRITE_BYTES: usize = 256 << 20;
 
 /// The combined patch of each live row that has one since it was last written.
@@ -110,7 +110,7 @@ impl LogPatches {
     /// Returns the filter for the rows whose patch changes any of the attributes `names`, unless there is none.
     pub fn select_patched_rows(&self, names: &[String]) -> Option<Filter> {
         names.iter().find(|name| self.attribute_names.contains(*name))?;
-        let groups = self.groups.get_or_init(|| self.group_ids()).iter();
+        let groups = self.get_groups().iter();
         let groups = groups.filter(|(_, patch)| names.iter().any(|name| patch.get_change(name).is_some()));
         self.cache.unite_sets(&Vec::from_iter(groups.map(|(ids, _)| ids)))
     }
@@ -127,30 +127,44 @@ impl LogPatches {
         if !self.affects_filter(&filter) {
             return Ok(filter);
         }
-        let (groups, filter_bytes) =
-            (self.groups.get_or_init(|| self.group_ids()), filter.get_memory_bytes());
-        if filter.estimate_rewrite_bytes(groups.len(), &self.attribute_names)
-            > MAX_REWRITE_BYTES + filter_bytes
-        {
+        let (private_groups, private_cache);
+        let filter_bytes = filter.get_memory_bytes();
+        let (groups, cache) =
+            match filter.find_required_ids().filter(|set| set.get_ids().len() < self.patches_by_id.len()) {
+                // A conditional write has many such filters, each with many conditions.
+                Some(set) => {
+                    private_groups =
+                        group_ids(set.get_ids().iter().filter_map(|id| self.patches_by_id.get_key_value(id)));
+                    private_cache = RewriteCache::default();
+                    (&private_groups[..], &private_cache)
+                }
+                None => (self.get_groups(), &*self.cache),
+            };
+        filter.try_rewrite_for_patches(groups, cache, MAX_REWRITE_BYTES.max(filter_bytes)).ok_or_else(|| {
             let message = format!(
                 "a filter of {filter_bytes} bytes is too large for the {} distinct unindexed patches of its \
-                 attributes; it is accepted once they are indexed",
+                 attributes; divide it, or query a version in which they are indexed",
                 groups.len()
             );
-            return Err(Error::new(ErrorCode::Overloaded, message));
-        }
-        Ok(filter.rewrite_for_patches(groups, &self.cache))
+            Error::new(ErrorCode::Overloaded, message)
+        })
     }
 
-    fn group_ids(&self) -> Vec<(Arc<IdSet>, Arc<Patch>)> {
-        let (mut groups, mut group_indexes) = (Vec::new(), FxHashMap::default());
-        for (id, patch) in &self.patches_by_id {
-            let group_index = *group_indexes.entry(Arc::as_ptr(patch)).or_insert_with(|| {
-                groups.push((Vec::with_capacity(1), patch.clone()));
-                groups.len() - 1
-            });
-            groups[group_index].0.push(id.clone());
-        }
-        groups.into_iter().map(|(ids, patch)| (Arc::new(IdSet::new(ids)), patch)).collect()
+    fn get_groups(&self) -> &[(Arc<IdSet>, Arc<Patch>)] {
+        self.groups.get_or_init(|| group_ids(&self.patches_by_id))
     }
+}
+
+fn group_ids<'a>(
+    patches: impl IntoIterator<Item = (&'a RowId, &'a Arc<Patch>)>,
+) -> Vec<(Arc<IdSet>, Arc<Patch>)> {
+    let (mut groups, mut group_indexes) = (Vec::new(), FxHashMap::default());
+    for (id, patch) in patches {
+        let group_index = *group_indexes.entry(Arc::as_ptr(patch)).or_insert_with(|| {
+            groups.push((Vec::with_capacity(1), patch.clone()));
+            groups.len() - 1
+        });
+        groups[group_index].0.push(id.clone());
+    }
+    groups.into_iter().map(|(ids, patch)| (Arc::new(IdSet::new(ids)), patch)).collect()
 }

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
+use uuid::Uuid;
 
 use super::limits::MAX_FILTER_DEPTH;
 use super::patch::group_ids_by_value;
 use super::{
-    Attributes, Filter, ID_FIELD, InvalidInput, Operator, RowId, Schema, Test, Value, abbreviate_text,
-    ensure_input,
+    Attributes, Filter, ID_FIELD, IdType, InvalidInput, Operator, RowId, ScalarType, Schema, Test, Value,
+    abbreviate_text, ensure_input,
 };
 
 const REFERENCE_KEY: &str = "$ref_new";
@@ -90,13 +91,8 @@ impl Condition {
     fn check_against(&self, schema: &Schema) -> Result<(), InvalidInput> {
         schema.conform_filter(&mut self.bind_values(&Attributes::default()))?;
         for leaf in self.list_leaves() {
-            if let Self::Reference { attribute, new_attribute, .. } = leaf {
-                schema.conform_filter(&mut create_null_test(attribute, Operator::Eq))?;
-                ensure_input!(
-                    new_attribute == ID_FIELD || schema.attributes.contains_key(new_attribute),
-                    "{REFERENCE_KEY} names the attribute {:?}, which is not in the schema",
-                    abbreviate_text(new_attribute)
-                );
+            if let Self::Reference { attribute, operator, new_attribute } = leaf {
+                check_reference(schema, attribute, *operator, new_attribute)?;
             }
         }
         Ok(())
@@ -165,6 +161,45 @@ impl Condition {
             },
         }
     }
+}
+
+/// Fails unless `operator` can compare `attribute` with some value of `new_attribute`. A row without a new value compares
+/// with null, which would otherwise hide the mistake and can satisfy the condition.
+fn check_reference(
+    schema: &Schema,
+    attribute: &str,
+    operator: Operator,
+    new_attribute: &str,
+) -> Result<(), InvalidInput> {
+    schema.conform_filter(&mut create_null_test(attribute, Operator::Eq))?;
+    let new_type = match (new_attribute, schema.id_type) {
+        (ID_FIELD, IdType::Integer) => Some(ScalarType::Uint.into()),
+        (ID_FIELD, IdType::Uuid) => Some(ScalarType::Uuid.into()),
+        (ID_FIELD, IdType::Text) => Some(ScalarType::Text.into()),
+        _ => schema.attributes.get(new_attribute).map(|declared| declared.attribute_type),
+    };
+    let name = abbreviate_text(new_attribute);
+    let Some(new_type) = new_type else {
+        return Err(InvalidInput::new(format!(
+            "{REFERENCE_KEY} names the attribute {name:?}, which is not in the schema"
+        )));
+    };
+    let conform_example = |value| {
+        let operand = if new_type.is_array { Value::Array(vec![value]) } else { value };
+        schema.conform_filter(&mut Filter::compare(attribute, operator, operand))
+    };
+    // Each example converts to every type to which some value of its own type does.
+    let result = match new_type.scalar {
+        ScalarType::Bool => conform_example(Value::Bool(false)),
+        ScalarType::Int | ScalarType::Uint | ScalarType::Float => conform_example(Value::Int(0)),
+        ScalarType::Text => conform_example(Value::Text(Uuid::nil().to_string()))
+            .or_else(|_| conform_example("2000-01-01".into())),
+        ScalarType::Uuid => conform_example(Value::Uuid(Uuid::nil())),
+        ScalarType::Datetime => conform_example(Value::Datetime(0)),
+    };
+    result.map_err(|error| {
+        error.with_context(format_args!("{REFERENCE_KEY} {name:?} has type {new_type}; for example"))
+    })
 }
 
 /// Returns the comparison of `attribute` with null, which sorts before every value and is in no list.

@@ -178,9 +178,8 @@ impl Value {
             _ => self.to_exact_integer().and_then(|integer| match expected {
                 ScalarType::Int => integer.try_into().ok().map(Self::Int),
                 ScalarType::Uint => integer.try_into().ok().map(Self::Uint),
-                ScalarType::Float => {
-                    (integer as f64 as i128 == integer).then_some(Self::Float(integer as f64))
-                }
+                ScalarType::Float if integer as f64 as i128 == integer => Some(Self::Float(integer as f64)),
+                ScalarType::Float => Self::parse_float(&integer.to_string()).ok(),
                 _ => None,
             }),
         };

@@ -8,8 +8,8 @@ use std::time::Duration;
 use object_store::memory::InMemory;
 use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{
-    Attributes, Filter, Hit, Metric, Operator, Patch, RowBatch, RowId, SchemaUpdate, SearchRequest, Strategy,
-    Uuid, Value, WriteRequest,
+    Attributes, Condition, Filter, Hit, Metric, Operator, Patch, RowBatch, RowId, SchemaUpdate,
+    SearchRequest, Strategy, Uuid, Value, WriteConditions, WriteRequest,
 };
 use pagevec_node::*;
 use pagevec_simulation::{Random, Shape, check_read, rank_rows};
@@ -321,6 +321,16 @@ fn create_scored_rows(row_count: i64) -> Vec<FoundRow> {
     (0..row_count).map(create_row).collect()
 }
 
+/// Returns patches that give the first rows of `archive` these `scores`.
+fn create_score_patches(archive: &Archive, scores: impl Iterator<Item = i64>) -> Vec<(RowId, Patch)> {
+    let create_patch = |(id, score): (&RowId, i64)| {
+        let mut patch = Patch::default();
+        patch.set_attribute("score", Some(Value::Int(score)));
+        (id.clone(), patch)
+    };
+    archive.rows.keys().zip(scores).map(create_patch).collect()
+}
+
 fn count_by_score() -> ReadRequest {
     let keys = vec![GroupKey { attribute: "score".to_owned(), is_per_element: false }];
     ReadRequest::GroupCounts(GroupCountRequest { filter: None, keys, limit: 10_000 })
@@ -329,12 +339,7 @@ fn count_by_score() -> ReadRequest {
 #[tokio::test(start_paused = true)]
 async fn reads_by_an_attribute_succeed_with_thousands_of_distinct_patches() {
     let mut archive = Archive::start(create_scored_rows(2000), |_| {}).await;
-    let create_patch = |(id, score): (&RowId, i64)| {
-        let mut patch = Patch::default();
-        patch.set_attribute("score", Some(Value::Int(score)));
-        (id.clone(), patch)
-    };
-    let patches = archive.rows.keys().zip(0..).map(create_patch).collect();
+    let patches = create_score_patches(&archive, 0..);
     archive.write_rows(Vec::new(), patches, Vec::new()).await;
     let sort_keys = vec![SortKey { attribute: "score".to_owned(), is_descending: true }];
     let lookup = ReadRequest::Lookup(LookupRequest {
@@ -367,4 +372,27 @@ async fn sixteen_small_group_counts_fit_in_one_request() {
     let requests = vec![count_by_score(); 16];
     let outcome = read_with_quota(&archive.nodes[0], &requests).await.unwrap();
     assert_eq!(outcome.results, archive.read_checked(&requests).await.results);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_conditions_are_accepted_with_thousands_of_distinct_patches() {
+    let mut archive =
+        Archive::start(create_scored_rows(5000), |config| config.limits.max_log_patch_bytes *= 2).await;
+    archive.write_rows(Vec::new(), create_score_patches(&archive, 0..), Vec::new()).await;
+    let conditions = (0..1000).map(|score| Filter::compare("score", Operator::Eq, 3 * score));
+    archive.read_checked(&[ReadRequest::Count(Some(Filter::Or(conditions.collect())))]).await;
+
+    let (attribute, new_attribute) = ("score".to_owned(), "score".to_owned());
+    let patch = Some(Condition::Reference { attribute, operator: Operator::Lt, new_attribute });
+    let request = WriteRequest {
+        patches: create_score_patches(&archive, (0..3000).rev()),
+        conditions: WriteConditions { patch, ..WriteConditions::default() },
+        ..WriteRequest::default()
+    };
+    archive.nodes[0].write(NAME, request).await.unwrap();
+    // The scores below 1,500 have risen, and no other has changed.
+    let count_scores = async |operator, score: i64| {
+        archive.nodes[1].count(NAME, Some(Filter::compare("score", operator, score))).await.unwrap().count
+    };
+    assert_eq!((count_scores(Operator::Lt, 1500).await, count_scores(Operator::Eq, 2999).await), (0, 2));
 }

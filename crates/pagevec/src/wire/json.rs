@@ -66,7 +66,7 @@ pub struct ExactJson(pub Json);
 impl<'de> Deserialize<'de> for ExactJson {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let text = <&RawValue>::deserialize(deserializer)?.get();
-        if text.len() > MAX_COMMA_COUNT && text.matches(',').count() > MAX_COMMA_COUNT {
+        if text.len() > MAX_COMMA_COUNT && count_separators(text) > MAX_COMMA_COUNT {
             return Err(de::Error::custom(format!(
                 "the value exceeds the limit of {MAX_COMMA_COUNT} elements"
             )));
@@ -93,4 +93,34 @@ fn correct_floats(json: &mut Json, text: &str) -> anyhow::Result<()> {
 
 fn contains_float(json: &Json) -> bool {
     json.is_f64() || json.as_array().is_some_and(|elements| elements.iter().any(contains_float))
+}
+
+/// Counts the commas of the valid JSON `text` that are outside its strings.
+fn count_separators(text: &str) -> usize {
+    let (mut bytes, mut is_in_string, mut count) = (text.bytes(), false, 0);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => _ = bytes.next(),
+            b'"' => is_in_string = !is_in_string,
+            b',' if !is_in_string => count += 1,
+            _ => {}
+        }
+    }
+    count
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_commas_outside_strings_count_as_elements() {
+        let long_string = json!(["\\", "\"", ",".repeat(MAX_COMMA_COUNT + 1)]);
+        assert!(serde_json::from_str::<ExactJson>(&long_string.to_string()).unwrap().0 == long_string);
+        let long_array = format!(r#"["\\", "\""{}]"#, ",0".repeat(MAX_COMMA_COUNT));
+        let error = serde_json::from_str::<ExactJson>(&long_array).err().unwrap();
+        assert!(error.to_string().contains("elements"), "{error}");
+    }
 }

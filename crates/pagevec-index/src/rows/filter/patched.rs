@@ -3,7 +3,7 @@
 //! A condition on a patched attribute has a known result for each patched row. So the rewritten filter selects these
 //! rows by id, and no segment, column or record has to know of patches.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 
 use super::matcher::search_sorted_list;
@@ -19,6 +19,17 @@ impl Filter {
     /// Returns the filter that matches a row before `patches` if and only if `self` matches it afterwards. The sets
     /// of ids must be disjoint, and every use of `cache` must have the same `patches`.
     pub fn rewrite_for_patches(self, patches: &[(Arc<IdSet>, Arc<Patch>)], cache: &RewriteCache) -> Self {
+        self.try_rewrite_for_patches(patches, cache, usize::MAX).expect("no filter has usize::MAX bytes")
+    }
+
+    /// Like [`Self::rewrite_for_patches`], which copies the conditions that remain open once for each combination of
+    /// results of the others. Returns `None` if those copies exceed `max_added_bytes`.
+    pub(crate) fn try_rewrite_for_patches(
+        self,
+        patches: &[(Arc<IdSet>, Arc<Patch>)],
+        cache: &RewriteCache,
+        max_added_bytes: usize,
+    ) -> Option<Self> {
         let is_affected = |filter: &Self| {
             let names = filter.list_attribute_names();
             names.iter().any(|name| patches.iter().any(|(_, patch)| patch.get_change(name).is_some()))
@@ -27,28 +38,30 @@ impl Filter {
         let (affected, mut conjuncts): (Vec<_>, Vec<_>) =
             self.into_conjuncts().into_iter().partition(is_affected);
         if !affected.is_empty() {
-            conjuncts.push(cache.split_filter(Self::And(affected), patches));
+            conjuncts.push(cache.split_filter(Self::And(affected), patches, max_added_bytes)?);
         }
-        Self::And(conjuncts)
+        Some(Self::And(conjuncts))
     }
 
-    /// Returns a bound on the bytes that [`Self::rewrite_for_patches`] visits or copies for `patch_count` patches. It
-    /// tests each condition once per patch, copies it once per combination of results, and shares the sets of ids.
-    pub(crate) fn estimate_rewrite_bytes(
-        &self,
-        patch_count: usize,
-        patched_names: &BTreeSet<String>,
-    ) -> usize {
-        let (conditions, mut class_count, mut copy_bytes) = (self.list_conditions(), 1, 0);
-        for condition in &conditions {
-            if let Self::Compare { attribute, .. } = condition {
-                copy_bytes += condition.get_memory_bytes();
-                if patched_names.contains(attribute) {
-                    class_count = patch_count.min(3 * class_count);
-                }
-            }
+    /// Returns a set that has the id of every matching row, if the filter requires one.
+    pub(crate) fn find_required_ids(&self) -> Option<&IdSet> {
+        match self {
+            Self::And(children) => children.iter().find_map(Self::find_required_ids),
+            Self::IdIn(set) if !set.has_digests() => Some(set),
+            _ => None,
         }
-        patch_count * conditions.len() * size_of::<Self>() + class_count * copy_bytes
+    }
+
+    /// Returns the bytes that a clone allocates. It shares the sets of ids.
+    fn count_cloned_bytes(&self) -> usize {
+        match self {
+            Self::And(children) | Self::Or(children) => {
+                size_of::<Self>() + children.iter().map(Self::count_cloned_bytes).sum::<usize>()
+            }
+            Self::Not(child) => size_of::<Self>() + child.count_cloned_bytes(),
+            Self::Compare { .. } => self.get_memory_bytes(),
+            Self::IdIn(_) => size_of::<Self>(),
+        }
     }
 
     fn into_conjuncts(self) -> Vec<Self> {
@@ -58,7 +71,12 @@ impl Filter {
         }
     }
 
-    fn split_by_patch(mut self, patches: &[(Arc<IdSet>, Arc<Patch>)], cache: &RewriteCache) -> Self {
+    fn split_by_patch(
+        mut self,
+        patches: &[(Arc<IdSet>, Arc<Patch>)],
+        cache: &RewriteCache,
+        mut max_added_bytes: usize,
+    ) -> Option<Self> {
         self.sort_operands();
         // Patches that give every condition the same result share one alternative.
         let (conditions, mut classes, mut results) = (self.list_conditions(), BTreeMap::new(), Vec::new());
@@ -78,6 +96,7 @@ impl Filter {
                 continue;
             }
             if remainder != Self::from_constant(false) {
+                max_added_bytes = max_added_bytes.checked_sub(remainder.count_cloned_bytes())?;
                 alternatives.extend(cache.unite_sets(&id_sets).map(|ids| Self::And(vec![ids, remainder])));
             }
             excluded_sets.extend(id_sets);
@@ -86,7 +105,7 @@ impl Filter {
         alternatives.push(Self::And(
             [self].into_iter().chain(cache.unite_sets(&excluded_sets).map(|ids| !ids)).collect(),
         ));
-        Self::Or(alternatives)
+        Some(Self::Or(alternatives))
     }
 
     /// Returns the result of this node, if it compares an attribute that `patch` changes. Its list must be sorted.
@@ -135,18 +154,23 @@ impl RewriteCache {
     const CAPACITY: usize = 4;
     const MAX_FILTER_BYTES: usize = 1024;
 
-    fn split_filter(&self, filter: Filter, patches: &[(Arc<IdSet>, Arc<Patch>)]) -> Filter {
+    fn split_filter(
+        &self,
+        filter: Filter,
+        patches: &[(Arc<IdSet>, Arc<Patch>)],
+        max_added_bytes: usize,
+    ) -> Option<Filter> {
         let lock_filters = || self.filters.lock().expect("a comparison does not panic");
         if let Some((_, result)) = lock_filters().iter().find(|(known, _)| *known == filter) {
-            return result.clone();
+            return Some(result.clone());
         }
-        let result = filter.clone().split_by_patch(patches, self);
+        let result = filter.clone().split_by_patch(patches, self, max_added_bytes)?;
         if filter.get_memory_bytes() <= Self::MAX_FILTER_BYTES {
             let mut filters = lock_filters();
             filters.truncate(Self::CAPACITY - 1);
             filters.push_front((filter, result.clone()));
         }
-        result
+        Some(result)
     }
 
     /// Returns the filter for the ids of `sets`, if there is any set.
