@@ -196,6 +196,7 @@ paths:
       operationId: beginImport
       summary: Start a bulk import
       x-access: read-write
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       requestBody:
         required: true
         content:
@@ -253,6 +254,7 @@ paths:
       operationId: cancelImport
       summary: Cancel an import
       x-access: read-write
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -300,6 +302,7 @@ paths:
       operationId: commitImport
       summary: Index and publish parts 0 to part_count - 1
       x-access: read-write
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       requestBody:
         required: true
         content:
@@ -323,6 +326,7 @@ paths:
       operationId: extendImportSchema
       summary: Declare further attributes of an uploading import
       x-access: read-write
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       requestBody:
         required: true
         content:
@@ -344,6 +348,7 @@ paths:
       operationId: abortImport
       summary: Cancel an import unless it is committed
       x-access: read-write
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -353,6 +358,7 @@ paths:
       operationId: acknowledgeImport
       summary: Release the resume key of a published import
       x-access: read-write
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -362,6 +368,7 @@ paths:
       operationId: beginExport
       summary: Pin the current version, or that of a snapshot, for export
       x-access: read-write
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       requestBody:
         content: {application/json: {schema: {type: object, additionalProperties: false, properties: {snapshot: {type: string}}}}}
       responses:
@@ -380,6 +387,7 @@ paths:
       operationId: finishExport
       summary: Release the pinned version
       x-access: read-write
+      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}

@@ -260,3 +260,13 @@ def test_a_shared_request_id_is_no_key(namespace):
 def test_an_invalid_key_is_refused(namespace, key):
     with pytest.raises(turbopuffer.BadRequestError, match="1 to 255 bytes"):
         namespace.write(upsert_rows=ROWS, extra_headers={"Idempotency-Key": key})
+
+
+def test_the_retry_of_an_applied_deletion_does_not_deny_its_effect(
+    namespace, proxy, create_retrying_namespace
+):
+    namespace.write(upsert_rows=ROWS)
+    proxy.faults.append(lambda: None)
+    with pytest.raises(turbopuffer.APIStatusError) as raised:
+        create_retrying_namespace().delete_all()
+    assert raised.value.body["code"] == "outcome_unknown" and not namespace.exists()

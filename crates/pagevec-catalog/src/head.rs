@@ -25,6 +25,9 @@ pub struct Head<S, I> {
     pub base_swap_id: u64,
     /// `None` while the namespace does not exist.
     pub schema: Option<S>,
+    /// Whether the namespace exists only for its committed imports. It ends with them, unless one is published.
+    #[serde(default)]
+    pub is_provisional: bool,
     /// Wall-clock time of the write that created the namespace.
     pub created_at_ms: u64,
     /// Wall-clock time of the last write or import.
@@ -35,6 +38,9 @@ pub struct Head<S, I> {
     pub log: Vec<LogEntry>,
     /// Long-running work whose artifacts the garbage collector must retain.
     pub jobs: Vec<Job<I>>,
+    /// Job id, part count and whether it may replace rows, for the most recent commits of imports, oldest first.
+    #[serde(default)]
+    pub import_commits: VecDeque<(u64, u32, bool)>,
     /// Job id and publishing version of the most recent imports, oldest first.
     pub finished_imports: VecDeque<(u64, u64)>,
     /// Job id and number of conflicting rows found, for the most recent imports that were refused, oldest first.
@@ -282,11 +288,13 @@ impl<S, I> Default for Head<S, I> {
             swap_id: 0,
             base_swap_id: 0,
             schema: None,
+            is_provisional: false,
             created_at_ms: 0,
             updated_at_ms: 0,
             index: None,
             log: Vec::new(),
             jobs: Vec::new(),
+            import_commits: VecDeque::new(),
             finished_imports: VecDeque::new(),
             refused_imports: VecDeque::new(),
             unacknowledged_imports: VecDeque::new(),
@@ -337,6 +345,11 @@ impl<S, I> Head<S, I> {
         S: PartialEq,
     {
         self.index == other.index && self.log.last() == other.log.last() && self.schema == other.schema
+    }
+
+    /// Retains the parameters with which the import `job_id` is committed.
+    pub fn record_import_commit(&mut self, job_id: u64, part_count: u32, may_replace_rows: bool) {
+        append_to_history(&mut self.import_commits, (job_id, part_count, may_replace_rows), HISTORY_LENGTH);
     }
 
     /// Ends the import `job_id`, which would have replaced at least `conflict_count` rows.

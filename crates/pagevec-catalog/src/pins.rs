@@ -23,6 +23,9 @@ pub struct Pin {
     pub name: Option<String>,
     /// Wall-clock time at which the pin was added.
     pub created_at_ms: u64,
+    /// For the export of a copy, the name of its destination.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub copy_destination: Option<String>,
     /// Whether an export serves its patched rows as parts of their own. It is false before format 4.
     #[serde(default)]
     pub has_patch_parts: bool,
@@ -36,7 +39,14 @@ fn get_pinned_head_id(version: u64) -> ArtifactId {
 impl Pin {
     /// Pins `version` in the swap that follows it.
     pub fn new(version: u64, name: Option<String>, created_at_ms: u64) -> Self {
-        Self { version, head_id: get_pinned_head_id(version), name, created_at_ms, has_patch_parts: true }
+        Self {
+            version,
+            head_id: get_pinned_head_id(version),
+            name,
+            created_at_ms,
+            copy_destination: None,
+            has_patch_parts: true,
+        }
     }
 
     /// Reads the head of the pinned version.

@@ -4,7 +4,7 @@ use std::borrow::Cow;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use pagevec_catalog::{Job, Pin};
+use pagevec_catalog::{Job, Pin, WriteIdentity};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Filter, RowBatch, Schema, SelectMode};
@@ -81,15 +81,40 @@ pub struct ExportService {
 
 impl ExportService {
     /// Pins the version of `snapshot_name`, or else the current one, until [`Self::finish_export`] or the expiry.
-    pub async fn begin_export(&self, name: &str, snapshot_name: Option<String>) -> Result<ExportDescription> {
-        let (namespace, control) = (self.namespaces.open(name)?, Control::BeginExport { snapshot_name });
-        let job_id = self.catalog.commit_client.commit_control(&namespace, control).await?.version;
-        let description = self.get_export(name, job_id).await;
-        if description.is_err() {
-            // If this fails too, the job expires.
-            self.end_job(&namespace, job_id).await.ok();
+    pub async fn begin_export(
+        &self,
+        name: &str,
+        snapshot_name: Option<String>,
+        identity: Option<WriteIdentity>,
+    ) -> Result<ExportDescription> {
+        self.open_export(name, Control::BeginExport { snapshot_name, copy_destination: None }, identity).await
+    }
+
+    /// Commits `control`, which is a [`Control::BeginExport`], and describes its export.
+    pub(crate) async fn open_export(
+        &self,
+        name: &str,
+        control: Control,
+        identity: Option<WriteIdentity>,
+    ) -> Result<ExportDescription> {
+        let job_id = self.catalog.commit_client.commit_keyed_control(name, control, identity).await?.version;
+        match self.get_export(name, job_id).await {
+            // The key is recorded, so a repetition can only get this job.
+            Err(error) if identity.is_some_and(|identity| identity.key_hash.is_some()) => {
+                let message = format!("export {job_id} was opened, but describing it failed: {error}");
+                Err(Error::new(ErrorCode::OutcomeUnknown, message))
+            }
+            Err(error) => {
+                // If this fails too, the job expires.
+                self.catalog
+                    .commit_client
+                    .commit_job_control(name, Ok(Control::EndJob { job_id }), None)
+                    .await
+                    .ok();
+                Err(error)
+            }
+            description => description,
         }
-        description
     }
 
     /// Describes a live export.
@@ -145,14 +170,15 @@ impl ExportService {
     }
 
     /// Releases an export. Fails for any other job.
-    pub async fn finish_export(&self, name: &str, job_id: u64) -> Result<()> {
-        let namespace = self.namespaces.open(name)?;
-        self.find_pin(&namespace, job_id).await?;
-        self.end_job(&namespace, job_id).await
-    }
-
-    async fn end_job(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<()> {
-        self.catalog.commit_client.commit_control(namespace, Control::EndJob { job_id }).await.map(drop)
+    pub async fn finish_export(
+        &self,
+        name: &str,
+        job_id: u64,
+        identity: Option<WriteIdentity>,
+    ) -> Result<()> {
+        let control =
+            self.find_pin(&self.namespaces.open(name)?, job_id).await.map(|_| Control::EndJob { job_id });
+        self.catalog.commit_client.commit_job_control(name, control, identity).await
     }
 
     async fn find_pin(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<Pin> {

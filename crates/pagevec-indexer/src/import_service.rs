@@ -4,12 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagevec_catalog::{get_epoch, get_nonce, list_artifacts, make_artifact_id};
+use pagevec_catalog::{WriteIdentity, get_epoch, get_nonce, list_artifacts, make_artifact_id};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{RowBatch, Schema, SchemaUpdate, WriteRequest};
+use pagevec_index::{RowBatch, Schema, WriteRequest};
 use pagevec_serving::state::{ConflictPolicy, find_import};
-use pagevec_serving::{Artifacts, Control, NamespaceRegistry, find_job_holder};
+use pagevec_serving::{
+    Artifacts, Control, ImportRequest, NamespaceRegistry, conform_import_part, find_common_attributes,
+    find_job_holder,
+};
 use pagevec_storage::{Priority, SwapOutcome};
 
 use crate::progress::{BuildProgress, GetImportProgress, ImportProgressReply};
@@ -47,44 +50,42 @@ pub struct ImportService {
 }
 
 impl ImportService {
-    /// Opens an import, and returns its job id. Nothing changes in the namespace until the commit. If an
-    /// unfinished import has the same `resume_key`, returns that one instead.
+    /// Opens or resumes an import, and returns its job id. Nothing changes in the namespace until the commit.
     pub async fn begin_import(
         &self,
         name: &str,
-        declaration: SchemaUpdate,
-        resume_key: Option<u128>,
+        request: ImportRequest,
+        identity: Option<WriteIdentity>,
     ) -> Result<u64> {
         let namespace = self.namespaces.open(name)?;
-        if resume_key.is_some() {
-            let head = self.catalog.head_reader.confirm_head(&namespace).await?;
-            let has_key = |job_id: &u64| {
-                find_import(&head, *job_id).is_ok_and(|import| import.resume_key == resume_key)
-            };
-            if let Some(job_id) = head.jobs.iter().map(|job| job.id).find(has_key) {
+        // The result of a repeated idempotency key has precedence.
+        let mut may_resume =
+            request.resume_key.is_some() && identity.is_none_or(|identity| identity.key_hash.is_none());
+        loop {
+            if may_resume
+                && let Some(job_id) =
+                    request.find_resumed_import(&*self.catalog.head_reader.confirm_head(&namespace).await?)
+            {
                 return Ok(job_id);
             }
+            let control = Control::BeginImport(request.clone());
+            match self.catalog.commit_client.commit_keyed_control(name, control, identity).await {
+                Err(error) if error.code == ErrorCode::Conflict => may_resume = true,
+                result => return Ok(result?.version),
+            }
         }
-        Ok(self
-            .catalog
-            .commit_client
-            .commit_control(&namespace, Control::BeginImport { declaration, resume_key })
-            .await?
-            .version)
-    }
-
-    /// Returns the id of the import with `resume_key` that is unfinished, or published but not acknowledged.
-    pub async fn find_resumable_import(&self, name: &str, resume_key: u128) -> Result<Option<u64>> {
-        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
-        let published = head.unacknowledged_imports.iter().find(|import| import.resume_key == resume_key);
-        let has_key =
-            |id: &u64| find_import(&head, *id).is_ok_and(|import| import.resume_key == Some(resume_key));
-        Ok(head.jobs.iter().map(|job| job.id).find(has_key).or(published.map(|import| import.id)))
     }
 
     /// Adds the attributes of `schema` to an uploading import, so that later parts do not have to imply their types.
-    pub async fn extend_import_schema(&self, name: &str, job_id: u64, schema: Schema) -> Result<()> {
-        self.apply_control(name, Control::ExtendImportSchema { job_id, schema }).await
+    pub async fn extend_import_schema(
+        &self,
+        name: &str,
+        job_id: u64,
+        schema: Schema,
+        identity: Option<WriteIdentity>,
+    ) -> Result<()> {
+        let control = Control::ExtendImportSchema { job_id, schema, common_attribute_hashes: None };
+        self.catalog.commit_client.commit_job_control(name, Ok(control), identity).await
     }
 
     /// Validates and stores one part. Repeating the call with the same rows has no further effect.
@@ -96,31 +97,38 @@ impl ImportService {
         rows: RowBatch,
     ) -> Result<()> {
         let namespace = self.namespaces.open(name)?;
-        let import = find_import(&*self.catalog.head_reader.confirm_head(&namespace).await?, job_id)?.clone();
-        if import.commit.is_some() {
+        let head = self.catalog.head_reader.confirm_head(&namespace).await?;
+        if find_import(&head, job_id)?.commit.is_some() {
             return Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} is already committed")));
         }
         let id = make_artifact_id(job_id, part_index.into());
         let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);
         let key = artifacts.format_key(id, ROWS_PART);
-        let mut request =
-            WriteRequest { upserts: rows, schema: import.declaration, ..WriteRequest::default() };
-        let (known_schema, sealed_key) = (import.schema.clone(), key.clone());
+        let sealed_key = key.clone();
         let encode = move || {
-            let schema = request.conform(known_schema.as_ref())?;
-            Ok::<_, Error>((schema, encode_part(id, &sealed_key, request.upserts)))
+            let import = find_import(&head, job_id)?;
+            let mut request =
+                WriteRequest { upserts: rows, schema: import.declaration.clone(), ..WriteRequest::default() };
+            let schema = conform_import_part(&head, import, &mut request)?;
+            let common_attribute_hashes = find_common_attributes(import, &request.upserts);
+            let is_covered = import.schema.as_ref() == Some(&schema)
+                && import.common_attribute_hashes == common_attribute_hashes;
+            let extension = (!is_covered).then_some(Control::ExtendImportSchema {
+                job_id,
+                schema,
+                common_attribute_hashes,
+            });
+            Ok::<_, Error>((extension, encode_part(id, &sealed_key, request.upserts)))
         };
-        let (schema, (bytes, summary)) = self.catalog.store.get_environment().compute(encode).await?;
-        if import.schema.as_ref() != Some(&schema) {
-            self.catalog
-                .commit_client
-                .commit_control(&namespace, Control::ExtendImportSchema { job_id, schema })
-                .await?;
-        }
+        let (extension, (bytes, summary)) = self.catalog.store.get_environment().compute(encode).await?;
         let Some(summary) = create_part(&artifacts, &key, bytes, Arc::new(summary)).await? else {
             let message = format!("part {part_index} of import {job_id} is already stored with other rows");
             return Err(Error::new(ErrorCode::InvalidInput, message));
         };
+        // Only the summary makes the part present, so the schema covers every part and no refused one.
+        if let Some(control) = extension {
+            self.catalog.commit_client.commit_control(&namespace, control).await?;
+        }
         artifacts.put_sealed(id, SUMMARY_PART, &*summary).await
     }
 
@@ -180,14 +188,25 @@ impl ImportService {
     }
 
     /// Declares that the import consists of the parts `0..part_count`, and hands it to the indexers. Where
-    /// parts share an id, the later part wins. Repeating the call has no further effect.
+    /// parts share an id, the later part wins. A repetition has no further effect, and fails if its parameters differ.
     pub async fn commit_import(
         &self,
         name: &str,
         job_id: u64,
         part_count: u32,
         conflict_policy: ConflictPolicy,
+        identity: Option<WriteIdentity>,
     ) -> Result<()> {
+        let control = (self.check_parts(name, job_id, part_count).await).map(|()| Control::CommitImport {
+            job_id,
+            part_count,
+            conflict_policy,
+        });
+        self.catalog.commit_client.commit_job_control(name, control, identity).await
+    }
+
+    /// Fails if the import is uploading, and its stored parts are not `0..part_count`.
+    async fn check_parts(&self, name: &str, job_id: u64, part_count: u32) -> Result<()> {
         let ImportStatus::Uploading { part_indexes } = self.get_import(name, job_id).await? else {
             return Ok(());
         };
@@ -197,40 +216,37 @@ impl ImportService {
             None if part_indexes.len() > part_count as usize => {
                 format!("{} parts are stored", part_indexes.len())
             }
-            None => {
-                let control = Control::CommitImport { job_id, part_count, conflict_policy };
-                return self
-                    .catalog
-                    .commit_client
-                    .commit_control(&self.namespaces.open(name)?, control)
-                    .await
-                    .map(drop);
-            }
+            None => return Ok(()),
         };
         let message = format!("cannot commit import {job_id} with part_count {part_count}: {problem}");
         Err(Error::new(ErrorCode::InvalidInput, message))
     }
 
     /// Cancels an import that has not been published, or releases an export.
-    pub async fn cancel_job(&self, name: &str, job_id: u64) -> Result<()> {
-        self.apply_control(name, Control::EndJob { job_id }).await
+    pub async fn cancel_job(&self, name: &str, job_id: u64, identity: Option<WriteIdentity>) -> Result<()> {
+        self.catalog.commit_client.commit_job_control(name, Ok(Control::EndJob { job_id }), identity).await
     }
 
     /// Cancels an import, and fails if it is committed.
-    pub async fn abort_import(&self, name: &str, job_id: u64) -> Result<()> {
-        self.apply_control(name, Control::AbortImport { job_id }).await
+    pub async fn abort_import(&self, name: &str, job_id: u64, identity: Option<WriteIdentity>) -> Result<()> {
+        self.catalog
+            .commit_client
+            .commit_job_control(name, Ok(Control::AbortImport { job_id }), identity)
+            .await
     }
 
     /// Records that a client has seen the publication of an import, so that its resume key begins a new one.
-    pub async fn acknowledge_import(&self, name: &str, job_id: u64) -> Result<()> {
-        let ImportStatus::Done { .. } = self.get_import(name, job_id).await? else {
-            return Err(Error::new(ErrorCode::Conflict, format!("import {job_id} is not published yet")));
-        };
-        self.apply_control(name, Control::AcknowledgeImport { job_id }).await
-    }
-
-    async fn apply_control(&self, name: &str, control: Control) -> Result<()> {
-        self.catalog.commit_client.commit_control(&self.namespaces.open(name)?, control).await.map(drop)
+    pub async fn acknowledge_import(
+        &self,
+        name: &str,
+        job_id: u64,
+        identity: Option<WriteIdentity>,
+    ) -> Result<()> {
+        let control = self.get_import(name, job_id).await.and_then(|status| match status {
+            ImportStatus::Done { .. } => Ok(Control::AcknowledgeImport { job_id }),
+            _ => Err(Error::new(ErrorCode::Conflict, format!("import {job_id} is not published yet"))),
+        });
+        self.catalog.commit_client.commit_job_control(name, control, identity).await
     }
 }
 

@@ -48,6 +48,7 @@ impl Indexer {
         let (namespaces, segment_client) = (&serving.namespaces, &serving.segment_client);
         let catalog = CatalogClient {
             store: store.clone(),
+            namespaces: namespaces.clone(),
             head_reader: serving.head_reader.clone(),
             snapshot_cache: serving.snapshot_cache.clone(),
             commit_client: serving.commit_client.clone(),

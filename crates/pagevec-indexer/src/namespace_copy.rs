@@ -17,6 +17,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::export_service::ExportService;
 use crate::import_service::{ImportService, ImportStatus};
 use crate::staged::read_summary;
+use crate::term::CatalogClient;
 
 const PARALLEL_PART_COUNT: usize = 4;
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -47,6 +48,18 @@ fn find_copy(head: &Head, call: CopyCall) -> Option<(u64, &CopyState)> {
 
 fn is_uploading(head: &Head, import_id: u64) -> bool {
     head.find_job(import_id).is_some() && find_import_commit(head, import_id).is_err()
+}
+
+/// Releases the export of the committed `copy` into `destination`, and the earlier ones of interrupted attempts, which
+/// no import may name. If this fails, they expire.
+pub async fn release_copy_exports(catalog: &CatalogClient, destination: &str, copy: &CopyState) {
+    let Ok(source) = catalog.namespaces.open(&copy.source) else { return };
+    let Ok(head) = catalog.head_reader.confirm_head(&source).await else { return };
+    for job in head.jobs.iter().filter(|job| job.id <= copy.export_id) {
+        if job.get_pin().is_some_and(|pin| pin.copy_destination.as_deref() == Some(destination)) {
+            catalog.commit_client.commit_control(&source, Control::EndJob { job_id: job.id }).await.ok();
+        }
+    }
 }
 
 impl NamespaceCopy<'_> {
@@ -111,7 +124,6 @@ impl NamespaceCopy<'_> {
                 if call.key_hash.is_none() {
                     client.record_attempt(self.name, self.identity).await?;
                 }
-                self.release_export(copy).await;
                 return self.wait_for_publication(import_id, copy.row_count).await.map(Some);
             }
             let Some(committed) = client.find_earlier_result(self.name, self.identity).await? else {
@@ -164,7 +176,14 @@ impl NamespaceCopy<'_> {
             // The export has ended, for example with a deletion of the source.
             self.commit_control(Control::AbortImport { job_id }).await.ok();
         }
-        let export = self.export_service.begin_export(self.source, None).await?;
+        let control =
+            Control::BeginExport { snapshot_name: None, copy_destination: Some(self.name.to_owned()) };
+        let export = match self.export_service.open_export(self.source, control, None).await {
+            Err(error) if error.code == ErrorCode::JobNotFound => {
+                return Err(self.create_displacement_error());
+            }
+            result => result?,
+        };
         let copy = CopyState { call, source: self.source.to_owned(), export_id: export.job_id, row_count: 0 };
         let begin = async {
             let change =
@@ -187,7 +206,7 @@ impl NamespaceCopy<'_> {
 
     /// If this fails, the export expires.
     async fn release_export(&self, copy: &CopyState) {
-        self.export_service.finish_export(&copy.source, copy.export_id).await.ok();
+        self.export_service.finish_export(&copy.source, copy.export_id, None).await.ok();
     }
 
     /// Releases the exports of those copies in `earlier_head` that are no longer uploading.

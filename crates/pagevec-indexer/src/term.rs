@@ -5,13 +5,16 @@ use std::sync::Arc;
 use pagevec_cluster::NodeId;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_serving::state::{Head, create_missing_job_error};
-use pagevec_serving::{Artifacts, CommitClient, Control, HeadReader, Namespace, Snapshot, SnapshotCache};
+use pagevec_serving::{
+    Artifacts, CommitClient, Control, HeadReader, Namespace, NamespaceRegistry, Snapshot, SnapshotCache,
+};
 use pagevec_storage::{Priority, Store};
 
 /// Reads and commits versions of namespaces.
 #[derive(Clone)]
 pub struct CatalogClient {
     pub store: Store,
+    pub namespaces: Arc<NamespaceRegistry>,
     pub head_reader: Arc<HeadReader>,
     pub snapshot_cache: Arc<SnapshotCache>,
     pub commit_client: Arc<CommitClient>,

@@ -20,10 +20,10 @@ pub use pagevec_indexer::{
 pub use pagevec_serving::state::ConflictPolicy;
 pub use pagevec_serving::{
     BatchOutcome, CountOutcome, DeletionOutcome, FoundRow, GroupCount, GroupCountRequest, GroupKey,
-    GroupLimit, IdempotencyLimits, Limits, LookupOutcome, LookupRequest, MemoryClass, MemoryPool,
-    MemoryPoolConfig, MemoryReservation, NamespaceDescription, NamespacePage, PurgeStatus, QueryOutcome,
-    QueryPermit, QueryStatistics, ReadQuota, ReadRequest, ReadResult, RetentionService, SnapshotDescription,
-    SnapshotReader, SortKey, Stage, StageDurations, WriteOutcome, check_namespace_name, get_stage_durations,
-    measure_stages, recover_head,
+    GroupLimit, IdempotencyLimits, ImportRequest, Limits, LookupOutcome, LookupRequest, MemoryClass,
+    MemoryPool, MemoryPoolConfig, MemoryReservation, NamespaceDescription, NamespacePage, PurgeStatus,
+    QueryOutcome, QueryPermit, QueryStatistics, ReadQuota, ReadRequest, ReadResult, RetentionService,
+    SnapshotDescription, SnapshotReader, SortKey, Stage, StageDurations, WriteOutcome, check_namespace_name,
+    get_stage_durations, measure_stages, recover_head,
 };
 pub use process_usage::ProcessUsage;

@@ -7,11 +7,12 @@ use pagevec_cluster::{Cluster, Member, Transport};
 use pagevec_error::Result;
 use pagevec_index::{Filter, RowBatch, SchemaUpdate, SearchRequest, WriteRequest};
 use pagevec_indexer::{
-    CopyOutcome, ExportDescription, ImportService, ImportStatus, Indexer, NamespaceCopy, RecallSample,
+    CopyOutcome, ExportDescription, ExportService, ImportService, ImportStatus, Indexer, NamespaceCopy,
+    RecallSample,
 };
 use pagevec_serving::state::{ConflictPolicy, Head};
 use pagevec_serving::{
-    BatchOutcome, CountOutcome, LookupOutcome, LookupRequest, MemoryPool, MemoryReservation,
+    BatchOutcome, CountOutcome, ImportRequest, LookupOutcome, LookupRequest, MemoryPool, MemoryReservation,
     NamespaceDescription, NamespacePage, QueryOutcome, QueryPermit, ReadQuota, ReadRequest, ReadResult,
     RetentionService, Serving, SnapshotReader, WriteOutcome,
 };
@@ -257,7 +258,8 @@ impl Node {
         declaration: SchemaUpdate,
         resume_key: Option<u128>,
     ) -> Result<u64> {
-        self.indexer.import_service.begin_import(name, declaration, resume_key).await
+        let request = ImportRequest { declaration, resume_key, ..ImportRequest::default() };
+        self.indexer.import_service.begin_import(name, request, None).await
     }
 
     /// Validates and stores one part of an import.
@@ -284,12 +286,12 @@ impl Node {
         part_count: u32,
         conflict_policy: ConflictPolicy,
     ) -> Result<()> {
-        self.indexer.import_service.commit_import(name, job_id, part_count, conflict_policy).await
+        self.indexer.import_service.commit_import(name, job_id, part_count, conflict_policy, None).await
     }
 
     /// Cancels an import that has not been published, or releases an export.
     pub async fn cancel_job(&self, name: &str, job_id: u64) -> Result<()> {
-        self.indexer.import_service.cancel_job(name, job_id).await
+        self.indexer.import_service.cancel_job(name, job_id, None).await
     }
 
     /// Copies the current version of `source` to the empty namespace `name`, and waits until it is published.
@@ -306,9 +308,14 @@ impl Node {
             .await
     }
 
+    /// Returns the service with all steps of an export.
+    pub fn get_export_service(&self) -> &ExportService {
+        &self.indexer.export_service
+    }
+
     /// Pins the current version until [`Self::finish_export`], or until the job expires.
     pub async fn begin_export(&self, name: &str) -> Result<ExportDescription> {
-        self.indexer.export_service.begin_export(name, None).await
+        self.indexer.export_service.begin_export(name, None, None).await
     }
 
     /// Like [`Self::begin_export`], for the version of a snapshot.
@@ -317,7 +324,7 @@ impl Node {
         name: &str,
         snapshot_name: String,
     ) -> Result<ExportDescription> {
-        self.indexer.export_service.begin_export(name, Some(snapshot_name)).await
+        self.indexer.export_service.begin_export(name, Some(snapshot_name), None).await
     }
 
     /// Describes a live export.
@@ -342,6 +349,6 @@ impl Node {
 
     /// Releases an export. Fails for any other job.
     pub async fn finish_export(&self, name: &str, job_id: u64) -> Result<()> {
-        self.indexer.export_service.finish_export(name, job_id).await
+        self.indexer.export_service.finish_export(name, job_id, None).await
     }
 }

@@ -5,6 +5,7 @@
 //!
 //! The names of fields are the stored format: see `docs/format.md`.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 
 use futures::future::try_join_all;
@@ -14,13 +15,13 @@ use pagevec_catalog::{
     ArtifactId, LogEntry, format_part_key, get_epoch, get_nonce, list_artifacts, make_artifact_id,
 };
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Extent, Filter, RowId};
+use pagevec_index::{Extent, Filter, RowId, SelectMatch};
 use pagevec_storage::{seal, unseal};
 use serde::{Deserialize, Serialize};
 
 use crate::artifacts::Artifacts;
 use crate::snapshot::Snapshot;
-use crate::state::{ImportCommit, list_committed_imports};
+use crate::state::{ConflictPolicy, ImportCommit, list_committed_imports};
 
 /// The nonce of a write set is this plus the last version that it covers. Parts have smaller nonces.
 const FIRST_WRITE_SET_NONCE: u64 = 1 << 32;
@@ -37,6 +38,10 @@ pub struct WriteSet {
     /// matches too.
     #[serde(default)]
     pub matched_ids: Vec<RowId>,
+    /// Those of `ids` and `matched_ids`, in their shortest form, that had a row before these writes. Only the stored
+    /// write sets of an import with `on_conflict: fail` have them.
+    #[serde(default)]
+    pub preexisting_ids: Vec<RowId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -98,20 +103,49 @@ pub(crate) async fn read_logged_writes(
     Ok(writes)
 }
 
+/// Returns [`WriteSet::preexisting_ids`] of the logged `writes` of `snapshot` that follow `commit`.
+async fn find_preexisting_ids<F: Future<Output = Result<Vec<SelectMatch>>>>(
+    snapshot: &Snapshot,
+    commit: ImportCommit,
+    writes: &WriteSet,
+    find_indexed_rows: impl Fn(Vec<RowId>) -> F,
+) -> Result<Vec<RowId>> {
+    let written_ids = BTreeSet::from_iter(
+        writes.ids.iter().chain(&writes.matched_ids).cloned().map(RowId::into_shortest_form),
+    );
+    let indexed_rows = find_indexed_rows(written_ids.iter().cloned().collect()).await?;
+    let mut ids = BTreeSet::from_iter(indexed_rows.into_iter().map(|found| found.id.into_shortest_form()));
+    for (entry, loaded) in snapshot.head.log.iter().zip(snapshot.log.get_entries()) {
+        if !commit.is_before(entry, &snapshot.head) {
+            for id in loaded.index.get_deletes().iter() {
+                ids.remove(&id.into_shortest_form());
+            }
+            let upserted_ids = loaded.index.list_upserted_ids().map(RowId::into_shortest_form);
+            ids.extend(upserted_ids.filter(|id| written_ids.contains(id)));
+        }
+    }
+    Ok(ids.into_iter().collect())
+}
+
 /// Stores the write sets of the flush of `snapshot`, whose log ends at `flushed_version`. The publication of the
-/// flush records them in the head.
+/// flush records them in the head. `find_indexed_rows` looks up ids in the runs of `snapshot`.
 ///
 /// Two leaders can store the same key. Both objects then hold every write since their `previous_version`.
-pub async fn store_write_sets(
+pub async fn store_write_sets<F: Future<Output = Result<Vec<SelectMatch>>>>(
     artifacts: &Artifacts,
     snapshot: &Snapshot,
     flushed_version: u64,
+    find_indexed_rows: &impl Fn(Vec<RowId>) -> F,
 ) -> Result<()> {
     let mut uploads = Vec::new();
     for (job_id, commit) in list_committed_imports(&snapshot.head) {
         if commit.version < flushed_version {
             uploads.push(async move {
-                let writes = read_logged_writes(artifacts, snapshot, commit, 0).await?;
+                let mut writes = read_logged_writes(artifacts, snapshot, commit, 0).await?;
+                if commit.conflict_policy == ConflictPolicy::Fail && !commit.is_additive {
+                    writes.preexisting_ids =
+                        find_preexisting_ids(snapshot, commit, &writes, find_indexed_rows).await?;
+                }
                 let id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + flushed_version);
                 let previous_version = commit.write_set_version;
                 artifacts.put_sealed(id, 0, &StoredWriteSet { previous_version, writes }).await
@@ -122,6 +156,7 @@ pub async fn store_write_sets(
 }
 
 /// Streams every write between `commit` and `snapshot`, which is the head that `commit` was read from.
+/// The first item has the logged writes, and the write sets follow, newest first.
 /// It omits the write sets up to `known_version`, an earlier value of [`ImportCommit::write_set_version`].
 pub async fn read_later_writes<'a>(
     artifacts: &'a Artifacts,

@@ -45,4 +45,7 @@ pub use segments::{
 };
 pub use serving::Serving;
 pub use snapshot::{Derivation, LoadedIndex, Prepare, Refresh, Snapshot, SnapshotCache};
-pub use write::{CommitClient, Committed, Control, CopyChange, IndexChange, WriteTargets};
+pub use write::{
+    CommitClient, Committed, Control, CopyChange, ImportRequest, IndexChange, WriteTargets,
+    conform_import_part, find_common_attributes,
+};

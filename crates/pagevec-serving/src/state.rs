@@ -2,6 +2,8 @@
 //!
 //! The names of fields and variants are the stored format: see `docs/format.md`.
 
+use std::collections::BTreeSet;
+
 use pagevec_catalog::{LogEntry, Pin, get_epoch};
 use pagevec_error::{Error, ErrorCode};
 use pagevec_index::{Extent, RunInfo, Schema, SchemaUpdate};
@@ -21,8 +23,12 @@ pub struct ImportState {
     pub resume_key: Option<u128>,
     /// What the client declared. It applies to every part.
     pub declaration: SchemaUpdate,
-    /// The schema that fits every stored part. The namespace adopts it at the publication, unless the commit creates it.
+    /// The attributes and options that the stored parts need. The commit adds those of the namespace, which adopts the
+    /// result at the publication.
     pub schema: Option<Schema>,
+    /// The XXH3-64 of the names of the attributes that every stored row has. `None` without rows, and before format 4.
+    #[serde(default)]
+    pub common_attribute_hashes: Option<BTreeSet<u64>>,
     /// `None` while parts are accepted.
     pub commit: Option<ImportCommit>,
     /// Set if the import copies a namespace.
@@ -61,6 +67,9 @@ pub struct ImportCommit {
     pub time_ms: u64,
     #[serde(default)]
     pub conflict_policy: ConflictPolicy,
+    /// Whether the indexer, and not the client, has chosen [`ConflictPolicy::Fail`].
+    #[serde(default)]
+    pub is_additive: bool,
     /// The last flushed version after `version`, which names the newest write set of the import.
     #[serde(default)]
     pub write_set_version: Option<u64>,

@@ -53,6 +53,8 @@ pub struct Version {
     pub log_index_bytes: u64,
     pub log_patch_bytes: u64,
     pub has_committed_import: bool,
+    /// Whether only the commit of an import has created the namespace, which then has no row and no attribute.
+    pub lacks_attributes: bool,
 }
 
 #[derive(Default)]
@@ -188,6 +190,14 @@ impl Model {
         let shape =
             head.schema.as_ref().map(|schema| Shape { dimension: schema.dimension, metric: schema.metric });
         match (std::mem::replace(&mut next.shape, shape), shape) {
+            // A namespace that only an import has created ends with that import.
+            (Some(_), None)
+                if next.table.is_empty()
+                    && namespace.head.is_provisional
+                    && head.deleted_at_ms == namespace.head.deleted_at_ms =>
+            {
+                namespace.history = SerialHistory::default();
+            }
             (Some(_), None) => {
                 namespace.pending_deletion_count -= 1;
                 assert!(
@@ -257,6 +267,10 @@ impl Model {
             log_entry_count: head.log.len(),
             log_index_bytes: head.get_log_index_bytes(),
             log_patch_bytes: head.get_log_patch_bytes(),
+            lacks_attributes: next.table.is_empty()
+                && head.schema.as_ref().is_some_and(|schema| schema.attributes.is_empty())
+                && (next.lacks_attributes
+                    || namespace.head.schema.is_none() && list_committed_imports(&head).next().is_some()),
             has_committed_import: list_committed_imports(&head).next().is_some(),
             ..next
         });

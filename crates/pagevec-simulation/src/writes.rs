@@ -163,6 +163,9 @@ impl Simulation {
             ErrorCode::NamespaceNotFound => {
                 namespace.has_version(first_version, |version| version.shape.is_none())
             }
+            ErrorCode::InvalidInput if error.message.contains("not found in the schema") => {
+                namespace.has_version(first_version, |version| version.lacks_attributes)
+            }
             ErrorCode::InvalidInput => namespace.has_version(first_version, |version| {
                 version.shape.zip(shape).is_some_and(|(current, requested)| current != requested)
             }),

@@ -30,7 +30,15 @@ pub async fn run_flush(job: Job, snapshot: Arc<Snapshot>, is_large: bool) -> Res
         allows_copies: !is_large,
         ..BuildInput::new(&snapshot, job.publisher.get_validation_set())
     };
-    store_write_sets(&job.term.open_artifacts(Priority::Warming), &snapshot, flushed_version).await?;
+    let runs = &snapshot.index.run_set;
+    let find_indexed_rows = |ids: Vec<_>| async move { job.resolver.find_ids(runs, 0, &ids).await };
+    store_write_sets(
+        &job.term.open_artifacts(Priority::Warming),
+        &snapshot,
+        flushed_version,
+        &find_indexed_rows,
+    )
+    .await?;
     drop(snapshot);
     let output = &job.run_builder.build_runs(&job.steps, input, sources).await?;
     // After a failure, the next listing finds them.

@@ -8,10 +8,11 @@ use pagevec_serving::state::{ConflictPolicy, ImportCommit, create_missing_job_er
 use tokio_util::sync::CancellationToken;
 
 use super::context::Job;
-use super::import_conflicts::count_conflicts;
+use super::import_conflicts::ConflictCheck;
 use super::import_publication::{BuiltImport, publish_import};
 use crate::AUDIT_LOG_TARGET;
 use crate::deduplication::{DeduplicationPlan, list_import_sources};
+use crate::namespace_copy::release_copy_exports;
 use crate::progress::{ImportFailure, ImportProgress};
 use crate::run_builder::{BuildInput, BuildOutput};
 use crate::source::Size;
@@ -29,6 +30,10 @@ pub async fn run_import(
     let publish = async {
         let built = built?;
         let copy = find_import(&job.term.namespace.get_newest_head(), import_id)?.copy.clone();
+        if let Some(copy) = &copy {
+            // Its request may have been interrupted.
+            release_copy_exports(&job.term.catalog, &job.term.namespace.name, copy).await;
+        }
         publish_import(&job, &built).await?;
         log_publication(&job, &built, copy.map(|copy| copy.source)).await;
         Ok(())
@@ -55,7 +60,7 @@ async fn build_import(
     mut commit: ImportCommit,
 ) -> Result<BuiltImport> {
     let has_rows = !input.index.manifest.runs.is_empty();
-    if commit.conflict_policy == ConflictPolicy::Fail && has_rows {
+    if commit.conflict_policy == ConflictPolicy::Fail && (has_rows || commit.write_set_version.is_some()) {
         refuse_conflicting_import(job, import_id, commit.part_count).await?;
     }
     // After a failure, the publication looks for replaced rows as usual.
@@ -91,8 +96,8 @@ async fn build_runs(
 /// Returns whether the import replaces no row, and records that in the head. Patches of visible rows then need not
 /// wait for it, and its publication neither looks up its ids again nor suspends compaction.
 async fn mark_additive_import(job: &Job, import_id: u64, part_count: u32) -> Result<bool> {
-    let conflict_count =
-        job.steps.run_once("count_conflicts", count_conflicts(job, import_id, part_count, 1)).await?;
+    let check = ConflictCheck { job, import_id, part_count };
+    let conflict_count = job.steps.run_once("count_conflicts", check.count_replaced_rows()).await?;
     if conflict_count == 0 {
         job.term.commit_control(Control::MarkImportAdditive { job_id: import_id }).await?;
         job.term.catalog.store.get_environment().count_event_if(true, "additive import");
@@ -100,15 +105,10 @@ async fn mark_additive_import(job: &Job, import_id: u64, part_count: u32) -> Res
     Ok(conflict_count == 0)
 }
 
-/// Ends the import and fails with `JobNotFound` if it would replace a row.
+/// Ends the import and fails with `JobNotFound` if one of its ids had a row at its commit.
 async fn refuse_conflicting_import(job: &Job, import_id: u64, part_count: u32) -> Result<()> {
-    let conflict_count = job
-        .steps
-        .run_once(
-            "count_conflicts",
-            count_conflicts(job, import_id, part_count, job.config.max_select_id_count),
-        )
-        .await?;
+    let check = ConflictCheck { job, import_id, part_count };
+    let conflict_count = job.steps.run_once("count_conflicts", check.count_conflicts()).await?;
     if conflict_count > 0 {
         job.term.commit_control(Control::RefuseImport { job_id: import_id, conflict_count }).await?;
         let namespace = &job.term.namespace.name;

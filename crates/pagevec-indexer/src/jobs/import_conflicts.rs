@@ -1,53 +1,120 @@
-//! The check whether an import replaces rows.
+//! The checks of the ids of an import against those of its namespace.
 //!
-//! It starts when every write and import before the commit is in the index. No conflict can
+//! They start when every write and import before the commit is in the index. No conflict can
 //! arise afterwards, because an import never replaces a row that was written after its commit.
 
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use pagevec_error::Result;
+use pagevec_index::RowId;
 use pagevec_serving::later_writes::read_later_writes;
 use pagevec_serving::state::find_import_commit;
 use rustc_hash::FxHashSet;
 
 use super::context::Job;
+use crate::delete_resolver::WriteStream;
 
-/// Returns a lower bound on the rows that the import `import_id` would replace, and 0 only if there are none.
-/// It compares about `batch_id_count` existing ids at a time with the later writes.
-pub async fn count_conflicts(
-    job: &Job,
-    import_id: u64,
-    part_count: u32,
-    batch_id_count: usize,
-) -> Result<u64> {
-    let resolver = &job.resolver;
-    let mut imported_ids = resolver.read_imported_ids(import_id, part_count);
-    loop {
-        let mut existing_ids = FxHashSet::default();
-        while existing_ids.len() < batch_id_count
-            && let Some(batch) = imported_ids.try_next().await?
-        {
-            // Compactions retire runs during the check.
-            let find_rows = || async {
-                resolver.find_ids(&job.term.confirm_snapshot().await?.index.run_set, 0, &batch.ids).await
-            };
-            existing_ids.extend(
-                job.retry_step(find_rows).await?.into_iter().map(|found| found.id.into_shortest_form()),
-            );
+/// Ids in their shortest form.
+type IdBatch = FxHashSet<RowId>;
+
+pub struct ConflictCheck<'a> {
+    pub job: &'a Job,
+    pub import_id: u64,
+    pub part_count: u32,
+}
+
+impl ConflictCheck<'_> {
+    /// Returns a lower bound on the rows that the import would replace, and 0 only if there are none.
+    pub async fn count_replaced_rows(&self) -> Result<u64> {
+        let mut imported_ids = self.read_imported_ids();
+        while let Some(mut ids) = self.find_indexed_ids(&mut imported_ids, 1).await? {
+            let mut later_writes = self.read_later_writes().await?;
+            while let Some(writes) = later_writes.try_next().await? {
+                for id in writes.ids {
+                    ids.remove(&id.into_shortest_form());
+                }
+            }
+            if !ids.is_empty() {
+                return Ok(ids.len() as u64);
+            }
         }
-        if existing_ids.is_empty() {
-            return Ok(0);
+        Ok(0)
+    }
+
+    /// Returns a lower bound on the ids of the import that had a row at its commit, and 0 only if there are none.
+    pub async fn count_conflicts(&self) -> Result<u64> {
+        let (mut imported_ids, batch_id_count) =
+            (self.read_imported_ids(), self.job.config.max_select_id_count);
+        while let Some(ids) = self.find_indexed_ids(&mut imported_ids, batch_id_count).await? {
+            if let count @ 1.. = self.count_rows_at_commit(ids).await? {
+                return Ok(count);
+            }
         }
-        let snapshot = job.term.confirm_snapshot().await?;
-        let commit = find_import_commit(&snapshot.head, import_id)?;
-        let mut later_writes =
-            read_later_writes(&resolver.artifacts, &snapshot, import_id, commit, None).await?;
+        // Any other such row has left the index with a flush, whose write set names it.
+        let mut later_writes = self.read_later_writes().await?.fuse().boxed();
+        loop {
+            let mut removed_ids = IdBatch::default();
+            while removed_ids.len() < batch_id_count
+                && let Some(writes) = later_writes.try_next().await?
+            {
+                removed_ids.extend(writes.preexisting_ids);
+            }
+            if removed_ids.is_empty() {
+                return Ok(0);
+            }
+            let (mut imported_ids, mut ids) = (self.read_imported_ids(), IdBatch::default());
+            while let Some(batch) = imported_ids.try_next().await? {
+                ids.extend(batch.ids.into_iter().filter_map(|id| removed_ids.take(&id.into_shortest_form())));
+            }
+            if let count @ 1.. = self.count_rows_at_commit(ids).await? {
+                return Ok(count);
+            }
+        }
+    }
+
+    /// Each of `ids` has had a row at some version since the commit. The first write set with an id tells whether that
+    /// was so at the commit. Without one, nothing has created the row since.
+    async fn count_rows_at_commit(&self, ids: IdBatch) -> Result<u64> {
+        let (mut existing_ids, mut later_writes) = (ids.clone(), self.read_later_writes().await?);
+        // The logged writes have not changed the index.
+        later_writes.try_next().await?;
         while let Some(writes) = later_writes.try_next().await? {
             for id in writes.ids {
                 existing_ids.remove(&id.into_shortest_form());
             }
+            existing_ids.extend(writes.preexisting_ids.into_iter().filter(|id| ids.contains(id)));
         }
-        if !existing_ids.is_empty() {
-            return Ok(existing_ids.len() as u64);
+        Ok(existing_ids.len() as u64)
+    }
+
+    /// Consumes `imported_ids` until `min_count` of them have a row in the current index. Returns those, if any.
+    async fn find_indexed_ids(
+        &self,
+        imported_ids: &mut WriteStream<'_>,
+        min_count: usize,
+    ) -> Result<Option<IdBatch>> {
+        let (job, mut ids) = (self.job, IdBatch::default());
+        while ids.len() < min_count
+            && let Some(batch) = imported_ids.try_next().await?
+        {
+            // Compactions retire runs during the check.
+            let find_rows = || async {
+                job.resolver.find_ids(&job.term.confirm_snapshot().await?.index.run_set, 0, &batch.ids).await
+            };
+            ids.extend(
+                job.retry_step(find_rows).await?.into_iter().map(|found| found.id.into_shortest_form()),
+            );
         }
+        Ok(Some(ids).filter(|ids| !ids.is_empty()))
+    }
+
+    fn read_imported_ids(&self) -> WriteStream<'_> {
+        self.job.resolver.read_imported_ids(self.import_id, self.part_count)
+    }
+
+    /// Streams the logged writes since the commit, and then the stored write sets, newest first.
+    async fn read_later_writes(&self) -> Result<WriteStream<'_>> {
+        let snapshot = self.job.term.confirm_snapshot().await?;
+        let commit = find_import_commit(&snapshot.head, self.import_id)?;
+        read_later_writes(&self.job.resolver.artifacts, &snapshot, self.import_id, commit, None).await
     }
 }

@@ -195,3 +195,18 @@ async fn the_retry_of_a_large_write_ends_within_the_write_timeout() {
         assert_eq!(result, expected);
     }
 }
+
+/// The two requests equal those of a client that releases, creates and releases a snapshot.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repetition has released the new snapshot")]
+async fn an_unmarked_repetition_of_a_release_keeps_a_new_snapshot() {
+    let deployment = Deployment::start().await;
+    let service = deployment.node.get_retention_service();
+    deployment.node.write(NAME, create_upsert(0..2, 1.0)).await.unwrap();
+    for _ in 0..2 {
+        service.create_snapshot(NAME, "hold", None).await.unwrap();
+        service.release_snapshot(NAME, "hold", Some(deployment.create_identity(None, 1, false))).await.ok();
+    }
+    let snapshots = service.list_snapshots(NAME).await.unwrap();
+    assert!(!snapshots.is_empty(), "the repetition has released the new snapshot");
+}

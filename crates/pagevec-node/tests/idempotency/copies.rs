@@ -188,3 +188,38 @@ async fn a_key_repeats_the_result_of_a_copy_after_both_namespaces_are_deleted() 
     assert_eq!(send_copy(&deployment, "second", Some(6), false).await, Err(ErrorCode::InvalidInput));
     assert_eq!(deployment.node.count(NAME, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_leaves_no_job_of_an_attempt_that_was_interrupted_at_any_step() {
+    for delay_ms in (0..200).step_by(8) {
+        let deployment = start_with_sources().await;
+        let send_attempt = || send_copy(&deployment, "first", Some(6), false);
+        tokio::time::timeout(Duration::from_millis(delay_ms), send_attempt()).await.ok();
+        assert_eq!(send_attempt().await.unwrap().1, 30);
+        assert_no_open_jobs(&deployment).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_second_attempt_of_a_copy_restores_its_deleted_destination() {
+    for is_retry_first in [false, true] {
+        let deployment = start_with_sources().await;
+        send_copy(&deployment, "first", None, is_retry_first).await.unwrap();
+        deployment.node.delete_namespace(NAME).await.unwrap();
+        assert_eq!(
+            send_copy(&deployment, "first", None, !is_retry_first).await,
+            Err(ErrorCode::OutcomeUnknown)
+        );
+        assert_eq!(deployment.node.count(NAME, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_error_after_the_commit_of_a_copy_denies_its_effect() {
+    let deployment = start_with_sources().await;
+    let mut copy = send_copy(&deployment, "first", None, false);
+    poll_until(&deployment, &mut copy, has_committed_import).await;
+    let rows_key = format_part_key(NAME, pagevec_catalog::make_artifact_id(1, 0), 0);
+    deployment.store.delete(vec![rows_key]).await.unwrap();
+    assert_eq!(copy.await, Err(ErrorCode::OutcomeUnknown));
+}

@@ -2,6 +2,7 @@
 
 mod ambiguous_attempts;
 mod copies;
+mod imports;
 mod key_capacity;
 
 use std::ops::Range;

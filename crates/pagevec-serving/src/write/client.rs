@@ -68,6 +68,23 @@ impl CommitClient {
         self.commit_client_operation(name, Operation::Control(control.into()), identity).await
     }
 
+    /// Commits a client's `control` of an existing job, unless its preparation has failed. A job id is never reused, so
+    /// such a request takes effect at most once without a record, and only a key in `identity` needs one.
+    pub async fn commit_job_control(
+        &self,
+        name: &str,
+        control: Result<Control>,
+        identity: Option<WriteIdentity>,
+    ) -> Result<()> {
+        match (control, identity.filter(|identity| identity.key_hash.is_some())) {
+            (Ok(control), identity) => self.commit_keyed_control(name, control, identity).await.map(drop),
+            (Err(error), Some(identity)) => {
+                self.find_earlier_result(name, identity).await?.map(drop).ok_or(error)
+            }
+            (Err(error), None) => Err(error),
+        }
+    }
+
     /// Decides the attempt `identity` of a control operation as far as the records do. Returns the first result of its
     /// key, or `None` if the attempt would be executed now.
     pub async fn find_earlier_result(

@@ -6,6 +6,7 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Filter, IdList, SelectMode, WriteRequest};
 
 use super::operation::Operation;
+use super::pending_schema::merge_pending_schemas;
 use crate::namespace::Namespace;
 use crate::query::QueryService;
 use crate::snapshot::{Snapshot, SnapshotCache};
@@ -46,7 +47,8 @@ impl DeleteMatcher {
             self.check_delete_backlog(&snapshot)?;
         }
         let mut filter = filter.clone();
-        snapshot.get_schema().conform_filter(&mut filter)?;
+        // The filter also applies to committed imports, so it may name attributes that only they have.
+        merge_pending_schemas(head)?.as_ref().unwrap_or(snapshot.get_schema()).conform_filter(&mut filter)?;
         self.check_range_delete(namespace, &snapshot, filter.clone()).await?;
         let max_count = self.max_row_count;
         let allows_digests = operation.omits_matched_ids();

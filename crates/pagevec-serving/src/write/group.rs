@@ -13,6 +13,7 @@ use rustc_hash::FxHashSet;
 
 use super::delete_matcher::DeleteMatches;
 use super::operation::{Control, Operation, adopt_schema};
+use super::pending_rows::check_pending_range_delete;
 use super::pending_schema::conform_write;
 use super::target_resolver::WriteTargets;
 use crate::later_writes::append_delete_filter;
@@ -154,6 +155,9 @@ impl Group {
         {
             return Err(error.clone());
         }
+        if let Some(filter) = &request.delete_filter {
+            check_pending_range_delete(head, filter)?;
+        }
         if let Some(targets) = self.targets[index].clone()? {
             targets.restrict_request(&mut request);
         }
@@ -170,6 +174,7 @@ impl Group {
             return Err(Error::new(ErrorCode::WriteBacklog, message));
         }
         adopt_schema(head, schema, self.now_ms);
+        head.is_provisional &= request.upserts.is_empty() && request.schema == Default::default();
         Ok(request)
     }
 
@@ -203,7 +208,7 @@ impl Group {
         let (delete_count, row_bytes) = (edits.deletes.len() as u32, rows.get_memory_bytes() as u64);
         let (mut bytes, index_length) = write_log(id, &rows, edits, schema.metric, &near_duplicates);
         if let Some(mut filter) = delete_filter {
-            // `check_range_delete` cannot see the imported rows, so those that lack the attribute are kept.
+            // The imports of formats 1 to 3 cannot be checked, so their rows that lack the attribute are kept.
             filter.exclude_missing_from_ranges();
             append_delete_filter(&self.name, id, &filter, &mut bytes);
         }

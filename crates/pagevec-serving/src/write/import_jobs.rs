@@ -1,12 +1,52 @@
 //! The state transitions of an import before its publication.
 
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::WriteRequest;
+use pagevec_index::{Schema, SchemaUpdate, WriteRequest};
+use serde::{Deserialize, Serialize};
 
-use super::operation::{add_client_job, adopt_schema, check_job_bytes};
-use super::pending_schema::merge_pending_schemas;
+use super::operation::{add_client_job, adopt_schema, check_job_bytes, is_maintenance};
+use super::pending_schema::{conform_import_part, merge_pending_schemas};
 use crate::limits::Limits;
-use crate::state::{ConflictPolicy, Head, ImportCommit, ImportState, JobKind, create_missing_job_error};
+use crate::state::{
+    ConflictPolicy, Head, ImportCommit, ImportState, JobKind, create_missing_job_error, find_import,
+    list_committed_imports,
+};
+
+/// A client's request to open an import.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ImportRequest {
+    pub declaration: SchemaUpdate,
+    /// See [`WriteRequest::filterable_names`].
+    pub filterable_names: Vec<String>,
+    /// An unfinished import with this key is resumed instead.
+    pub resume_key: Option<u128>,
+    /// Whether that also applies to a published import that no client has acknowledged.
+    pub resumes_published: bool,
+}
+
+impl ImportRequest {
+    /// Returns the id of the import of `head` that the request resumes.
+    pub fn find_resumed_import(&self, head: &Head) -> Option<u64> {
+        let resume_key = self.resume_key?;
+        let published = (head.unacknowledged_imports.iter())
+            .find(|import| self.resumes_published && import.resume_key == resume_key);
+        let has_key =
+            |id: &u64| find_import(head, *id).is_ok_and(|import| import.resume_key == self.resume_key);
+        head.jobs.iter().map(|job| job.id).find(has_key).or(published.map(|import| import.id))
+    }
+
+    /// Opens the import in `head`. Fails with `Conflict` if the request resumes one.
+    pub(super) fn apply(&self, head: &mut Head, now_ms: u64, limits: &Limits) -> Result<()> {
+        if let Some(job_id) = self.find_resumed_import(head) {
+            return Err(Error::new(ErrorCode::Conflict, format!("import {job_id} has the same resume_key")));
+        }
+        let Self { declaration, filterable_names, resume_key, .. } = self.clone();
+        if let Some(schema) = &head.schema {
+            WriteRequest { filterable_names, ..Default::default() }.conform(Some(schema))?;
+        }
+        begin_import(head, ImportState { resume_key, declaration, ..Default::default() }, now_ms, limits)
+    }
+}
 
 fn find_import_mut(head: &mut Head, job_id: u64) -> Result<&mut ImportState> {
     match head.jobs.iter_mut().find(|job| job.id == job_id).map(|job| &mut job.kind) {
@@ -22,7 +62,6 @@ pub(super) fn find_uploading_import(head: &mut Head, job_id: u64) -> Result<&mut
 }
 
 pub(super) fn begin_import(head: &mut Head, import: ImportState, now_ms: u64, limits: &Limits) -> Result<()> {
-    let import = ImportState { schema: head.schema.clone(), ..import };
     add_client_job(head, JobKind::Import(import), now_ms, limits)?;
     check_job_bytes(head)
 }
@@ -35,19 +74,67 @@ pub(super) fn commit_import(
     conflict_policy: ConflictPolicy,
     now_ms: u64,
 ) -> Result<&mut ImportState> {
-    let version = head.version;
-    let import = find_uploading_import(head, job_id)?;
-    import.commit =
-        Some(ImportCommit { part_count, version, time_ms: now_ms, conflict_policy, write_set_version: None });
+    let import = find_uploading_import(head, job_id)?.clone();
     // Without parts, nothing has applied the declaration yet.
     let mut declaration = WriteRequest { schema: import.declaration.clone(), ..Default::default() };
-    let schema = declaration.conform(import.schema.as_ref())?;
-    import.schema = Some(schema.clone());
-    if head.schema.is_none() {
-        adopt_schema(head, schema, now_ms);
+    let mut schema = conform_import_part(head, &import, &mut declaration)?;
+    match &head.schema {
+        Some(current) => schema = current.merge(&schema)?,
+        None => {
+            // The indexers and the later writes need the types of the id and the vector.
+            adopt_schema(head, Schema::new(schema.dimension, schema.metric, schema.id_type), now_ms);
+            head.is_provisional = true;
+        }
     }
+    let commit = ImportCommit {
+        part_count,
+        version: head.version,
+        time_ms: now_ms,
+        conflict_policy,
+        is_additive: false,
+        write_set_version: None,
+    };
+    *find_import_mut(head, job_id)? = ImportState { schema: Some(schema), commit: Some(commit), ..import };
+    head.record_import_commit(job_id, part_count, conflict_policy == ConflictPolicy::Replace);
     merge_pending_schemas(head)?;
     check_job_bytes(head)?;
     head.jobs.iter_mut().filter(|job| job.id == job_id).for_each(|job| job.expires_at_ms = None);
     find_import_mut(head, job_id)
+}
+
+/// Like [`commit_import`] for a client's request, which succeeds without effect if it repeats the commit.
+pub(super) fn commit_client_import(
+    head: &mut Head,
+    job_id: u64,
+    part_count: u32,
+    conflict_policy: ConflictPolicy,
+    now_ms: u64,
+) -> Result<()> {
+    let is_committed =
+        head.find_import_version(job_id).is_some() || find_import(head, job_id)?.commit.is_some();
+    let requested = (job_id, part_count, conflict_policy == ConflictPolicy::Replace);
+    let problem = match head.import_commits.iter().find(|(id, ..)| *id == job_id) {
+        Some(&recorded @ (_, part_count, may_replace_rows)) if recorded != requested => {
+            let on_conflict = if may_replace_rows { "replace" } else { "fail" };
+            format!("is already committed with part_count {part_count} and on_conflict {on_conflict:?}")
+        }
+        _ if is_committed => return Ok(()),
+        _ if find_import(head, job_id)?.copy.is_some() => {
+            "belongs to a copy, which only its own request commits".into()
+        }
+        _ => return commit_import(head, job_id, part_count, conflict_policy, now_ms).map(drop),
+    };
+    Err(Error::new(ErrorCode::Conflict, format!("import {job_id} {problem}")))
+}
+
+/// Accounts for an import that has left `head` without being published.
+pub(super) fn discard_import(head: &mut Head, now_ms: u64) {
+    head.discarded_at_ms = Some(now_ms);
+    if head.is_provisional && list_committed_imports(head).next().is_none() {
+        // The log and the index have no rows, and the leader's plans derive from them.
+        head.jobs.retain(|job| !is_maintenance(job));
+        (head.schema, head.is_provisional, head.index) = (None, false, None);
+        head.log.clear();
+        head.publications.clear();
+    }
 }

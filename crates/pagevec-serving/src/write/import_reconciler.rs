@@ -44,7 +44,7 @@ impl ImportReconciler {
         let Some(commit) = commit.filter(|_| !head.log.is_empty()) else { return Ok(write) };
         let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
         let open_artifacts = |priority| Artifacts::new(&self.store, &namespace.name, priority);
-        let WriteSet { ids, delete_filters, matched_ids } =
+        let WriteSet { ids, delete_filters, matched_ids, .. } =
             read_logged_writes(&open_artifacts(Priority::Head), &snapshot, commit, change.base_version)
                 .await?;
         if delete_filters.is_empty() && matched_ids.is_empty() {

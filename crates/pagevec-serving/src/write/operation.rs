@@ -1,13 +1,15 @@
 //! The operations that change a head, and the state transitions of those that write no rows.
 
+use std::collections::BTreeSet;
+
 use pagevec_catalog::{ArtifactId, ErasureProof, IndexPointer, Job, Pin, Publication, get_epoch};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Schema, SchemaUpdate, WriteRequest};
+use pagevec_index::{Schema, WriteRequest};
 use serde::{Deserialize, Serialize};
 
 use super::copy_jobs::CopyChange;
 use super::idempotency::{RecordedCounts, Repetition};
-use super::import_jobs::{begin_import, commit_import, find_uploading_import};
+use super::import_jobs::{ImportRequest, commit_client_import, discard_import, find_uploading_import};
 use super::retention::RetentionChange;
 use crate::limits::Limits;
 use crate::state::{
@@ -54,14 +56,13 @@ impl Operation {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Control {
     Retention(RetentionChange),
-    BeginImport {
-        declaration: SchemaUpdate,
-        resume_key: Option<u128>,
-    },
+    BeginImport(ImportRequest),
     Copy(CopyChange),
     ExtendImportSchema {
         job_id: u64,
         schema: Schema,
+        /// Is intersected with [`ImportState::common_attribute_hashes`].
+        common_attribute_hashes: Option<BTreeSet<u64>>,
     },
     CommitImport {
         job_id: u64,
@@ -88,6 +89,7 @@ pub enum Control {
     /// Pins the version of a snapshot, or else the current one.
     BeginExport {
         snapshot_name: Option<String>,
+        copy_destination: Option<String>,
     },
     /// Revokes an import or an export.
     EndJob {
@@ -161,39 +163,33 @@ impl Control {
         head.log_only_until_ms = None;
         match self {
             Self::Retention(change) => change.apply(name, head, now_ms, limits)?,
-            Self::BeginImport { declaration, resume_key } => {
-                let import = ImportState {
-                    resume_key: *resume_key,
-                    declaration: declaration.clone(),
-                    ..Default::default()
-                };
-                begin_import(head, import, now_ms, limits)?;
-            }
+            Self::BeginImport(request) => request.apply(head, now_ms, limits)?,
             Self::Copy(change) => change.apply(head, now_ms, limits)?,
-            Self::ExtendImportSchema { job_id, schema } => {
+            Self::ExtendImportSchema { job_id, schema, common_attribute_hashes } => {
                 let import = find_uploading_import(head, *job_id)?;
                 import.schema = Some(merge_schemas(import.schema.as_ref(), schema)?);
+                if let Some(hashes) = common_attribute_hashes {
+                    import
+                        .common_attribute_hashes
+                        .get_or_insert(hashes.clone())
+                        .retain(|hash| hashes.contains(hash));
+                }
                 check_job_bytes(head)?;
             }
             Self::CommitImport { job_id, part_count, conflict_policy } => {
-                if find_import(head, *job_id)?.copy.is_some() {
-                    let message =
-                        format!("import {job_id} belongs to a copy, which only its own request can commit");
-                    return Err(Error::new(ErrorCode::Conflict, message));
-                }
-                commit_import(head, *job_id, *part_count, *conflict_policy, now_ms)?;
+                commit_client_import(head, *job_id, *part_count, *conflict_policy, now_ms)?;
             }
             Self::MarkImportAdditive { job_id } => {
                 let kind = head.jobs.iter_mut().find(|job| job.id == *job_id).map(|job| &mut job.kind);
                 let Some(JobKind::Import(ImportState { commit: Some(commit), .. })) = kind else {
                     return Err(create_missing_job_error(*job_id));
                 };
-                commit.conflict_policy = ConflictPolicy::Fail;
+                (commit.conflict_policy, commit.is_additive) = (ConflictPolicy::Fail, true);
             }
             Self::RefuseImport { job_id, conflict_count } => {
                 find_import(head, *job_id)?;
                 head.record_refused_import(*job_id, *conflict_count);
-                head.discarded_at_ms = Some(now_ms);
+                discard_import(head, now_ms);
             }
             Self::AbortImport { job_id } => {
                 find_uploading_import(head, *job_id)?;
@@ -202,7 +198,7 @@ impl Control {
             Self::AcknowledgeImport { job_id } => {
                 head.unacknowledged_imports.retain(|import| import.id != *job_id);
             }
-            Self::BeginExport { snapshot_name } => {
+            Self::BeginExport { snapshot_name, copy_destination } => {
                 let pin = match snapshot_name {
                     Some(snapshot_name) => Pin {
                         name: None,
@@ -212,6 +208,7 @@ impl Control {
                     None if head.schema.is_some() => Pin::new(version - 1, None, now_ms),
                     None => return Err(create_missing_namespace_error(name)),
                 };
+                let pin = Pin { copy_destination: copy_destination.clone(), ..pin };
                 add_client_job(head, JobKind::Pin(pin), now_ms, limits)?;
             }
             Self::EndJob { job_id } | Self::ExpireJob { job_id } => {
@@ -223,7 +220,7 @@ impl Control {
                 let position =
                     head.jobs.iter().position(is_target).ok_or_else(|| create_missing_job_error(*job_id))?;
                 if matches!(head.jobs.remove(position).kind, JobKind::Import(_)) {
-                    head.discarded_at_ms = Some(now_ms);
+                    discard_import(head, now_ms);
                 }
             }
             Self::BeginMaintenance { leader_id } => {
@@ -274,6 +271,7 @@ impl IndexChange {
             && let Some(schema) = &find_import(head, import_id)?.schema
         {
             adopt_schema(head, merge_schemas(head.schema.as_ref(), schema)?, now_ms);
+            head.is_provisional = false;
         }
         if let Some(import_id) = self.import_id
             && let Some(resume_key) = find_import(head, import_id)?.resume_key
@@ -298,7 +296,7 @@ impl IndexChange {
     }
 }
 
-fn is_maintenance(job: &Job<ImportState>) -> bool {
+pub(super) fn is_maintenance(job: &Job<ImportState>) -> bool {
     matches!(job.kind, JobKind::Maintenance { .. })
 }
 
@@ -340,7 +338,7 @@ mod tests {
         AppliedCounts, IdempotencyArchive, LogEntry, PublicationKind, Receipt, Receipts, WriteIdentity,
     };
     use pagevec_index::limits::{MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_NAME_BYTES};
-    use pagevec_index::{IdType, Metric, ScalarType};
+    use pagevec_index::{IdType, Metric, ScalarType, SchemaUpdate};
 
     use super::*;
     use crate::write::retention::{
@@ -404,13 +402,22 @@ mod tests {
             };
             head.record_publication(publication, Some(version));
             head.record_refused_import(version, 1 << 21);
+            head.record_import_commit(version, 1 << 20, true);
             head.record_resume_key(version, u128::MAX);
             receipts.record(receipt, usize::MAX);
         }
 
-        let begin_import = Control::BeginImport { declaration, resume_key: None };
-        begin_import.apply("name", &mut head, time_ms, &limits).unwrap();
-        let error = begin_import.apply("name", &mut head.clone(), time_ms, &limits).unwrap_err();
+        let begin_import = Control::BeginImport(ImportRequest { declaration, ..ImportRequest::default() });
+        let add_import = |head: &mut Head| {
+            head.version += 1;
+            begin_import.apply("name", head, time_ms, &limits)?;
+            let hashes = (0..MAX_ATTRIBUTE_COUNT as u64).map(|index| !index).collect();
+            let (job_id, schema) = (head.version, head.schema.clone().unwrap());
+            Control::ExtendImportSchema { job_id, schema, common_attribute_hashes: Some(hashes) }
+                .apply("name", head, time_ms, &limits)
+        };
+        add_import(&mut head).unwrap();
+        let error = add_import(&mut head.clone()).unwrap_err();
         assert_eq!(error.code, ErrorCode::Overloaded);
         let kind = JobKind::Pin(Pin::new(version, Some("a".repeat(MAX_SNAPSHOT_NAME_LENGTH)), time_ms));
         head.jobs = vec![

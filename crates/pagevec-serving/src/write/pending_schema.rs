@@ -1,10 +1,11 @@
-//! The schemas of committed imports. An existing namespace adopts one only at its publication, since the import can
+//! The schemas of committed imports. A namespace adopts one only at its publication, since the import can
 //! still be refused or cancelled. Until then, no write may conflict with it.
 
 use pagevec_error::Result;
-use pagevec_index::{Schema, WriteRequest};
+use pagevec_index::limits::MAX_FILTERABLE_STRING_BYTES;
+use pagevec_index::{AttributeSchema, Schema, Value, WriteRequest};
 
-use crate::state::{Head, find_import, list_committed_imports};
+use crate::state::{Head, ImportState, find_import, list_committed_imports};
 
 /// Returns the schema of `head` after the publication of its committed imports, or `None` if it has none.
 pub fn merge_pending_schemas(head: &Head) -> Result<Option<Schema>> {
@@ -18,17 +19,48 @@ pub fn merge_pending_schemas(head: &Head) -> Result<Option<Schema>> {
     Ok(merged)
 }
 
+/// Adds the attributes of `future` to `current`. The imports fix their types, but not yet their options.
+fn reserve_types(current: &Schema, future: &Schema) -> Schema {
+    let mut reserved = current.clone();
+    for (name, attribute) in &future.attributes {
+        reserved.attributes.entry(name.clone()).or_insert(attribute.attribute_type.into());
+    }
+    reserved
+}
+
+/// Validates the rows and the declaration in `request` against `head` and its uploading `import`, and returns the
+/// schema of that import after them. That has nothing else of the namespace's schema, which a restore can replace.
+pub fn conform_import_part(head: &Head, import: &ImportState, request: &mut WriteRequest) -> Result<Schema> {
+    let namespace_schema = match (&head.schema, merge_pending_schemas(head)?) {
+        (Some(current), Some(future)) => Some(reserve_types(current, &future)),
+        (current, _) => current.clone(),
+    };
+    let known_schema = match (namespace_schema, &import.schema) {
+        (Some(namespace_schema), Some(own_schema)) => Some(namespace_schema.merge(own_schema)?),
+        (namespace_schema, own_schema) => namespace_schema.or(own_schema.clone()),
+    };
+    let mut schema = request.conform(known_schema.as_ref())?;
+    let has_long_string = |name: &str| {
+        let values = request.upserts.attributes.iter().filter_map(|attributes| attributes.get(name));
+        (values.flat_map(Value::get_elements))
+            .any(|value| matches!(value, Value::Text(text) if text.len() > MAX_FILTERABLE_STRING_BYTES))
+    };
+    schema.attributes.retain(|name, attribute| {
+        let stored = import.schema.as_ref().and_then(|schema| schema.attributes.get(name));
+        let mut definitions = stored.into_iter().chain(request.schema.attributes.get(name));
+        attribute.filterable = definitions.all(|definition: &AttributeSchema| definition.filterable)
+            && (attribute.filterable || !has_long_string(name));
+        stored.is_some() || request.writes_attribute(name)
+    });
+    Ok(schema)
+}
+
 /// Validates `request` against `head` and its committed imports, and returns the namespace's schema after it.
 pub fn conform_write(head: &Head, request: &mut WriteRequest) -> Result<Schema> {
     let (Some(current), Some(future)) = (&head.schema, merge_pending_schemas(head)?) else {
         return Ok(request.conform(head.schema.as_ref())?);
     };
-    // The imports fix the types of their attributes, but not yet the options.
-    let mut reserved = current.clone();
-    for (name, attribute) in &future.attributes {
-        reserved.attributes.entry(name.clone()).or_insert(attribute.attribute_type.into());
-    }
-    let mut schema = request.conform(Some(&reserved))?;
+    let mut schema = request.conform(Some(&reserve_types(current, &future)))?;
     schema
         .attributes
         .retain(|name, _| current.attributes.contains_key(name) || request.writes_attribute(name));

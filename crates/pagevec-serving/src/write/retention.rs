@@ -45,6 +45,7 @@ impl RetentionChange {
         if !matches!(self, Self::ReleaseSnapshot { .. } | Self::RestoreSnapshot { .. }) {
             head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(name))?;
         }
+        head.is_provisional &= !matches!(self, Self::CreateSnapshot { .. } | Self::RestoreSnapshot { .. });
         match self {
             Self::DeleteNamespace { may_be_repetition } => {
                 let retention_ms = limits.deletion_retention.as_millis() as u64;

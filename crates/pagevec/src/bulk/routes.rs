@@ -7,15 +7,16 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use pagevec_index::RowBatch;
-use pagevec_node::{ErrorCode, ExportDescription, ImportStatus, MemoryReservation};
+use pagevec_node::{ExportDescription, ImportRequest, ImportStatus, MemoryReservation};
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Value as JsonValue, json};
 
 use super::formats::Matrix;
 use super::input::InputFile;
 use super::protocol::*;
-use crate::http::{ApiError, ApiState, AuditDetails, Code, ReadAccess, WriteAccess};
+use crate::http::{
+    ApiError, ApiState, AttemptHeaders, AuditDetails, AuditSubject, Code, ReadAccess, WriteAccess,
+};
 use crate::wire::{UpsertRows, parse_json};
 
 pub fn create_routes() -> Router<ApiState> {
@@ -51,26 +52,18 @@ fn parse_job_path(path: JobPath) -> Result<JobParameters, ApiError> {
 async fn begin_import(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let (BeginImportRequest { distance_metric, schema, resume_key, resume_published }, _) =
-        state.read_body(request).await?.parse(parse_json).await?;
-    if let Some(names) = schema.as_ref().map(list_filterable_names).filter(|names| !names.is_empty()) {
-        match state.node.describe_namespace(&namespace).await {
-            Err(error) if error.code == ErrorCode::NamespaceNotFound => {}
-            description => check_filterable_names(names, &description?.schema)?,
-        }
-    }
-    let update = WireSchema { distance_metric, schema }.parse_update()?;
-    let resume_key = resume_key.map(|key| xxhash_rust::xxh3::xxh3_128(key.as_bytes()));
-    let resumed_id = match resume_key.filter(|_| resume_published) {
-        Some(key) => state.node.get_import_service().find_resumable_import(&namespace, key).await?,
-        None => None,
+    let (BeginImportRequest { distance_metric, schema, resume_key, resume_published }, identity) =
+        attempt.parse_request(&state, request).await?;
+    let request = ImportRequest {
+        filterable_names: schema.as_ref().map(list_filterable_names).unwrap_or_default(),
+        declaration: WireSchema { distance_metric, schema }.parse_update()?,
+        resume_key: resume_key.map(|key| xxhash_rust::xxh3::xxh3_128(key.as_bytes())),
+        resumes_published: resume_published,
     };
-    let import_id = match resumed_id {
-        Some(import_id) => import_id,
-        None => state.node.begin_import(&namespace, update, resume_key).await?,
-    };
+    let import_id = state.node.get_import_service().begin_import(&namespace, request, identity).await?;
     let max_part_bytes = state.body_reader.get_guaranteed_body_bytes().min(MAX_PART_BYTES);
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
     Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes })))
@@ -86,14 +79,15 @@ struct ExtendSchemaRequest {
 async fn extend_import_schema(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let (ExtendSchemaRequest { distance_metric, schema }, _) =
-        state.read_body(request).await?.parse(parse_json).await?;
+    let (ExtendSchemaRequest { distance_metric, schema }, identity) =
+        attempt.parse_request(&state, request).await?;
     let (job_id, schema) =
         (parse_job_path(path)?.job_id, WireSchema { distance_metric, schema }.parse_schema()?);
-    state.node.get_import_service().extend_import_schema(&namespace, job_id, schema).await?;
+    state.node.get_import_service().extend_import_schema(&namespace, job_id, schema, identity).await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
@@ -176,12 +170,18 @@ fn decode_part(bytes: &[u8], first_id: Option<u64>) -> Result<RowBatch, ApiError
 async fn commit_import(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let (CommitImportRequest { part_count, on_conflict }, _) =
-        state.read_body(request).await?.parse(parse_json).await?;
-    state.node.commit_import(&namespace, parse_job_path(path)?.job_id, part_count, on_conflict).await?;
+    let (CommitImportRequest { part_count, on_conflict }, identity) =
+        attempt.parse_request(&state, request).await?;
+    let job_id = parse_job_path(path)?.job_id;
+    state
+        .node
+        .get_import_service()
+        .commit_import(&namespace, job_id, part_count, on_conflict, identity)
+        .await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
@@ -200,9 +200,11 @@ async fn get_import(
 async fn cancel_import(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     path: JobPath,
 ) -> Result<Json<JsonValue>, ApiError> {
-    state.node.cancel_job(&namespace, parse_job_path(path)?.job_id).await?;
+    let (job_id, identity) = (parse_job_path(path)?.job_id, Some(attempt.identify_write(&[])));
+    state.node.get_import_service().cancel_job(&namespace, job_id, identity).await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
@@ -210,29 +212,31 @@ async fn cancel_import(
 #[serde(deny_unknown_fields)]
 struct EmptyRequest {}
 
-fn parse_optional_json<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, ApiError> {
-    parse_json(if bytes.is_empty() { b"{}" } else { bytes })
-}
-
 async fn abort_import(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
-    state.read_body(request).await?.parse(parse_optional_json::<EmptyRequest>).await?;
-    state.node.get_import_service().abort_import(&namespace, parse_job_path(path)?.job_id).await?;
+    let (EmptyRequest {}, identity) = attempt.parse_request(&state, request).await?;
+    state.node.get_import_service().abort_import(&namespace, parse_job_path(path)?.job_id, identity).await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
 async fn acknowledge_import(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
-    state.read_body(request).await?.parse(parse_optional_json::<EmptyRequest>).await?;
-    state.node.get_import_service().acknowledge_import(&namespace, parse_job_path(path)?.job_id).await?;
+    let (EmptyRequest {}, identity) = attempt.parse_request(&state, request).await?;
+    state
+        .node
+        .get_import_service()
+        .acknowledge_import(&namespace, parse_job_path(path)?.job_id, identity)
+        .await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
@@ -256,16 +260,16 @@ struct BeginExportRequest {
 async fn begin_export(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let (BeginExportRequest { snapshot }, _) =
-        state.read_body(request).await?.parse(parse_optional_json).await?;
-    let export = match snapshot.clone() {
-        Some(snapshot_name) => state.node.begin_snapshot_export(&namespace, snapshot_name).await?,
-        None => state.node.begin_export(&namespace).await?,
-    };
-    let details =
-        AuditDetails { job_id: Some(export.job_id), snapshot, ..AuditDetails::from_version(export.version) };
+    let audit_subject = AuditSubject::from_request(&request);
+    let (BeginExportRequest { snapshot }, identity) = attempt.parse_request(&state, request).await?;
+    if let Some(snapshot_name) = &snapshot {
+        audit_subject.snapshot.get_or_init(|| snapshot_name.clone());
+    }
+    let export = state.node.get_export_service().begin_export(&namespace, snapshot, identity).await?;
+    let details = AuditDetails { job_id: Some(export.job_id), ..AuditDetails::from_version(export.version) };
     Ok(details.attach_to(describe_export(export)))
 }
 
@@ -305,9 +309,10 @@ async fn get_export_part(
 async fn finish_export(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
+    attempt: AttemptHeaders,
     path: JobPath,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let job_id = parse_job_path(path)?.job_id;
-    state.node.finish_export(&namespace, job_id).await?;
+    let (job_id, identity) = (parse_job_path(path)?.job_id, Some(attempt.identify_write(&[])));
+    state.node.get_export_service().finish_export(&namespace, job_id, identity).await?;
     Ok(Json(json!({"status": "OK"})))
 }

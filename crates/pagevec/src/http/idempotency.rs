@@ -8,10 +8,12 @@ use axum::http::{HeaderValue, Method};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use pagevec_node::WriteIdentity;
+use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::audit::find_operation;
 use super::{ApiError, ApiState};
+use crate::wire::parse_json;
 
 const MAX_KEY_BYTES: usize = 255;
 /// The SDK generates such an `X-Request-Id` for one call. Any other can be shared by the requests of a trace.
@@ -25,6 +27,18 @@ impl AttemptHeaders {
     /// Returns the identity of the request with the inflated `body`.
     pub fn identify_write(self, body: &[u8]) -> WriteIdentity {
         WriteIdentity { fingerprint: xxh3_64_with_seed(body, self.0.fingerprint), ..self.0 }
+    }
+
+    /// Parses the JSON body of `request`, and returns it with the identity. An absent body equals `{}`.
+    pub async fn parse_request<T: DeserializeOwned + Send + 'static>(
+        self,
+        state: &ApiState,
+        request: Request,
+    ) -> Result<(T, Option<WriteIdentity>), ApiError> {
+        let parse_body = move |bytes: &[u8]| {
+            Ok((parse_json(if bytes.is_empty() { b"{}" } else { bytes })?, Some(self.identify_write(bytes))))
+        };
+        Ok(state.read_body(request).await?.parse(parse_body).await?.0)
     }
 }
 
@@ -64,7 +78,10 @@ pub async fn report_failed_retry(
     next: Next,
 ) -> Response {
     let method = request.method();
-    let is_retried_mutation = attempt.is_ok_and(|attempt| attempt.0.is_retry)
+    // The transport of the asynchronous Python SDK repeats a `DELETE` by itself, without the mark.
+    let may_lack_mark = method == Method::DELETE
+        && request.headers().get("x-stainless-async").is_some_and(|value| value != "false");
+    let is_retried_mutation = attempt.is_ok_and(|attempt| attempt.0.is_retry || may_lack_mark)
         && method != Method::GET
         && find_operation(method.as_str(), route.as_str()).is_some();
     let response = next.run(request).await;

@@ -20,12 +20,13 @@ mod state_metrics;
 mod telemetry;
 
 pub use api::{Api, ApiState};
-pub use audit::AuditDetails;
+pub use audit::{AuditDetails, AuditSubject};
 pub use auth::ApiKeys;
 pub use body::{BodyReader, RequestBody};
 pub use codec_pool::CodecPool;
 pub use error::{ApiError, Code};
 pub use extractors::{AdminAccess, Authenticated, ReadAccess, WriteAccess};
+pub use idempotency::AttemptHeaders;
 pub use query_observer::QueryObserver;
 pub use routes::create_router;
 pub use server::{bind_listener, load_tls_acceptor, serve_connections};

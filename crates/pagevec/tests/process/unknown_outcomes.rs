@@ -75,3 +75,51 @@ async fn only_its_bytes_give_a_retry_a_definite_error_on_any_mutating_route() {
         Reply::receive(request.body(body)).await.expect_error(status, code, "");
     }
 }
+
+#[tokio::test]
+async fn a_repeated_key_returns_the_first_result_of_each_step_of_a_job() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let send_keyed = async |method: Method, suffix: &str, body: &'static str| {
+        let request = node.api.create_request(method, &format!("/v1/namespaces/docs/{suffix}"));
+        Reply::receive(request.header("idempotency-key", suffix).body(body)).await.expect_success()
+    };
+    let mut responses = Vec::new();
+    for _ in 0..2 {
+        let import_id = send_keyed(Method::POST, "imports", "{}").await["import_id"].take();
+        send_keyed(Method::POST, &format!("imports/{import_id}/commit"), r#"{"part_count": 0}"#).await;
+        send_keyed(Method::DELETE, &format!("imports/{import_id}"), "").await;
+        responses.push((import_id, send_keyed(Method::POST, "exports", "").await));
+    }
+    assert_eq!(responses[0], responses[1]);
+    for (_, export) in responses {
+        send_keyed(Method::DELETE, &format!("exports/{}", export["export_id"]), "").await;
+    }
+}
+
+#[tokio::test]
+async fn neither_a_backlog_nor_the_memory_of_a_node_gives_a_retry_a_definite_error() {
+    let store = start_store();
+    let flags = ["--role", "query", "--request-memory", "8MiB", "--memory", "8MiB"];
+    let node = Node::start(&store, &flags).await;
+    let send_retry = |path: &str, body: serde_json::Value| {
+        let request = node.api.create_request(Method::POST, path).header("x-stainless-retry-count", 1);
+        Reply::receive(request.body(body.to_string()))
+    };
+    let import_id =
+        send_retry("/v1/namespaces/docs/imports", json!({})).await.expect_success()["import_id"].take();
+    let part = json!({"upsert_rows": [{"id": 2, "vector": [1, 2]}, {"id": 3, "vector": [1, 2], "year": 1}]});
+    let request =
+        node.api.create_request(Method::PUT, &format!("/v1/namespaces/docs/imports/{import_id}/parts/0"));
+    Reply::receive(request.body(part.to_string())).await.expect_success();
+    send_retry(&format!("/v1/namespaces/docs/imports/{import_id}/commit"), json!({"part_count": 1}))
+        .await
+        .expect_success();
+    for (body, status, cause) in [
+        (json!({"delete_by_filter": ["year", "Lt", 2000]}), 429, "write_backlog"),
+        (json!({"deletes": Vec::from_iter(0..400_000)}), 400, "invalid_input"),
+    ] {
+        send_retry("/v2/namespaces/docs", body).await.expect_error(status, "outcome_unknown", cause);
+    }
+}

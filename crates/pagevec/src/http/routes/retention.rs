@@ -4,16 +4,14 @@ use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request, State};
 use axum::response::Response;
-use pagevec_node::{SnapshotDescription, WriteIdentity};
+use pagevec_node::SnapshotDescription;
 use serde::Deserialize;
-use serde::de::DeserializeOwned;
 use serde_json::{Value as JsonValue, json};
 
 use super::namespaces::format_time;
 use crate::http::audit::AuditSubject;
 use crate::http::idempotency::AttemptHeaders;
 use crate::http::{AdminAccess, ApiError, ApiState, AuditDetails, ReadAccess, WriteAccess};
-use crate::wire::parse_json;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -29,18 +27,6 @@ type SnapshotPath = Result<Path<(String, String)>, PathRejection>;
 
 fn parse_snapshot_name(path: SnapshotPath) -> Result<String, ApiError> {
     path.map(|Path((_, name))| name).map_err(|rejection| ApiError::invalid(rejection.body_text()))
-}
-
-/// Parses the body of `request`. An absent one equals `{}`.
-async fn parse_request<T: DeserializeOwned + Send + 'static>(
-    state: &ApiState,
-    attempt: AttemptHeaders,
-    request: Request,
-) -> Result<(T, Option<WriteIdentity>), ApiError> {
-    let parse_body = move |bytes: &[u8]| {
-        Ok((parse_json(if bytes.is_empty() { b"{}" } else { bytes })?, Some(attempt.identify_write(bytes))))
-    };
-    Ok(state.read_body(request).await?.parse(parse_body).await?.0)
 }
 
 fn describe_snapshot(snapshot: SnapshotDescription) -> JsonValue {
@@ -81,7 +67,7 @@ pub async fn create_snapshot(
     request: Request,
 ) -> Result<Response, ApiError> {
     let audit_subject = AuditSubject::from_request(&request);
-    let (CreateSnapshotBody { name }, identity) = parse_request(&state, attempt, request).await?;
+    let (CreateSnapshotBody { name }, identity) = attempt.parse_request(&state, request).await?;
     audit_subject.snapshot.get_or_init(|| name.clone());
     let version = state.node.get_retention_service().create_snapshot(&namespace, &name, identity).await?;
     let details = AuditDetails::from_version(version);
@@ -119,7 +105,7 @@ pub async fn restore_snapshot(
     request: Request,
 ) -> Result<Response, ApiError> {
     let name = parse_snapshot_name(path)?;
-    let (EmptyBody {}, identity) = parse_request(&state, attempt, request).await?;
+    let (EmptyBody {}, identity) = attempt.parse_request(&state, request).await?;
     let version = state.node.get_retention_service().restore_snapshot(&namespace, &name, identity).await?;
     Ok(create_version_response(version))
 }
@@ -130,7 +116,7 @@ pub async fn purge_namespace(
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let (EmptyBody {}, identity) = parse_request(&state, attempt, request).await?;
+    let (EmptyBody {}, identity) = attempt.parse_request(&state, request).await?;
     let version = state.node.get_retention_service().purge_namespace(&namespace, identity).await?;
     let message =
         format!("the purge is complete when erased_through_version in the metadata reaches {version}");

@@ -1,0 +1,212 @@
+//! Repeated steps of imports and exports, and the preconditions of an import.
+
+use pagevec_index::{AttributeSchema, Metric, ScalarType, SchemaUpdate, Value};
+use pagevec_node::{ImportRequest, ImportStatus};
+use pagevec_serving::state::ConflictPolicy;
+
+use super::*;
+
+/// Starts a deployment that builds nothing until [`start_indexer`].
+async fn start_without_indexer() -> Deployment {
+    Deployment::start_with_config(|config| config.cluster.role = Role::Query).await
+}
+
+async fn start_indexer(deployment: &mut Deployment) {
+    deployment.configure = |_| {};
+    deployment.replace_node().await;
+    deployment.node.count(NAME, None).await.ok();
+    sleep(MAINTENANCE_DURATION).await;
+}
+
+fn create_rows(ids: Range<u64>, name: &str, value: Value) -> RowBatch {
+    let mut rows = create_upsert(ids, 1.0).upserts;
+    rows.attributes.fill(Attributes::from_iter([(name, value)]));
+    rows
+}
+
+async fn upload_import(node: &Node, declaration: SchemaUpdate, parts: &[RowBatch]) -> u64 {
+    let job_id = node.begin_import(NAME, declaration, None).await.unwrap();
+    for (index, rows) in (0..).zip(parts) {
+        node.put_import_part(NAME, job_id, index, rows.clone()).await.unwrap();
+    }
+    job_id
+}
+
+async fn delete_by_filter(node: &Node, filter: Filter) -> Result<(), ErrorCode> {
+    let request = WriteRequest { delete_filter: Some(filter), ..WriteRequest::default() };
+    node.write(NAME, request).await.map(drop).map_err(|error| error.code)
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_requests_with_one_resume_key_open_one_import() {
+    let deployment = Deployment::start().await;
+    let results =
+        join_all((0..3).map(|_| deployment.node.begin_import(NAME, SchemaUpdate::default(), Some(7)))).await;
+    assert_eq!(results, vec![Ok(1); 3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_second_commit_succeeds_only_with_equal_parameters() {
+    let deployment = Deployment::start().await;
+    let node = &deployment.node;
+    let job_id = upload_import(node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
+    for _ in 0..2 {
+        let commits = join_all((0..2).map(|_| node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace)));
+        assert_eq!(commits.await, [Ok(()), Ok(())]);
+        for (part_count, policy) in [(2, ConflictPolicy::Replace), (1, ConflictPolicy::Fail)] {
+            assert_eq!(
+                node.commit_import(NAME, job_id, part_count, policy).await.unwrap_err().code,
+                ErrorCode::Conflict
+            );
+        }
+        sleep(MAINTENANCE_DURATION).await;
+        assert_eq!(deployment.count_rows().await, 5);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_cannot_declare_an_attribute_filterable_after_a_concurrent_update() {
+    let deployment = Deployment::start().await;
+    let mut update = create_upsert(0..1, 1.0);
+    update
+        .schema
+        .attributes
+        .insert("matter".into(), AttributeSchema { filterable: false, ..ScalarType::Text.into() });
+    let request = ImportRequest { filterable_names: vec!["matter".into()], ..ImportRequest::default() };
+    let (write, import) = futures::join!(
+        deployment.node.write(NAME, update),
+        deployment.node.get_import_service().begin_import(NAME, request, None)
+    );
+    assert_eq!((write.is_ok(), import.unwrap_err().code), (true, ErrorCode::InvalidInput));
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_rows_at_its_commit_conflict_with_an_import() {
+    let (upsert, delete) = (create_upsert(0..1, 2.0), create_delete(0));
+    let filter_delete =
+        WriteRequest { delete_filter: Some(Filter::id_in(vec![0.into()])), ..WriteRequest::default() };
+    for later_write in [&upsert, &delete, &filter_delete] {
+        for (has_conflict, is_indexed) in [(true, true), (true, false), (false, true), (false, false)] {
+            let mut deployment = start_without_indexer().await;
+            deployment.node.write(NAME, create_upsert(0..1, 3.0)).await.unwrap();
+            if is_indexed {
+                start_indexer(&mut deployment).await;
+            }
+            let node = deployment.node.clone();
+            let job_id =
+                upload_import(&node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
+            // The check waits for the flush of this entry, which includes `later_write`.
+            node.write(NAME, create_delete(u64::from(has_conflict))).await.unwrap();
+            node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await.unwrap();
+            node.write(NAME, later_write.clone()).await.unwrap();
+            start_indexer(&mut deployment).await;
+            let status = deployment.node.get_import(NAME, job_id).await;
+            let is_done = status.map(|status| matches!(status, ImportStatus::Done { .. }));
+            let expected = if has_conflict { Err(ErrorCode::InvalidInput) } else { Ok(true) };
+            assert_eq!(is_done.map_err(|error| error.code), expected, "{is_indexed}, {later_write:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_first_import_leaves_no_schema() {
+    for has_other_row in [false, true] {
+        let mut deployment = start_without_indexer().await;
+        let node = &deployment.node;
+        let declaration = SchemaUpdate { metric: Some(Metric::EuclideanSquared), ..SchemaUpdate::default() };
+        let job_id = upload_import(node, declaration, &[create_rows(0..5, "year", Value::Int(1))]).await;
+        node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+        node.write(NAME, if has_other_row { create_upsert(9..10, 1.0) } else { create_delete(9) })
+            .await
+            .unwrap();
+        assert!(node.describe_namespace(NAME).await.unwrap().schema.attributes.is_empty());
+        node.cancel_job(NAME, job_id).await.unwrap();
+        start_indexer(&mut deployment).await;
+        let description = deployment.node.describe_namespace(NAME).await.map_err(|error| error.code);
+        let expected = if has_other_row { Ok((1, 0)) } else { Err(ErrorCode::NamespaceNotFound) };
+        assert_eq!(
+            description.map(|found| (found.approximate_row_count, found.schema.attributes.len())),
+            expected
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_import_keeps_only_the_discarded_options_that_its_rows_need() {
+    let deployment = Deployment::start().await;
+    let (node, service) = (&deployment.node, deployment.node.get_retention_service());
+    node.write(
+        NAME,
+        WriteRequest { upserts: create_rows(0..3, "matter", "m7".into()), ..WriteRequest::default() },
+    )
+    .await
+    .unwrap();
+    service.create_snapshot(NAME, "before", None).await.unwrap();
+    let mut update = WriteRequest::default();
+    let unfilterable = AttributeSchema { filterable: false, ..ScalarType::Text.into() };
+    update.schema.attributes = ["matter", "text", "unused"].map(|name| (name.into(), unfilterable)).into();
+    node.write(NAME, update).await.unwrap();
+    let parts = [
+        create_rows(3..5, "matter", "m7".into()),
+        create_rows(5..6, "text", "x".repeat(5000).as_str().into()),
+    ];
+    let job_id = upload_import(node, SchemaUpdate::default(), &parts).await;
+    service.restore_snapshot(NAME, "before", None).await.unwrap();
+    node.commit_import(NAME, job_id, 2, ConflictPolicy::Replace).await.unwrap();
+    sleep(MAINTENANCE_DURATION).await;
+    let attributes = node.describe_namespace(NAME).await.unwrap().schema.attributes;
+    let options =
+        Vec::from_iter(attributes.iter().map(|(name, attribute)| (name.as_str(), attribute.filterable)));
+    assert_eq!(options, [("matter", true), ("text", false)]);
+    assert_eq!(node.count(NAME, Some(Filter::compare("matter", Operator::Eq, "m7"))).await.unwrap().count, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_range_delete_waits_only_if_it_can_match_an_imported_row_without_its_attribute() {
+    let compare = |operator, year: Option<i64>| Filter::Compare {
+        attribute: "year".into(),
+        operator,
+        value: year.map(Value::Int),
+    };
+    let is_old = compare(Operator::Lt, Some(2000));
+    for (filter, undated_count, expected) in [
+        (is_old.clone(), 0, Ok(2)),
+        (is_old.clone(), 4, Err(ErrorCode::WriteBacklog)),
+        (!compare(Operator::Gte, Some(2000)), 4, Err(ErrorCode::WriteBacklog)),
+        (Filter::And(vec![is_old.clone(), compare(Operator::NotEq, None)]), 4, Ok(6)),
+        (Filter::And(vec![is_old.clone(), compare(Operator::Gt, Some(0))]), 4, Ok(6)),
+        (Filter::Or(vec![is_old.clone(), compare(Operator::Eq, None)]), 4, Ok(2)),
+    ] {
+        let mut deployment = start_without_indexer().await;
+        let parts = [
+            create_rows(0..1, "year", Value::Int(1990)),
+            create_upsert(10..10 + undated_count, 1.0).upserts,
+            create_rows(1..3, "year", Value::Int(2020)),
+        ];
+        let job_id = upload_import(&deployment.node, SchemaUpdate::default(), &parts).await;
+        deployment.node.commit_import(NAME, job_id, 3, ConflictPolicy::Replace).await.unwrap();
+        let result = delete_by_filter(&deployment.node, filter.clone()).await;
+        start_indexer(&mut deployment).await;
+        let row_count = deployment.count_rows().await;
+        assert_eq!(result.map(|()| row_count), expected, "{filter:?}");
+        if result.is_err() {
+            assert_eq!(
+                (row_count, delete_by_filter(&deployment.node, filter).await),
+                (7, Err(ErrorCode::InvalidInput))
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_part_adds_no_attribute() {
+    let deployment = Deployment::start().await;
+    let node = &deployment.node;
+    let job_id = upload_import(node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
+    let result = node.put_import_part(NAME, job_id, 0, create_rows(5..9, "year", Value::Int(1))).await;
+    assert_eq!(result.unwrap_err().code, ErrorCode::InvalidInput);
+    node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+    sleep(MAINTENANCE_DURATION).await;
+    let description = node.describe_namespace(NAME).await.unwrap();
+    assert_eq!((description.approximate_row_count, description.schema.attributes.len()), (5, 0));
+}
