@@ -219,6 +219,16 @@ impl Node {
         self.serving.commit_client.write(name, request, identity).await
     }
 
+    /// Like [`Self::write_with_identity`], but waits for most of the write timeout while a backlog refuses the write.
+    pub async fn write_after_backlog(
+        &self,
+        name: &str,
+        request: WriteRequest,
+        identity: Option<WriteIdentity>,
+    ) -> Result<WriteOutcome> {
+        self.serving.commit_client.write_after_backlog(name, request, identity).await
+    }
+
     /// Deletes a namespace, and returns the version that did it. Its objects are collected later.
     pub async fn delete_namespace(&self, name: &str) -> Result<u64> {
         Ok(self.serving.retention_service.delete_namespace(name, None).await?.version)

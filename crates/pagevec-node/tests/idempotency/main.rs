@@ -385,3 +385,26 @@ async fn a_write_that_requires_its_namespace_does_not_create_it_after_a_deletion
     );
     assert_eq!(deployment.node.count(NAME, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_wait_for_a_backlog_counts_toward_the_write_timeout() {
+    let deployment = Deployment::start_with_config(|config| config.cluster.role = Role::Query).await;
+    let node = &deployment.node;
+    node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
+    let job_id = node.begin_import(NAME, Default::default(), None).await.unwrap();
+    node.commit_import(NAME, job_id, 0, Default::default()).await.unwrap();
+    let end_backlog_and_stall_store = async {
+        sleep(Duration::from_millis(20_100)).await;
+        node.cancel_job(NAME, job_id).await.unwrap();
+        deployment.bucket.config_mut(|config| config.wait_put_per_call = Duration::from_secs(100));
+    };
+    let patch = WriteRequest { patches: vec![(0.into(), Default::default())], ..WriteRequest::default() };
+    let start_time = tokio::time::Instant::now();
+    let (result, ()) =
+        futures::join!(node.write_after_backlog(NAME, patch, None), end_backlog_and_stall_store);
+    assert!(
+        result.is_err() && (21..=30).contains(&start_time.elapsed().as_secs()),
+        "{:?}",
+        start_time.elapsed()
+    );
+}

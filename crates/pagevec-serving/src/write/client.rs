@@ -19,6 +19,8 @@ use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::request::WriteOutcome;
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+const MAX_BACKLOG_TIMEOUT: Duration = Duration::from_secs(25);
+const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Commits writes and control operations, each at most once.
 pub struct CommitClient {
@@ -39,8 +41,30 @@ impl CommitClient {
         request: WriteRequest,
         identity: Option<WriteIdentity>,
     ) -> Result<WriteOutcome> {
+        self.commit_write(name, request, identity, Duration::ZERO).await
+    }
+
+    /// Like [`Self::write`], but repeats the write while a backlog refuses it. The last sixth of the write timeout is
+    /// left for the commit.
+    pub async fn write_after_backlog(
+        &self,
+        name: &str,
+        request: WriteRequest,
+        identity: Option<WriteIdentity>,
+    ) -> Result<WriteOutcome> {
+        self.commit_write(name, request, identity, MAX_BACKLOG_TIMEOUT.min(self.timeout * 5 / 6)).await
+    }
+
+    async fn commit_write(
+        &self,
+        name: &str,
+        request: WriteRequest,
+        identity: Option<WriteIdentity>,
+        backlog_timeout: Duration,
+    ) -> Result<WriteOutcome> {
         let (upserted_count, deleted_count) = (request.upserts.len() as u32, request.deletes.len() as u32);
-        let committed = self.commit_client_operation(name, Operation::Write(request), identity).await?;
+        let committed =
+            self.commit_client_operation(name, Operation::Write(request), identity, backlog_timeout).await?;
         let (matched_count, max_count) = (committed.matched_count as usize, self.max_filter_delete_count);
         let counts = committed.applied_counts.unwrap_or(AppliedCounts {
             upserted_count,
@@ -65,7 +89,7 @@ impl CommitClient {
         control: impl Into<Control>,
         identity: Option<WriteIdentity>,
     ) -> Result<Committed> {
-        self.commit_client_operation(name, Operation::Control(control.into()), identity).await
+        self.commit_client_operation(name, Operation::Control(control.into()), identity, Duration::ZERO).await
     }
 
     /// Commits a client's `control` of an existing job, unless its preparation has failed. A job id is never reused, so
@@ -92,14 +116,16 @@ impl CommitClient {
         name: &str,
         identity: WriteIdentity,
     ) -> Result<Option<Committed>> {
-        let committed = self.commit_client_operation(name, Operation::FindRepetition, Some(identity)).await?;
+        let committed = self
+            .commit_client_operation(name, Operation::FindRepetition, Some(identity), Duration::ZERO)
+            .await?;
         Ok(Some(committed).filter(|committed| committed.version > 0))
     }
 
     /// Records the keyless retry `identity`, which is about to succeed without being executed.
     pub async fn record_attempt(&self, name: &str, identity: WriteIdentity) -> Result<()> {
         let operation = Operation::RecordAttempt { expected_counts: None };
-        self.commit_client_operation(name, operation, Some(identity)).await.map(drop)
+        self.commit_client_operation(name, operation, Some(identity), Duration::ZERO).await.map(drop)
     }
 
     async fn commit_client_operation(
@@ -107,12 +133,23 @@ impl CommitClient {
         name: &str,
         operation: Operation,
         identity: Option<WriteIdentity>,
+        backlog_timeout: Duration,
     ) -> Result<Committed> {
         let (namespace, operation) = (self.namespaces.open(name)?, Arc::new(operation));
-        let deadline = Instant::now() + self.timeout;
-        let repetition = match self.commit(&namespace, operation.clone(), identity, deadline).await? {
-            Ok(committed) => return Ok(committed),
-            Err(repetition) => repetition,
+        let start_time = Instant::now();
+        let deadline = start_time + self.timeout;
+        let repetition = loop {
+            match self.commit(&namespace, operation.clone(), identity, deadline).await {
+                Ok(Ok(committed)) => return Ok(committed),
+                Ok(Err(repetition)) => break repetition,
+                Err(error)
+                    if error.code == ErrorCode::WriteBacklog
+                        && start_time.elapsed() + BACKLOG_RETRY_DELAY <= backlog_timeout =>
+                {
+                    sleep(BACKLOG_RETRY_DELAY).await
+                }
+                Err(error) => return Err(error),
+            }
         };
         let attempt = identity.expect("an operation without an identity is never a repetition");
         let Resolution { response, recording } = (self.repetition_resolver)

@@ -1,13 +1,12 @@
 //! Routes that commit a write.
 
-use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::Response;
-use pagevec_index::{RowId, WriteRequest};
-use pagevec_node::{ErrorCode, MemoryClass, Node, WriteIdentity, WriteOutcome};
+use pagevec_index::RowId;
+use pagevec_node::{ErrorCode, MemoryClass, Node, WriteIdentity};
 use serde_json::json;
 
 use crate::http::audit::AuditSubject;
@@ -17,9 +16,6 @@ use crate::http::response::ResponseEncoder;
 use crate::http::{ApiError, ApiState, AuditDetails, Authenticated, Code, WriteAccess};
 use crate::wire::{WriteSummary, parse_schema_update, parse_write};
 
-/// With the write timeout, this stays below the 60 s after which the SDKs repeat a request.
-const BACKLOG_TIMEOUT: Duration = Duration::from_secs(25);
-const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A returned id exists as a value, in the JSON tree and in the encoded response.
 const MATCHED_ID_COPY_COUNT: usize = 3;
 
@@ -35,8 +31,8 @@ pub async fn write_rows(
     let audit_subject = AuditSubject::from_request(&request);
     let parse_body = move |bytes: &[u8]| Ok((parse_write(bytes)?, attempt.identify_write(bytes)));
     let ((write, identity), mut reservation) = state.read_body(request).await?.parse(parse_body).await?;
-    // The write is encoded for the committer, and cloned if it may be repeated.
-    reservation.resize_to((2 + usize::from(write.waits_for_backlog)) * write.request.get_memory_bytes())?;
+    // The write is encoded for the committer.
+    reservation.resize_to(2 * write.request.get_memory_bytes())?;
     if let Some(source) = &write.copy_source {
         principal.require_access(source, Access::ReadOnly)?;
         audit_subject.source.get_or_init(|| source.clone());
@@ -45,7 +41,7 @@ pub async fn write_rows(
     let summary = WriteSummary::new(&write.request, write.returns_affected_ids);
 
     let result = if write.waits_for_backlog {
-        write_after_backlog(&state.node, &namespace, write.request, identity).await
+        state.node.write_after_backlog(&namespace, write.request, Some(identity)).await
     } else {
         state.node.write_with_identity(&namespace, write.request, Some(identity)).await
     };
@@ -82,24 +78,6 @@ async fn copy_namespace(
     });
     Ok(AuditDetails { row_count: Some(outcome.row_count), ..AuditDetails::from_version(outcome.version) }
         .attach_to(Json(body)))
-}
-
-/// Repeats a write while the log is full. A write refused for that reason has had no effect.
-async fn write_after_backlog(
-    node: &Arc<Node>,
-    namespace: &str,
-    request: WriteRequest,
-    identity: WriteIdentity,
-) -> pagevec_node::Result<WriteOutcome> {
-    let deadline = Instant::now() + BACKLOG_TIMEOUT;
-    loop {
-        match node.write_with_identity(namespace, request.clone(), Some(identity)).await {
-            Err(error) if error.code == ErrorCode::WriteBacklog && Instant::now() < deadline => {
-                tokio::time::sleep(BACKLOG_RETRY_DELAY).await;
-            }
-            result => return result,
-        }
-    }
 }
 
 pub async fn update_schema(
