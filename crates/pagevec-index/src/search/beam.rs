@@ -8,9 +8,9 @@ use super::candidates::{CandidateStream, StepRow};
 use super::math::get_sort_key;
 use super::pool::EXTRA_ROW_COUNT;
 use super::rerank::Reranker;
-use super::steps::get_step_width;
+use super::steps::{find_step, get_step_width};
 
-/// Starts from the candidates of a narrow traversal, and follows edges until the nearest rows have no promising unread
+/// Starts from the candidates of the traversal, and follows edges until the nearest rows have no promising unread
 /// neighbor, once per step. A round reads at most one storage block per row of the first step.
 pub(super) async fn search_beam<B: SearchBackend>(
     reranker: &mut Reranker<'_, B>,
@@ -18,19 +18,34 @@ pub(super) async fn search_beam<B: SearchBackend>(
 ) -> Result<(), B::Error> {
     let (context, mut frontier) = (reranker.context, Vec::new());
     let (mut candidate_keys, mut estimated_keys) = (FxHashSet::default(), FxHashSet::default());
+    let mut taken_step_count = 0;
     for step in 0..=context.last_step {
-        let (width, mut found) = (context.get_width(step), stream.take_step(step).await?.0);
+        let (width, mut found, mut last_step) = (context.get_width(step), Vec::new(), step);
+        while taken_step_count <= last_step {
+            let (rows, boundary) = stream.take_step(taken_step_count).await?;
+            // Behind excluded rows the codes rank poorly, and most edges lead to excluded rows.
+            if boundary.is_truncated && taken_step_count == step {
+                last_step = find_step(rows.len());
+            }
+            found.extend(rows);
+            taken_step_count += 1;
+        }
         let list_size = width.saturating_add(EXTRA_ROW_COUNT);
         loop {
             frontier.extend(found.into_iter().filter(|row| candidate_keys.insert(row.key)));
             frontier.sort_by_key(|row| (get_sort_key(row.estimate.distance), row.key));
-            let max_distance = reranker.find_distance(list_size, usize::MAX);
-            let (bound, mut blocks) =
-                (convert_to_squared_distance(context.index.get_metric(), max_distance), Vec::new());
+            let [cutoff, bound] = [width, list_size].map(|rank| {
+                convert_to_squared_distance(
+                    context.index.get_metric(),
+                    reranker.find_distance(rank, usize::MAX),
+                )
+            });
+            let mut blocks = Vec::new();
             let is_selected = |row: &mut StepRow| {
                 let is_read = reranker.records.contains_key(&row.key) || blocks.contains(&row.records[0]);
-                let needs_read =
-                    !is_read && blocks.len() < get_step_width(0) && row.estimate.distance <= bound;
+                let needs_read = !is_read
+                    && blocks.len() < get_step_width(0)
+                    && (row.estimate.distance <= bound || row.estimate.lower_bound <= cutoff);
                 blocks.extend(needs_read.then_some(row.records[0]));
                 is_read || needs_read
             };

@@ -3,8 +3,10 @@
 //! The *alignment* of a query is the mean cosine between it and its nearest rows, relative to the centroids of
 //! those rows' groups. It is lower for a query that lies between the clusters than for a stored row.
 
-use super::math::{compute_exponential, compute_logarithm};
-use super::model::list_informative_margins;
+use pagevec_vector::{CentroidTable, QuantizedQuery};
+
+use super::math::{compute_exponential, compute_logarithm, list_smallest};
+use super::model::{CellShape, list_informative_margins};
 use super::parameters::LEVELS_PER_LOG_MISS;
 use super::pool::NearestRows;
 use super::row_selection::ScanStatistics;
@@ -21,6 +23,10 @@ const MIN_OUTSIDE_MARGIN: f32 = 1.075;
 const NEAR_DUPLICATE_FRACTION: f32 = 1.0 / 16.0;
 /// A centroid is probed if it is at most twice as far as the bound.
 const PROBE_DISTANCE_FACTOR: f32 = 4.0;
+/// The squared distance of a row from its block's centroid is rarely above this many squared radii.
+const MAX_ENCLOSED_RATIO: f32 = 1.5;
+/// The block of a row that equals the query has a sufficient score, unless its mean distance exceeds this many bounds.
+const MIN_WIDE_BLOCK_RATIO: f32 = 2.0;
 
 /// How much effort a query gains from a low alignment. The default adds none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -42,8 +48,8 @@ impl EffortBoost {
     }
 }
 
-/// Returns the alignment of a query with the `nearest` rows, if they have a bound. A filter moves those away from any
-/// query, so it is meaningless with one.
+/// Returns the alignment of a query with the `nearest` rows, if they have a bound. A selective filter moves those away
+/// from any query, which lowers the alignment and so errs toward more effort.
 pub(super) fn compute_alignment(nearest: &NearestRows) -> Option<f32> {
     let cosines = nearest.rows.iter().map(|row| row.estimate.cells.group.compute_margin(nearest.bound));
     let sum: f32 = cosines.map(|cosine| cosine.clamp(0.0, 1.0)).sum();
@@ -71,8 +77,8 @@ pub(super) fn compute_extra_effort(
     let lateness = lateness * (1.0 + 2.0 * (1.0 - informative_share));
     // A client that excludes or deletes earlier results leaves the rows that those searches missed.
     let miss_factor = compute_exclusion_excess(statistics, nearest.width).max(lateness / USUAL_LATENESS);
-    let boost_levels =
-        statistics.alignment.map_or(0, |alignment| parameters.boost.compute_extra_effort(alignment));
+    // There is no alignment if no entry segment has enough matching rows.
+    let boost_levels = parameters.boost.compute_extra_effort(statistics.alignment.unwrap_or(0.0));
     (LEVELS_PER_LOG_MISS * compute_logarithm(miss_factor))
         .min(parameters.max_correction_effort)
         .max(boost_levels.into())
@@ -98,4 +104,25 @@ pub(super) fn find_probe_distance(query: &ScanQuery, step: usize, nearest: &Near
     let has_duplicates = nearest.bound < NEAR_DUPLICATE_FRACTION * query.rotated.get_squared_norm();
     (step == 0 && (has_duplicates || 2 * outside_count > nearest.rows.len()))
         .then_some(PROBE_DISTANCE_FACTOR * nearest.bound)
+}
+
+/// Returns up to `count` of `cells` that are much wider than `bound`, and of which `query` could be a row.
+pub(super) fn list_enclosing_cells<'a>(
+    table: &CentroidTable,
+    query: &QuantizedQuery,
+    cells: impl Iterator<Item = (usize, &'a CellShape)>,
+    bound: f32,
+    count: usize,
+) -> Vec<usize> {
+    let is_wide = |shape: &CellShape| {
+        shape.mean_distance > MIN_WIDE_BLOCK_RATIO * bound && shape.compute_margin(0.0) <= 1.0
+    };
+    let mut ratios = Vec::new();
+    table.measure_cells(
+        query,
+        cells.filter(|cell| is_wide(cell.1)).map(|cell| cell.0),
+        |cell| (cell.squared_distance - cell.error) / (cell.radius * cell.radius),
+        |index, ratio| ratios.extend((ratio <= MAX_ENCLOSED_RATIO).then_some((index, ratio))),
+    );
+    list_smallest(ratios.into_iter(), count)
 }

@@ -123,7 +123,7 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
             self.pool.sort_rows().iter().map(|row| row.estimate).filter(|row| row.rank_distance.is_finite());
         let near_count = rows.clone().filter(|row| row.rank_distance <= boundary.bound).count();
         // Only some of many duplicates are candidates, so masking those may hide others that are live.
-        boundary.tie_bound <= masked_bound
+        boundary.tie_bound.min(boundary.copy_bound) <= masked_bound
             || (near_count as f32) < (1.0 - self.query.parameters.min_hop_share) * width as f32
             || rows.filter(|row| row.lower_bound <= boundary.bound).count() < width
     }
@@ -138,8 +138,9 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
             if !self.query.is_mask_complete
                 && row.id.as_ref().map_or_else(|&hash| log.may_mask(hash), |id| log.masks(id))
             {
-                self.max_masked_bound =
-                    Some(estimate.lower_bound.max(self.max_masked_bound.unwrap_or(f32::MIN)));
+                // Noisy copies with one code key share their distance, but not their lower bound.
+                let bound = if estimate.noise.is_copy() { estimate.distance } else { estimate.lower_bound };
+                self.max_masked_bound = Some(bound.max(self.max_masked_bound.unwrap_or(f32::MIN)));
                 if row.id.is_ok() {
                     continue;
                 }

@@ -9,6 +9,7 @@ use super::look_ahead::LookAhead;
 use super::math::get_sort_key;
 use super::rerank::{RerankCache, Reranker};
 use super::steps::find_step;
+use super::ties::compute_max_copy_radius;
 use super::{
     EffortBoost, EstimatedRow, Estimates, IndexView, LogMask, RotatedQueries, ScanFilter, ScanQuery,
     SearchBackend, SearchOutput, SearchParameters, SearchRequest, Traversal,
@@ -77,8 +78,11 @@ impl Search {
     pub fn with_parameters(
         index: Arc<IndexView>,
         mut request: SearchRequest,
-        parameters: SearchParameters,
+        mut parameters: SearchParameters,
     ) -> Self {
+        if !parameters.is_exhaustive {
+            parameters.max_copy_radius = compute_max_copy_radius(index.get_metric(), &request.vector);
+        }
         let query = ScanQuery {
             rotated: Arc::new(RotatedQueries::new(&index, &request.vector)),
             filter: request.filter.take().map(|filter| Arc::new(filter.into())),

@@ -8,6 +8,7 @@ use super::math::{compute_normal_probability, get_sort_key};
 use super::parameters::MAX_ERROR_MULTIPLE;
 use super::pool::{Boundary, EXTRA_ROW_COUNT, RowEstimate};
 use super::read_plan::{PlanStep, ReadPlan, compute_crowding};
+use super::ties::compute_tie_tolerance;
 use crate::Metric;
 
 /// The reported errors are conservative for rows that are nearer than their centroid, as candidates are.
@@ -16,8 +17,10 @@ const ERROR_SCALE: f32 = 0.9;
 /// underestimated than overestimated, which shifts the posterior by up to this many standard errors.
 const DENSITY_EXPONENT: f32 = 12.0;
 const MAX_PRIOR_SHIFT: f32 = 0.6;
-/// An approximate search treats squared distances within this fraction as equal. It is a few `f32` rounding steps.
-const TIE_TOLERANCE: f32 = 4e-7;
+/// The distances are *unresolved* if this many rows per neighbor were read and proved to be beyond the answer by less
+/// than [`UNRESOLVED_ERROR_FRACTION`] of their errors. The order of the estimates is then mostly noise.
+const UNRESOLVED_ROW_RATIO: usize = 3;
+const UNRESOLVED_ERROR_FRACTION: f32 = 0.5;
 
 /// Returns the probability that a row with this estimate and standard error is within the squared distance `cutoff`.
 #[inline]
@@ -31,13 +34,19 @@ pub(super) fn compute_probability(distance: f32, error: f32, cutoff: f32) -> f32
 pub(super) struct ErrorModel {
     /// The largest squared distance at which an unread row would enter the answer.
     pub cutoff: f32,
-    width: usize,
+    /// The difference up to which a squared distance equals that of the last row.
+    pub tie_tolerance: f32,
+    pub width: usize,
+    /// See [`UNRESOLVED_ROW_RATIO`].
+    is_unresolved: bool,
     /// The factor by which the codes understate their errors.
     error_factor: f32,
     /// The exact squared distance and the reported error of each candidate that is in the answer, less duplicates.
     neighbors: Vec<(f32, f32)>,
-    /// The exact squared distance of each code key that was read, or `None` if different vectors have equal codes.
-    code_distances: Option<FxHashMap<(u32, u32), f32>>,
+    /// The exact squared distance of each code key that was read.
+    code_distances: FxHashMap<(u32, u32), f32>,
+    /// Whether equal code keys stand for equal vectors, as they do unless the search has seen a collision.
+    trusts_code_keys: bool,
 }
 
 impl ErrorModel {
@@ -51,11 +60,10 @@ impl ErrorModel {
         metric: Metric,
         parameters: &SearchParameters,
     ) -> Self {
-        let get_tolerance = |distance: f32| match metric {
-            _ if parameters.is_exhaustive => 0.0,
-            Metric::Cosine => TIE_TOLERANCE * distance.max(1.0),
-            Metric::EuclideanSquared => (TIE_TOLERANCE * distance).max(f32::MIN_POSITIVE),
+        let get_tolerance = |distance: f32| {
+            if parameters.is_exhaustive { 0.0 } else { compute_tie_tolerance(metric, distance) }
         };
+        let (mut copy_tolerance, mut unresolved_count) = (0f32, 0);
         let mut code_distances =
             FxHashMap::with_capacity_and_hasher(samples.size_hint().1.unwrap_or(0), Default::default());
         // Beside the measured errors, the reported ones have the weight of `width` rows.
@@ -67,9 +75,18 @@ impl ErrorModel {
                 variance_sum += 2.0 * excess * excess;
                 neighbors
                     .extend((distance <= last_distance.min(limit)).then_some((distance, estimate.error)));
+                let gap = distance - last_distance;
+                unresolved_count += usize::from(
+                    gap > estimate.noise.tolerance + get_tolerance(distance)
+                        && gap < UNRESOLVED_ERROR_FRACTION * estimate.error,
+                );
                 distance
             });
-            has_collision |= (distance - first_distance).abs() > get_tolerance(distance);
+            has_collision |=
+                !estimate.noise.is_copy() && (distance - first_distance).abs() > get_tolerance(distance);
+            if (distance - last_distance).abs() <= estimate.noise.tolerance {
+                copy_tolerance = copy_tolerance.max(estimate.noise.tolerance);
+            }
         }
         Self {
             cutoff: if last_distance.is_finite() {
@@ -78,9 +95,16 @@ impl ErrorModel {
                 limit
             },
             error_factor: (variance_sum / (width + code_distances.len()) as f32).max(1.0).sqrt(),
+            tie_tolerance: if last_distance.is_finite() {
+                get_tolerance(last_distance) + copy_tolerance
+            } else {
+                0.0
+            },
+            is_unresolved: unresolved_count / UNRESOLVED_ROW_RATIO >= width,
             neighbors,
             width,
-            code_distances: (!has_collision && !parameters.is_exhaustive).then_some(code_distances),
+            code_distances,
+            trusts_code_keys: !has_collision && !parameters.is_exhaustive,
         }
     }
 
@@ -88,7 +112,11 @@ impl ErrorModel {
     /// of a client miss, so a smaller one must.
     pub fn needs_resumption(&self, plan: &ReadPlan, step: usize, parameters: &SearchParameters) -> bool {
         let PlanStep { row_count, boundary, .. } = plan.steps[step];
-        let crowding = if boundary.is_truncated { compute_crowding(row_count, self.width) } else { 1.0 };
+        let crowding = if boundary.is_truncated || self.is_unresolved {
+            compute_crowding(row_count, self.width)
+        } else {
+            1.0
+        };
         !self.is_sufficient(plan, step, parameters.min_hop_share / crowding, parameters)
     }
 
@@ -101,12 +129,12 @@ impl ErrorModel {
         max_miss_share: f32,
         parameters: &SearchParameters,
     ) -> bool {
-        let PlanStep { row_count, boundary: Boundary { bound, capacity_bound, tie_bound, is_truncated } } =
+        let PlanStep { row_count, boundary: Boundary { bound, capacity_bound, tie_bound, is_truncated, .. } } =
             plan.steps[step];
         let mut unread =
             plan.rows[..row_count].iter().filter(|row| row.read_step > step).map(|row| &row.estimate);
         let overflow_bound =
-            if self.code_distances.is_some() { capacity_bound } else { capacity_bound.min(tie_bound) };
+            if self.trusts_code_keys { capacity_bound } else { capacity_bound.min(tie_bound) };
         if self.cutoff < 0.0 {
             return true;
         } else if overflow_bound <= self.cutoff.min(f32::MAX) {
@@ -126,10 +154,20 @@ impl ErrorModel {
         };
         let mut allowance =
             max_miss_share * self.width as f32 - self.neighbors.iter().map(compute_risk).sum::<f32>();
+        // Each step adds further noisy copies, which must not count against it once it reads enough of them.
+        let mut copy_counts = FxHashMap::<_, usize>::default();
+        let mut is_surplus_copy = |row: &RowEstimate| {
+            row.noise.is_copy()
+                && *copy_counts.entry(row.get_code_key()).and_modify(|count| *count += 1).or_insert(1)
+                    > self.width
+        };
+        let read_rows = plan.rows[..row_count].iter().filter(|row| row.read_step <= step);
+        read_rows.for_each(|row| _ = is_surplus_copy(&row.estimate));
         let mut nearer_count = 0.0;
-        for row in unread {
-            match self.code_distances.as_ref().and_then(|distances| distances.get(&row.get_code_key())) {
-                Some(&distance) => allowance -= f32::from(distance <= self.cutoff),
+        for row in unread.filter(|row| !is_surplus_copy(row)) {
+            let is_trusted = self.trusts_code_keys || row.noise.is_copy();
+            match self.code_distances.get(&row.get_code_key()).filter(|_| is_trusted) {
+                Some(&distance) => allowance -= f32::from(distance + row.noise.tolerance <= self.cutoff),
                 None => {
                     nearer_count +=
                         compute_probability(row.distance, self.error_factor * row.error, self.cutoff)

@@ -12,6 +12,10 @@ use super::error_model::ErrorModel;
 use super::read_plan::ReadPlan;
 use super::rerank::Reranker;
 
+/// The effort levels that the read plan of a filtered query gains. Its rows can be so scattered that no range yields a
+/// further neighbor, and then the plan misses all that it is allowed to.
+const FILTER_READ_EFFORT: f32 = 9.0;
+
 pub(super) struct LookAhead<'a, 'b, B> {
     pub reranker: &'a mut Reranker<'b, B>,
     pub stream: &'a mut CandidateStream<'b, B>,
@@ -37,6 +41,8 @@ impl<B: SearchBackend> LookAhead<'_, '_, B> {
             loop {
                 let model = self.fit_model(answer_step, step);
                 if !model.needs_resumption(&self.plan, step, parameters) {
+                    self.stream.work.tie_tolerance =
+                        model.tie_tolerance / convert_to_squared_distance(context.index.get_metric(), 1.0);
                     break self.reranker.extend_answer(context.get_width(answer_step), step);
                 }
                 if parameters.is_exhaustive {
@@ -63,6 +69,8 @@ impl<B: SearchBackend> LookAhead<'_, '_, B> {
             plan.rows.extend(rows);
             // A plan for more candidates than one step usually may add takes over a millisecond.
             let is_long = plan.rows.len() > parameters.base_candidate_count;
+            let filter_effort = if context.query.filter.is_some() { FILTER_READ_EFFORT } else { 0.0 };
+            let parameters = parameters.widen_reads(boundary.extra_effort.max(filter_effort));
             let add_step = move || plan.add_step(width, boundary, &parameters);
             self.plan = if is_long { context.backend.compute(add_step).await } else { add_step() };
         }
@@ -111,7 +119,12 @@ impl<B: SearchBackend> LookAhead<'_, '_, B> {
                     if parameters.is_exhaustive { "use ANN instead of kNN, " } else { "" },
                 )));
             }
-            if model.is_sufficient(&self.plan, step, parameters.max_miss_share / 2.0, parameters) {
+            // Once the plan replaces the whole answer, the model's cutoff is far too large to plan with.
+            let is_outdated =
+                model.cutoff.is_finite() && self.plan.count_certain_rows(step, model.cutoff) >= model.width;
+            if is_outdated
+                || model.is_sufficient(&self.plan, step, parameters.max_miss_share / 2.0, parameters)
+            {
                 return Ok(step);
             }
             // The width has saturated, so no later step adds a row. Valid estimates are sufficient by then.

@@ -39,6 +39,7 @@ mod segment_scan;
 mod segment_traversal;
 mod steps;
 mod task_execution;
+mod ties;
 mod traversal;
 mod view;
 
@@ -60,6 +61,7 @@ pub use scan_filter::ScanFilter;
 pub use scored_range::{RangeRead, RangeScorer, ScoredRange};
 pub use steps::round_top_k;
 pub use task_execution::execute_scan;
+pub use ties::estimate_robust_norm;
 pub use traversal::Traversal;
 pub(crate) use view::SegmentKey;
 pub use view::{IndexView, RunShards};

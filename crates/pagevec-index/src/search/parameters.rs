@@ -68,6 +68,8 @@ pub struct SearchParameters {
     pub max_miss_share: f32,
     /// A further read round must promise at least this share of new neighbors.
     pub min_hop_share: f32,
+    /// The rows of a block count as copies of one vector only up to this radius. The search derives it from the query.
+    pub max_copy_radius: f32,
 }
 
 impl SearchParameters {
@@ -99,10 +101,9 @@ impl SearchParameters {
             max_range_bytes: 1_000_000,
             max_miss_share: (0.04 * tolerance).min(0.1),
             min_hop_share: (0.3 * tolerance).min(0.4),
+            max_copy_radius: 0.0,
         };
-        // Beam search needs only entry points, so it traverses with the lowest effort.
-        let parameters =
-            parameters.widen_scan(if parameters.is_beam { -f32::from(DEFAULT_EFFORT) } else { level });
+        let parameters = parameters.widen_scan(level);
         let is_exhaustive = effort >= MAX_EFFORT || request.strategy == Strategy::Exhaustive;
         if is_exhaustive { parameters.make_exhaustive() } else { parameters }
     }
@@ -125,6 +126,11 @@ impl SearchParameters {
         }
     }
 
+    pub(super) fn widen_reads(self, level_count: f32) -> Self {
+        let max_miss_share = self.max_miss_share * compute_exponential(-level_count / LEVELS_PER_LOG_MISS);
+        Self { max_miss_share, ..self }
+    }
+
     pub(super) fn make_exhaustive(self) -> Self {
         Self {
             is_exhaustive: true,
@@ -132,6 +138,7 @@ impl SearchParameters {
             candidate_error_multiple: MAX_ERROR_MULTIPLE,
             max_miss_share: 0.0,
             min_hop_share: 0.0,
+            max_copy_radius: 0.0,
             ..self
         }
     }

@@ -4,6 +4,7 @@
 //! so each step of a search is the same whatever steps follow it.
 
 use bytemuck::{Pod, Zeroable};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::SearchParameters;
@@ -11,9 +12,12 @@ use super::math::{get_sort_key, keep_smallest};
 use super::model::RowCells;
 use super::protocol::RowKey;
 use super::steps::get_step_width;
+use super::ties::CopyNoise;
 
 /// This many rows beyond the width guide a traversal, with their edges and their cells.
 pub(super) const EXTRA_ROW_COUNT: usize = 30;
+/// This many noisy copies beyond the width are candidates if they may equal the query, so that it finds its own row.
+const EXTRA_COPY_COUNT: usize = 256;
 
 /// What a scan knows about the squared distance of a row.
 #[derive(Clone, Copy, Debug, Pod, Zeroable, Serialize, Deserialize)]
@@ -28,18 +32,24 @@ pub(super) struct RowEstimate {
     pub lower_bound: f32,
     /// The distance with which the row counts in a bound. It is infinite only if the log may mask the row.
     pub rank_distance: f32,
+    pub noise: CopyNoise,
     pub cells: RowCells,
 }
 
 impl RowEstimate {
-    pub fn new(row: &pagevec_vector::Estimate, cells: RowCells, parameters: &SearchParameters) -> Self {
+    pub fn new(
+        row: &pagevec_vector::Estimate,
+        noise: CopyNoise,
+        cells: RowCells,
+        parameters: &SearchParameters,
+    ) -> Self {
         let pagevec_vector::Estimate { squared_distance: distance, error, first_pass_bound, .. } = *row;
         let margin = parameters.candidate_error_multiple * error;
         let lower_bound = (distance - margin).max(first_pass_bound).min(f32::MAX);
         let rank_distance = if parameters.is_exhaustive { distance + margin } else { distance };
         // An estimate below its margin is mostly noise, and would exclude nearer rows whose estimates are precise.
         let rank_distance = rank_distance.max(margin).max(lower_bound).min(f32::MAX);
-        Self { distance, error, first_pass_bound, lower_bound, rank_distance, cells }
+        Self { distance, error, first_pass_bound, lower_bound, rank_distance, noise, cells }
     }
 
     /// Rows with equal codes and centroids have equal keys. They are duplicates, unless their codes collide.
@@ -65,8 +75,12 @@ pub(super) struct Boundary {
     pub capacity_bound: f32,
     /// The smallest lower bound of the rows whose code key enough candidates have.
     pub tie_bound: f32,
+    /// The same for noisy copies, which are known to be interchangeable.
+    pub copy_bound: f32,
     /// See [`is_truncated`](super::boost::is_truncated).
     pub is_truncated: bool,
+    /// See [`compute_extra_effort`](super::boost::compute_extra_effort).
+    pub extra_effort: f32,
 }
 
 impl Default for Boundary {
@@ -75,7 +89,9 @@ impl Default for Boundary {
             bound: f32::INFINITY,
             capacity_bound: f32::INFINITY,
             tie_bound: f32::INFINITY,
+            copy_bound: f32::INFINITY,
             is_truncated: false,
+            extra_effort: 0.0,
         }
     }
 }
@@ -85,7 +101,9 @@ impl Boundary {
         self.bound = self.bound.min(other.bound);
         self.capacity_bound = self.capacity_bound.min(other.capacity_bound);
         self.tie_bound = self.tie_bound.min(other.tie_bound);
+        self.copy_bound = self.copy_bound.min(other.copy_bound);
         self.is_truncated |= other.is_truncated;
+        self.extra_effort = self.extra_effort.max(other.extra_effort);
     }
 }
 
@@ -108,6 +126,8 @@ pub(super) struct Pool {
     /// Otherwise identical vectors count once, since they would leave a traversal with nothing to guide it.
     is_exhaustive: bool,
     base_candidate_count: usize,
+    /// For each code key with more noisy copies than any step takes, the rank and the key of the last one that is kept.
+    last_copies: FxHashMap<(u32, u32), (u32, RowKey)>,
 }
 
 impl Pool {
@@ -118,18 +138,24 @@ impl Pool {
             max_bound: f32::INFINITY,
             is_exhaustive,
             base_candidate_count,
+            last_copies: FxHashMap::default(),
         }
     }
 
     #[inline]
     pub fn insert_row(&mut self, key: RowKey, estimate: RowEstimate) {
-        self.rows.push(PoolRow { key, estimate, is_taken: false });
+        let last_copy =
+            estimate.noise.is_copy().then(|| self.last_copies.get(&estimate.get_code_key())).flatten();
+        if last_copy.is_none_or(|&last| (estimate.noise.rank, key) < last) {
+            self.rows.push(PoolRow { key, estimate, is_taken: false });
+        }
     }
 
     /// Returns all rows, nearest first.
     pub fn sort_rows(&mut self) -> &mut [PoolRow] {
         if self.sorted_count < self.rows.len() {
-            let get_key = |row: &PoolRow| (get_sort_key(row.estimate.rank_distance), row.key);
+            let get_key =
+                |row: &PoolRow| (get_sort_key(row.estimate.rank_distance), row.estimate.noise.rank, row.key);
             self.rows[self.sorted_count..].sort_by_cached_key(get_key);
             // The stable sort merges the two sorted halves.
             self.rows.sort_by_key(get_key);
@@ -147,12 +173,30 @@ impl Pool {
     /// Tightens `max_bound` for a last step of `max_width`, if the new rows are enough to pay for sorting.
     pub fn prune_rows(&mut self, max_width: usize) {
         if self.sorted_count == self.rows.len() || 2 * self.rows.len() > 3 * self.sorted_count {
+            self.remove_surplus_copies(max_width.saturating_add(EXTRA_COPY_COUNT + 1));
             let bound = self.find_bound(max_width);
             if bound < self.max_bound {
                 self.max_bound = bound;
                 self.retain_rows(|row| row.first_pass_bound <= bound);
             }
         }
+    }
+
+    /// Keeps the first `max_count` noisy copies with each code key.
+    fn remove_surplus_copies(&mut self, max_count: usize) {
+        self.sort_rows();
+        let (mut code_key, mut count) = (None, 0);
+        self.rows.retain(|PoolRow { key, estimate, .. }| {
+            if !estimate.noise.is_copy() {
+                return true;
+            }
+            count = if code_key.replace(estimate.get_code_key()) == code_key { count + 1 } else { 1 };
+            if count == max_count {
+                self.last_copies.insert(estimate.get_code_key(), (estimate.noise.rank, *key));
+            }
+            count <= max_count
+        });
+        self.sorted_count = self.rows.len();
     }
 
     fn group_duplicates(&mut self) -> impl Iterator<Item = &mut [PoolRow]> {
@@ -184,8 +228,12 @@ impl Pool {
         let all_rows = self.group_duplicates().flat_map(|rows| rows.iter_mut().enumerate());
         for (tie_count, row) in all_rows.filter(|(_, row)| !row.is_taken && row.estimate.lower_bound <= bound)
         {
-            match tie_count < width {
+            let may_equal_query = row.estimate.noise.is_copy() && row.estimate.lower_bound <= 0.0;
+            match tie_count < width.saturating_add(if may_equal_query { EXTRA_COPY_COUNT } else { 0 }) {
                 true => rows.push(row),
+                false if row.estimate.noise.is_copy() => {
+                    boundary.copy_bound = boundary.copy_bound.min(row.estimate.lower_bound)
+                }
                 false => boundary.tie_bound = boundary.tie_bound.min(row.estimate.lower_bound),
             }
         }

@@ -4,6 +4,7 @@ use super::SearchParameters;
 use super::candidates::StepRow;
 use super::error_model::compute_probability;
 use super::math::get_sort_key;
+use super::parameters::MAX_ERROR_MULTIPLE;
 use super::pool::{Boundary, RowEstimate};
 use super::range_cover::{RangeCover, find_range, remove_nested_ranges};
 use super::steps::{find_step, get_step_width};
@@ -83,6 +84,12 @@ impl ReadPlan {
         let PlanStep { row_count, boundary, .. } = self.steps[step];
         let is_unresolved = boundary.is_truncated && row_count / UNRESOLVED_CANDIDATE_RATIO >= width;
         if is_unresolved { find_step(row_count) } else { step }
+    }
+
+    /// Returns the number of rows that `step` reads and that are certainly within the squared distance `cutoff`.
+    pub fn count_certain_rows(&self, step: usize, cutoff: f32) -> usize {
+        let rows = self.rows.iter().filter(|row| row.read_step <= step).map(|row| &row.estimate);
+        rows.filter(|row| row.rank_distance + MAX_ERROR_MULTIPLE * row.error < cutoff).count()
     }
 
     /// Returns the estimates of the rows that the log cannot mask.
@@ -166,6 +173,7 @@ impl ReadPlan {
                 (other.distance - row.estimate.distance).abs() <= 3.0 * (other.error + row.estimate.error)
             };
             row.is_in_log
+                && !row.estimate.noise.is_copy()
                 && are_tied(&self.rows[index - 1], row)
                 && run_ties.iter().any(|rows| may_equal(&rows[0].estimate))
         })

@@ -81,8 +81,12 @@ pub struct SearchOutput {
     pub scan_stages: u32,
     pub segment_task_count: u32,
     pub scanned_code_count: u64,
-    /// See [`EffortBoost`](super::EffortBoost). Only an unfiltered search with the default strategy has one.
+    /// See [`EffortBoost`](super::EffortBoost). An exhaustive search has none.
     pub alignment: Option<f32>,
+    /// The search has treated distances within this of that of its last row as equal to it.
+    pub tie_tolerance: f32,
+    /// Whether the answer would contain [`SearchRequest::excluded_id`].
+    pub has_found_excluded_row: bool,
 }
 
 /// A live row that matches the filter.

@@ -159,6 +159,8 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     /// Returns the rows of the answer from position `offset` to `top_k`, with its own work added to `scan_work`.
     pub fn finish(self, offset: usize, mut scan_work: SearchOutput) -> Result<SearchOutput, B::Error> {
         let (request, hits) = (self.context.request, self.answer.iter().map(|key| &self.records[key].hit));
+        scan_work.has_found_excluded_row =
+            hits.clone().any(|hit| request.excluded_id.as_ref() == Some(&hit.id));
         let page =
             hits.filter(|hit| request.excluded_id.as_ref() != Some(&hit.id)).take(request.top_k).skip(offset);
         self.context.backend.charge_memory(page.clone().map(Hit::get_memory_bytes).sum())?;

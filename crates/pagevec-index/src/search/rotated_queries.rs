@@ -12,6 +12,8 @@ use crate::{BasisId, Extent, FormatError, RunTop};
 
 /// A query is compacted if that displaces it by at most 1/64 of the distance of the nearest rows.
 const MAX_COMPACTION_ERROR_FRACTION: f32 = 1.0 / 4_096.0;
+/// The displacement is also at most this fraction of the radius of every group, or no code could rank that group's rows.
+const MAX_GROUP_RADIUS_FRACTION: f32 = 0.25;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Encoding {
@@ -24,6 +26,8 @@ enum Encoding {
 pub(crate) struct RotatedQueries {
     /// The squared norm before centering.
     squared_norm: f32,
+    /// The largest displacement by compaction.
+    max_compaction_error: f32,
     entries: Vec<(Option<BasisId>, Encoding)>,
 }
 
@@ -38,6 +42,7 @@ impl RotatedQueries {
         let squared_norm = if metric == Metric::Cosine { 1.0 } else { compute_dot_product(vector, vector) };
         Self {
             squared_norm,
+            max_compaction_error: MAX_GROUP_RADIUS_FRACTION * index.min_group_radius,
             entries: bases
                 .chain([(None, None)])
                 .filter(|_| vector.len() == dimension && dimension > 0)
@@ -57,6 +62,7 @@ impl RotatedQueries {
             let (Encoding::Exact(query), Some(bound)) = (encoding, bound) else { return None };
             Some(CompactQuery::new(query))
                 .filter(|query| query.get_squared_error() <= MAX_COMPACTION_ERROR_FRACTION * bound)
+                .filter(|query| query.get_squared_error().sqrt() <= self.max_compaction_error)
         };
         let entries = (self.entries.iter().filter(|(id, _)| basis_ids.contains(id))).map(|(id, encoding)| {
             (*id, compact_query(encoding).map_or_else(|| encoding.clone(), Encoding::Compact))

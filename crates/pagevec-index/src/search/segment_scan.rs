@@ -6,6 +6,7 @@ use super::ScanQuery;
 use super::model::RowCells;
 use super::pool::{Pool, RowEstimate};
 use super::row_selection::RowSelection;
+use super::ties::CopyNoise;
 use crate::format::QuantizedRows;
 use crate::{BasisId, FormatError, Segment, SegmentData};
 
@@ -62,7 +63,10 @@ impl<'a> SegmentScan<'a> {
             }
             let cells = cells.get(row.block_index as usize).copied().unwrap_or_default();
             let key = (self.source, segment.get_first_position() + row.row);
-            pool.insert_row(key, RowEstimate::new(&row, cells, &query.parameters));
+            let radius = segment.codes.get_centroids().get_radius(blocks[row.block_index as usize] as usize);
+            let noise =
+                CopyNoise::round_estimate(&mut row, radius, query.parameters.max_copy_radius, self.scanner);
+            pool.insert_row(key, RowEstimate::new(&row, noise, cells, &query.parameters));
         }
     }
 

@@ -2,8 +2,8 @@
 
 use pagevec_vector::{CellDistance, CentroidTable, Cpu, prefetch};
 
-use super::boost::{compute_alignment, compute_extra_effort, find_probe_distance};
-use super::math::{list_smallest, remove_indexes};
+use super::boost::{compute_alignment, compute_extra_effort, find_probe_distance, list_enclosing_cells};
+use super::math::{compute_exponential, list_smallest, remove_indexes};
 use super::model::{
     CellShape, RowCells, compute_edge_weight, compute_rank_penalty, compute_routing_distance, score_blocks,
 };
@@ -18,6 +18,12 @@ use crate::format::get_offset_range;
 pub(super) const FIRST_BATCH_BLOCK_COUNT: usize = 16;
 /// One group is expanded per this many blocks of a batch. Without a bound, the first batch has one group.
 const BLOCKS_PER_EXPANDED_GROUP: usize = 4;
+/// A segment scans this many enclosing blocks, times the square root of its fraction of the neighbors.
+const MAX_ENCLOSING_BLOCK_COUNT: f32 = 32.0;
+/// A group is mixed if its mean distance exceeds this many bounds, although the query is within about two radii of its
+/// centroid, which gives this margin at a bound of 0.
+const MIN_MIXED_GROUP_RATIO: f32 = 4.0;
+const MAX_MIXED_GROUP_MARGIN: f32 = 1.25;
 
 /// The state of a traversal. A block is *reached* when its group is expanded or when an edge leads to it.
 pub(super) struct SegmentTraversal<'a, 'b> {
@@ -66,7 +72,7 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
         let (query, mut effort) = (self.scan.query, 0.0);
         let (is_entry, mut nearest) =
             (query.steps[step.index].bound.is_infinite(), self.run_rounds(step, effort));
-        if is_entry && step.index == 0 && query.filter.is_none() {
+        if is_entry && step.index == 0 {
             self.alignment = compute_alignment(&nearest);
         }
         let statistics = is_entry.then(|| {
@@ -84,6 +90,10 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
         });
         if let Some(max_distance) = find_probe_distance(query, step.index, &nearest) {
             self.scan_nearest_centroids(max_distance);
+        }
+        if step.index == 0 {
+            let count = MAX_ENCLOSING_BLOCK_COUNT * compute_exponential(step.score_offset);
+            self.scan_enclosing_blocks(count.round() as usize, nearest.bound);
         }
         statistics
     }
@@ -112,7 +122,7 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
             let scanned_count = self.scan_best_blocks(batch_size, &nearest, min_score, min_excess);
             // Groups are expanded best first, so the later ones would yield even less for their centroids.
             if scanned_count < batch_size.min((parameters.min_block_yield * measured_count as f32) as usize) {
-                group_count = 0;
+                self.expand_mixed_groups(std::mem::take(&mut group_count), nearest.bound);
             }
             let old_bound = nearest.bound;
             if scanned_count > 0 {
@@ -122,6 +132,7 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
             if scanned_count < batch_size
                 && self.expanded_group_count >= group_count
                 && nearest.bound == old_bound
+                && self.shapes.len() == self.frontier.len()
             {
                 return nearest;
             }
@@ -135,6 +146,20 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
             get_offset_range(&self.scan.segment.group_offsets, self.groups[self.expanded_group_count])
                 .for_each(|block| self.reach_block(block as u32, 0.0));
             self.expanded_group_count += 1;
+        }
+    }
+
+    /// Reaches the blocks of those of the nearest `group_count` groups that are so wide that their rank says nothing about
+    /// their blocks, as with rows of widely varying norms.
+    fn expand_mixed_groups(&mut self, group_count: usize, bound: f32) {
+        for rank in self.expanded_group_count..group_count {
+            let (group, shape) = (self.groups[rank], self.group_shapes[self.groups[rank]]);
+            if shape.mean_distance > MIN_MIXED_GROUP_RATIO * bound
+                && shape.compute_margin(0.0) <= MAX_MIXED_GROUP_MARGIN
+            {
+                get_offset_range(&self.scan.segment.group_offsets, group)
+                    .for_each(|block| self.reach_block(block as u32, 0.0));
+            }
         }
     }
 
@@ -238,10 +263,32 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
             find_nearest(segment.codes.get_centroids(), blocks, 2 * FIRST_BATCH_BLOCK_COUNT)
                 .map(|block| block as u32)
                 .collect();
-        self.scan.scan_blocks(&blocks, &[]);
+        self.scan_unscored_blocks(&blocks);
+    }
+
+    /// Scans up to `count` wide blocks of which the query could be a row. A row outside the dense clusters shares its block
+    /// with distant rows, so the block has a low score even for that row's own vector.
+    fn scan_enclosing_blocks(&mut self, count: usize, bound: f32) {
+        let segment = self.scan.segment;
+        let blocks = self.frontier.iter().map(|&block| block as usize).zip(&self.shapes);
+        let blocks = list_enclosing_cells(
+            segment.codes.get_centroids(),
+            self.scan.scanner.query(),
+            blocks,
+            bound,
+            count,
+        );
+        self.scan_unscored_blocks(&Vec::from_iter(blocks.into_iter().map(|block| block as u32)));
+    }
+
+    /// Scans `blocks`, and removes them from the frontier, all of which is measured.
+    fn scan_unscored_blocks(&mut self, blocks: &[u32]) {
+        self.scan.scan_blocks(blocks, &[]);
         blocks.iter().for_each(|&block| self.edge_weights[block as usize] = 0.0);
-        self.frontier.retain(|block| !blocks.contains(block));
-        self.shapes.clear();
+        let indexes: Vec<_> =
+            (0..self.frontier.len()).filter(|&index| blocks.contains(&self.frontier[index])).collect();
+        remove_indexes(&mut self.frontier, &indexes);
+        remove_indexes(&mut self.shapes, &indexes);
     }
 }
 

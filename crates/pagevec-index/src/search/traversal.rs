@@ -77,6 +77,7 @@ impl Traversal {
                 let statistics = found.statistics.unwrap_or_default();
                 found.boundary.is_truncated = is_truncated(&query, statistics, &nearest);
                 let extra_effort = compute_extra_effort(&query.parameters, statistics, &nearest);
+                found.boundary.extra_effort = extra_effort;
                 let rank = statistics.estimate_rank(nearest.width);
                 let probe_distance = find_probe_distance(&query, step, &nearest);
                 visits.extend(router.choose_followers(

@@ -32,6 +32,8 @@ pub struct IndexView {
     pub(crate) shard_count: usize,
     /// The mean, over the rows, of the size of their segment.
     pub(super) typical_segment_row_count: f32,
+    /// The smallest positive radius of a group.
+    pub(super) min_group_radius: f32,
     row_count: u64,
     /// The bytes of primary records up to which a namespace is always searched exhaustively.
     pub max_exact_bytes: u64,
@@ -55,6 +57,9 @@ impl IndexView {
             .flat_map(|(run, _)| run.get_segments())
             .map(|segment| u64::from(segment.row_count).pow(2) as f32);
         let typical_segment_row_count = squared_row_counts.sum::<f32>() / (row_count as f32).max(1.0);
+        let radii =
+            runs.iter().flat_map(|(run, _)| (0..run.groups.len()).map(|group| run.groups.get_radius(group)));
+        let min_group_radius = radii.filter(|&radius| radius > 0.0).fold(f32::INFINITY, f32::min);
         let run_ids: Vec<_> = runs.iter().map(|(run, _)| run.get_run_id()).collect();
         Self {
             metric,
@@ -68,6 +73,7 @@ impl IndexView {
             shards: Vec::new(),
             shard_count: 0,
             typical_segment_row_count,
+            min_group_radius,
             row_count,
             max_exact_bytes: Self::DEFAULT_MAX_EXACT_BYTES,
         }

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 
 use super::*;
 
-fn draw_gaussians(random: &mut StdRng, count: usize) -> Vec<f32> {
+pub fn draw_gaussians(random: &mut StdRng, count: usize) -> Vec<f32> {
     let mut draw = || {
         (-2.0 * (1.0 - random.random::<f32>()).ln()).sqrt()
             * (std::f32::consts::TAU * random.random::<f32>()).cos()
@@ -15,7 +15,7 @@ fn draw_gaussians(random: &mut StdRng, count: usize) -> Vec<f32> {
 }
 
 /// Returns the sum of `terms`, each a weight and a vector, scaled to unit length.
-fn mix_vectors(terms: &[(f32, &[f32])]) -> Vec<f32> {
+pub fn mix_vectors(terms: &[(f32, &[f32])]) -> Vec<f32> {
     let sum_axis = |axis: usize| terms.iter().map(|(weight, vector)| weight * vector[axis]).sum();
     let mut vector: Vec<f32> = (0..terms[0].1.len()).map(sum_axis).collect();
     pagevec_vector::normalize_vector(&mut vector);
@@ -36,7 +36,11 @@ fn draw_topic_vectors(random: &mut StdRng, count: usize, dimension: usize) -> Ve
     (0..count).map(draw_vector).collect()
 }
 
-fn create_model(metric: Metric, rows: &[Vec<f32>]) -> Model {
+pub fn draw_direction(random: &mut StdRng, dimension: usize) -> Vec<f32> {
+    mix_vectors(&[(1.0, &draw_gaussians(random, dimension))])
+}
+
+pub fn create_model(metric: Metric, rows: &[Vec<f32>]) -> Model {
     let mut model = Model::new(metric, rows[0].len());
     model.add_run(0, &rows.concat());
     model
@@ -157,4 +161,74 @@ fn recall_holds_for_an_entity_that_occurs_in_all_topics() {
         pairs.clone().skip(80).map(|(topic, entity)| mix_vectors(&[(1.0, topic), (0.45, entity)])).collect();
     let queries = pairs.take(80).map(|(topic, entity)| mix_vectors(&[(0.55, topic), (1.0, entity)]));
     check_recall(&create_model(Metric::Cosine, &rows), queries.map(|query| create_request(&query, 10)));
+}
+
+#[test]
+fn recall_holds_for_inner_products_with_widely_varying_norms() {
+    let mut random = StdRng::seed_from_u64(15);
+    let mut vectors = draw_topic_vectors(&mut random, 20_040, 100);
+    let norms: Vec<f32> =
+        draw_gaussians(&mut random, 20_000).iter().map(|noise| (1.3 * noise).exp()).collect();
+    let max_norm = norms.iter().copied().fold(0.0, f32::max);
+    for (row, norm) in vectors[40..].iter_mut().zip(norms) {
+        row.iter_mut().for_each(|value| *value *= norm);
+        row.push((max_norm * max_norm - norm * norm).sqrt());
+    }
+    let mut model = Model { layout: Default::default(), ..Model::new(Metric::EuclideanSquared, 101) };
+    model.add_run(0, &vectors[40..].concat());
+    check_recall(&model, vectors[..40].iter().map(|query| create_request(&[query, &[0.0][..]].concat(), 10)));
+}
+
+#[test]
+fn recall_holds_among_forty_scattered_rows() {
+    let mut random = StdRng::seed_from_u64(16);
+    let mut model = Model { code_bits: 1, ..Model::new(Metric::Cosine, 768) };
+    model.add_run(0, &draw_gaussians(&mut random, 20_000 * 768));
+    let queries = draw_gaussians(&mut random, 300 * 768);
+    let filter = Some(Filter::compare("residue", Operator::Lt, 2));
+    let (recall, _) = model.measure_queries(&queries, &SearchRequest { filter, ..Default::default() });
+    assert!(recall >= 0.95, "recall {recall} with a filter");
+    model.add_log(0, &[], &Vec::from_iter((0..20_000).filter(|id| id % 1_000 >= 2)));
+    let (recall, _) = model.measure_queries(&queries, &Default::default());
+    assert!(recall >= 0.95, "recall {recall} after unindexed deletes");
+}
+
+#[test]
+fn a_filtered_query_gets_the_extra_effort() {
+    let boost = pagevec_index::EffortBoost { alignment_threshold: 2.0, max_extra_effort: 8 };
+    let count_codes = |filter: Option<Filter>, boost| -> u64 {
+        let run_search = |query| {
+            let request = SearchRequest { filter: filter.clone(), ..create_request(query, 10) };
+            let mut search = Search::with_boost(SHARED.index.get_view().clone(), request, 4, boost);
+            block_on(search.run(SHARED.index.get_log(), &SHARED.index)).unwrap().scanned_code_count
+        };
+        GENERATOR.generate_queries(980..1_000).chunks(DIMENSION).map(run_search).sum()
+    };
+    let (plain_count, boosted_count) = (count_codes(None, Default::default()), count_codes(None, boost));
+    let filtered_count = count_codes(Some(!Filter::id_in(vec![0.into()])), boost);
+    assert!(
+        boosted_count > plain_count * 3 / 2,
+        "{boosted_count} codes with the boost, {plain_count} without"
+    );
+    assert!(
+        filtered_count > boosted_count * 9 / 10,
+        "{filtered_count} codes with a filter, {boosted_count} without"
+    );
+}
+
+#[test]
+fn rows_between_two_topics_are_found_by_their_own_vectors() {
+    let mut random = StdRng::seed_from_u64(17);
+    let topics: Vec<_> = (0..50).map(|_| draw_direction(&mut random, 64)).collect();
+    let draw_row = |_| {
+        let (weight, noise) = (0.5 * random.random::<f32>().powi(3), draw_direction(&mut random, 64));
+        let [first, second] = [(); 2].map(|()| &topics[random.random_range(0..topics.len())][..]);
+        mix_vectors(&[(weight, first), (1.0 - weight, second), (0.2, &noise)])
+    };
+    let rows: Vec<_> = (0..100_000).map(draw_row).collect();
+    let model = create_model(Metric::Cosine, &rows);
+    let is_missed =
+        |(id, row): &(u64, &Vec<f32>)| !list_hit_ids(&model, create_request(row, 10)).any(|hit| hit == *id);
+    let miss_count = (0..3_000).zip(&rows).filter(is_missed).count();
+    assert!(miss_count <= 15, "{miss_count} of 3,000 rows are missed");
 }

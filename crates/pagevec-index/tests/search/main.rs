@@ -4,6 +4,7 @@ mod distributions;
 mod hard_queries;
 mod layers;
 mod model;
+mod noisy_copies;
 mod run_graph;
 mod unindexed_writes;
 
@@ -45,7 +46,7 @@ fn look_ahead_reaches_its_recall_in_one_round_of_few_reads() {
     let search = |query| SHARED.index.search(create_request(query, 10), DEFAULT_EFFORT).unwrap();
     let outputs: Vec<_> = queries.chunks(DIMENSION).map(search).collect();
     assert!(outputs.iter().filter(|output| output.read_rounds > 1).count() <= 2);
-    assert!(outputs.iter().map(|output| output.scanned_code_count).sum::<u64>() < 200 * ROW_COUNT * 3 / 4);
+    assert!(outputs.iter().map(|output| output.scanned_code_count).sum::<u64>() < 200 * ROW_COUNT * 4 / 5);
 }
 
 #[test]
@@ -76,7 +77,7 @@ fn recall_holds_for_every_top_k_strategy_and_target() {
         (create_request(&[], 100), 0.95),
         (create_request(&[], 10_000), 0.95),
         (create_request(&[], 40_000), 1.0),
-        (SearchRequest { strategy: Strategy::Beam, ..Default::default() }, 0.85),
+        (SearchRequest { strategy: Strategy::Beam, ..Default::default() }, 0.95),
         (SearchRequest { strategy: Strategy::Exhaustive, ..Default::default() }, 1.0),
         (SearchRequest { recall_target: Some(0.995), ..Default::default() }, 0.99),
         (SearchRequest { recall_target: Some(1.0), ..Default::default() }, 1.0),
@@ -122,7 +123,7 @@ fn filters_of_any_selectivity_return_the_full_count() {
     filters.push(Filter::compare("text", Operator::Gte, format!("{:040}", 23_900).as_str()));
     for filter in filters {
         for (strategy, min_recall) in
-            [(Strategy::LookAhead, 0.95), (Strategy::Exhaustive, 1.0), (Strategy::Beam, 0.0)]
+            [(Strategy::LookAhead, 0.95), (Strategy::Exhaustive, 1.0), (Strategy::Beam, 0.95)]
         {
             let template = SearchRequest { filter: Some(filter.clone()), strategy, ..Default::default() };
             let (recall, _) = SHARED.measure_queries(&queries, &template);
@@ -181,7 +182,7 @@ fn deleted_and_overwritten_rows_are_never_returned() {
         model.add_log(0, &[], &Vec::from_iter(ids));
     }
     for (strategy, min_recall) in
-        [(Strategy::LookAhead, 0.95), (Strategy::Exhaustive, 1.0), (Strategy::Beam, 0.0)]
+        [(Strategy::LookAhead, 0.95), (Strategy::Exhaustive, 1.0), (Strategy::Beam, 0.95)]
     {
         for queries in [&queries[..8 * DIMENSION], &queries] {
             let (recall, _) =

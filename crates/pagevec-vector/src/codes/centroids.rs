@@ -276,6 +276,12 @@ impl CentroidTable {
         self.headers[index].row_count
     }
 
+    /// Returns the root mean square distance of the rows of cell `index` from their centroid.
+    #[inline]
+    pub fn get_radius(&self, index: usize) -> f32 {
+        self.headers[index].radius
+    }
+
     /// Returns cell `index` with its decoded centroid, as a rotated vector of `dimension`.
     pub fn decode_cell(&self, index: usize, dimension: usize) -> CellSummary {
         let mut centroid = vec![0.0; dimension];

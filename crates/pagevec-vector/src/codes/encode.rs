@@ -12,8 +12,10 @@ use crate::{Cpu, compute_dot_product};
 const LOCAL_RADIUS_FRACTION: f32 = 1.0 / 16.0;
 /// It also gets one if truncation removes more than this fraction of the squared radius from it.
 const MAX_TRUNCATED_FRACTION: f32 = 0.5;
-/// Each correction divides the centroid's error by about 9.
-const MAX_CORRECTION_COUNT: usize = 3;
+/// Each correction divides the centroid's error by about 9, so this many reach the rounding of `f32`.
+const MAX_CORRECTION_COUNT: usize = 6;
+/// Identical rows need no codes that separate them.
+const IDENTICAL_ROW_CORRECTION_COUNT: usize = 3;
 /// Bounds the factor of a row whose residual lies in bands without planes.
 const MIN_CODE_COSINE: f32 = 1.0 / 16.0;
 
@@ -164,7 +166,9 @@ impl BlockCodes {
         let mut is_too_short =
             compute_dot_product(truncated, truncated) > MAX_TRUNCATED_FRACTION * summary.squared_radius;
         let mut remainder = summary.clone();
-        while centroids.len() <= MAX_CORRECTION_COUNT
+        let max_correction_count =
+            if summary.squared_radius > 0.0 { MAX_CORRECTION_COUNT } else { IDENTICAL_ROW_CORRECTION_COUNT };
+        while centroids.len() <= max_correction_count
             && (std::mem::take(&mut is_too_short)
                 || summary.squared_radius
                     < LOCAL_RADIUS_FRACTION * compute_dot_product(&remainder.centroid, &remainder.centroid))

@@ -5,7 +5,7 @@ use super::allocation::BitAllocation;
 use super::kernels::{TABLE_BYTES_PER_WORD, WeightedBand};
 use super::level::{BandError, ScalarScales};
 use super::query::QuantizedQuery;
-use super::rotated_query::{QueryErrors, ROUNDING_ERROR};
+use super::rotated_query::QueryErrors;
 use super::rotation::{BAND_DIMENSION, list_band_norms};
 
 /// The variance per table input that rounding adds to a sum of table entries, in squared steps.
@@ -206,9 +206,7 @@ impl Estimator {
         let bias = f32::max(bias, spectral_bias * centroid_gap.min(query.squared_norm.sqrt()));
         // Query rounding changes the distance to the centroid by `2 |c| step / sqrt(12)`.
         let centroid_error = 0.58 * query.step * f32::sqrt(centroid_norm);
-        // Rounding displaces a row in proportion to its own norm, which may be far above that of the query.
-        let displacement =
-            self.errors.displacement + (ROUNDING_ERROR + self.errors.distortion) * centroid_gap;
+        let displacement = self.errors.compute_displacement(centroid_gap);
         let rounding_error = displacement * (centroid_gap + displacement) + f32::MIN_POSITIVE;
         let compaction_error =
             2.0 * self.errors.coordinate_error * centroid_gap + self.errors.squared_compaction_error;

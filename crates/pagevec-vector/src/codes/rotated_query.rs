@@ -25,6 +25,15 @@ pub(super) struct QueryErrors {
     pub squared_compaction_error: f32,
 }
 
+impl QueryErrors {
+    /// Returns the displacement between the query and a row at `distance`. Rounding displaces a row in proportion to
+    /// its own norm, which may be far above that of the query.
+    #[inline(always)]
+    pub fn compute_displacement(&self, distance: f32) -> f32 {
+        self.displacement + (ROUNDING_ERROR + self.distortion) * distance
+    }
+}
+
 /// The image of a query under a [`Projection`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RotatedQuery {

@@ -149,6 +149,12 @@ impl Scanner {
         self.query().values.len()
     }
 
+    /// Returns the radius below which the rounding of the projection hides the differences between the rows of a block
+    /// at `distance` from the query.
+    pub fn compute_resolution(&self, distance: f32) -> f32 {
+        (self.get_dimension() as f32).sqrt() * self.estimator.errors.compute_displacement(distance)
+    }
+
     /// Appends to `output` the best estimates of the rows of `blocks` whose first pass is within `limit`,
     /// and returns the number of codes scanned.
     pub fn scan_blocks(
