@@ -863,7 +863,7 @@ components:
         probe_count: {type: integer, description: Queries behind that measurement}
         mean_query_recall: {type: [number, "null"], description: "Recall@10 of means of eight rows, if it was measured"}
         perturbed_query_recall: {type: [number, "null"], description: "Recall@10 of rows with added noise, if it was measured"}
-        exclusion_query_recall: {type: [number, "null"], description: "Recall@10 of rows whose 200 nearest rows a filter excludes, if it was measured"}
+        exclusion_query_recall: {type: [number, "null"], description: "Recall@10 of rows with a filter that excludes their 200 nearest rows or with a selective one, whichever is lower, if it was measured"}
         max_extra_effort: {type: integer, description: The effort that a query unlike the rows can gain}
         alarm: {$ref: "#/components/schemas/RecallAlarm"}
         effort: {type: integer, description: Search width level that the measurement selected}

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{ExactQuery, Filter, Hit, NeighborList, RowBatch, SearchRequest, Strategy};
+use pagevec_index::{ExactQuery, Filter, Hit, NeighborList, RowBatch, SearchOutput, SearchRequest, Strategy};
 use pagevec_serving::{
     Artifacts, LookupRequest, Namespace, NamespaceRegistry, QueryService, ReadSet, Snapshot, SnapshotCache,
 };
@@ -71,13 +71,12 @@ impl RecallService {
         let template = SearchRequest { filter, top_k, ..SearchRequest::default() };
         let answers = self.search_each(namespace, snapshot, &template, queries.iter().collect()).await?;
         self.find_ground_truth(namespace, snapshot, template, &mut queries).await?;
-        let create_sample = |(query, approximate_hits): (ExactQuery, Vec<Hit>)| {
+        let create_sample = |(query, output): (ExactQuery, SearchOutput)| {
             let rows = query.neighbors.get_rows().iter().take(top_k).cloned();
             let exact_hits: Vec<_> =
                 rows.map(|(id, distance)| Hit { id, distance, vector: None, attributes: None }).collect();
-            let recall =
-                compute_recall(&approximate_hits, &Vec::from_iter(exact_hits.iter().map(|hit| hit.distance)));
-            RecallSample { vector: query.vector, approximate_hits, exact_hits, recall }
+            let recall = compute_recall(&output, &Vec::from_iter(exact_hits.iter().map(|hit| hit.distance)));
+            RecallSample { vector: query.vector, approximate_hits: output.hits, exact_hits, recall }
         };
         Ok(queries.into_iter().zip(answers).map(create_sample).collect())
     }
@@ -123,8 +122,8 @@ impl RecallService {
             let exhaustive = SearchRequest { strategy: Strategy::Exhaustive, ..template.clone() };
             let inputs = unanswered.iter().map(|query| &**query).collect();
             let answers = self.search_each(namespace, snapshot, &exhaustive, inputs).await?;
-            for (query, hits) in unanswered.into_iter().zip(answers) {
-                hits.iter().for_each(|hit| query.neighbors.insert_row(&hit.id, hit.distance));
+            for (query, output) in unanswered.into_iter().zip(answers) {
+                output.hits.iter().for_each(|hit| query.neighbors.insert_row(&hit.id, hit.distance));
             }
         }
         let (log_sources, queries) = (Source::list_log(snapshot).collect(), queries.iter_mut().collect());
@@ -140,7 +139,7 @@ impl RecallService {
         snapshot: &Snapshot,
         template: &SearchRequest,
         queries: Vec<&ExactQuery>,
-    ) -> Result<Vec<Vec<Hit>>> {
+    ) -> Result<Vec<SearchOutput>> {
         let searches = queries.into_iter().map(|query| {
             self.query_service.run_read(move || async move {
                 let request = SearchRequest {
@@ -149,13 +148,13 @@ impl RecallService {
                     ..template.clone()
                 };
                 let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Warming));
-                Ok(self.query_service.search_snapshot(snapshot, request, &reads).await?.hits)
+                self.query_service.search_snapshot(snapshot, request, &reads).await
             })
         });
         stream::iter(searches.collect::<Vec<_>>()).buffered(SAMPLE_CONCURRENCY).try_collect().await
     }
 
-    /// Takes the stored rows of the validation set, which are a uniform sample, and then the first rows in id order.
+    /// Takes the stored rows of the validation set, a sample of the distinct rows, and then the first rows in id order.
     async fn sample_queries(
         &self,
         namespace: &Namespace,

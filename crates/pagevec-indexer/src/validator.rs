@@ -16,6 +16,8 @@ use crate::validation::{
 
 /// A trial reads at most this many runs. Their delete bitmaps take one store request after another.
 const MAX_SCANNED_RUN_COUNT: usize = 32;
+/// A sample has this many further rows, which reveal its duplicates and replace them.
+const SPARE_ROW_COUNT: usize = 256;
 
 pub struct Validator {
     pub config: Arc<IndexerConfig>,
@@ -52,8 +54,9 @@ impl Validator {
         sources: &[Source],
         classes: &[QueryClass],
     ) -> Result<Vec<ValidationQuery>> {
-        let row_count = classes.iter().map(|class| class.get_source_count()).sum();
-        let rows = self.scanner.draw_rows(artifacts, sources, index.view.get_dimension(), row_count).await?;
+        let row_count: usize = classes.iter().map(|class| class.get_source_count()).sum();
+        let (dimension, max_row_count) = (index.view.get_dimension(), row_count + SPARE_ROW_COUNT);
+        let rows = self.scanner.draw_rows(artifacts, sources, dimension, row_count, max_row_count).await?;
         Ok(derive_queries(classes, &rows, index.view.get_metric(), &self.environment))
     }
 

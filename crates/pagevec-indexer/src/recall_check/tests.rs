@@ -223,10 +223,12 @@ fn a_derived_class_that_no_boost_repairs_raises_an_alarm() {
 #[test]
 fn a_tied_row_does_not_replace_a_closer_one() {
     let create_hit = |distance| Hit { id: 0.into(), distance, vector: None, attributes: None };
+    let create_output =
+        |distances: [f32; 4]| SearchOutput { hits: distances.map(create_hit).into(), ..Default::default() };
     let exact_distances = [0.1, 0.2, 0.5, 0.5];
-    assert_eq!(compute_recall(&[0.1, 0.2, 0.5, 0.5].map(create_hit), &exact_distances), 1.0);
-    assert_eq!(compute_recall(&[0.1, 0.5, 0.5, 0.5].map(create_hit), &exact_distances), 0.75);
-    assert_eq!(compute_recall(&[0.2, 0.5, 0.6, 0.7].map(create_hit), &exact_distances), 0.5);
+    assert_eq!(compute_recall(&create_output([0.1, 0.2, 0.5, 0.5]), &exact_distances), 1.0);
+    assert_eq!(compute_recall(&create_output([0.1, 0.5, 0.5, 0.5]), &exact_distances), 0.75);
+    assert_eq!(compute_recall(&create_output([0.2, 0.5, 0.6, 0.7]), &exact_distances), 0.5);
 }
 
 #[tokio::test(start_paused = true)]
@@ -295,5 +297,100 @@ fn a_confirmation_takes_one_round_or_at_most_one_batch() {
         let check = RecallCheck { searcher, queries: &create_queries(16), row_count: 50_000, deadline: None };
         let query_count = block_on(check.confirm_recall(DEFAULT_EFFORT)).unwrap().map(|(_, count)| count);
         assert_eq!((query_count, searcher.search_count.load(Ordering::Relaxed)), expected_counts);
+    }
+}
+
+#[test]
+fn distances_that_the_search_treats_as_equal_are_tied() {
+    let create_hit = |distance| Hit { id: 0.into(), distance, vector: None, attributes: None };
+    let output = SearchOutput {
+        hits: [0.504, 0.505].map(create_hit).into(),
+        tie_tolerance: 0.01,
+        ..Default::default()
+    };
+    assert_eq!(compute_recall(&output, &[0.501, 0.502]), 1.0);
+    assert_eq!(compute_recall(&output, &[0.3, 0.502]), 0.5);
+}
+
+/// Makes three in four queries copies of a frequent vector, which any effort answers correctly.
+struct DuplicateSearcher<S>(S);
+
+impl<S: Searcher> Searcher for DuplicateSearcher<S> {
+    async fn complete_ground_truth(&self, query: &ValidationQuery) -> Result<Option<ExactQuery>> {
+        let mut exact = query.exact.clone();
+        if exact.vector[1] % 4.0 != 0.0 {
+            exact.neighbors = NeighborList::new(32);
+            (0..32u64).for_each(|id| exact.neighbors.insert_row(&id.into(), 0.0));
+        }
+        Ok(Some(exact))
+    }
+
+    async fn search(
+        &self,
+        query: &ExactQuery,
+        filter: Option<Filter>,
+        settings: SearchSettings,
+    ) -> Result<Option<SearchOutput>> {
+        if query.vector[1] % 4.0 == 0.0 {
+            return self.0.search(query, filter, settings).await;
+        }
+        let hits = (0..10u64).map(|id| Hit { id: id.into(), distance: 0.0, vector: None, attributes: None });
+        Ok(Some(SearchOutput { hits: hits.collect(), ..Default::default() }))
+    }
+}
+
+#[test]
+fn duplicates_do_not_hide_the_recall_of_other_queries() {
+    let searcher = DuplicateSearcher(create_searcher(|_, effort| if effort < 15 { 0.9 } else { 1.0 }));
+    assert_eq!(run_check(&searcher, DEFAULT_SETTINGS, Rows).unwrap().settings.effort, 15);
+}
+
+/// Is exact, except that below these efforts it misses the query's own row, or half of the rows of an id range.
+struct LossySearcher {
+    own_row_effort: u8,
+    range_extra_effort: u8,
+}
+
+impl Searcher for LossySearcher {
+    async fn complete_ground_truth(&self, query: &ValidationQuery) -> Result<Option<ExactQuery>> {
+        let mut neighbors = NeighborList::new(query.class.get_neighbor_count());
+        (1..1000u64).for_each(|id| neighbors.insert_row(&id.into(), id as f32));
+        Ok(Some(ExactQuery { neighbors, excluded_id: Some(0.into()), ..query.exact.clone() }))
+    }
+
+    async fn search(
+        &self,
+        query: &ExactQuery,
+        filter: Option<Filter>,
+        settings: SearchSettings,
+    ) -> Result<Option<SearchOutput>> {
+        let is_lossy = matches!(filter, Some(Filter::Compare { .. }))
+            && settings.boost.max_extra_effort < self.range_extra_effort;
+        let rows = query.neighbors.get_rows().iter();
+        let rows = rows.filter(|(id, _)| filter.iter().all(|filter| filter.matches(id, &Default::default())));
+        let hits = rows.map(|(id, distance)| Hit {
+            id: id.clone(),
+            distance: *distance,
+            vector: None,
+            attributes: None,
+        });
+        Ok(Some(SearchOutput {
+            hits: hits.take(if is_lossy { 5 } else { RECALL_DEPTH }).collect(),
+            alignment: Some(if filter.is_some() { 0.2 } else { 0.5 }),
+            has_found_excluded_row: settings.effort >= self.own_row_effort,
+            ..Default::default()
+        }))
+    }
+}
+
+#[test]
+fn missed_own_rows_and_low_filtered_recall_raise_the_settings() {
+    let mut queries = create_queries(0);
+    queries.iter_mut().step_by(4).for_each(|query| query.class = QueryClass::Exclusion);
+    let searcher = &LossySearcher { own_row_effort: 14, range_extra_effort: 4 };
+    let check = RecallCheck { searcher, queries: &queries, row_count: 1000, deadline: None };
+    for effort in [DEFAULT_EFFORT, 16] {
+        let report = block_on(check.choose_settings(create_settings(effort, 0.0, 0), Calibration)).unwrap();
+        assert_eq!((report.settings, report.alarm), (create_settings(14, 0.5, 4), None));
     }
 }

@@ -2,7 +2,9 @@
 //!
 //! The names of fields and variants are the stored format: see `docs/format.md`.
 
-use pagevec_index::{ExactQuery, Metric, NeighborList, RowBatch, RowId};
+use std::f64::consts::SQRT_2;
+
+use pagevec_index::{ExactQuery, Metric, NeighborList, RowBatch, RowId, estimate_robust_norm};
 use pagevec_storage::Environment;
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,8 @@ const ROWS_PER_QUERY: u64 = 64;
 const MIN_QUERY_COUNT: usize = 32;
 /// The noise of a perturbed query, relative to the difference between two random rows.
 const NOISE_SCALE: f64 = 0.7;
+/// Rows within this distance, relative to their squared norm, are duplicates.
+const MAX_DUPLICATE_DISTANCE: f32 = 1e-4;
 
 /// How a query is derived from its source rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,9 +101,22 @@ pub fn derive_queries(
     metric: Metric,
     environment: &Environment,
 ) -> Vec<ValidationQuery> {
-    let mut row_indexes = (0..rows.len()).cycle();
+    let (distinct_indexes, unique_indexes) = find_distinct_rows(rows, metric);
+    let stored_count = classes.iter().filter(|class| class.get_source_count() == 1).count();
+    let mut stored_indexes = distinct_indexes.into_iter().cycle();
+    // The neighbors of a mixture that contains a duplicated row are its copies, which any search finds.
+    let reshuffle = |indexes: &Vec<usize>| {
+        let mut indexes = indexes.clone();
+        indexes.sort_by_cached_key(|_| environment.draw_u64());
+        (!indexes.is_empty()).then_some(indexes)
+    };
+    let mut mixed_indexes =
+        std::iter::successors(Some(unique_indexes), reshuffle).flatten().skip(stored_count);
     let derive_query = |&class: &QueryClass| {
-        let indexes: Vec<usize> = row_indexes.by_ref().take(class.get_source_count()).collect();
+        let indexes: Vec<usize> = match class.get_source_count() {
+            1 => stored_indexes.next().into_iter().collect(),
+            source_count => mixed_indexes.by_ref().take(source_count).collect(),
+        };
         let first_index = *indexes.first()?;
         let sources: Vec<_> =
             indexes.iter().map(|&index| scale_vector(rows.get_vector(index), metric)).collect();
@@ -124,6 +141,40 @@ pub fn derive_queries(
         is_valid.then_some(ValidationQuery { number: 0, class, source_ids, exact })
     };
     classes.iter().filter_map(derive_query).collect()
+}
+
+/// Returns the indexes of `rows` with those that repeat an earlier vector last, and the indexes of the rows without any
+/// duplicate. If those are too few for a mixture, the second list has one row for each vector.
+fn find_distinct_rows(rows: &RowBatch, metric: Metric) -> (Vec<usize>, Vec<usize>) {
+    let get_vector = |index: usize| scale_vector(rows.get_vector(index), metric);
+    // Duplicates are adjacent in the order of any projection. The weights are a low-discrepancy sequence.
+    let project_row = |index| -> f64 {
+        (1..)
+            .zip(get_vector(index))
+            .map(|(axis, value)| value * ((f64::from(axis) * SQRT_2).fract() - 0.5))
+            .sum()
+    };
+    let mut projections: Vec<_> = (0..rows.len()).map(|index| (project_row(index), index)).collect();
+    projections.sort_by(|left, right| left.0.total_cmp(&right.0));
+    let are_duplicates = |left: &(f64, usize), right: &(f64, usize)| {
+        let (left, right) = (rows.get_vector(left.1), rows.get_vector(right.1));
+        let norm = if metric == Metric::Cosine { 1.0 } else { estimate_robust_norm(left) };
+        metric.compute_distance(left, right) <= MAX_DUPLICATE_DISTANCE * norm * norm
+    };
+    let (mut first_indexes, mut repeated_indexes, mut unique_indexes) = (Vec::new(), Vec::new(), Vec::new());
+    for group in projections.chunk_by_mut(are_duplicates) {
+        group.sort_by_key(|row| row.1);
+        first_indexes.push(group[0].1);
+        repeated_indexes.extend(group[1..].iter().map(|row| row.1));
+        unique_indexes.extend((group.len() == 1).then_some(group[0].1));
+    }
+    for indexes in [&mut first_indexes, &mut repeated_indexes, &mut unique_indexes] {
+        indexes.sort_unstable();
+    }
+    if unique_indexes.len() < 2 * QueryClass::Mean.get_source_count() {
+        unique_indexes.clone_from(&first_indexes);
+    }
+    ([first_indexes, repeated_indexes].concat(), unique_indexes)
 }
 
 /// Returns `vector` with unit length if `metric` ignores its length.

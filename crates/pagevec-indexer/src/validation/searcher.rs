@@ -30,9 +30,11 @@ const WIDE_SEARCH_PERMIT_COUNT: u32 = 4;
 const BACKGROUND_PERMIT_COUNT: u64 = 8;
 /// Indexer memory per concurrent search. Its reads take about a twentieth of that.
 const MEMORY_PER_SEARCH: u64 = 32 << 20;
-/// The part of that memory for rows that codes cannot separate. A search that needs more is repeated with the limit
+/// A candidate is also in the replies, the pools and the scored records, which `max_rescan_bytes` does not count.
+const MEMORY_PER_RESCAN_BYTE: u64 = 4;
+/// The part of the memory of a search for rows that codes cannot separate. A search that needs more is repeated with the limit
 /// of a client's query, once that memory is free.
-const INITIAL_RESCAN_BYTES: u64 = MEMORY_PER_SEARCH / 4;
+const INITIAL_RESCAN_BYTES: u64 = MEMORY_PER_SEARCH / MEMORY_PER_RESCAN_BYTE;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 /// Bounds the load that the trials of one namespace put on the query nodes.
@@ -109,7 +111,8 @@ impl<'a> CandidateSearcher<'a> {
             return Ok(Some(output));
         }
         let rescan_bytes = SearchParameters::new(&SearchRequest::default(), DEFAULT_EFFORT).max_rescan_bytes;
-        let _memory = self.validator.scanner.budget.reserve_memory(rescan_bytes, true).await;
+        let _memory =
+            self.validator.scanner.budget.reserve_memory(MEMORY_PER_RESCAN_BYTE * rescan_bytes, true).await;
         self.attempt_search(permit_count, create_search).await
     }
 

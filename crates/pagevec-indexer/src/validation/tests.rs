@@ -171,3 +171,24 @@ fn a_task_from_a_lost_set_adds_no_neighbors_to_other_queries() {
         }
     }
 }
+
+#[test]
+fn a_duplicated_vector_yields_one_query_and_is_in_no_mixture() {
+    let (environment, mut rows) = (Environment::simulated(5), RowBatch::new(24));
+    let draw_vector = || [(); 24].map(|()| environment.draw_fraction() as f32 - 0.5);
+    let original = draw_vector();
+    for id in 0..900u64 {
+        let mut vector = draw_vector();
+        if id % 3 == 0 {
+            vector.iter_mut().zip(original).for_each(|(value, original)| *value = original + 1e-6 * *value);
+        }
+        rows.push(id.into(), &vector, Default::default());
+    }
+    for metric in [Metric::Cosine, Metric::EuclideanSquared] {
+        let queries = derive_queries(&QueryClass::ALL.repeat(64), &rows, metric, &environment);
+        let has_copy = |query: &&ValidationQuery| {
+            query.source_ids.iter().any(|id| matches!(id, RowId::Integer(id) if id % 3 == 0))
+        };
+        assert_eq!((queries.len(), queries.iter().filter(has_copy).count()), (256, 1), "{metric:?}");
+    }
+}
