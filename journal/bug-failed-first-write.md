@@ -16,4 +16,4 @@ created.
 
 ## Tests
 
-`log_objects_of_a_failed_first_write_are_collected`.
+`log_objects_of_a_failed_first_write_are_collected`. `log_object_of_a_first_write_whose_committer_dies_is_collected` is expected to fail.

@@ -9,7 +9,8 @@ outlive their rows too.
 
 ## Fix
 
-Both are trained on the distinct vectors of the sample. If most of the median's nonzero components are within 2% of one row's, such rows are dropped
+Both are trained on the distinct vectors of the sample. Equal bytes were not enough for splitters, so copies that differ by rounding count as equal.
+If most of the median's nonzero components are within 2% of one row's, such rows are dropped
 and the median is computed again, which covers near-duplicates. If that fails, the center is zero.
 The sample of a format 3 basis is unknown, so its runs are converted, and no proof passes them or a pin that has them.
 
@@ -18,10 +19,11 @@ rewrite every run.
 
 The costs: one rewrite of each format 3 namespace with a basis. Rows that all agree within 2% on most axes get no center and no matrix. A vector whose
 copies fill several runs needs further partitioning passes.
-Not fixed: a splitter of format 3 is kept, and a new one can have the mean of near-duplicates that fill a run, or their median if they are the
-majority.
+Not fixed: a splitter of format 3 is kept. A new one would not match the rows that are already in its children, and one job without checkpoints
+would have to rebuild them all. A copy of the namespace gets new splitters.
 
 ## Tests
 
 `no_basis_or_splitter_keeps_the_vector_of_purged_duplicates`, `the_center_of_a_basis_is_no_row_of_its_sample`,
-`a_purge_replaces_the_basis_of_version_3`.
+`a_purge_replaces_the_basis_of_version_3`, `copies_that_differ_by_rounding_count_once`.
+`a_purge_replaces_the_splitters_of_version_3` is expected to fail.

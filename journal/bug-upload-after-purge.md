@@ -14,9 +14,9 @@ That shortens the time, and does not close the gap. The store can apply a PUT th
 object with which a purge could fence it.
 Reading the head before the upload only moves the pause. An `If-Match` on a placeholder object would add a round to each write, and MinIO accepts it
 for a deleted key.
-A node that dies, or that resumes between the listing and the proof, still leaves its upload to the deadline or the next purge. So do import parts and
-the uploads of indexers.
+A node that dies, or that resumes between the listing and the proof, still leaves its upload to the deadline or the next purge. So do the uploads of indexers.
+A node that has stored an import part reads the head once more, and deletes the part if the import has ended.
 
 ## Tests
 
-`committer_that_was_paused_through_a_purge_deletes_its_upload`. `upload_that_takes_effect_after_a_purge_stores_no_row` is expected to fail.
+`committer_that_was_paused_through_a_purge_deletes_its_upload`, `part_that_is_stored_after_the_cancellation_of_its_import_is_deleted`. `upload_that_takes_effect_after_a_purge_stores_no_row` is expected to fail.

@@ -126,10 +126,19 @@ impl ImportService {
             return Err(Error::new(ErrorCode::InvalidInput, message));
         };
         // Only the summary makes the part present, so the schema covers every part and no refused one.
-        if let Some(control) = extension {
-            self.catalog.commit_client.commit_control(&namespace, control).await?;
+        let store_summary = async {
+            if let Some(control) = extension {
+                self.catalog.commit_client.commit_control(&namespace, control).await?;
+            }
+            artifacts.put_sealed(id, SUMMARY_PART, &*summary).await
+        };
+        let result = store_summary.await;
+        // If the import has ended during the upload, its objects may have been collected, and a purge completed.
+        let head = self.catalog.head_reader.confirm_head(&namespace).await;
+        if head.is_ok_and(|head| head.find_job(job_id).is_none()) {
+            artifacts.store.delete(vec![key, artifacts.format_key(id, SUMMARY_PART)]).await?;
         }
-        artifacts.put_sealed(id, SUMMARY_PART, &*summary).await
+        result
     }
 
     /// Returns the row count of a stored part, and the XXH3-128 of its encoded rows unless it predates format 4.

@@ -5,6 +5,7 @@
 mod build;
 mod context;
 mod deduplicate;
+mod distinct_vectors;
 mod partition;
 mod scan;
 mod train;

@@ -8,11 +8,10 @@ use pagevec_error::Result;
 use pagevec_index::build::Splitter;
 use pagevec_index::{Basis, Metric};
 use pagevec_serving::Artifacts;
-use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
 
 use super::context::{StepHeader, Worker};
+use super::distinct_vectors::select_distinct_vectors;
 use crate::source::{Size, Source, SourceReader, group_sources};
 
 const SAMPLE_ROWS_PER_CHILD: u64 = 512;
@@ -23,8 +22,6 @@ const SAMPLE_MEMORY_FRACTION: f64 = 0.2;
 const MIN_SAMPLE_EXTENT_COUNT: u64 = 64;
 /// If one child gets this fraction of the sample, the rows are too similar to be partitioned by geometry.
 const MAX_CHILD_FRACTION: f64 = 0.75;
-/// Applies to a sample in which most rows are copies.
-const MIN_DISTINCT_ROWS_PER_CENTER: usize = 32;
 
 #[derive(Serialize, Deserialize)]
 pub struct TrainPartitioner {
@@ -104,20 +101,6 @@ pub async fn train_partitioner(worker: Arc<Worker>, request: TrainPartitioner) -
     };
     worker.open_artifacts(&header).put_sealed(header.output_id, 0, &partitioner).await?;
     Ok(Region { splitter_id: Some(header.output_id), child_count: partitioner.get_child_count() as u16 })
-}
-
-/// Moves one copy of each vector to the front of `sample`, and returns those. A trained model outlives its rows, and
-/// a center of many copies would be their vector. Returns `None` if too few remain for `center_count` centers.
-fn select_distinct_vectors(sample: &mut [f32], dimension: usize, center_count: usize) -> Option<&[f32]> {
-    let (row_count, mut hashes) = (sample.len() / dimension, FxHashSet::default());
-    for start in (0..sample.len()).step_by(dimension) {
-        let distinct_length = hashes.len() * dimension;
-        if hashes.insert(xxh3_64(bytemuck::cast_slice(&sample[start..][..dimension]))) {
-            (0..dimension).for_each(|axis| sample.swap(distinct_length + axis, start + axis));
-        }
-    }
-    let min_count = (row_count / 2 + 1).clamp(center_count, center_count * MIN_DISTINCT_ROWS_PER_CENTER);
-    (hashes.len() >= min_count).then_some(&sample[..hashes.len() * dimension])
 }
 
 /// Returns at most `max_row_count` vectors, and the reservation of `row_bytes` for each.

@@ -113,3 +113,22 @@ async fn an_export_of_version_3_keeps_patched_rows_in_their_original_parts() {
     assert_eq!(count_parts(&node).await, unpatched_part_count);
     check_export(&node, NAME, export_id, &compute_patched_table()).await;
 }
+
+/// Such a splitter has the vector of its sample's duplicates, if there were many.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a splitter of version 3 has outlived the purge")]
+async fn a_purge_replaces_the_splitters_of_version_3() {
+    let deployment = Deployment::load_namespace(3, NAME).await;
+    let read_root_region = async || {
+        let head = StoredHead::read(&deployment.store, NAME, Priority::Query).await.unwrap().head;
+        let manifest: Manifest =
+            pagevec_catalog::read_manifest(&deployment.store, NAME, &head).await.unwrap();
+        manifest.regions.get(&Vec::new()).copied()
+    };
+    let region = read_root_region().await.filter(|region| region.splitter_id.is_some()).unwrap();
+    let node = deployment.start_query_node().await;
+    node.get_retention_service().purge_namespace(NAME, None).await.unwrap();
+    deployment.start_indexer(&LONG_IDS).await;
+    wait_until_settled(&node, NAME).await;
+    assert!(read_root_region().await != Some(region), "a splitter of version 3 has outlived the purge");
+}

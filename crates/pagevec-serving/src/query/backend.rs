@@ -12,7 +12,7 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
     ColumnPage, Extent, RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
 };
-use pagevec_storage::Priority;
+use pagevec_storage::{Priority, retry_on_corruption};
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
 
@@ -133,20 +133,24 @@ impl ReadSet {
         let create_read = |key: &K| {
             let (extent, key) = (get_extent(key), key.clone());
             let (artifacts, decode) = (self.artifacts.clone(), decode.clone());
-            let shared_read = ticket.as_ref().map(|ticket| ticket.request_extent(extent));
+            let mut shared_read = ticket.as_ref().map(|ticket| ticket.request_extent(extent));
             let (read_count, read_bytes) = &mut *self.read_totals.lock();
             *read_count += 1;
             *read_bytes += extent.length;
-            async move {
-                let bytes =
-                    if let Some(read) = shared_read { read.await } else { artifacts.read(extent).await };
-                let decode = move || decode(&key, bytes?);
-                if is_costly {
-                    artifacts.store.get_environment().compute_heavy(decode).await
-                } else {
-                    decode()
+            retry_on_corruption(Error::is_corrupt, move || {
+                let (shared_read, artifacts) = (shared_read.take(), artifacts.clone());
+                let (key, decode) = (key.clone(), decode.clone());
+                async move {
+                    let bytes =
+                        if let Some(read) = shared_read { read.await } else { artifacts.read(extent).await };
+                    let decode = move || decode(&key, bytes?);
+                    if is_costly {
+                        artifacts.store.get_environment().compute_heavy(decode).await
+                    } else {
+                        decode()
+                    }
                 }
-            }
+            })
         };
         let round: Vec<_> = keys.into_iter().map(|key| reads.join_read(key, create_read)).collect();
         drop(ticket);

@@ -13,7 +13,9 @@ use super::*;
 const MARKER_VECTOR: [f32; 4] = [0.375, -811.5, 92.25, 7013.125];
 
 fn contains_marker(simulation: &Simulation) -> bool {
+    let message_pack = MARKER_VECTOR.map(|value| [&[0xca], &value.to_be_bytes()[..]].concat()).concat();
     simulation.contains_bytes(&MARKER_VECTOR.map(f32::to_le_bytes).concat())
+        || simulation.contains_bytes(&message_pack)
 }
 
 fn get_erased_version(simulation: &Simulation) -> u64 {
@@ -124,7 +126,12 @@ fn no_basis_or_splitter_keeps_the_vector_of_purged_duplicates() {
         topology.indexer =
             pagevec_node::IndexerConfig { min_basis_row_count, max_run_row_count, ..topology.indexer };
         run_scenario(topology, async |simulation| {
-            let rows = generate_marker_rows(&simulation, 0..400, 0..220).upserts;
+            let mut rows = generate_marker_rows(&simulation, 0..400, 0..220).upserts;
+            // A median that is far from the other rows would not become the center of a basis.
+            for (_, row) in rows.range_mut(220..) {
+                row.vector =
+                    row.vector.iter().zip(MARKER_VECTOR).map(|(value, offset)| value + offset).collect();
+            }
             let job_id = upload_import(&simulation, &[&rows]).await;
             simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
             simulation.wait_until_settled(NAME).await;
@@ -167,5 +174,38 @@ fn committer_that_was_paused_through_a_purge_deletes_its_upload() {
     run_scenario(Topology::default(), async |simulation| {
         simulation.resume_node(upload_after_purge(&simulation).await);
         simulation.wait_until("the upload is deleted", || !contains_marker(&simulation)).await;
+    });
+}
+
+#[test]
+fn part_that_is_stored_after_the_cancellation_of_its_import_is_deleted() {
+    run_scenario(Topology::default(), async |simulation| {
+        let job_id = simulation.begin_import(0, NAME, SHAPE).await.unwrap();
+        let rows = generate_marker_rows(&simulation, 0..9, 7..8).upserts;
+        let upload = simulation.intercept(|_, access, key| access == Access::Swap && is_data_key(key));
+        let cancel_import = async {
+            let _upload = upload.await;
+            simulation.cancel_job(0, NAME, job_id).await.unwrap();
+            simulation.wait_until_settled(NAME).await;
+        };
+        let (result, ()) =
+            futures::join!(simulation.put_import_part(1, NAME, (job_id, 0), SHAPE, &rows), cancel_import);
+        assert_eq!(result.unwrap_err().code, pagevec_node::ErrorCode::JobNotFound);
+        assert!(!contains_marker(&simulation));
+    });
+}
+
+#[test]
+#[should_panic(expected = "the log object of the first write was not collected")]
+fn log_object_of_a_first_write_whose_committer_dies_is_collected() {
+    let mut topology = Topology::default();
+    topology.roles.drain(..2);
+    topology.indexer.erasure_deadline = Duration::from_secs(200);
+    run_scenario(topology, async |simulation| {
+        let upload = simulation.intercept(|_, access, key| access == Access::Put && is_data_key(key));
+        let write = simulation.write(0, NAME, SHAPE, generate_marker_rows(&simulation, 7..8, 7..8));
+        futures::join!(upload.map(|upload| simulation.restart_node(upload.node)), write).1.unwrap_err();
+        sleep(Duration::from_secs(200)).await;
+        assert!(!contains_marker(&simulation), "the log object of the first write was not collected");
     });
 }

@@ -1,5 +1,6 @@
 //! Gateways in front of the store that repeat or change requests.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::{Duration, SystemTime};
@@ -193,4 +194,34 @@ async fn a_credential_that_the_store_calls_expired_is_renewed() {
     node.api.upsert_row("docs", 1).await.expect_success();
     is_expired.store(true, Ordering::SeqCst);
     wait_until("a query succeeds", async || node.api.count_rows("docs").await.status == 200).await;
+}
+
+#[tokio::test]
+async fn a_search_repeats_only_its_damaged_reads() {
+    let (store, damaged_ranges) = (start_store(), Arc::new(parking_lot::Mutex::new(BTreeSet::new())));
+    let damage_alternate_reads = move |request: Request| async move {
+        let response = request.forward_to_store().await;
+        let Some(range) = request.head.headers.get("range") else { return response };
+        let (range, mut damaged_ranges) = ((request.target, range.clone()), damaged_ranges.lock());
+        if damaged_ranges.remove(&range) {
+            return response;
+        }
+        // The first reads of different objects are not all damaged or all intact.
+        let is_first = damaged_ranges.insert((format!("first {}", range.0), range.1.clone()));
+        if is_first && range.0.as_bytes()[range.0.len() - 3] % 2 == 0 {
+            return response;
+        }
+        damaged_ranges.insert(range);
+        response.map(|body| body.iter().map(|byte| !byte).collect())
+    };
+    let node =
+        Node::spawn(start_gateway(&store, damage_alternate_reads).await.args(["--role", "query"])).await;
+    for id in 0..30 {
+        node.api.upsert_row("docs", id).await.expect_success();
+    }
+    let query = json!({"rank_by": ["vector", "ANN", [1, 2]], "top_k": 30});
+    assert_eq!(
+        node.api.post_body("docs/query", query).await.expect_success()["rows"].as_array().unwrap().len(),
+        30
+    );
 }
