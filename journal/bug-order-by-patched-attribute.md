@@ -22,3 +22,4 @@ hundreds of patched conditions that leave it open.
 
 **Tests.** `review_queries::reads_by_an_attribute_succeed_with_thousands_of_distinct_patches` and
 `many_conditions_are_accepted_with_thousands_of_distinct_patches`.
+`snapshot_accepts_a_full_list_that_hundreds_of_patched_conditions_leave_open` shows the remaining refusal, and is expected to fail.

@@ -396,3 +396,22 @@ async fn many_conditions_are_accepted_with_thousands_of_distinct_patches() {
     };
     assert_eq!((count_scores(Operator::Lt, 1500).await, count_scores(Operator::Eq, 2999).await), (0, 2));
 }
+
+/// No flush ends this refusal in a snapshot. See `journal/bug-order-by-patched-attribute.md`.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "is too large for the 300 distinct unindexed patches")]
+async fn snapshot_accepts_a_full_list_that_hundreds_of_patched_conditions_leave_open() {
+    let mut rows = create_scored_rows(300);
+    rows[0].attributes.as_mut().unwrap().insert("size", Value::Int(0));
+    let mut archive = Archive::start(rows, |_| {}).await;
+    archive.write_rows(Vec::new(), create_score_patches(&archive, 0..), Vec::new()).await;
+    let create_pair = |value: i64| {
+        Filter::And(["score", "size"].map(|name| Filter::compare(name, Operator::Eq, value)).into())
+    };
+    let list = Filter::compare("size", Operator::In, Value::Array((0..60_000).map(Value::Int).collect()));
+    let count = ReadRequest::Count(Some(Filter::Or((0..300).map(create_pair).chain([list]).collect())));
+    let node = &archive.nodes[0];
+    node.get_retention_service().create_snapshot(NAME, "hold", None).await.unwrap();
+    let reader = node.open_snapshot(NAME, "hold").await.unwrap();
+    reader.read_batch(&[count], &ReadQuota::default()).await.unwrap();
+}

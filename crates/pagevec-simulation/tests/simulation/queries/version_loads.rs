@@ -145,3 +145,21 @@ fn snapshots_that_exceed_the_memory_are_loaded_in_turn() {
         open_snapshots.await.unwrap();
     });
 }
+
+/// See `journal/bug-snapshot-evicts-replicas.md`.
+#[test]
+#[should_panic(expected = "the export has evicted replicas")]
+fn log_of_an_exported_snapshot_evicts_no_replica() {
+    run_with_large_snapshots(async |simulation| {
+        let count_missing_segments = simulation.call_node(0, async |node| {
+            node.begin_snapshot_export(NAME, "first".to_owned()).await?;
+            Ok(node
+                .collect_node_health()
+                .await
+                .iter()
+                .map(|health| health.missing_segment_count)
+                .sum::<usize>())
+        });
+        assert_eq!(count_missing_segments.await.unwrap(), 0, "the export has evicted replicas");
+    });
+}
