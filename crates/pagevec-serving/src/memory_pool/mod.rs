@@ -17,8 +17,9 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{PageCache, Retention};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
-use tokio::time::timeout;
+use tokio::time::{timeout, timeout_at};
 
+use crate::query::compute_deadline;
 use crate::segments::PageKey;
 
 /// How long a request waits for memory before it is refused.
@@ -192,13 +193,13 @@ impl MemoryPool {
         }
     }
 
-    /// Like [`Self::wait_for_bytes`], but fails with [`ErrorCode::Overloaded`] after a timeout.
+    /// Like [`Self::wait_for_bytes`], but fails with [`ErrorCode::Overloaded`] after a timeout, or at the query's deadline.
     pub async fn reserve_bytes(
         self: &Arc<Self>,
         class: MemoryClass,
         byte_count: usize,
     ) -> Result<MemoryReservation> {
-        timeout(WAIT_TIMEOUT, self.wait_for_bytes(class, byte_count))
+        timeout_at(compute_deadline(WAIT_TIMEOUT), self.wait_for_bytes(class, byte_count))
             .await
             .map_err(|_| create_overload_error())
     }

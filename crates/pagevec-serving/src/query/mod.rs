@@ -4,6 +4,7 @@ mod admission;
 mod attribute_select;
 mod backend;
 mod batch;
+mod deadline;
 mod group_search;
 mod quota;
 mod read_memo;
@@ -17,6 +18,7 @@ mod stages;
 
 pub use self::admission::{Admission, QueryPermit};
 pub use self::backend::{Backend, ReadSet};
+pub(crate) use self::deadline::compute_deadline;
 pub use self::quota::ReadQuota;
 pub use self::select::read_matches;
 pub use self::service::QueryService;

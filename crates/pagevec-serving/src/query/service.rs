@@ -7,10 +7,11 @@ use std::time::Duration;
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{Environment, Store, retry_on_corruption};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout_at;
 
 use super::admission::{Admission, QueryPermit};
 use super::backend::ReadSet;
+use super::deadline::{compute_deadline, set_query_deadline};
 use crate::indexer_notifier::IndexerNotifier;
 use crate::memory_pool::MemoryPool;
 use crate::namespace::NamespaceRegistry;
@@ -20,10 +21,6 @@ use crate::snapshot::{Snapshot, SnapshotCache};
 
 /// The times that a query starts again because an object of its version was collected.
 const MAX_RESTART_COUNT: usize = 3;
-
-tokio::task_local! {
-    static DEADLINE: Instant;
-}
 
 /// Coordinates searches, lookups and counts.
 pub struct QueryService {
@@ -81,8 +78,8 @@ impl QueryService {
         request: impl Future<Output = Result<T, E>> + Unpin,
     ) -> Result<T, E> {
         let timeout = self.timeout;
-        let deadline = DEADLINE.try_get().unwrap_or_else(|_| Instant::now() + timeout);
-        timeout_at(deadline, DEADLINE.scope(deadline, request)).await.unwrap_or_else(|_| {
+        let deadline = compute_deadline(timeout);
+        timeout_at(deadline, set_query_deadline(deadline, request)).await.unwrap_or_else(|_| {
             let message = format!("the query did not finish within {timeout:?}");
             Err(Error::new(ErrorCode::DeadlineExceeded, message).into())
         })

@@ -6,7 +6,7 @@ mod version_loads;
 use std::time::Duration;
 
 use pagevec_index::{Filter, Operator, RowId, SearchRequest, Strategy, Value};
-use pagevec_node::QueryOutcome;
+use pagevec_node::{MemoryClass, QueryOutcome};
 use pagevec_simulation::{Query, StoreFaults, Topology, run_scenario};
 use tokio::time::{Instant, sleep};
 
@@ -315,5 +315,23 @@ fn owners_apply_unindexed_deletes_whichever_version_they_hold() {
             }
             assert!(measure_recall(&simulation, None).await >= 0.95);
         }
+    });
+}
+
+#[test]
+fn wait_for_memory_that_reaches_the_query_deadline_reports_the_overload() {
+    run_scenario(Topology::default(), async |simulation| {
+        let wait_for_memory = simulation.call_node(0, async |node| {
+            let reserve_pool = || node.get_memory_pool().reserve_bytes(MemoryClass::Result, usize::MAX);
+            let _reservation = reserve_pool().await?;
+            let query = Box::pin(async {
+                sleep(Duration::from_secs(8)).await;
+                reserve_pool().await.map(drop)
+            });
+            node.run_with_query_deadline(query).await
+        });
+        let start = Instant::now();
+        assert_eq!(wait_for_memory.await.unwrap_err().code, pagevec_node::ErrorCode::Overloaded);
+        assert_eq!(start.elapsed().as_secs(), 10);
     });
 }
