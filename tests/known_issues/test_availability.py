@@ -1,0 +1,135 @@
+"""Requests that wait or fail for longer than documented. All depend on timing, so none is strict."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from local_cluster import build_upserts, generate_vectors, poll_condition, wait_until
+
+
+class ThroughputCollapsed(Exception):
+    pass
+
+
+class HealthyNodeExcluded(Exception):
+    pass
+
+
+class LeaderReplacedLate(Exception):
+    pass
+
+
+class RequestWaitedForSilentReplicas(Exception):
+    pass
+
+
+def send_searches(nodes, queries, rate, duration_s):
+    """Send `rate` searches per second, and return the second in which each successful one ended."""
+    start_time = time.monotonic()
+
+    def send_search(index):
+        response = nodes[index % len(nodes)].send_search(queries[index % len(queries)])
+        return response.status, time.monotonic() - start_time
+
+    with ThreadPoolExecutor(12 * rate) as pool:
+        futures = []
+        for index in range(rate * duration_s):
+            time.sleep(max(0, start_time + index / rate - time.monotonic()))
+            futures.append(pool.submit(send_search, index))
+    return [end_s for status, end_s in (future.result() for future in futures) if status == 200]
+
+
+@pytest.mark.xfail(raises=ThroughputCollapsed, strict=False)
+def test_fleet_keeps_half_of_its_throughput_on_a_saturated_store_link(cluster):
+    rate, queries = 60, generate_vectors(2000, 128, seed=2)
+    nodes = cluster.start_nodes(16, "query", memory_mib=64)
+    cluster.start_node("indexer")
+    nodes[0].import_vectors(generate_vectors(40_000, 128))
+    cluster.configure_store(profile="brief")
+
+    def count_read_bytes():
+        return cluster.store.retry_request("GET", "/_admin/stats")["clients"]["query"]["read_bytes"]
+
+    send_searches(nodes, queries, rate, 5)
+    initial_bytes = count_read_bytes()
+    send_searches(nodes, queries, rate, 5)
+    demand_bytes_per_s = (count_read_bytes() - initial_bytes) / 5
+    cluster.configure_store(client_bytes_per_second=int(0.8 * demand_bytes_per_s))
+    success_rate = sum(10 <= end_s < 40 for end_s in send_searches(nodes, queries, rate, 40)) / 30
+    if success_rate < rate / 2:
+        raise ThroughputCollapsed(
+            f"{success_rate:.0f} of {rate} queries/s succeed on a link with 80% of the demand"
+        )
+
+
+@pytest.mark.xfail(raises=LeaderReplacedLate, strict=False)
+def test_silent_leader_is_replaced_without_further_writes(cluster):
+    vectors = generate_vectors(2000, 32)
+    cluster.configure_store(profile="brief")
+    node, indexers = cluster.start_node("query"), cluster.start_nodes(2, "indexer")
+    # Each indexer scans all heads 30 s after its start, which would also find the import.
+    time.sleep(32)
+    node.import_vectors(vectors)
+    leader, *_ = wait_until(
+        "an indexer logs its publication",
+        lambda: [indexer for indexer in indexers if "published an index" in indexer.read_log()],
+    )
+    path = node.commit_import([build_upserts(range(len(vectors)), vectors)])
+    time.sleep(0.7)
+    leader.process.send_signal(signal.SIGSTOP)
+    if not poll_condition(lambda: node.send_request("GET", path).body.get("state") == "done", 16):
+        raise LeaderReplacedLate("the import is unpublished 16 s after the pause; expected about 10 s")
+
+
+@pytest.mark.xfail(raises=RequestWaitedForSilentReplicas, strict=False)
+def test_silent_replicas_delay_neither_counts_nor_upserts(cluster):
+    vectors = generate_vectors(80_000, 32)
+    nodes = cluster.start_nodes(4, "query", memory_mib=5)
+    cluster.start_node("indexer")
+    nodes[0].import_vectors(vectors)
+    for node in nodes:
+        node.count_rows()
+    *other_nodes, committer = sorted(nodes, key=lambda node: node.read_metric("pagevec_head_swaps_total"))
+    time.sleep(3)
+    for node in other_nodes:
+        node.process.send_signal(signal.SIGSTOP)
+
+    def measure_duration(path, body):
+        start_time = time.monotonic()
+        committer.send_request("POST", path, body)
+        return time.monotonic() - start_time
+
+    with ThreadPoolExecutor(2) as pool:
+        count = pool.submit(
+            measure_duration, "/v2/namespaces/docs/query", {"aggregate_by": {"count": ["Count"]}}
+        )
+        pool.submit(measure_duration, "/v2/namespaces/docs", {"delete_by_filter": ["id", "Lt", 1000]})
+        time.sleep(0.3)
+        upsert_s = measure_duration("/v2/namespaces/docs", build_upserts([5000], vectors[:1]))
+    if count.result() > 3 or upsert_s > 4:
+        raise RequestWaitedForSilentReplicas(
+            f"a count took {count.result():.1f} s and an upsert {upsert_s:.1f} s; expected about 2 s"
+        )
+
+
+@pytest.mark.xfail(raises=HealthyNodeExcluded, strict=False, reason="about a third of the restarts show it")
+def test_no_node_is_excluded_after_a_crash_of_all_nodes(cluster):
+    roles = ["query"] * 3 + ["indexer"] * 2
+    nodes = [cluster.start_node(role) for role in roles]
+    vectors = generate_vectors(20_000, 16)
+    nodes[0].import_vectors(vectors)
+    cluster.configure_store(profile="brief")
+
+    def has_excluded_node():
+        for node in nodes[:3]:
+            node.send_search(vectors[0])
+            node.send_request("POST", "/v2/namespaces/docs", {"deletes": [1]})
+        return any("network partition" in str(node.send_request("GET", "/readyz").body) for node in nodes)
+
+    for restart_count in (1, 2):
+        for node in nodes:
+            node.kill_process()
+        nodes[:] = [cluster.start_node(role) for role in roles]
+        if poll_condition(has_excluded_node, 25):
+            raise HealthyNodeExcluded(f"/readyz reports a network partition after restart {restart_count}")
