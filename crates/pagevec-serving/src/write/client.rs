@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::idempotency::Repetition;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
-use super::repetition::{RepetitionResolver, Resolution, create_ambiguous_attempt_error};
+use super::repetition::{RepetitionResolver, Resolution};
 use crate::election::Election;
 use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::request::WriteOutcome;
@@ -124,7 +124,7 @@ impl CommitClient {
 
     /// Records the keyless retry `identity`, which is about to succeed without being executed.
     pub async fn record_attempt(&self, name: &str, identity: WriteIdentity) -> Result<()> {
-        let operation = Operation::RecordAttempt { expected_counts: None };
+        let operation = Operation::RecordAttempt { max_executed_version: None };
         self.commit_client_operation(name, operation, Some(identity), Duration::ZERO).await.map(drop)
     }
 
@@ -138,7 +138,7 @@ impl CommitClient {
         let (namespace, operation) = (self.namespaces.open(name)?, Arc::new(operation));
         let start_time = Instant::now();
         let deadline = start_time + self.timeout;
-        let repetition = loop {
+        let mut repetition = loop {
             match self.commit(&namespace, operation.clone(), identity, deadline).await {
                 Ok(Ok(committed)) => return Ok(committed),
                 Ok(Err(repetition)) => break repetition,
@@ -152,16 +152,18 @@ impl CommitClient {
             }
         };
         let attempt = identity.expect("an operation without an identity is never a repetition");
-        let Resolution { response, recording } = (self.repetition_resolver)
-            .resolve_repetition(&namespace, &operation, attempt, repetition, deadline)
-            .await;
-        let Some(recording) = recording else { return response };
-        let outcome = self.commit(&namespace, Arc::new(recording), identity, deadline).await;
-        // A success is valid only with its record, which keeps a delayed first attempt from being executed.
-        let committed = response?;
-        match outcome.map_err(|error| create_unknown_outcome_error(&error))? {
-            Ok(_) => Ok(committed),
-            Err(_) => Err(create_ambiguous_attempt_error()),
+        loop {
+            let Resolution { response, recording } = (self.repetition_resolver)
+                .resolve_repetition(&namespace, &operation, attempt, repetition, deadline)
+                .await;
+            let Some(recording) = recording else { return response };
+            let outcome = self.commit(&namespace, Arc::new(recording), identity, deadline).await;
+            // A success is valid only with its record, which keeps a delayed first attempt from being executed.
+            let committed = response?;
+            match outcome.map_err(|error| create_unknown_outcome_error(&error))? {
+                Ok(_) => return Ok(committed),
+                Err(newer_repetition) => repetition = newer_repetition,
+            }
         }
     }
 

@@ -8,7 +8,7 @@ use pagevec_index::{Schema, WriteRequest};
 use serde::{Deserialize, Serialize};
 
 use super::copy_jobs::CopyChange;
-use super::idempotency::{RecordedCounts, Repetition};
+use super::idempotency::Repetition;
 use super::import_jobs::{ImportRequest, commit_client_import, discard_import, find_uploading_import};
 use super::retention::RetentionChange;
 use crate::limits::Limits;
@@ -27,10 +27,10 @@ pub enum Operation {
     Write(WriteRequest),
     /// Has a swap to itself, so that a job id is also no log object's epoch.
     Control(Control),
-    /// Stores only the idempotency record of an ambiguous attempt. With `expected_counts`, it does so only if every
-    /// executed equal request still has those counts.
+    /// Stores only the idempotency record of an ambiguous attempt. With `max_executed_version`, it does so only if no
+    /// equal request has been executed after that version.
     RecordAttempt {
-        expected_counts: Option<RecordedCounts>,
+        max_executed_version: Option<u64>,
     },
     /// Only looks up the identity, and commits nothing. Without a repetition, the result has the version 0.
     FindRepetition,
@@ -40,8 +40,8 @@ impl Operation {
     /// Returns whether the operation must not be committed after the lookup of its identity has found `repetition`.
     pub(super) fn is_prevented_by(&self, repetition: &Repetition) -> bool {
         match (self, repetition) {
-            (Self::RecordAttempt { expected_counts }, Repetition::Ambiguous(requests)) => {
-                expected_counts.is_some() && *expected_counts != requests.common_counts
+            (Self::RecordAttempt { max_executed_version }, Repetition::Ambiguous(requests)) => {
+                max_executed_version.is_some_and(|version| requests.version > version)
             }
             _ => true,
         }

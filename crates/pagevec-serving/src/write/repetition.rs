@@ -33,7 +33,7 @@ pub(super) struct Resolution {
     pub recording: Option<Operation>,
 }
 
-pub(super) fn create_ambiguous_attempt_error() -> Error {
+fn create_ambiguous_attempt_error() -> Error {
     Error::new(
         ErrorCode::OutcomeUnknown,
         "this attempt was not applied, because it could undo a later write or repeat its own effect: an equal \
@@ -110,15 +110,17 @@ impl RepetitionResolver {
         let response = (timeout(comparison_timeout, comparison).await.unwrap_or(Ok(None)))
             .map_err(|error| create_unknown_outcome_error(&error))
             .and_then(|committed| committed.ok_or_else(create_ambiguous_attempt_error));
-        let create_recording = |expected_counts| Some(Operation::RecordAttempt { expected_counts });
+        let create_recording = |max_executed_version| Some(Operation::RecordAttempt { max_executed_version });
         let has_fixed_counts =
             matches!(operation, Operation::Write(write) if !write.has_filter() && !write.depends_on_rows());
         let recording = match (&response, is_retry) {
-            (Ok(_), true) if has_fixed_counts => create_recording(None),
+            // The first attempt can be executed until the record is committed, and so after the reported version.
             (Ok(committed), true)
-                if requests.common_counts == Some((committed.matched_count, committed.applied_counts)) =>
+                if has_fixed_counts
+                    || requests.common_counts
+                        == Some((committed.matched_count, committed.applied_counts)) =>
             {
-                create_recording(requests.common_counts)
+                create_recording(Some(requests.version))
             }
             (Ok(_), true) => {
                 return Resolution { response: Err(create_ambiguous_attempt_error()), recording: None };
@@ -157,6 +159,7 @@ impl RepetitionResolver {
         // The upserts can restore the matched rows, but `targets` assumes that there are none.
         let max_matched_count = if targets.is_some() { 0 } else { request.upserts.len() as u64 };
         let is_applied = matched_count <= max_matched_count
+            && matched_count <= self.target_resolver.limits.max_filter_delete_count as u64
             && self.is_write_applied(namespace, &snapshot, request, targets).await?;
         Ok(is_applied.then(|| Committed::from_record(head.version, matched_count as u32, applied_counts)))
     }

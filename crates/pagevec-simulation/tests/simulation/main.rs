@@ -21,6 +21,7 @@ mod purges;
 mod queries;
 mod relays;
 mod retention;
+mod retries;
 mod review_queries;
 mod seeds;
 mod snapshots;
