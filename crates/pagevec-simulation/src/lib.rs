@@ -3,6 +3,7 @@
 //! [`run_seed`] runs a random workload. [`run_scenario`] runs a scripted one. `docs/testing.md` is the manual.
 #![cfg(feature = "test-support")]
 
+mod attempts;
 mod batches;
 mod bucket;
 mod faults;

@@ -3,6 +3,8 @@
 //! The model observes each head that the bucket accepts. From the stored data it takes only which requests a
 //! version committed, and in which order. It computes the rows from the requests as the clients sent them.
 
+mod calls;
+mod erasure;
 mod ground_truth;
 mod import;
 mod objects;
@@ -20,6 +22,9 @@ use pagevec_index::LogIndex;
 use pagevec_serving::state::{Head, Manifest, find_import, get_log_index_extent, list_committed_imports};
 use pagevec_storage::{StoreError, unseal};
 
+pub use self::calls::{Attribution, Call, Mutation, RowCounts, Success, get_row_counts};
+use self::erasure::ErasureModel;
+pub use self::erasure::{TRACED_COORDINATE, TRACED_DIMENSION};
 use self::import::{PendingImport, SerialHistory};
 use self::objects::read_artifact;
 pub use self::objects::{Objects, parse_part_key};
@@ -38,6 +43,10 @@ pub enum WriteStatus {
     Undecided,
     /// The client was told that it took no effect.
     Refused,
+    /// Several calls can send it. [`Model::check_calls`] limits its executions.
+    Repeatable {
+        shape: Shape,
+    },
     Committed {
         version: u64,
         effects: Effects,
@@ -72,6 +81,10 @@ pub struct NamespaceModel {
     pub imports: BTreeMap<u64, PendingImport>,
     history: SerialHistory,
     pub retention: RetentionModel,
+    pub erasure: ErasureModel,
+    pub calls: Vec<Call>,
+    /// The version, the marker id and the effects of each executed write, oldest first.
+    pub committed_writes: Vec<(u64, u64, Effects)>,
     /// The ids that each log entry upserts or deletes, by version.
     logged_ids: BTreeMap<u64, Vec<u64>>,
     /// Namespace deletions that were requested, and neither refused nor applied.
@@ -139,6 +152,10 @@ impl Model {
         FIRST_MARKER_ID + self.writes.len() as u64 - 1
     }
 
+    pub fn get_write(&self, marker_id: u64) -> &(Write, WriteStatus) {
+        &self.writes[(marker_id - FIRST_MARKER_ID) as usize]
+    }
+
     pub fn get_write_status(&mut self, marker_id: u64) -> &mut WriteStatus {
         &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize].1
     }
@@ -157,6 +174,10 @@ impl Model {
                 objects.get(key).is_none_or(|stored| stored == bytes),
                 "{key} was rewritten with other bytes"
             );
+        }
+        if let Some((name, _)) = parse_part_key(key).filter(|_| !objects.contains_key(key)) {
+            let namespace = self.open_namespace(name);
+            namespace.erasure.upload_versions.insert(key.to_owned(), namespace.head.version);
         }
     }
 
@@ -241,6 +262,9 @@ impl Model {
                 commit_version,
                 "{name} published import {job_id} out of order"
             );
+            if let Some(rows) = self.find_copied_rows(&namespace.head, *job_id) {
+                namespace.imports.entry(*job_id).or_default().extend(Table::clone(&rows));
+            }
             let import = namespace.imports.remove(job_id).expect("an import is published once");
             let first_logged_version = head.log.first().map_or(version, |entry| get_epoch(entry.id));
             let commit_version = commit_version.expect("an import is committed before its publication");
@@ -293,6 +317,7 @@ impl Model {
         }
         if namespace.head.purge.proof != previous_head.purge.proof {
             namespace.check_erasure(name);
+            self.check_erased_bytes(objects, name, &namespace);
             self.count_event("erasure proof");
         }
         *self.open_namespace(name) = namespace;
@@ -337,15 +362,17 @@ impl Model {
         // A log object lists the deletes of its last request first.
         for marker_id in deleted_ids.iter().rev().filter(|id| **id >= FIRST_MARKER_ID) {
             let (write, status) = &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize];
-            assert_eq!(
-                *status,
-                WriteStatus::Undecided,
+            assert!(
+                matches!(status, WriteStatus::Undecided | WriteStatus::Repeatable { .. }),
                 "version {version} of {name} committed a decided write"
             );
             let effects = write.apply(Arc::make_mut(table));
             affected_ids.extend(effects.get_targets().into_iter().flatten().chain(&effects.matched_ids));
             namespace.history.append_write(version, write.clone(), effects.clone());
-            *status = WriteStatus::Committed { version, effects };
+            namespace.committed_writes.push((version, *marker_id, effects.clone()));
+            if *status == WriteStatus::Undecided {
+                *status = WriteStatus::Committed { version, effects };
+            }
         }
         affected_ids
     }

@@ -1,99 +1,113 @@
-//! Checked writes of a client that sends several attempts. The model lets at most one of them take effect.
+//! The client that sends each mutation as several attempts, over a network that loses and delays them.
 
-use futures::FutureExt;
-use pagevec_index::RowId;
-use pagevec_node::{ErrorCode, WriteIdentity, WriteOutcome};
+use std::sync::Arc;
+
+use pagevec_node::{Error, ErrorCode, Result, WriteIdentity};
 use tokio::time::sleep;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Simulation;
-use crate::model::WriteStatus;
-use crate::table::{Shape, Table};
+use crate::model::{Call, Mutation, Success, WriteStatus};
+use crate::table::Shape;
 use crate::write::Write;
-use crate::writes::check_outcome;
+
+const MAX_ATTEMPT_COUNT: usize = 3;
 
 impl Simulation {
-    /// Sends three attempts of `write` to random nodes. Their random delays let them overlap and arrive in any order.
-    /// Without a key, the retries follow the response to the first attempt or the loss of its connection.
-    pub(crate) async fn write_with_retries(
-        &self,
-        name: &'static str,
-        shape: Shape,
-        write: Write,
-        has_key: bool,
-    ) {
-        let marker_id = self.with_model(|model| model.register_write(write.clone()));
-        let send_attempt = async |is_retry| {
-            sleep(self.random.draw_duration(0..=self.random.choose(&[20, 2000]))).await;
-            let mut request = write.create_request(shape);
-            request.deletes.push(RowId::Integer(marker_id));
-            let key_hash = has_key.then_some(!marker_id);
-            let identity =
-                WriteIdentity { key_hash, fingerprint: marker_id, is_retry, ..WriteIdentity::default() };
-            let result = self
-                .call_node(self.choose_node(), async move |node| {
-                    node.write_with_identity(name, request, Some(identity)).await
-                })
-                .await;
-            result.map(|outcome| self.check_attempt(name, &write, marker_id, has_key, &outcome))
-        };
-        let first_attempt = send_attempt(false).shared();
-        let send_retry = async || {
-            if !has_key {
-                first_attempt.clone().await.ok();
-            }
-            send_attempt(true).await
-        };
-        let (first, second, third) = futures::join!(first_attempt.clone(), send_retry(), send_retry());
-        if [first, second, third]
-            .iter()
-            .all(|result| result.as_ref().is_err_and(|error| error.code != ErrorCode::OutcomeUnknown))
-        {
-            let status = self.with_model(|model| {
-                std::mem::replace(model.get_write_status(marker_id), WriteStatus::Refused)
-            });
-            assert_eq!(status, WriteStatus::Undecided, "{name} refused every attempt of a committed write");
-        }
+    /// Returns a body that any number of calls can send.
+    pub(crate) fn register_body(&self, shape: Shape, write: Write) -> Mutation {
+        self.with_model(|model| {
+            let marker_id = model.register_write(write);
+            *model.get_write_status(marker_id) = WriteStatus::Repeatable { shape };
+            Mutation::Write { marker_id, shape }
+        })
     }
 
-    /// With a key, every success repeats the result of the commit. Without, its version has the effect of `write`.
-    fn check_attempt(
-        &self,
-        name: &str,
-        write: &Write,
-        marker_id: u64,
-        has_key: bool,
-        outcome: &WriteOutcome,
-    ) {
-        let WriteStatus::Committed { version, effects } =
-            self.with_model(|model| model.get_write_status(marker_id).clone())
-        else {
-            panic!("{name} acknowledged an attempt of a write that is not in the bucket: {outcome:?}");
+    /// Sends `mutation` as an SDK does, with or without a key, and returns the reported version. Each attempt can be
+    /// refused by a proxy, lose its response, or arrive after the call has ended.
+    pub(crate) async fn call_with_retries(
+        self: &Arc<Self>,
+        name: &'static str,
+        mutation: Mutation,
+    ) -> Result<u64> {
+        let source = if let Mutation::Copy { source } = mutation { source } else { name };
+        let call = Call {
+            mutation,
+            has_key: self.random.draw_bool(0.4),
+            first_version: self.get_head(name).version,
+            first_source_version: self.get_head(source).version,
+            may_have_effect: false,
+            first_success: None,
+            received_success: None,
         };
-        if has_key {
-            assert_eq!(outcome.version, version);
-            check_outcome(write, &effects, outcome);
-            let head = self.get_head(name);
-            if head.version > version {
-                self.count_event("keyed attempt after a later version");
+        let call_index = self.with_namespace(name, |namespace| {
+            namespace.calls.push(call);
+            namespace.calls.len() - 1
+        });
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            let attempt = self.clone().send_attempt(name, call_index, attempt_index > 0);
+            match self.random.draw_index(10) {
+                0 => self.count_event("attempt refused by a proxy"),
+                1 | 2 => drop(attempt.await),
+                3 | 4 => {
+                    let delay = self.random.draw_duration(self.random.choose(&[1..=200, 500..=8000]));
+                    self.delayed_attempts.lock().spawn(async move {
+                        sleep(delay).await;
+                        attempt.await.ok();
+                    });
+                }
+                _ => match attempt.await {
+                    Ok(success) => {
+                        self.with_namespace(name, |namespace| {
+                            namespace.calls[call_index].received_success = Some(success)
+                        });
+                        return Ok(success.version);
+                    }
+                    Err(error) if error.is_transient() || error.code == ErrorCode::OutcomeUnknown => {}
+                    Err(error) => return Err(error),
+                },
             }
-            if head
-                .idempotency_archives
-                .iter()
-                .any(|archive| pagevec_catalog::get_epoch(archive.id) >= version)
-            {
-                self.count_event("archived idempotency key");
-            }
-        } else if outcome.version != version {
-            assert!(outcome.version > version, "{outcome:?} precedes the commit at version {version}");
-            let table = self.with_namespace(name, |namespace| namespace.get_version(outcome.version).table);
-            let mut rewritten = Table::clone(&table);
-            let effects = write.apply(&mut rewritten);
-            assert_eq!(
-                [effects.count_patched_rows(), effects.upserted_ids.len() as u64],
-                [outcome.patched_count, outcome.upserted_count]
-            );
-            assert_eq!(rewritten, *table, "{name} dropped an attempt and reported success: {outcome:?}");
-            self.count_event("keyless attempt after a later version");
+            sleep(self.random.draw_duration(1..=500)).await;
         }
+        Err(Error::new(ErrorCode::OutcomeUnknown, "no attempt has received a final response"))
+    }
+
+    async fn send_attempt(
+        self: Arc<Self>,
+        name: &'static str,
+        call_index: usize,
+        is_retry: bool,
+    ) -> Result<Success> {
+        let call = self.with_namespace(name, |namespace| namespace.calls[call_index].clone());
+        let fingerprint = match &call.mutation {
+            Mutation::Write { marker_id, .. } => *marker_id,
+            mutation => xxh3_64(format!("{mutation:?}").as_bytes()),
+        };
+        let key_hash = call.has_key.then_some(!(call_index as u64));
+        let identity = WriteIdentity { key_hash, fingerprint, is_retry, ..WriteIdentity::default() };
+        if call.received_success.is_some() && !identity.may_be_repetition() {
+            self.count_event("keyless first attempt after its retry");
+        }
+        let result = self.execute_attempt(name, &call, identity).await;
+        tracing::debug!(name, call_index, ?call.mutation, call.has_key, is_retry, ?result, "an attempt has ended");
+        if let Err(error) = &result {
+            use ErrorCode::{Conflict, InvalidInput, NamespaceNotFound, SnapshotNotFound};
+            let is_final =
+                matches!(error.code, Conflict | InvalidInput | NamespaceNotFound | SnapshotNotFound);
+            assert!(
+                !(is_final && call.has_key && call.first_success.is_some()),
+                "{name} refused the repeated key of {call:?}: {error}"
+            );
+        }
+        self.with_namespace(name, |namespace| {
+            let call = &mut namespace.calls[call_index];
+            call.may_have_effect |=
+                result.as_ref().err().is_none_or(|error| error.code == ErrorCode::OutcomeUnknown);
+            if let Ok(success) = result {
+                let first_success = *call.first_success.get_or_insert(success);
+                assert!(!call.has_key || success == first_success, "{name} gave {call:?} also {success:?}");
+            }
+        });
+        result
     }
 }

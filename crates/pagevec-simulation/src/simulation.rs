@@ -10,6 +10,7 @@ use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Hit, Metric};
 use pagevec_serving::state::Head;
 use parking_lot::Mutex;
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::bucket::{Access, Bucket, Interception, StoreFaults};
@@ -32,6 +33,8 @@ pub struct Simulation {
     pub(crate) processes: Mutex<BTreeMap<usize, Process>>,
     /// The first answer to each query, by namespace, version and request.
     pub(crate) answers: Mutex<BTreeMap<(String, u64, String), Vec<Hit>>>,
+    /// The attempts whose response no client waits for.
+    pub(crate) delayed_attempts: Mutex<JoinSet<()>>,
     next_serial: AtomicU64,
 }
 
@@ -44,6 +47,7 @@ impl Simulation {
             random,
             processes: Mutex::default(),
             answers: Mutex::default(),
+            delayed_attempts: Mutex::default(),
             next_serial: AtomicU64::new(0),
         });
         (0..simulation.topology.roles.len()).for_each(|index| simulation.restart_node(index));

@@ -1,11 +1,16 @@
 //! Checked operations on snapshots, and purges.
 
+use std::sync::Arc;
+
 use pagevec_node::{
     BatchOutcome, ErrorCode, QueryOutcome, ReadQuota, ReadRequest, ReadResult, Result, WriteIdentity,
 };
 use tokio::time::sleep;
 
+use crate::model::Mutation;
 use crate::{Query, Simulation};
+
+const SNAPSHOT_NAME_COUNT: usize = 3;
 
 impl Simulation {
     /// Creates a snapshot through node `index`, and returns its version.
@@ -71,6 +76,12 @@ impl Simulation {
             .map(|(.., pin)| pin.version)
     }
 
+    fn list_pinned_versions(&self, name: &str, snapshot_name: &str, first_version: u64) -> Vec<Option<u64>> {
+        self.with_namespace(name, |namespace| {
+            namespace.retention.list_pinned_versions(snapshot_name, first_version)
+        })
+    }
+
     /// Sends `query` for a snapshot to node `index`. The answer must equal every earlier one at that version.
     pub async fn query_snapshot(
         &self,
@@ -79,10 +90,12 @@ impl Simulation {
         snapshot_name: &str,
         query: Query,
     ) -> Result<()> {
-        let version = self.find_snapshot_version(name, snapshot_name);
+        let (first_version, version) =
+            (self.get_head(name).version, self.find_snapshot_version(name, snapshot_name));
         let expected = self.with_namespace(name, |namespace| namespace.get_version(version.unwrap_or(0)));
         let shape = expected.shape.unwrap_or_else(|| self.choose_shape(name));
         let (request, batch) = (query.create_request(shape), self.draw_reads(shape));
+        let batch = if expected.lacks_attributes { vec![ReadRequest::Count(None)] } else { batch };
         let (owned_name, sent_batch) = (snapshot_name.to_owned(), batch.clone());
         let read = self.call_node(index, async move |node| {
             let reader = node.open_snapshot(name, &owned_name).await?;
@@ -99,11 +112,15 @@ impl Simulation {
         let (outcome, row_count, batch_outcome) = read.await.inspect_err(|error| {
             let is_lost = matches!(error.code, ErrorCode::VersionRetired | ErrorCode::SnapshotNotFound);
             assert!(
-                !is_lost || self.find_snapshot_version(name, snapshot_name).is_none(),
+                !is_lost || self.list_pinned_versions(name, snapshot_name, first_version).contains(&None),
                 "{snapshot_name}: {error}"
             );
         })?;
-        assert_eq!((Some(outcome.version), row_count as usize), (version, expected.table.len()));
+        assert!(
+            self.list_pinned_versions(name, snapshot_name, first_version).contains(&Some(outcome.version))
+        );
+        let expected = self.with_namespace(name, |namespace| namespace.get_version(outcome.version));
+        assert_eq!(row_count as usize, expected.table.len());
         self.check_answer(name, &expected, &query, &outcome);
         self.check_batch(name, &expected, &batch, &batch_outcome);
         self.count_event("snapshot query");
@@ -124,32 +141,35 @@ impl Simulation {
     }
 
     /// Creates, reads, restores or releases a snapshot, or purges.
-    pub(crate) async fn run_retention_operation(&self, name: &'static str) -> Result<()> {
+    pub(crate) async fn run_retention_operation(self: &Arc<Self>, name: &'static str) -> Result<()> {
         let (random, index) = (&self.random, self.choose_node());
         let names: Vec<_> = self.get_head(name).list_snapshots().map(|(name, ..)| name.to_owned()).collect();
         let query = Query { strategy: pagevec_index::Strategy::LookAhead, ..Query::exact(3) };
-        match random.draw_integer(0..=if names.is_empty() { 4 } else { 11 }) {
-            0 | 1 => self.purge_namespace(index, name).await.map(drop),
+        let mutation = match random.draw_integer(0..=if names.is_empty() { 4 } else { 12 }) {
+            0 | 1 => Mutation::Purge,
             2..=4 => {
                 self.query(index, name, query).await?;
-                self.create_snapshot(index, name, &format!("hold-{}", random.draw_seed())).await.map(drop)
+                Mutation::CreateSnapshot(format!("hold-{}", random.draw_index(SNAPSHOT_NAME_COUNT)))
             }
-            5..=7 => self.query_snapshot(index, name, &random.choose(&names), query).await,
-            8 | 9 => self.restore_snapshot(index, name, &random.choose(&names)).await.map(drop),
-            10 => self.release_snapshot(index, name, &random.choose(&names)).await.map(drop),
+            5..=7 => return self.query_snapshot(index, name, &random.choose(&names), query).await,
+            8 | 9 => Mutation::RestoreSnapshot(random.choose(&names)),
+            10 | 11 => Mutation::ReleaseSnapshot(random.choose(&names)),
             _ => {
                 let snapshot_name = random.choose(&names);
-                let (version, owned_name) =
-                    (self.find_snapshot_version(name, &snapshot_name), snapshot_name.clone());
+                let (first_version, owned_name) = (self.get_head(name).version, snapshot_name.clone());
                 let export = self
                     .call_node(index, async move |node| node.begin_snapshot_export(name, owned_name).await)
                     .await?;
-                assert_eq!(Some(export.version), version);
-                self.release_snapshot(index, name, &snapshot_name).await?;
+                assert!(
+                    self.list_pinned_versions(name, &snapshot_name, first_version)
+                        .contains(&Some(export.version))
+                );
+                self.call_with_retries(name, Mutation::ReleaseSnapshot(snapshot_name)).await?;
                 sleep(random.draw_duration(100..=3000)).await;
                 let result = self.read_export(name, &export).await;
-                self.cancel_job(index, name, export.job_id).await.and(result)
+                return self.cancel_job(index, name, export.job_id).await.and(result);
             }
-        }
+        };
+        self.call_with_retries(name, mutation).await.map(drop)
     }
 }

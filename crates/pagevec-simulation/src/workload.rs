@@ -1,5 +1,7 @@
 //! The random workload of one seed: clients under faults, then recovery, then idleness.
 
+mod purges;
+mod repetitions;
 mod settings;
 
 use std::collections::BTreeSet;
@@ -12,19 +14,25 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use self::settings::draw_topology;
+use crate::model::Mutation;
 use crate::runner::run_in_virtual_time;
 use crate::simulation::GROUP_COUNT;
-use crate::{Condition, Query, Report, Simulation, StoreFaults, Write};
+use crate::{Condition, Query, Report, Shape, Simulation, StoreFaults, Write};
 
 const NAMES: [&str; 2] = ["first", "second"];
 const CLIENT_COUNT: usize = 4;
+const RETENTION_CLIENT_COUNT: usize = 2;
+const COPYING_CLIENT_COUNT: usize = 2;
 /// Covers requests in flight, the expiry of a lost node, and the indexers' delayed search for late swaps.
 const DRAIN_DURATION: Duration = Duration::from_secs(70);
 const MAX_IMPORT_WAIT: Duration = Duration::from_secs(8);
+/// The share of the seeds that have clients with equal bodies, and of those that have copying clients.
+const OPTIONAL_CLIENT_PROBABILITY: f64 = 0.45;
+const REPEATED_PURGE_PROBABILITY: f64 = 0.2;
 const IDLE_DURATION: Duration = Duration::from_secs(30);
 /// One seed in this many defers small logs and listings, for as long as [`SHORT_ERASURE_DEADLINE`] allows.
 const DEFERRING_SEED_PERIOD: u64 = 10;
-/// One seed in this many has a further client, which uses snapshots and purges.
+/// One seed in this many has further clients, which use snapshots and purges.
 const RETENTION_SEED_PERIOD: u64 = 2;
 const SHORT_ERASURE_DEADLINE: Duration = Duration::from_secs(100);
 /// In one seed of this many, a node is cut off during all requests.
@@ -60,13 +68,25 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
             tasks.spawn(simulation.clone().run_client(end, max_id));
         }
         if seed % RETENTION_SEED_PERIOD == 1 {
-            tasks.spawn(simulation.clone().run_retention_client(end));
+            for _ in 0..RETENTION_CLIENT_COUNT {
+                tasks.spawn(simulation.clone().run_retention_client(end));
+            }
         }
         for _ in 0..random.choose(&[0, 1, 3]) {
             tasks.spawn(simulation.clone().run_patching_client(end, max_id));
         }
         tasks.spawn(simulation.clone().run_batch_client(end));
+        if random.draw_bool(OPTIONAL_CLIENT_PROBABILITY) {
+            tasks.spawn(simulation.clone().run_pooled_clients(end));
+        }
+        if random.draw_bool(OPTIONAL_CLIENT_PROBABILITY) {
+            for _ in 0..COPYING_CLIENT_COUNT {
+                tasks.spawn(simulation.clone().run_copying_client(end, max_id));
+            }
+        }
         tasks.join_all().await;
+        let delayed_attempts = std::mem::take(&mut *simulation.delayed_attempts.lock());
+        delayed_attempts.join_all().await;
         simulation.set_store_faults(StoreFaults::default());
         simulation.check_recovery().await;
     })
@@ -83,7 +103,10 @@ impl Simulation {
 
     async fn run_retention_client(self: Arc<Self>, end: Instant) {
         while Instant::now() < end {
-            let _ = self.run_retention_operation(NAMES[0]).await;
+            let _ = match self.random.draw_bool(0.1) {
+                true => self.purge_with_open_import(NAMES[0]).await,
+                false => self.run_retention_operation(NAMES[0]).await,
+            };
             sleep(self.random.draw_duration(10..=1500)).await;
         }
     }
@@ -98,6 +121,19 @@ impl Simulation {
     /// Sends patches and conditional writes.
     async fn run_patching_client(self: Arc<Self>, end: Instant, max_id: u64) {
         let (random, name) = (&self.random, NAMES[0]);
+        while Instant::now() < end {
+            let shape = self.choose_shape(name);
+            let write = self.draw_conditional_write(shape, max_id);
+            let _ = match random.draw_bool(0.2) {
+                true => self.call_with_retries(name, self.register_body(shape, write)).await,
+                false => self.write(self.choose_node(), name, shape, write).await,
+            };
+            sleep(random.draw_duration(10..=2000)).await;
+        }
+    }
+
+    fn draw_conditional_write(&self, shape: Shape, max_id: u64) -> Write {
+        let random = &self.random;
         let draw_group =
             |probability| random.draw_bool(probability).then(|| random.draw_integer(0..=GROUP_COUNT - 1));
         let draw_ids = || (0..random.choose(&[0, 1, 3, 12])).map(|_| random.draw_integer(0..=max_id));
@@ -106,28 +142,20 @@ impl Simulation {
                 .draw_bool(0.5)
                 .then(|| draw_group(0.5).map_or(Condition::BelowNewGroup, Condition::MinGroup))
         };
-        while Instant::now() < end {
-            let shape = self.choose_shape(name);
-            let mut write = self.generate_upserts(shape, draw_ids());
-            let patched_ids = draw_ids().filter(|id| !write.upserts.contains_key(id));
-            write.patches = patched_ids.map(|id| (id, self.generate_patch())).collect();
-            let deleted_ids =
-                draw_ids().filter(|id| !write.upserts.contains_key(id) && !write.patches.contains_key(id));
-            write.deletes = Vec::from_iter(BTreeSet::from_iter(deleted_ids));
-            write.deleted_group = draw_group(0.1);
-            write.patched_group = draw_group(0.25).map(|group| (group, self.generate_patch()));
-            (write.upsert_condition, write.patch_condition) = (draw_condition(), draw_condition());
-            write.delete_condition = draw_condition();
-            if random.draw_bool(0.2) {
-                self.write_with_retries(name, shape, write, random.draw_bool(0.5)).await;
-            } else {
-                let _ = self.write(self.choose_node(), name, shape, write).await;
-            }
-            sleep(random.draw_duration(10..=2000)).await;
-        }
+        let mut write = self.generate_upserts(shape, draw_ids());
+        let patched_ids = draw_ids().filter(|id| !write.upserts.contains_key(id));
+        write.patches = patched_ids.map(|id| (id, self.generate_patch())).collect();
+        let deleted_ids =
+            draw_ids().filter(|id| !write.upserts.contains_key(id) && !write.patches.contains_key(id));
+        write.deletes = Vec::from_iter(BTreeSet::from_iter(deleted_ids));
+        write.deleted_group = draw_group(0.1);
+        write.patched_group = draw_group(0.25).map(|group| (group, self.generate_patch()));
+        (write.upsert_condition, write.patch_condition) = (draw_condition(), draw_condition());
+        write.delete_condition = draw_condition();
+        write
     }
 
-    async fn run_operation(&self, name: &'static str, max_id: u64) -> Result<()> {
+    async fn run_operation(self: &Arc<Self>, name: &'static str, max_id: u64) -> Result<()> {
         let (random, index, shape) = (&self.random, self.choose_node(), self.choose_shape(name));
         let draw_ids =
             |max_count| (0..random.draw_integer(1..=max_count)).map(|_| random.draw_integer(0..=max_id));
@@ -135,14 +163,13 @@ impl Simulation {
             |probability| random.draw_bool(probability).then(|| random.draw_integer(0..=GROUP_COUNT - 1));
         match random.draw_integer(0..=199) {
             0..=79 => {
-                let mut write = self.generate_upserts(shape, draw_ids(random.choose(&[1, 4, 20])));
+                let mut write = self.generate_traced_upserts(shape, draw_ids(random.choose(&[1, 4, 20])));
                 write.deletes = draw_ids(3).filter(|id| !write.upserts.contains_key(id)).collect();
                 write.deletes.sort_unstable();
                 write.deletes.dedup();
                 write.deleted_group = draw_group(0.05);
                 if random.draw_bool(0.2) {
-                    self.write_with_retries(name, shape, write, random.draw_bool(0.5)).await;
-                    return Ok(());
+                    return self.call_with_retries(name, self.register_body(shape, write)).await.map(drop);
                 }
                 self.write(index, name, shape, write).await.map(drop)
             }
@@ -164,12 +191,18 @@ impl Simulation {
                 let job_id = self.begin_import(index, name, shape).await?;
                 let part_count = random.draw_integer(1..=4) as u32;
                 for part_index in 0..part_count {
-                    let rows = self.generate_upserts(shape, draw_ids(random.choose(&[4, 30, 100]))).upserts;
+                    let rows =
+                        self.generate_traced_upserts(shape, draw_ids(random.choose(&[4, 30, 100]))).upserts;
                     let put = |index| self.put_import_part(index, name, (job_id, part_index), shape, &rows);
                     self.retry_on_random_nodes(put).await?;
+                    self.with_namespace(name, |namespace| {
+                        namespace.erasure.imported_rows.entry(job_id).or_default().extend(rows)
+                    });
                 }
-                self.retry_on_random_nodes(|index| self.commit_import(index, name, job_id, part_count))
-                    .await?;
+                self.retry_on_random_nodes(|_| {
+                    self.call_with_retries(name, Mutation::CommitImport { job_id, part_count })
+                })
+                .await?;
                 if random.draw_bool(0.3) {
                     let write = Write { deleted_group: draw_group(1.0), ..Write::default() };
                     self.write(index, name, shape, write).await?;
@@ -195,7 +228,7 @@ impl Simulation {
                 self.cancel_job(self.choose_node(), name, export.job_id).await.and(result)
             }
             197 => self.write(index, name, shape, Write::from_deletes(0..=max_id)).await.map(drop),
-            _ => self.delete_namespace_without_key(index, name).await.map(drop),
+            _ => self.call_with_retries(name, Mutation::DeleteNamespace).await.map(drop),
         }
     }
 
@@ -217,6 +250,7 @@ impl Simulation {
         self.wait_until_ready().await;
         for name in NAMES {
             let index = self.random.choose(self.list_nodes().as_slice());
+            self.with_model(|model| model.check_calls(name));
             // No request prompts this: the indexers must find the remaining work themselves.
             let start = Instant::now();
             self.wait_until_settled(name).await;
@@ -237,6 +271,9 @@ impl Simulation {
                     result.as_ref().err().is_none_or(|error| error.code == ErrorCode::JobNotFound),
                     "{result:?}"
                 );
+            }
+            if name == NAMES[0] && self.random.draw_bool(REPEATED_PURGE_PROBABILITY) {
+                self.check_purge_progress(index, name).await;
             }
             // An upload that arrives after the last collection stays until the next write.
             self.write(index, name, self.choose_shape(name), Write::default()).await.unwrap();

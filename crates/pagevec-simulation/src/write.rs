@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pagevec_index::{FilterPatch, Operator, RowId, Value, WriteConditions, WriteRequest};
 
+use crate::model::RowCounts;
 use crate::table::{Row, Shape, Table, create_batch, create_group_filter};
 
 /// New attributes for a row.
@@ -79,6 +80,8 @@ pub struct Write {
     pub patch_condition: Option<Condition>,
     /// Restricts `deletes`.
     pub delete_condition: Option<Condition>,
+    /// Whether the write must fail instead of creating the namespace.
+    pub requires_existing_namespace: bool,
 }
 
 /// The ids that each part of a write has changed.
@@ -129,9 +132,18 @@ impl Write {
             delete_filter: create_group_filter(self.deleted_group),
             filter_patch: self.patched_group.and_then(create_filter_patch),
             conditions: WriteConditions { upsert, patch, delete },
+            requires_existing_namespace: self.requires_existing_namespace,
             schema: shape.declare_schema(),
             ..WriteRequest::default()
         }
+    }
+
+    /// Returns the counts of a response that reports `effects`. The request also deletes a marker.
+    pub(crate) fn count_rows(&self, effects: &Effects) -> RowCounts {
+        let deleted_count = effects.deleted_ids.len()
+            + usize::from(self.delete_condition.is_none())
+            + effects.matched_ids.len();
+        [effects.upserted_ids.len() as u64, effects.count_patched_rows(), deleted_count as u64]
     }
 
     pub(crate) fn apply(&self, table: &mut Table) -> Effects {

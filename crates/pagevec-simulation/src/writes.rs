@@ -4,20 +4,13 @@ use pagevec_index::RowId;
 use pagevec_node::{ErrorCode, Result, WriteIdentity, WriteOutcome};
 
 use crate::Simulation;
-use crate::model::{FIRST_MARKER_ID, Version, WriteStatus};
+use crate::model::{FIRST_MARKER_ID, Version, WriteStatus, get_row_counts};
 use crate::table::{Shape, get_integer_id};
 use crate::write::{Effects, Write};
 
 /// Panics unless `outcome` reports the `effects` of `write`, whose request also deletes a marker.
 pub(crate) fn check_outcome(write: &Write, effects: &Effects, outcome: &WriteOutcome) {
-    let [_, upserted_count, _, deleted_count] = effects.get_targets().map(|ids| ids.len() as u64);
-    let deleted_count =
-        deleted_count + u64::from(write.delete_condition.is_none()) + effects.matched_ids.len() as u64;
-    assert_eq!(
-        (outcome.upserted_count, outcome.patched_count, outcome.deleted_count),
-        (upserted_count, effects.count_patched_rows(), deleted_count),
-        "{write:?}"
-    );
+    assert_eq!(get_row_counts(outcome), write.count_rows(effects), "{write:?}");
     let convert_ids =
         |ids: &[RowId]| Vec::from_iter(ids.iter().map(get_integer_id).filter(|id| *id < FIRST_MARKER_ID));
     if let Some(ids) = &outcome.matched_ids {
@@ -41,7 +34,6 @@ impl Simulation {
         let identity = write
             .delete_condition
             .map(|_| WriteIdentity { fingerprint: marker_id, ..WriteIdentity::default() });
-        let depends_on_rows = request.depends_on_rows();
         let result = self
             .call_node(index, async move |node| node.write_with_identity(name, request, identity).await)
             .await;
@@ -70,21 +62,34 @@ impl Simulation {
             (Err(error), status) => {
                 assert_eq!(status, WriteStatus::Undecided, "{name} refused a committed write: {error}");
                 self.with_model(|model| *model.get_write_status(marker_id) = WriteStatus::Refused);
-                if error.code == ErrorCode::InvalidInput
-                    && self.exceeds_filter_limit(name, first_version, &write)
-                {
-                    self.count_event("refused delete filter");
-                } else if error.code == ErrorCode::WriteBacklog
-                    && depends_on_rows
-                    && self.has_patch_backlog(name, first_version)
-                {
-                    self.count_event("refused patch or conditional write");
-                } else {
-                    self.check_refusal(name, first_version, Some(shape), error);
-                }
+                self.check_write_refusal(name, first_version, shape, &write, error);
             }
         }
         result.map(|outcome| outcome.version)
+    }
+
+    /// Like [`Self::check_refusal`], with the further reasons to refuse `write`.
+    pub(crate) fn check_write_refusal(
+        &self,
+        name: &str,
+        first_version: u64,
+        shape: Shape,
+        write: &Write,
+        error: &pagevec_node::Error,
+    ) {
+        if error.code == ErrorCode::NamespaceNotFound && write.requires_existing_namespace {
+            self.count_event("refused write to a missing namespace");
+        }
+        if error.code == ErrorCode::InvalidInput && self.exceeds_filter_limit(name, first_version, write) {
+            self.count_event("refused delete filter");
+        } else if error.code == ErrorCode::WriteBacklog
+            && write.create_request(shape).depends_on_rows()
+            && self.has_patch_backlog(name, first_version)
+        {
+            self.count_event("refused patch or conditional write");
+        } else {
+            self.check_refusal(name, first_version, Some(shape), error);
+        }
     }
 
     /// Returns whether a filter of `write` matches too many rows at a version from `first_version` on.

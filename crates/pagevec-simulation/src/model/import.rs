@@ -1,7 +1,11 @@
 //! The serial order of writes and imports. An import takes the position of its commit once it is published.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
+use pagevec_serving::state::{Head, find_import};
+
+use super::Model;
 use crate::table::Table;
 use crate::write::{Effects, Write};
 
@@ -18,6 +22,14 @@ impl PendingImport {
         for (id, row) in part {
             self.has_repeated_ids |= self.rows.insert(id, row.clone()).is_some_and(|earlier| earlier != row);
         }
+    }
+}
+
+impl Model {
+    /// If the import `job_id` of `head` is a copy, returns the rows of the version that it has pinned in its source.
+    pub fn find_copied_rows(&self, head: &Head, job_id: u64) -> Option<Arc<Table>> {
+        let copy = find_import(head, job_id).ok()?.copy.as_ref()?;
+        Some(self.namespaces[&copy.source].get_version(copy.export_id - 1).table)
     }
 }
 

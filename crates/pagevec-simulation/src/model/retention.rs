@@ -16,6 +16,10 @@ pub struct RetentionModel {
     pub released_names: BTreeSet<String>,
     /// The snapshots whose restore a client has requested, once per request that has not been applied.
     pub restored_names: Vec<String>,
+    /// For each version that has restored other content, the snapshots that have this content.
+    pub restore_sources: BTreeMap<u64, Vec<String>>,
+    /// The head of version 0.
+    initial_head: Head,
     /// The head and the artifacts of each version, without those of its pins and idempotency records.
     contents: BTreeMap<u64, (Head, BTreeSet<ArtifactId>)>,
     /// The rows that were live in each log object and run at some version.
@@ -23,6 +27,30 @@ pub struct RetentionModel {
 }
 
 impl RetentionModel {
+    /// Returns the newest head up to `version`.
+    pub fn get_head(&self, version: u64) -> &Head {
+        self.contents.range(..=version).next_back().map_or(&self.initial_head, |(_, (head, _))| head)
+    }
+
+    /// Returns the head of `first_version` and the later heads.
+    pub fn list_heads(&self, first_version: u64) -> impl Iterator<Item = &Head> {
+        let later_heads = self.contents.range(first_version + 1..).map(|(_, (head, _))| head);
+        std::iter::once(self.get_head(first_version)).chain(later_heads)
+    }
+
+    /// Returns the version that `snapshot_name` pins in each head from `first_version` on.
+    pub fn list_pinned_versions(&self, snapshot_name: &str, first_version: u64) -> Vec<Option<u64>> {
+        let find_version = |head: &Head| {
+            head.list_snapshots().find(|(name, ..)| *name == snapshot_name).map(|(.., pin)| pin.version)
+        };
+        self.list_heads(first_version).map(find_version).collect()
+    }
+
+    /// Returns whether a head from `first_version` on references the artifact `id` itself.
+    pub fn is_referenced_since(&self, id: ArtifactId, first_version: u64) -> bool {
+        self.contents.range(first_version..).any(|(_, (_, ids))| ids.contains(&id))
+    }
+
     /// Checks the snapshots of `head` against its predecessor, and returns the version that it restores, if any.
     pub fn observe_snapshots(&mut self, name: &str, previous: &Head, head: &Head) -> Option<u64> {
         let version = head.version;
@@ -58,6 +86,9 @@ impl RetentionModel {
         let (index, restored_version) = (head.list_snapshots().find_map(find_request))
             .unwrap_or_else(|| panic!("version {version} of {name} has replaced the rows without a request"));
         self.restored_names.remove(index);
+        let sources = (head.list_snapshots())
+            .filter(|(.., pin)| get_content(&self.contents[&pin.version].0) == get_content(head));
+        self.restore_sources.insert(version, sources.map(|(name, ..)| name.to_owned()).collect());
         Some(restored_version)
     }
 
