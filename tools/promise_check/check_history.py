@@ -1,5 +1,6 @@
 """Runs every check on a recorded history."""
 
+from .check_calls import check_calls
 from .check_recall import check_recall
 from .check_responses import (
     VersionTimeline,
@@ -30,12 +31,16 @@ REQUIRED_COUNTS = [
     "checked: export",
     "checked: named snapshot",
     "response: restore, ok",
+    "checked: calls with retries",
+    "call: copy, ok",
     *(f"writes with {field}" for field in PATCH_FIELDS),
     *(f"self-retrieval: {age}" for age in MIN_HIT_RATES),
 ]
 
 
 def check_history(all_events: list[Event], report: Report) -> None:
+    check_calls([event for event in all_events if event.kind == "call"], report)
+    all_events = [event for event in all_events if event.kind != "call"]
     check_errors(all_events, report)
     report.counts["checked: multi-query"] += sum("results" in event.response for event in all_events)
     all_events = [part for event in all_events for part in split_multi_query(event)]

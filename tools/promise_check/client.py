@@ -13,14 +13,17 @@ PROGRESS_TIMEOUT_SECONDS = 240
 
 
 def send_request(
-    port: int, method: str, path: str, body: Json | None = None, key: str | None = None
+    port: int, method: str, path: str, body: Json | None = None, key: str | None = None, retry_count: int = 0
 ) -> tuple[int, dict, bytes]:
     """Sends one request to a loopback port. Raises ConnectionRefusedError only if nothing was sent."""
     connection = http.client.HTTPConnection("127.0.0.1", port, timeout=REQUEST_TIMEOUT_SECONDS)
     try:
         content = None if body is None else json.dumps(body).encode()
         key_header = {"Idempotency-Key": key} if key else {}
-        connection.request(method, path, content, {"Content-Type": "application/json", **key_header})
+        retry_header = {"x-stainless-retry-count": str(retry_count)} if retry_count else {}
+        connection.request(
+            method, path, content, {"Content-Type": "application/json", **key_header, **retry_header}
+        )
         response = connection.getresponse()
         headers = {name.lower(): value for name, value in response.getheaders()}
         return response.status, headers, response.read()
@@ -45,7 +48,13 @@ class Client:
         self.events = events
 
     def send(
-        self, kind: str, method: str, route: str, body: Json | None = None, key: str | None = None
+        self,
+        kind: str,
+        method: str,
+        route: str,
+        body: Json | None = None,
+        key: str | None = None,
+        retry_count: int = 0,
     ) -> tuple[Event, bytes]:
         """`route` is the API version and the path after the namespace, such as `v2/query`."""
         path = f"/{route[:2]}/namespaces/{self.namespace}{route[2:]}"
@@ -54,7 +63,7 @@ class Client:
         content = b""
         port, start = random.choice(self.ports), time.monotonic()
         try:
-            status, headers, content = send_request(port, method, path, body, key)
+            status, headers, content = send_request(port, method, path, body, key, retry_count)
         except ConnectionRefusedError:
             kind = "not_sent"
         except (OSError, http.client.HTTPException):

@@ -14,12 +14,15 @@ from .faults import FaultInjector
 from .generator import FIRST_MARKER_ID, IMPORTER, MATTERS, WRITER_COUNT, Generator, generate_search
 from .history import Event
 from .holds import HoldWorkload
+from .purges import PurgeCheck
 from .report import Report
+from .retries import SOURCE_NAMESPACE, RetryWorkload
 from .self_retrieval import SelfRetrievalWorkload
 from .workload import Workload
 
 QUERY_CLIENT_COUNT = 12
 SELF_RETRIEVAL_CLIENT_COUNT = 4
+CONCURRENT_RETRY_ROUND_COUNT = 6
 MASS_DELETION_SEARCH_COUNT = 200
 Step = Callable[[random.Random], None]
 
@@ -45,6 +48,7 @@ class Scenario:
         self.holds = [HoldWorkload(workload) for workload in self.workloads]
         self.restores = self.create_workload("restores", Generator("cosine_distance", has_text_ids=False))
         self.self_retrieval = SelfRetrievalWorkload(cluster.query_ports, self.events, seed)
+        self.retries = RetryWorkload(cluster.query_ports, self.events)
 
     def create_workload(self, namespace: str, generator: Generator) -> Workload:
         return Workload(Client(self.cluster.query_ports, namespace, self.events), generator, self.seed)
@@ -98,6 +102,7 @@ class Scenario:
             self.self_retrieval.run_marker_audit,
             self.self_retrieval.poll_publications,
         ]
+        steps += [self.retries.run_round] * CONCURRENT_RETRY_ROUND_COUNT
         injector = FaultInjector(self.cluster, [each.client.namespace for each in self.workloads], self.seed)
         with ThreadPoolExecutor(len(steps)) as pool:
             results = pool.map(self.repeat_step, range(len(steps)), steps)
@@ -177,6 +182,7 @@ class Scenario:
         with ThreadPoolExecutor() as pool:
             list(pool.map(self.load_namespace, [*self.workloads, self.patches]))
         self.self_retrieval.load_base()
+        self.retries.create_namespace(SOURCE_NAMESPACE, 1)
         self.run_clients(duration_seconds)
         self.cluster.stop_processes(self.cluster.process_names)
         self.cluster.start_processes(self.cluster.process_names)
@@ -205,6 +211,7 @@ class Scenario:
         self.check_erasure(live_vectors)
         for hold in self.holds:
             self.check_purge(source, hold)
+        PurgeCheck(self.cluster, source, self.report).check_purges()
         for workload in self.workloads:
             workload.export_rows(0)
             workload.client.call_until_success("versions", "GET", "v1/versions")

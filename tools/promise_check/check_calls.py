@@ -1,0 +1,106 @@
+"""Searches for a serial order of the calls in `retries.py` in which each takes effect at most once."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from .history import Event
+from .report import Report
+
+
+class State(NamedTuple):
+    """A namespace. Clients write its row 0, and a copy adds its row 1."""
+
+    exists: bool = True
+    value: str | None = "a"
+    has_copied_row: bool = False
+    has_unpublished_copy: bool = False
+    snapshot: "State | None" = None
+
+
+def apply_mutation(state: State, mutation: str) -> State | None:
+    """Returns None if a precondition of `mutation` is false."""
+    is_empty = state.value is None and not state.has_copied_row and not state.has_unpublished_copy
+    match mutation.split():
+        case ["upsert", value]:
+            return state._replace(exists=True, value=value)
+        case ["upsert_existing", value] if state.exists:
+            return state._replace(value=value)
+        case ["delete_row"] if state.exists:
+            return state._replace(value=None)
+        case ["create_snapshot"] if state.exists and not state.snapshot:
+            return state._replace(snapshot=state._replace(has_unpublished_copy=False))
+        case ["restore_snapshot"] if state.snapshot and not state.has_unpublished_copy:
+            return state.snapshot._replace(snapshot=state.snapshot)
+        case ["release_snapshot"] if state.snapshot:
+            return state._replace(snapshot=None)
+        case ["delete_namespace"] if state.exists and not state.snapshot:
+            return State(exists=False, value=None)
+        case ["copy"] if is_empty:
+            return state._replace(exists=True, has_unpublished_copy=True)
+    return None
+
+
+def list_successors(state: State, call: Event) -> Iterator[State]:
+    """Yields the states after `call` that agree with its response."""
+    operation, response = call.request["operation"], call.response
+    if operation == "read_rows":
+        rows = {row["id"]: row["value"] for row in response.get("rows", [])}
+        if (call.status == 200, rows.get(0), 1 in rows) == (state.exists, state.value, state.has_copied_row):
+            yield state
+    elif operation == "read_snapshots":
+        if any(each["name"] == "hold" for each in response.get("snapshots", [])) == bool(state.snapshot):
+            yield state
+    elif successor := apply_mutation(state, operation):
+        if (
+            operation != "delete_row"
+            or call.status != 200
+            or response.get("rows_deleted", 0) == bool(state.value)
+        ):
+            yield successor
+    elif operation == "copy" and call.request["is_keyless_retry"] and state.has_unpublished_copy:
+        # The retry continues the copy of an equal call.
+        yield state
+
+
+def is_linearizable(calls: list[Event]) -> bool:
+    """A call with an unknown outcome can take effect at any time after its start, or never."""
+    calls = sorted(calls, key=lambda call: call.start)
+    ends = [math.inf if call.has_unknown_outcome else call.end for call in calls]
+    stack = [(State(), tuple(range(len(calls))))]
+    visited = set(stack)
+    while stack:
+        state, remaining = stack.pop()
+        first_end = min((ends[index] for index in remaining), default=math.inf)
+        if first_end == math.inf:
+            return True
+        successors = {
+            (successor, tuple(other for other in remaining if other != index))
+            for index in remaining
+            if calls[index].start <= first_end
+            for successor in list_successors(state, calls[index])
+        }
+        if state.has_unpublished_copy:
+            successors.add((state._replace(has_copied_row=True, has_unpublished_copy=False), remaining))
+        stack += successors - visited
+        visited |= successors
+    return False
+
+
+def check_calls(calls: list[Event], report: Report) -> None:
+    by_namespace = defaultdict(list)
+    for call in calls:
+        operation = call.request["operation"].split()[0]
+        outcome = "ok" if call.status == 200 else call.response.get("code", "no response")
+        report.counts[f"call: {operation}, {outcome}"] += 1
+        if outcome in ("internal", "invalid_input"):
+            report.add_violation("explicit errors", f"{call.describe()}: {call.status} {call.response}")
+        # Any other error promises that no attempt of the call takes effect.
+        if call.status == 200 or call.has_unknown_outcome or operation.startswith("read_"):
+            by_namespace[call.namespace].append(call)
+    for namespace, effective_calls in by_namespace.items():
+        report.counts["checked: calls with retries"] += 1
+        if not is_linearizable(effective_calls):
+            operations = sorted({call.request["operation"] for call in effective_calls})
+            report.add_violation("one effect per call", f"{namespace}: no serial order explains {operations}")
