@@ -130,6 +130,8 @@ impl Group {
                 Operation::RecordAttempt { .. } | Operation::FindRepetition => Ok(()),
             });
         }
+        // A deleted namespace has no log, although it records attempts.
+        head.log_only_until_ms = head.log_only_until_ms.filter(|_| head.schema.is_some());
         let log_object = head.schema.as_ref().and_then(|schema| self.encode_log(schema, writes));
         let log_object = log_object.map(|(entry, bytes)| {
             head.log.push(entry);

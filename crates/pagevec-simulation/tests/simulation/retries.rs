@@ -58,3 +58,21 @@ fn ambiguous_write_does_not_succeed_with_a_filter_above_the_limit() {
         assert_eq!(send_attempt(false).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
     });
 }
+
+#[test]
+fn maintenance_ends_after_an_attempt_is_recorded_in_a_deleted_namespace() {
+    run_scenario(Topology::default(), async |simulation| {
+        let send_attempt = |is_retry| {
+            let identity = Some(WriteIdentity { fingerprint: 1, is_retry, ..WriteIdentity::default() });
+            simulation.call_node(0, async move |node| {
+                node.get_retention_service().purge_namespace(NAME, identity).await
+            })
+        };
+        upsert_rows(&simulation, 0, 0..1).await;
+        send_attempt(true).await.unwrap();
+        simulation.delete_namespace(0, NAME).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        assert_eq!(send_attempt(false).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+        simulation.wait_until_settled(NAME).await;
+    });
+}
