@@ -208,6 +208,10 @@ paths:
                 distance_metric: {$ref: "#/components/schemas/Metric"}
                 schema: {$ref: "#/components/schemas/Schema"}
                 resume_key: {type: string, description: Selects the unfinished import with the same key}
+                earlier_resume_keys:
+                  type: array
+                  items: {type: string}
+                  description: Other keys, which select only an import that is committed and not acknowledged
                 resume_published:
                   type: boolean
                   default: false
@@ -240,6 +244,7 @@ paths:
                 properties:
                   state: {enum: [uploading, building, done]}
                   parts: {type: array, items: {type: integer}}
+                  max_part_bytes: {type: integer, description: The decoded size up to which this node accepts any binary part}
                   progress:
                     type: object
                     description: Absent until the rows are counted, and while no indexer leads the namespace.

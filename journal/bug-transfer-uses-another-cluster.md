@@ -16,6 +16,6 @@ Before every request, its `/healthz` must show its node id; that probe has no ke
 addresses are reused during a long transfer.
 
 **Cost.** One more round trip per request, and up to 5 s at the start if a member is unreachable. A node that restarts
-has a new id, and is not used again by a running command.
+has a new id: see [its verification](bug-transfer-ignores-restarted-node.md).
 
 **Test.** `discovery_uses_no_node_of_another_cluster`.

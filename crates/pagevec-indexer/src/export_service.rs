@@ -1,6 +1,7 @@
 //! Export: a job pins one version, and any node serves its rows part by part.
 
 use std::borrow::Cow;
+use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -34,6 +35,9 @@ struct Export {
 
 /// The export of a namespace that this node served last, while its job is live.
 type CachedExport = Mutex<Option<Arc<Export>>>;
+
+/// The exports of a namespace that are cached or in use, by job id. A load holds the lock.
+type LoadedExports = tokio::sync::Mutex<BTreeMap<u64, Weak<Export>>>;
 
 /// Drops `export` from the cache of `namespace` once this node has seen its job end.
 async fn evict_ended_export(namespace: Weak<Namespace>, export: Weak<Export>) {
@@ -209,6 +213,11 @@ impl ExportService {
         {
             return Ok(export);
         }
+        let mut loaded_exports = namespace.get_state::<LoadedExports>().lock().await;
+        loaded_exports.retain(|_, export| export.strong_count() > 0);
+        if let Some(export) = loaded_exports.get(&job_id).and_then(Weak::upgrade) {
+            return Ok(export);
+        }
         let head = Arc::new(pin.read_head(&self.catalog.store, &namespace.name).await?);
         let snapshot = self.catalog.snapshot_cache.load_snapshot(namespace, head).await?;
         // Only formats 1 and 2 pin the version of the job itself. They served each log entry as one part.
@@ -229,6 +238,7 @@ impl ExportService {
             Vec::new()
         };
         let export = Arc::new(Export { job_id, snapshot, sources, patched_rows });
+        loaded_exports.insert(job_id, Arc::downgrade(&export));
         *namespace.get_state::<CachedExport>().lock() = Some(export.clone());
         self.cluster.spawn(evict_ended_export(Arc::downgrade(namespace), Arc::downgrade(&export)));
         Ok(export)

@@ -76,6 +76,20 @@ impl ImportService {
         }
     }
 
+    /// Returns the job id of an import with one of `resume_keys` that is committed and not acknowledged.
+    pub async fn find_committed_import(&self, name: &str, resume_keys: &[u128]) -> Result<Option<u64>> {
+        if resume_keys.is_empty() {
+            return Ok(None);
+        }
+        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+        Ok(resume_keys.iter().find_map(|&key| {
+            let request =
+                ImportRequest { resume_key: Some(key), resumes_published: true, ..Default::default() };
+            let is_uploading = |id| find_import(&head, id).is_ok_and(|import| import.commit.is_none());
+            request.find_resumed_import(&head).filter(|&id| !is_uploading(id))
+        }))
+    }
+
     /// Adds the attributes of `schema` to an uploading import, so that later parts do not have to imply their types.
     pub async fn extend_import_schema(
         &self,

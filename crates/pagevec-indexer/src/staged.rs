@@ -12,6 +12,7 @@ use pagevec_catalog::{ArtifactId, make_artifact_id};
 use pagevec_error::Result;
 use pagevec_index::{Extent, RowBatch, RowId};
 use pagevec_serving::Artifacts;
+use pagevec_storage::measure_sealed_length;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -80,30 +81,27 @@ pub fn encode_part(artifact_id: ArtifactId, key: &str, rows: RowBatch) -> (Bytes
 }
 
 /// Returns the summary of the `stored` content of `key`, if it has the rows of `expected`. An earlier format has
-/// other bytes for equal rows: format 3 has the same sections, and formats 1 and 2 have a single one.
+/// other bytes and other sections for equal rows.
 pub fn match_stored_part(key: &str, stored: &[u8], expected: &PartSummary) -> Option<PartSummary> {
-    let whole = Extent { length: stored.len() as u64, ..expected.rows };
-    let layouts = [expected.sections.iter().map(|section| section.rows).collect(), vec![whole]];
-    let has_stored_length =
-        |extents: &Vec<Extent>| extents.iter().map(|extent| extent.length).sum::<u64>() == whole.length;
-    layouts.into_iter().filter(has_stored_length).find_map(|extents| {
-        let (mut rows, mut sections) = (None::<RowBatch>, Vec::new());
-        for extent in extents {
-            let bytes = &stored[extent.offset as usize..][..extent.length as usize];
-            let batch: RowBatch = decode_section(key, extent.offset, bytes).ok()?;
-            sections.push(PartSection::new(extent, &batch));
-            match &mut rows {
-                Some(rows) => rows.append(batch),
-                None => rows = Some(batch),
-            }
+    let (mut rows, mut sections, mut offset) = (None::<RowBatch>, Vec::new(), 0);
+    while offset < stored.len() {
+        let length = measure_sealed_length(&stored[offset..])?;
+        let extent = Extent { offset: offset as u64, length: length as u64, ..expected.rows };
+        let batch: RowBatch = decode_section(key, extent.offset, &stored[offset..][..length]).ok()?;
+        sections.push(PartSection::new(extent, &batch));
+        match &mut rows {
+            Some(rows) => rows.append(batch),
+            None => rows = Some(batch),
         }
-        let (rows, digest) = (rows?, expected.digest);
-        (digest == Some(xxh3_128(&rows.encode()))).then_some(PartSummary {
-            rows: whole,
-            ids: rows.ids,
-            sections,
-            digest,
-        })
+        offset += length;
+    }
+    let (rows, digest) = (rows?, expected.digest);
+    let whole = Extent { length: stored.len() as u64, ..expected.rows };
+    (digest == Some(xxh3_128(&rows.encode()))).then_some(PartSummary {
+        rows: whole,
+        ids: rows.ids,
+        sections,
+        digest,
     })
 }
 
@@ -135,4 +133,32 @@ pub fn read_summaries(
         Result::<_>::Ok(next_count.map(|next_count| (stream::iter(summaries).map(Ok), (indexes, next_count))))
     };
     stream::try_unfold((part_indexes, 2), read_group).try_flatten().boxed()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_rows(ids: Range<u64>) -> RowBatch {
+        RowBatch {
+            dimension: 1,
+            vectors: ids.clone().map(|id| id as f32).collect(),
+            attributes: ids.clone().map(|_| Default::default()).collect(),
+            ids: ids.map(RowId::Integer).collect(),
+        }
+    }
+
+    #[test]
+    fn a_stored_part_matches_equal_rows_in_any_sections() {
+        let mut stored = Vec::new();
+        for ids in [0..2, 2..3, 3..7] {
+            stored.extend(encode_section("key", stored.len() as u64, &create_rows(ids)));
+        }
+        let match_rows =
+            |stored, ids| match_stored_part("key", stored, &encode_part(1, "key", create_rows(ids)).1);
+        let summary = match_rows(&stored[..], 0..7).unwrap();
+        assert_eq!(Vec::from_iter(summary.sections.iter().map(|section| section.row_count)), [2, 1, 4]);
+        assert!(match_rows(&stored[..], 1..8).is_none());
+        assert!(match_rows(&stored[..stored.len() - 1], 0..7).is_none());
+    }
 }

@@ -58,6 +58,16 @@ pub fn unseal_upgrading<Version1: Serialize + DeserializeOwned, T: DeserializeOw
     })
 }
 
+/// Returns the length of the first output of [`seal`] in `bytes`, without validating it. Format 1 has one per object.
+pub fn measure_sealed_length(bytes: &[u8]) -> Option<usize> {
+    let (header, mut remainder) = bytes.split_first_chunk::<HEADER_LENGTH>()?;
+    if header[4..8] == 1u32.to_le_bytes() {
+        return Some(bytes.len());
+    }
+    rmp_serde::from_read::<_, serde::de::IgnoredAny>(&mut remainder).ok()?;
+    Some(bytes.len() - remainder.len())
+}
+
 fn decode_envelope<T: DeserializeOwned>(
     context: &str,
     bytes: &[u8],

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::TryStreamExt;
 use pagevec_storage::{Environment, ObjectEntry, Priority, Store, StoreError};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
@@ -95,13 +96,29 @@ pub async fn list_directory(store: &Store, directory: &str) -> anyhow::Result<Ve
         entries.iter().flat_map(|entry| Path::new(&entry.key).ancestors().skip(1)).collect();
     // The S3 console stores a directory as an empty object `name/`, which the client lists without the slash. EMR
     // stores it as `name_$folder$`.
-    let is_marker = |key: &str| {
-        key == directory
-            || key.ends_with("_$folder$")
-            || parents.contains(Path::new(key))
-            || Path::new(key).extension().is_none()
-    };
-    Ok(entries.iter().filter(|entry| entry.size > 0 || !is_marker(&entry.key)).cloned().collect())
+    let mut objects = Vec::new();
+    for entry in &entries {
+        let (key, path) = (&entry.key, Path::new(&entry.key));
+        let is_marker = entry.size == 0
+            && (key == directory
+                || key.ends_with("_$folder$")
+                || path.ends_with("_SUCCESS")
+                || parents.contains(path)
+                || path.extension().is_none() && !has_object(store, key).await?);
+        if !is_marker {
+            objects.push(entry.clone());
+        }
+    }
+    Ok(objects)
+}
+
+/// Distinguishes the empty object `key` from the marker `key/`.
+async fn has_object(store: &Store, key: &str) -> Result<bool, StoreError> {
+    match store.get(key, Priority::Background).await {
+        // S3 denies the read of an absent object if a policy restricts listings.
+        Err(StoreError::Configuration { .. }) => Ok(false),
+        object => Ok(object?.is_some()),
+    }
 }
 
 /// Finds the size and version of one object, by listing from just before its key.
@@ -112,8 +129,18 @@ pub async fn find_object(store: &Store, key: &str) -> anyhow::Result<Option<Obje
     if let Some(previous) = (' '..last_character).next_back().filter(|&previous| previous != '/') {
         start_after.extend([previous, char::MAX]);
     }
-    let entries = store.list(directory, Some(&start_after), Some(100), Priority::Background).await?;
-    Ok(entries.into_iter().find(|entry| entry.key == key))
+    // The first entries normally suffice, but any number of keys can lie between `start_after` and `key`.
+    for limit in [Some(100), None] {
+        let pages =
+            store.list_pages(directory.into(), Some(start_after.clone()), limit, Priority::Background);
+        let mut pages = std::pin::pin!(pages);
+        while let Some(entries) = pages.try_next().await? {
+            if entries.iter().any(|entry| entry.key.as_str() >= key) {
+                return Ok(entries.into_iter().find(|entry| entry.key == key));
+            }
+        }
+    }
+    Ok(None)
 }
 
 #[cfg(test)]

@@ -19,6 +19,7 @@ use crate::output::eprint_line;
 use crate::wire::{MemberStatus, NodeList, Status};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the attempts to end a job after its command has failed or finished.
 pub const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a node is avoided after it has failed.
@@ -47,7 +48,7 @@ pub struct TransferArguments {
 struct PoolNode {
     client: Client,
     /// `None` for `--url`, which is trusted without verification.
-    id: Option<String>,
+    id: Mutex<Option<String>>,
     /// Indexers are preferred, which keeps bulk traffic away from the query nodes.
     is_indexer: bool,
     avoided_until: Mutex<Instant>,
@@ -55,15 +56,18 @@ struct PoolNode {
 
 impl PoolNode {
     fn new(client: Client, id: Option<String>, is_indexer: bool) -> Self {
-        Self { client, id, is_indexer, avoided_until: Instant::now().into() }
+        Self { client, id: id.into(), is_indexer, avoided_until: Instant::now().into() }
     }
 
     /// An advertised address can lead to another cluster: behind a forwarded port, in an overlapping private
     /// network, or once the address is reused.
     async fn verify_identity(&self) -> bool {
-        let Some(expected) = &self.id else { return true };
-        let outcome = tokio::time::timeout(PROBE_TIMEOUT, self.client.get_node_id()).await;
-        matches!(outcome, Ok(Ok(actual)) if actual == *expected)
+        let expected = self.id.lock().clone();
+        expected.is_none() || self.probe_id().await == expected
+    }
+
+    async fn probe_id(&self) -> Option<String> {
+        tokio::time::timeout(PROBE_TIMEOUT, self.client.get_node_id()).await.ok()?.ok()
     }
 
     fn record_failure(&self) {
@@ -74,9 +78,14 @@ impl PoolNode {
 /// Returns those `members` that answer a call of the node of `client`, which proves that they use its bucket. The
 /// heartbeat of a member does not, because a copy of the bucket has it too.
 async fn select_connected_members(client: &Client, mut members: Vec<MemberStatus>) -> Vec<MemberStatus> {
-    let nodes = client.get_json::<NodeList>("/v1/nodes").await.map_or(Vec::new(), |list| list.nodes);
-    members.retain(|member| nodes.iter().any(|node| node.id == member.id));
+    let ids = list_connected_ids(client).await;
+    members.retain(|member| ids.contains(&member.id));
     members
+}
+
+async fn list_connected_ids(client: &Client) -> Vec<String> {
+    let nodes = client.get_json::<NodeList>("/v1/nodes").await.map_or(Vec::new(), |list| list.nodes);
+    nodes.into_iter().map(|node| node.id).collect()
 }
 
 /// The reachable nodes of one cluster.
@@ -130,10 +139,34 @@ impl NodePool {
         candidates[self.request_count.fetch_add(1, Ordering::Relaxed) % candidates.len()].0
     }
 
+    /// A restarted `node` has a new id, which is accepted if a verified node is connected to it.
+    async fn renew_identity(&self, node: &PoolNode) -> bool {
+        let Some(id) = node.probe_id().await else { return false };
+        for peer in self.nodes.iter() {
+            let is_connected = async {
+                peer.verify_identity().await && list_connected_ids(&peer.client).await.contains(&id)
+            };
+            if tokio::time::timeout(MEMBERSHIP_TIMEOUT, is_connected).await == Ok(true) {
+                *node.id.lock() = Some(id);
+                return node.verify_identity().await;
+            }
+        }
+        false
+    }
+
+    /// Sends one request to each available node, and returns the successful responses.
+    pub async fn get_json_from_each_node<T: DeserializeOwned>(&self, path: &str) -> Vec<T> {
+        let requests = self.nodes.iter().map(async |node| {
+            let request = node.verify_identity().await.then(|| node.client.get_json(path))?;
+            tokio::time::timeout(MEMBERSHIP_TIMEOUT, request).await.ok()?.ok()
+        });
+        join_all(requests).await.into_iter().flatten().collect()
+    }
+
     /// Calls `send` with a node whose identity has just been verified, or else with `--url`.
     async fn send_attempt<T>(&self, send: &impl AsyncFn(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
         let mut node = self.choose_node();
-        if !node.verify_identity().await {
+        if !node.verify_identity().await && !self.renew_identity(node).await {
             node.record_failure();
             node = &self.nodes[0];
         }

@@ -68,6 +68,9 @@ pub struct BeginImportRequest {
     /// Whether the key also selects an import that is published but not acknowledged.
     #[serde(default)]
     pub resume_published: bool,
+    /// Other keys of the same input. They select only an import that is committed and not acknowledged.
+    #[serde(default)]
+    pub earlier_resume_keys: Vec<String>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -104,6 +107,8 @@ pub struct CommitImportRequest {
 pub enum ImportState {
     Uploading {
         parts: Vec<u32>,
+        /// See [`BeginImportResponse::max_part_bytes`].
+        max_part_bytes: usize,
     },
     Building {
         #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -55,18 +55,30 @@ async fn begin_import(
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
-    let (BeginImportRequest { distance_metric, schema, resume_key, resume_published }, identity) =
-        attempt.parse_request(&state, request).await?;
+    let (
+        BeginImportRequest { distance_metric, schema, resume_key, resume_published, earlier_resume_keys },
+        identity,
+    ) = attempt.parse_request(&state, request).await?;
+    let hash_key = |key: String| xxhash_rust::xxh3::xxh3_128(key.as_bytes());
     let request = ImportRequest {
         filterable_names: schema.as_ref().map(list_filterable_names).unwrap_or_default(),
         declaration: WireSchema { distance_metric, schema }.parse_update()?,
-        resume_key: resume_key.map(|key| xxhash_rust::xxh3::xxh3_128(key.as_bytes())),
+        resume_key: resume_key.map(hash_key),
         resumes_published: resume_published,
     };
-    let import_id = state.node.get_import_service().begin_import(&namespace, request, identity).await?;
-    let max_part_bytes = state.body_reader.get_guaranteed_body_bytes().min(MAX_PART_BYTES);
+    let service = state.node.get_import_service();
+    let earlier_keys: Vec<_> = earlier_resume_keys.into_iter().map(hash_key).collect();
+    let import_id = match service.find_committed_import(&namespace, &earlier_keys).await? {
+        Some(import_id) => import_id,
+        None => service.begin_import(&namespace, request, identity).await?,
+    };
+    let max_part_bytes = get_max_part_bytes(&state);
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
     Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes })))
+}
+
+fn get_max_part_bytes(state: &ApiState) -> usize {
+    state.body_reader.get_guaranteed_body_bytes().min(MAX_PART_BYTES)
 }
 
 #[derive(Deserialize)]
@@ -191,7 +203,9 @@ async fn get_import(
     path: JobPath,
 ) -> Result<Json<ImportState>, ApiError> {
     Ok(Json(match state.node.get_import(&namespace, parse_job_path(path)?.job_id).await? {
-        ImportStatus::Uploading { part_indexes } => ImportState::Uploading { parts: part_indexes },
+        ImportStatus::Uploading { part_indexes } => {
+            ImportState::Uploading { parts: part_indexes, max_part_bytes: get_max_part_bytes(&state) }
+        }
         ImportStatus::Building { progress } => ImportState::Building { progress },
         ImportStatus::Done { version } => ImportState::Done { index_version: version },
     }))

@@ -101,6 +101,7 @@ def write_pandas_indexes():
         pd.DataFrame({"vector": list(VECTORS[:2])}, index=index).to_parquet(f"index_{name}.parquet")
     frame = pd.DataFrame({"vector": list(VECTORS)}, index=pd.RangeIndex(ROW_COUNT, name="id"))
     pq.write_table(pa.Table.from_pandas(frame).take([1, 4]), "index_partition.parquet")
+    pq.write_table(pq.read_table("index_partition.parquet").slice(0, 0), "index_empty.parquet")
 
 
 def write_extreme_values():

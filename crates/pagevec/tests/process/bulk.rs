@@ -1,6 +1,8 @@
 //! `pagevec import`, `pagevec export` and their routes against running nodes.
 
 mod faults;
+mod listings;
+mod multiple_nodes;
 mod proxy;
 
 use std::path::{Path, PathBuf};

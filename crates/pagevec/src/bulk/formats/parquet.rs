@@ -91,7 +91,7 @@ fn create_layout(footer: &ArrowReaderMetadata, options: &ReadOptions) -> anyhow:
     if let Some(index) = find_pandas_range_index(metadata)
         && let Some(name) = index.name.clone().or(requested_name)
     {
-        if index.has_length(metadata.num_rows()) {
+        if metadata.num_rows() == 0 || index.has_length(metadata.num_rows()) {
             layout.add_range_index(name, index.start, index.step);
         } else {
             // Row numbers would look like the lost values, but belong to other rows.

@@ -79,6 +79,14 @@ pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
         }
     }
     let paths = select_data_files(location, paths, |path| &path[location.len()..])?;
+    // A symbolic link can lead into a table.
+    let mut checked_directories = BTreeSet::new();
+    for path in &paths {
+        let target = std::fs::canonicalize(path).with_context(|| format!("cannot open {path}"))?;
+        if checked_directories.insert(target.parent().map(ToOwned::to_owned)) {
+            check_local_ancestors(&target)?;
+        }
+    }
     paths.iter().map(|path| InputFile::from_path(path)).collect()
 }
 

@@ -50,6 +50,7 @@ impl ImportJob {
         namespace: &str,
         initial_schema: Schema,
         resume_key: String,
+        earlier_resume_keys: Vec<String>,
     ) -> anyhow::Result<Self> {
         let WireSchema { distance_metric, schema } = WireSchema::new(&initial_schema);
         let request = BeginImportRequest {
@@ -57,11 +58,20 @@ impl ImportJob {
             schema,
             resume_key: Some(resume_key),
             resume_published: true,
+            earlier_resume_keys,
         };
         let path = format!("/v1/namespaces/{namespace}/imports");
         let BeginImportResponse { import_id, max_part_bytes } = pool.post_json(&path, &request).await?;
+        let path = format!("{path}/{import_id}");
+        // Any node can get any part.
+        let states = pool.get_json_from_each_node(&path).await;
+        let limits = states.into_iter().filter_map(|state| match state {
+            ImportState::Uploading { max_part_bytes, .. } => Some(max_part_bytes),
+            _ => None,
+        });
+        let max_part_bytes = limits.fold(max_part_bytes, usize::min);
         let max_part_bytes = max_part_bytes.saturating_sub(ENCODING_OVERHEAD_BYTES).min(MAX_UPLOAD_BYTES);
-        Ok(Self { pool, path: format!("{path}/{import_id}"), initial_schema, max_part_bytes })
+        Ok(Self { pool, path, initial_schema, max_part_bytes })
     }
 
     pub async fn get_state(&self) -> anyhow::Result<ImportState> {

@@ -10,6 +10,7 @@ mod files;
 mod job;
 mod partitions;
 mod parts;
+mod resume_keys;
 mod row_numbers;
 mod table_logs;
 #[cfg(feature = "test-support")]
@@ -23,11 +24,11 @@ use std::time::Instant;
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
-use sha2::{Digest, Sha256};
 
 use self::files::resolve_files;
 use self::job::{ImportJob, PartMismatch};
 use self::parts::{PartStream, read_parts};
+use self::resume_keys::compute_resume_keys;
 #[cfg(feature = "test-support")]
 pub use self::test_support::read_file_rows;
 use self::types::TypeOptions;
@@ -109,10 +110,11 @@ async fn upload_files(
 
     // The first part supplies the dimension and the id type, and most mistakes show before a job exists.
     let first_part = parts.try_next().await?.context("the files have no rows")?;
-    let resume_key = compute_resume_key(arguments, files, &partition_values);
-    let job = ImportJob::begin(pool.clone(), namespace, first_part.schema.clone(), resume_key).await?;
+    let (resume_key, earlier_keys) = compute_resume_keys(arguments, files, &partition_values);
+    let job = ImportJob::begin(pool.clone(), namespace, first_part.schema.clone(), resume_key, earlier_keys)
+        .await?;
     match job.get_state().await? {
-        ImportState::Uploading { parts: stored_parts } => {
+        ImportState::Uploading { parts: stored_parts, .. } => {
             let parts = futures::stream::iter([Ok(first_part)]).chain(parts);
             job.upload_and_commit(parts, stored_parts.into_iter().collect(), total_bytes, concurrency)
                 .await?;
@@ -127,18 +129,4 @@ async fn upload_files(
         ),
     }
     Ok(job)
-}
-
-/// Identifies the files and the flags. The rows also depend on the namespace's schema, so stored parts are compared.
-fn compute_resume_key(arguments: &ImportArguments, files: &[InputFile], partition_values: &str) -> String {
-    /// Must not change, or a command would not find the import that an earlier release has committed.
-    const KEY_VERSION: &str = "0.1.0";
-    let ImportArguments { type_options, part_size, read_options, .. } = arguments;
-    let mut hasher =
-        Sha256::new_with_prefix(format!("{:?}", (KEY_VERSION, type_options, part_size, read_options)));
-    for file in files {
-        hasher.update(format!("{:?}", (&file.revision, file.size)));
-    }
-    hasher.update(partition_values);
-    base64::Engine::encode(&base64::engine::general_purpose::STANDARD, hasher.finalize())
 }

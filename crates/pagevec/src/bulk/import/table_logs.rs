@@ -5,12 +5,12 @@ use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use futures::StreamExt;
 use pagevec_storage::{Priority, StoreError};
 
 use crate::bulk::bucket::Bucket;
 
 const LOG_DIRECTORIES: [&str; 2] = ["_delta_log", ".hoodie"];
-const MAX_LISTED_COUNT: usize = 1000;
 
 /// `names` are the components of the paths in `directory`.
 pub fn check_table_log<'a>(directory: &str, mut names: impl Iterator<Item = &'a str>) -> anyhow::Result<()> {
@@ -74,17 +74,18 @@ pub async fn check_bucket_ancestors(
         if !checked_urls.insert(url.clone()) {
             continue;
         }
-        let entries = match bucket
-            .store
-            .list(&directory.to_string_lossy(), None, Some(MAX_LISTED_COUNT), Priority::Background)
-            .await
-        {
-            // A policy may permit listings of the input's own prefix only.
-            Err(StoreError::Configuration { .. }) => continue,
-            entries => entries.with_context(|| format!("cannot list {url}"))?,
-        };
-        if entries.iter().any(|entry| entry.key.rsplit('/').next().is_some_and(is_log_name)) {
-            refuse_table(&url)?;
+        let pages =
+            bucket.store.list_pages(directory.to_string_lossy().into(), None, None, Priority::Background);
+        let mut pages = std::pin::pin!(pages);
+        while let Some(page) = pages.next().await {
+            let entries = match page {
+                // A policy may permit listings of the input's own prefix only.
+                Err(StoreError::Configuration { .. }) => break,
+                entries => entries.with_context(|| format!("cannot list {url}"))?,
+            };
+            if entries.iter().any(|entry| entry.key.rsplit('/').next().is_some_and(is_log_name)) {
+                refuse_table(&url)?;
+            }
         }
     }
     Ok(())

@@ -14,7 +14,7 @@ use super::proxy::{start_proxy, start_refusing_proxy};
 use super::*;
 use crate::support::send_signal;
 
-fn write_vectors(directory: &Path) -> PathBuf {
+pub fn write_vectors(directory: &Path) -> PathBuf {
     std::fs::create_dir_all(directory).unwrap();
     let path = directory.join("rows.npy");
     std::fs::write(&path, encode_rows(&create_vectors(), DIMENSION)).unwrap();
@@ -28,7 +28,7 @@ fn create_import(api: &Api, location: impl AsRef<Path>) -> Command {
     command
 }
 
-async fn put_object(endpoint: &str, key: &str, body: Vec<u8>) {
+pub async fn put_object(endpoint: &str, key: &str, body: Vec<u8>) {
     let request = Api::new(endpoint).create_request(Method::PUT, &format!("/pagevec/{key}"));
     Reply::receive(request.body(body)).await.expect_success();
 }
@@ -316,9 +316,9 @@ async fn closed_output_streams_do_not_fail_a_transfer() {
     }
 }
 
-/// Commits a file under the resume key that an earlier release derived from its `read_options`, deletes its row, and
+/// Commits a file under the resume key that an earlier release derived from its `flags`, deletes its row, and
 /// repeats the command.
-async fn repeat_import_of_earlier_release(read_options: &str) {
+async fn repeat_import_of_earlier_release(flags: &str) {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &[]).await;
     let path = directory.path().canonicalize().unwrap().join("matter=m7/rows.jsonl");
@@ -326,13 +326,7 @@ async fn repeat_import_of_earlier_release(read_options: &str) {
     std::fs::create_dir(path.parent().unwrap()).unwrap();
     std::fs::write(&path, row.to_string()).unwrap();
     File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    let key_text = format!(
-        "(\"0.1.0\", TypeOptions {{ metric: None, schema: DeclaredSchema {{ typed: {:?}, untyped: {{}}, filterable_names: \
-         [] }}, datetime_unit: None }}, 16000, ReadOptions {{ format: None, id_column: None, vector_column: None, \
-         {read_options}, first_id: None, allow_partial_export: false }}){:?}",
-        pagevec_index::SchemaUpdate::default(),
-        (format!("{}@0", path.display()), row.to_string().len())
-    );
+    let key_text = format!("{flags}{:?}", (format!("{}@0", path.display()), row.to_string().len()));
     let send = async |method, suffix: &str, body: Json| {
         let request = node.api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}"));
         Reply::receive(request.json(&body)).await.expect_success()
@@ -348,13 +342,33 @@ async fn repeat_import_of_earlier_release(read_options: &str) {
 
 #[tokio::test]
 async fn a_repeated_command_finds_the_import_of_format_3() {
-    repeat_import_of_earlier_release("excluded_columns: [], unnested_columns: [], no_quoting: false").await;
+    repeat_import_of_earlier_release(&format_flags(
+        "excluded_columns: [], unnested_columns: [], no_quoting: false",
+    ))
+    .await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "the deleted row is back")]
 async fn a_repeated_command_finds_the_import_of_format_2() {
-    repeat_import_of_earlier_release("excluded_columns: []").await;
+    repeat_import_of_earlier_release(&format_flags("excluded_columns: []")).await;
+}
+
+#[tokio::test]
+async fn a_repeated_command_finds_the_import_of_format_1() {
+    repeat_import_of_earlier_release(
+        "(\"0.1.0\", None, None, 0, 16000, ReadOptions { format: None, id_column: None, vector_column: None, \
+         excluded_columns: [] })",
+    )
+    .await;
+}
+
+fn format_flags(read_options: &str) -> String {
+    format!(
+        "(\"0.1.0\", TypeOptions {{ metric: None, schema: DeclaredSchema {{ typed: {:?}, untyped: {{}}, filterable_names: \
+         [] }}, datetime_unit: None }}, 16000, ReadOptions {{ format: None, id_column: None, vector_column: None, \
+         {read_options}, first_id: None, allow_partial_export: false }})",
+        pagevec_index::SchemaUpdate::default(),
+    )
 }
 
 #[tokio::test]

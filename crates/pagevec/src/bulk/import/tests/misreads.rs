@@ -342,3 +342,25 @@ async fn a_single_file_without_a_checksum_is_still_an_export() {
     assert_rows(&files[..1], "", json!([{"id": 8}])).await;
     assert_refused(&files, "", "different exports").await;
 }
+
+#[test]
+fn no_symbolic_link_into_a_table_is_followed() {
+    let table = tempfile::tempdir().unwrap();
+    for name in ["_delta_log", "day"] {
+        std::fs::create_dir(table.path().join(name)).unwrap();
+        std::fs::write(table.path().join(name).join("0.json"), "").unwrap();
+    }
+    for target in ["day", "day/0.json"] {
+        let directory = tempfile::tempdir().unwrap();
+        std::os::unix::fs::symlink(table.path().join(target), directory.path().join("link")).unwrap();
+        let error = resolve_local_path(directory.path().to_str().unwrap()).err().unwrap();
+        assert!(error.to_string().contains("deleted and overwritten rows"));
+    }
+}
+
+#[tokio::test]
+async fn a_file_without_rows_has_lost_no_pandas_index() {
+    let files =
+        [create_lines_file(r#"{"id": 9, "vector": [1, 2, 3, 4]}"#), open_fixture("index_empty.parquet")];
+    assert_rows(&files, "", json!([{"id": 9}])).await;
+}

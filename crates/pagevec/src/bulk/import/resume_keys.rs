@@ -1,0 +1,65 @@
+//! The keys by which a repeated command finds its import.
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use pagevec_index::SchemaUpdate;
+use sha2::{Digest, Sha256};
+
+use super::ImportArguments;
+use crate::bulk::formats::ReadOptions;
+use crate::bulk::input::InputFile;
+
+/// Must not change, or a command would not find the import that an earlier release has committed.
+const KEY_VERSION: &str = "0.1.0";
+
+/// Returns the key of the files and the flags, and the keys that the releases of formats 1 and 2 derived from them.
+/// The rows also depend on the namespace's schema, so stored parts are compared.
+pub fn compute_resume_keys(
+    arguments: &ImportArguments,
+    files: &[InputFile],
+    partition_values: &str,
+) -> (String, Vec<String>) {
+    let compute_key = |flags: String| {
+        let mut hasher = Sha256::new_with_prefix(flags);
+        for file in files {
+            hasher.update(format!("{:?}", (&file.revision, file.size)));
+        }
+        hasher.update(partition_values);
+        BASE64_STANDARD.encode(hasher.finalize())
+    };
+    let ImportArguments { type_options, part_size, read_options, .. } = arguments;
+    let key = compute_key(format!("{:?}", (KEY_VERSION, type_options, part_size, read_options)));
+    (key, format_earlier_flags(arguments).into_iter().map(compute_key).collect())
+}
+
+/// Returns the `Debug` text of the flags in the releases of formats 1 and 2.
+fn format_earlier_flags(arguments: &ImportArguments) -> Vec<String> {
+    let ImportArguments { type_options, part_size, read_options, .. } = arguments;
+    if read_options.no_quoting || !read_options.unnested_columns.is_empty() {
+        return Vec::new();
+    }
+    let ReadOptions {
+        format,
+        id_column,
+        vector_column,
+        excluded_columns,
+        first_id,
+        allow_partial_export,
+        ..
+    } = read_options;
+    let common_fields = format!(
+        "format: {format:?}, id_column: {id_column:?}, vector_column: {vector_column:?}, \
+         excluded_columns: {excluded_columns:?}"
+    );
+    let schema = Some(&type_options.schema.typed).filter(|schema| **schema != SchemaUpdate::default());
+    vec![
+        format!(
+            "({KEY_VERSION:?}, {:?}, {schema:?}, {}, {part_size}, ReadOptions {{ {common_fields} }})",
+            type_options.metric,
+            first_id.unwrap_or(0)
+        ),
+        format!(
+            "({KEY_VERSION:?}, {type_options:?}, {part_size}, ReadOptions {{ {common_fields}, \
+             first_id: {first_id:?}, allow_partial_export: {allow_partial_export} }})"
+        ),
+    ]
+}
