@@ -1,12 +1,22 @@
 """Imports and exports."""
 
 import json
+import signal
+import subprocess
 
 import pytest
-from local_cluster import build_upserts
+from local_cluster import BINARY_DIRECTORY, ENVIRONMENT, build_upserts, wait_until
 
 
 class UncommittedFileImported(Exception):
+    pass
+
+
+class DeletedRowRestored(Exception):
+    pass
+
+
+class RestartedNodeIgnored(Exception):
     pass
 
 
@@ -35,3 +45,46 @@ def test_namespace_named_two_dots_can_be_exported(cluster):
     process = cluster.run_command(node, "export", "--namespace=..", cluster.directory / "rows.parquet")
     if process.returncode != 0:
         raise NamespaceNotExported(process.stderr)
+
+
+@pytest.mark.xfail(raises=DeletedRowRestored, strict=True)
+def test_repeating_an_import_that_was_published_before_the_upgrade_keeps_deletes(cluster):
+    node, path, row = cluster.start_node("all"), cluster.directory / "rows.jsonl", {"id": 1, "vector": [1]}
+    path.write_text(json.dumps(row))
+    # Formats 1 to 3 discard the resume key at the publication, which leaves the state of an import without a key.
+    node.retry_request("POST", "/v1/namespaces/docs/imports", {})
+    node.retry_request("PUT", "/v1/namespaces/docs/imports/1/parts/0", {"upsert_rows": [row]})
+    node.retry_request("POST", "/v1/namespaces/docs/imports/1/commit", {"part_count": 1})
+    wait_until("the import is published", lambda: node.count_rows() == 1)
+    node.write_rows({"deletes": [1]})
+    cluster.run_command(node, "import", "--namespace=docs", path)
+    if node.count_rows() != 0:
+        raise DeletedRowRestored
+
+
+@pytest.mark.xfail(raises=RestartedNodeIgnored, strict=True)
+def test_import_uses_a_restarted_node_after_all_other_nodes_have_failed(cluster):
+    (first, second), path = cluster.start_nodes(2, "all"), cluster.directory / "rows.jsonl"
+    path.write_text("[1]\n" * 200)
+    cluster.configure_store(profile="brief")
+    flags = ["--namespace=docs", "--part-size=1", "--concurrency=1", "--retry-timeout=5s"]
+    arguments = [BINARY_DIRECTORY / "pagevec", "import", f"--url=http://127.0.0.1:{first.port}", *flags, path]
+    command = subprocess.Popen(arguments, env=ENVIRONMENT, stderr=subprocess.PIPE, text=True)
+    try:
+        wait_until(
+            "a part is stored",
+            lambda: first.send_request("GET", "/v1/namespaces/docs/imports/1/parts/0").status == 200,
+        )
+        command.send_signal(signal.SIGSTOP)
+        first.kill_process()
+        second.kill_process()
+        address = f"127.0.0.1:{second.port}"
+        arguments = [str(argument).replace("127.0.0.1:0", address) for argument in second.process.args]
+        second.process = subprocess.Popen(arguments, env={**ENVIRONMENT, "AWS_ACCESS_KEY_ID": "all"})
+        wait_until("the node is ready", lambda: second.send_request("GET", "/readyz").status == 200)
+        command.send_signal(signal.SIGCONT)
+        if "repeat the command" in (message := command.communicate(timeout=120)[1]):
+            raise RestartedNodeIgnored(message)
+        assert command.returncode == 0, message
+    finally:
+        command.kill()
