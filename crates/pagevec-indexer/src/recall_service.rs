@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{ExactQuery, Filter, Hit, NeighborList, RowBatch, SearchOutput, SearchRequest, Strategy};
+use pagevec_index::{
+    ExactQuery, Filter, Hit, NeighborList, RowBatch, RowMatcher, SearchOutput, SearchRequest, Strategy,
+};
 use pagevec_serving::{
     Artifacts, LookupRequest, Namespace, NamespaceRegistry, QueryService, ReadSet, Snapshot, SnapshotCache,
 };
@@ -94,7 +96,8 @@ impl RecallService {
             (&snapshot.index, &Artifacts::new(&self.store, &namespace.name, Priority::Warming));
         let (metric, dimension) = (index.view.get_metric(), index.view.get_dimension());
         let create_row_filter = |is_run: bool| {
-            let (snapshot, filter) = (snapshot.clone(), Arc::new(template.filter.clone()));
+            let (snapshot, filter) =
+                (snapshot.clone(), Arc::new(template.filter.clone().map(RowMatcher::new)));
             move |rows: &mut RowBatch| {
                 snapshot.log.get_patches().patch_rows(rows);
                 let is_match = |(id, attributes)| {

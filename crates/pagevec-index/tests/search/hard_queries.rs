@@ -226,9 +226,28 @@ fn rows_between_two_topics_are_found_by_their_own_vectors() {
         mix_vectors(&[(weight, first), (1.0 - weight, second), (0.2, &noise)])
     };
     let rows: Vec<_> = (0..100_000).map(draw_row).collect();
-    let model = create_model(Metric::Cosine, &rows);
+    check_own_rows(&create_model(Metric::Cosine, &rows));
+}
+
+#[test]
+fn rows_of_widely_varying_norms_are_found_by_their_own_vectors() {
+    let mut random = StdRng::seed_from_u64(18);
+    let topics: Vec<_> = (0..200).map(|_| draw_direction(&mut random, 32)).collect();
+    let draw_row = |index: usize| {
+        let norm = (1.7 * draw_gaussians(&mut random, 1)[0]).exp();
+        let row = mix_vectors(&[(1.0, &topics[index % 200]), (0.6, &draw_direction(&mut random, 32))]);
+        row.into_iter().map(move |value| norm * value)
+    };
+    let mut model = Model { layout: Default::default(), ..Model::new(Metric::EuclideanSquared, 32) };
+    model.add_run(0, &Vec::from_iter((0..120_000).flat_map(draw_row)));
+    check_own_rows(&model);
+}
+
+/// Requires half of the 1% of misses that are allowed.
+fn check_own_rows(model: &Model) {
     let is_missed =
-        |(id, row): &(u64, &Vec<f32>)| !list_hit_ids(&model, create_request(row, 10)).any(|hit| hit == *id);
-    let miss_count = (0..3_000).zip(&rows).filter(is_missed).count();
-    assert!(miss_count <= 15, "{miss_count} of 3,000 rows are missed");
+        |id: &u64| !list_hit_ids(model, create_request(&model.rows[id].0, 10)).any(|hit| hit == *id);
+    let miss_count = (0..3_000).filter(is_missed).count();
+    println!("{miss_count} of 3,000 rows are missed");
+    assert!(miss_count <= 15);
 }

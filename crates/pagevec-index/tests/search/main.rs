@@ -2,6 +2,7 @@
 
 mod distributions;
 mod hard_queries;
+mod known_issues;
 mod layers;
 mod model;
 mod noisy_copies;

@@ -15,7 +15,12 @@ const MIN_STANDARD_DEVIATION: f64 = 0.07;
 /// The alignment threshold takes these quantiles of the stored rows' alignments, in turn.
 const THRESHOLD_QUANTILES: [f64; 4] = [0.05, 0.12, 0.25, 0.5];
 const EXTRA_EFFORT_STEP: u8 = 2;
+/// An index that needs any extra effort gets this much, since some queries are harder than every class: those whose
+/// neighbors share only a name with them.
+const MIN_EXTRA_EFFORT: u8 = 8;
 const MAX_EXTRA_EFFORT: u8 = 16;
+/// From this recall on, a class gets only the smallest boost, since a larger one also slows ordinary queries.
+const SAFE_RECALL: f64 = 0.965;
 /// More extra effort helps a query that gets at least this fraction of it.
 const MIN_EFFECTIVE_BOOST_FRACTION: f32 = 0.25;
 /// The queries without tied neighbors have a mean of their own from this count on.
@@ -163,9 +168,11 @@ impl Measurement {
         let next_threshold = thresholds.iter().find(|&&threshold| threshold > boost.alignment_threshold);
         let with_next_threshold = next_threshold.map(|&alignment_threshold| EffortBoost {
             alignment_threshold,
-            max_extra_effort: boost.max_extra_effort.max(EXTRA_EFFORT_STEP),
+            max_extra_effort: boost.max_extra_effort.max(MIN_EXTRA_EFFORT),
         });
+        let is_safe = boost.max_extra_effort >= MIN_EXTRA_EFFORT && !self.is_below(SAFE_RECALL);
         match boosted_misses >= other_misses {
+            _ if is_safe => None,
             true => with_more_effort.or(with_next_threshold),
             false => with_next_threshold.or(with_more_effort),
         }

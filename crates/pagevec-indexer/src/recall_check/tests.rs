@@ -190,10 +190,10 @@ fn a_near_exhaustive_effort_raises_an_alarm_in_every_publication() {
 fn a_failing_derived_class_gets_a_boost_that_spares_stored_rows() {
     for failing_class in [Mean, Perturbed] {
         let searcher =
-            create_searcher(|class, effort| if class == failing_class && effort < 18 { 0.9 } else { 0.99 });
+            create_searcher(|class, effort| if class == failing_class && effort < 22 { 0.9 } else { 0.99 });
         let report = run_check(&searcher, DEFAULT_SETTINGS, AllClasses).unwrap();
         let SearchSettings { effort, boost } = report.settings;
-        assert_eq!((effort, boost.max_extra_effort, report.alarm), (DEFAULT_EFFORT, 6, None));
+        assert_eq!((effort, boost.max_extra_effort, report.alarm), (DEFAULT_EFFORT, 10, None));
         assert_eq!(boost.compute_extra_effort(0.52), 0);
         assert!(report.mean_query_recall > Some(0.98) && report.perturbed_query_recall > Some(0.98));
     }
@@ -387,10 +387,17 @@ impl Searcher for LossySearcher {
 fn missed_own_rows_and_low_filtered_recall_raise_the_settings() {
     let mut queries = create_queries(0);
     queries.iter_mut().step_by(4).for_each(|query| query.class = QueryClass::Exclusion);
-    let searcher = &LossySearcher { own_row_effort: 14, range_extra_effort: 4 };
+    let searcher = &LossySearcher { own_row_effort: 14, range_extra_effort: 10 };
     let check = RecallCheck { searcher, queries: &queries, row_count: 1000, deadline: None };
     for effort in [DEFAULT_EFFORT, 16] {
         let report = block_on(check.choose_settings(create_settings(effort, 0.0, 0), Calibration)).unwrap();
-        assert_eq!((report.settings, report.alarm), (create_settings(14, 0.5, 4), None));
+        assert_eq!((report.settings, report.alarm), (create_settings(14, 0.5, 10), None));
     }
+}
+
+#[test]
+fn a_class_just_below_its_target_gets_the_smallest_boost() {
+    let searcher = create_searcher(|class, _| if class == Mean { 0.972 } else { 0.99 });
+    let boost = run_check(&searcher, DEFAULT_SETTINGS, Calibration).unwrap().settings.boost;
+    assert_eq!([0.3, 0.52].map(|alignment| boost.compute_extra_effort(alignment)), [8, 0]);
 }
