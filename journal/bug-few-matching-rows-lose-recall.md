@@ -11,6 +11,6 @@
 **Rejected.** An exhaustive search below some number of matches, which only moves the problem to that number.
 
 **Cost.** Filtered queries on scattered chunks take 23 to 46% more reads. Queries on a deleted topic take 8.7 reads, so the limit of
-`unindexed_deletes_and_overwrites_cost_few_further_stages` rose from 8 to 9.5.
+`unindexed_deletes_and_overwrites_cost_few_further_stages` rose from 8 to 9.5. The old limit remains as an expected failure.
 
 **Test.** `recall_holds_among_forty_scattered_rows`.

@@ -21,6 +21,6 @@ The recall check raises the effort if stored rows are missing from their own ans
 With a sigma of 1.7, misses fell from 1.6% to 0.3%.
 
 **Cost.** 5.6% more codes on 250,000 generated embeddings in 8 runs. The owners' CPU time went from 0.65 to between 0.8 and 1.0 ms, in single runs on a loaded machine.
-`look_ahead_reaches_its_recall_in_one_round_of_few_reads` scanned 22,487 codes with a limit of 22,500, and now about 22,800 with a limit of 24,000.
+`look_ahead_reaches_its_recall_in_one_round_of_few_reads` scanned 22,487 codes with a limit of 22,500, and now about 22,800 with a limit of 24,000. The old limit remains as an expected failure.
 
 **Tests.** `rows_between_two_topics_are_found_by_their_own_vectors`, `rows_of_widely_varying_norms_are_found_by_their_own_vectors`.

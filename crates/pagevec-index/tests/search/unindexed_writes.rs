@@ -16,13 +16,19 @@ fn compute_mean(outputs: &[SearchOutput], get_count: fn(&SearchOutput) -> u32) -
     f64::from(outputs.iter().map(get_count).sum::<u32>()) / outputs.len() as f64
 }
 
-#[test]
-fn unindexed_deletes_and_overwrites_cost_few_further_stages() {
+/// Returns a run whose log deletes some topics, with queries on those topics.
+pub fn create_model_with_deleted_topics() -> (Model, Vec<f32>) {
     let mut model = Model::new(Metric::Cosine, DIMENSION);
     model.add_run(0, &GENERATOR.generate_rows(0..ROW_COUNT));
     let topic_ids: Vec<u64> = (0..ROW_COUNT).filter(|&id| GENERATOR.get_row_topic(id) < 16).collect();
     let queries: Vec<f32> = topic_ids[..50].iter().flat_map(|&id| GENERATOR.generate_row(id)).collect();
     topic_ids.chunks(700).for_each(|ids| model.add_log(0, &[], ids));
+    (model, queries)
+}
+
+#[test]
+fn unindexed_deletes_and_overwrites_cost_few_further_stages() {
+    let (mut model, queries) = create_model_with_deleted_topics();
     let (recall, outputs) = run_queries(&model, &queries, &Default::default());
     let stage_count = compute_mean(&outputs, |output| output.scan_stages);
     let read_count = compute_mean(&outputs, |output| output.read_count);
