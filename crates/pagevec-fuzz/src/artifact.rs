@@ -13,7 +13,7 @@ use crate::samples::{DIMENSION, TABLES, list_filters, read_bucket};
 
 /// The length, the checksum, the version and the kind: see `docs/format.md`.
 const HEADER_BYTES: usize = 10;
-const PRIMARY_RECORD_KIND: u8 = 1;
+pub const PRIMARY_RECORD_KIND: u8 = 1;
 const RUN_TOP_KIND: u8 = 5;
 const LOG_INDEX_KIND: u8 = 6;
 const FIXTURE_DIMENSIONS: [(&str, usize); 3] = [("integers", 16), ("strings", 12), ("uuids", 5)];

@@ -6,6 +6,7 @@ mod mutator;
 mod samples;
 mod targets;
 
+pub use artifact::{ARTIFACTS, AlteredArtifact, PRIMARY_RECORD_KIND};
 pub use mutator::mutate_payload;
 pub use targets::*;
 

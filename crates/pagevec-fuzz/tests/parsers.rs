@@ -1,6 +1,7 @@
 //! Runs each target on fixed mutations of its seeds.
 
 use pagevec_fuzz::*;
+use pagevec_index::decode_rows;
 
 const THREAD_COUNT: usize = 8;
 
@@ -63,4 +64,22 @@ fn mutated_pages_never_panic() {
 #[test]
 fn mutated_requests_are_refused_or_stored_unchanged() {
     check_target(&REQUESTS, 30_000);
+}
+
+/// An exhaustive search then has fewer than `top_k` finite distances, although its bound excludes further rows.
+#[test]
+fn a_record_with_a_nan_component_ends_the_search_with_an_error() {
+    let original = ARTIFACTS.iter().find(|artifact| artifact.is_log).unwrap();
+    let mut records = original.frames.iter().filter(|(_, kind)| **kind == PRIMARY_RECORD_KIND);
+    let has_error = records.any(|(&frame, _)| {
+        let mut payload = original.get_payload(&frame);
+        let bytes = AlteredArtifact { original, frame, payload: &payload }.read_range(&frame);
+        let vector = decode_rows(&frame, &bytes, original.dimension).unwrap().1.vectors;
+        let vector_bytes = Vec::from_iter(vector.iter().flat_map(|value| value.to_le_bytes()));
+        let offset = payload.windows(vector_bytes.len()).position(|bytes| bytes == vector_bytes).unwrap();
+        payload[offset..][..4].copy_from_slice(&f32::NAN.to_le_bytes());
+        query_artifact(AlteredArtifact { original, frame, payload: &payload })
+            .is_err_and(|error| error.message.contains("distance estimates"))
+    });
+    assert!(has_error, "no altered record is a candidate of the exhaustive search");
 }
