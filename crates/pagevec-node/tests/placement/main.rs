@@ -65,6 +65,8 @@ async fn the_segments_of_hot_topics_gain_replicas_without_reloading_the_index() 
     let after = fleet.measure_load(Traffic::HotTopics, 60).await;
     println!("{before:?}\n{after:?}");
     assert!(after.message_imbalance <= 2.0 && after.scan_imbalance <= 0.8 * before.scan_imbalance);
+    // Coordinators that keep their load history from before the rebalancing exceed this.
+    assert!(after.scan_imbalance <= 1.6);
     assert!(after.calls_per_query <= before.calls_per_query);
     assert!(fleet.sum_counter(ALL_LOADS) <= 1.8 * load_count && fleet.sum_counter(DEMAND_LOADS) == 0.0);
 }

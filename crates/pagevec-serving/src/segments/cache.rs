@@ -228,7 +228,10 @@ impl SegmentCache {
             run_set.get_runs().iter().map(|run| (run.info.id, run.info.code_width)).collect();
         let mut residency = self.residency.write();
         if let Some(active) = residency.namespaces.get_mut(&run_set.namespace.name) {
-            let old = active.run_set.send_replace(run_set);
+            let old = active.run_set.send_replace(run_set.clone());
+            if run_set.has_moved_segments(&old) {
+                self.locator.reset_task_counts();
+            }
             // Besides its page set, a node can hold pages that it has loaded for a candidate or on demand.
             let retired_runs = old
                 .get_runs()

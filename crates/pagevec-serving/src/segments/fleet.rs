@@ -127,6 +127,11 @@ impl Fleet {
         }
     }
 
+    pub fn reset_task_counts(&self) {
+        self.owners.iter().for_each(|owner| owner.recent_task_count.store(0, Ordering::Relaxed));
+        self.recent_task_count.store(0, Ordering::Relaxed);
+    }
+
     /// Returns the share of the recent tasks that went to `owner`, divided by its share of the memory.
     pub fn compute_relative_load(&self, owner: &Owner) -> f32 {
         let memory_share = owner.member.memory_bytes.max(1) as f32 / self.memory_bytes as f32;

@@ -75,6 +75,11 @@ impl SegmentLocator {
         run_set.get_routes(self.get_fleets())
     }
 
+    /// Discards the load history of the nodes. After a rebalancing, it would send too many tasks to the new replicas.
+    pub(super) fn reset_task_counts(&self) {
+        self.get_fleets().serving.reset_task_counts();
+    }
+
     /// Whether so many nodes were lost within `duration` that a segment can have lost all its replicas.
     pub(super) fn has_lost_replicas_within(&self, duration: Duration) -> bool {
         self.loss_times.lock().get(self.replica_count - 1).is_some_and(|time| time.elapsed() < duration)

@@ -6,6 +6,7 @@ use pagevec_catalog::{DeleteSet, ShardAssignment};
 use pagevec_index::{CodeWidth, RunInfo, RunShards, RunTop, SegmentInfo};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
+use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::assignment::Assignment;
@@ -69,6 +70,15 @@ impl RunSet {
 
     pub fn get_runs(&self) -> &[RunState] {
         &self.runs
+    }
+
+    /// Returns whether a run of `previous` is now assigned to other shards.
+    pub(super) fn has_moved_segments(&self, previous: &Self) -> bool {
+        let previous_shards: FxHashMap<_, _> =
+            previous.runs.iter().map(|run| (run.info.id, &run.shards.segments)).collect();
+        self.runs.iter().any(|run| {
+            previous_shards.get(&run.info.id).is_some_and(|&shards| *shards != run.shards.segments)
+        })
     }
 
     /// Returns the memory of one replica at the smallest code width, and of the top layers on `node_count` nodes.
