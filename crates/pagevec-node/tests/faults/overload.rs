@@ -32,9 +32,9 @@ async fn hold_fault(set_fault: impl Fn(bool)) {
     set_fault(false);
 }
 
-/// Finds the highest rate that the fleet serves with a p99 of 300 ms, and offers at least `load_percent` of that.
-async fn offer_overload(fleet: &Fleet, load_percent: usize, min_throughput_percent: usize) -> Outcomes {
-    let mut capacity = 40;
+/// Returns the highest rate, from `min_rate` on, that the fleet serves with a p99 of 300 ms.
+async fn find_capacity(fleet: &Fleet, min_rate: usize) -> usize {
+    let mut capacity = min_rate;
     loop {
         let outcomes = fleet.send_queries(capacity * 5 / 4, 3).await.await;
         if outcomes.count_failures() > 0 || outcomes.compute_percentile_ms(99) > 300 {
@@ -44,6 +44,12 @@ async fn offer_overload(fleet: &Fleet, load_percent: usize, min_throughput_perce
     }
     sleep(Duration::from_secs(5)).await;
     println!("capacity: {capacity} queries/s");
+    capacity
+}
+
+/// Offers at least `load_percent` of the capacity.
+async fn offer_overload(fleet: &Fleet, load_percent: usize, min_throughput_percent: usize) -> Outcomes {
+    let capacity = find_capacity(fleet, 40).await;
     // The true capacity is up to one step higher.
     let outcomes = measure_fault(fleet, capacity / 3, capacity * 5 / 4 * load_percent / 100, async {}).await;
     let successes = outcomes.select_successes();
@@ -107,6 +113,39 @@ async fn slightly_overloaded_replicas_cause_quick_refusals() {
     }
 }
 
+/// Every node coordinates, so each sees only a sixtieth of the late replies.
+async fn overload_replicas_of_sixty_coordinators(fleet: Fleet, load_percent: usize) {
+    const OVERLOAD_SECONDS: u64 = 15;
+    fleet.freeze_version();
+    (0..60).for_each(|index| fleet.set_cpu_slowdown(index, 4.0));
+    let capacity = find_capacity(&fleet, 400).await;
+    let outcomes = fleet.send_queries(capacity * 5 / 4 * load_percent / 100, OVERLOAD_SECONDS).await.await;
+    println!("{outcomes}");
+    let (successes, refusals) = (outcomes.select_successes(), outcomes.select_failures());
+    assert!(successes.0.len() >= capacity * OVERLOAD_SECONDS as usize * 80 / 100, "{outcomes}");
+    assert!(!refusals.0.is_empty() && refusals.compute_percentile_ms(90) <= 300, "{outcomes}");
+    assert!(successes.compute_percentile_ms(99) <= 1000, "the p99 of the successes exceeds 1 s: {outcomes}");
+}
+
+/// A known issue. The throughput and the latency of the refusals hold.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the p99 of the successes exceeds 1 s")]
+async fn sixty_overloaded_coordinators_keep_throughput_and_latency() {
+    for seed in 0..4 {
+        overload_replicas_of_sixty_coordinators(
+            Fleet::start_with_seed(60, Traffic::Uniform, seed).await,
+            300,
+        )
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sixty_slightly_overloaded_coordinators_keep_throughput_and_latency() {
+    // This fleet's highest throughput is about 125%, so the load is 1.2 times that.
+    overload_replicas_of_sixty_coordinators(Fleet::start(60, Traffic::Uniform).await, 150).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn store_that_is_slow_at_any_load_causes_no_refusal() {
     let fleet = Fleet::start(4, Traffic::Uniform).await;
@@ -120,12 +159,16 @@ async fn store_that_is_slow_at_any_load_causes_no_refusal() {
 }
 
 /// Slows the machines `slow_indexes` down until queries are refused.
-async fn overload_slow_machines(fleet: &Fleet, slow_indexes: &BTreeSet<usize>) -> Outcomes {
+async fn overload_slow_machines(
+    fleet: &Fleet,
+    node_count: usize,
+    slow_indexes: &BTreeSet<usize>,
+) -> Outcomes {
     const RATE: usize = 160;
     fleet.bypassed_indexes.lock().extend(slow_indexes);
     fleet.freeze_version();
-    // The slowdown that overloads them depends on their segments.
-    let mut slowdown = 20.0;
+    // The slowdown that overloads them depends on their segments, and on their share of the queries.
+    let mut slowdown = 1.25 * node_count as f64;
     loop {
         let set_fault = |is_slow| {
             slow_indexes
@@ -147,16 +190,25 @@ async fn overload_slow_machines(fleet: &Fleet, slow_indexes: &BTreeSet<usize>) -
 #[should_panic(expected = "refusals wait for a saturated replica")]
 async fn slow_machines_cause_quick_refusals() {
     let fleet = Fleet::start(16, Traffic::Uniform).await;
-    let outcomes = overload_slow_machines(&fleet, &fleet.bucket.find_only_replicas(3)).await;
+    let outcomes = overload_slow_machines(&fleet, 16, &fleet.bucket.find_only_replicas(3)).await;
     let refusals = outcomes.select_failures();
     assert!(refusals.compute_percentile_ms(50) <= 10, "refusals wait for a saturated replica: {refusals}");
 }
 
 #[tokio::test(start_paused = true)]
 async fn slow_machines_cause_refusals_only_of_the_queries_that_need_them() {
-    let fleet = Fleet::start(16, Traffic::Uniform).await;
+    check_refusals_beside_slow_machines(16).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn sixty_coordinators_refuse_only_the_queries_that_need_slow_machines() {
+    check_refusals_beside_slow_machines(63).await;
+}
+
+async fn check_refusals_beside_slow_machines(node_count: usize) {
+    let fleet = Fleet::start(node_count, Traffic::Uniform).await;
     let slow_indexes = fleet.bucket.find_only_replicas(3);
-    let outcomes = overload_slow_machines(&fleet, &slow_indexes).await;
+    let outcomes = overload_slow_machines(&fleet, node_count, &slow_indexes).await;
     slow_indexes.iter().for_each(|&index| fleet.network.isolate(&format_address(index)));
     let failures = outcomes.select_failures().0.into_iter();
     let repetitions = join_all(failures.map(|failure| fleet.send_query(failure.vector_seed, 0))).await;

@@ -76,10 +76,15 @@ async fn reported_recall_and_ground_truth_hold_for_rows_with_one_huge_component(
         let ids = list_ids(&node.api.post_body("docs/query", body).await.expect_success()["rows"]);
         found_count += rank_rows(query).take(10).filter(|id| ids.contains(id)).count();
     }
-    let publication = wait_for_complete_check(&node, INDEXED_ROW_COUNT).await.pop().unwrap();
+    let publications = wait_for_complete_check(&node, INDEXED_ROW_COUNT).await;
+    let (publication, earlier_publications) = publications.split_last().unwrap();
     assert!(found_count >= 950, "{found_count} of 1,000 neighbors, {publication}");
     for field in ["recall", "mean_query_recall", "perturbed_query_recall", "exclusion_query_recall"] {
         assert!(publication[field].as_f64() >= Some(0.95), "{publication}");
+        for earlier in earlier_publications {
+            let is_deferred = field != "recall" && earlier[field].is_null();
+            assert!(is_deferred || earlier[field].as_f64() >= Some(0.95), "{earlier}");
+        }
     }
 
     node.api.post_body("docs", json!({"deletes": Vec::from_iter(0..900)})).await.expect_success();
@@ -133,14 +138,20 @@ async fn rows_that_codes_cannot_separate_are_published_with_a_visible_alarm() {
     let rows: Vec<_> = rows.map(|(id, vector)| json!({"id": id, "vector": vector, "text": text})).collect();
     let get_alarm_after = async |body: Json, row_count: usize| {
         node.api.post_body("docs", body).await.expect_success();
-        let mut publication = wait_for_complete_check(&node, row_count).await.pop().unwrap();
+        let mut publications = wait_for_complete_check(&node, row_count).await;
+        publications.retain(|publication| publication["row_count"] == row_count);
+        let alarm = publications[0]["alarm"].clone();
         // Every stored row among the validation queries is measured, however many rows its search reads.
         let expected_count = (row_count / 64).max(32).div_ceil(2).min(row_count);
-        assert_eq!(publication["probe_count"], expected_count, "{publication}");
-        assert_eq!(publication["recall"].is_null(), row_count == 0, "{publication}");
+        assert_eq!(publications.last().unwrap()["probe_count"], expected_count, "{publications:?}");
+        for publication in publications {
+            let meets_target = publication["recall"].as_f64().map(|recall| recall >= 0.95);
+            assert_eq!(meets_target, (row_count > 0).then_some(true), "{publication}");
+            assert_eq!(publication["alarm"], alarm, "{publication}");
+        }
         let output = create_command().args(["status", "--url", &node.api.url]).output().await.unwrap();
         assert!(output.status.success(), "{output:?}");
-        (publication["alarm"].take(), String::from_utf8(output.stdout).unwrap().contains("ALARM docs: "))
+        (alarm, String::from_utf8(output.stdout).unwrap().contains("ALARM docs: "))
     };
 
     let body = json!({"upsert_rows": rows, "distance_metric": "euclidean_squared"});
