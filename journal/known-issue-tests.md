@@ -14,7 +14,7 @@ A model audit listed the tests that had been eased, and model testers wrote the 
 
 With CPUs eight times slower than normal, the ramp understated the capacity so much that 1.2 times the load caused no refusal. Three times the load had a p99 of 1,453 ms.
 The tests use the factor of four of the other overloaded replicas, require refusals, and hold the load for 15 s, which keeps each within a CPU minute.
-At three times the capacity, successful queries have a p99 of 1.1 s against the limit of 1 s. That is an expected failure; no fix was tried.
+At three times the capacity, successful queries have a p99 of 1.03 to 1.11 s against the limit of 1 s. That is an expected failure; no fix was tried.
 
 ## Deleted results in small segments
 

@@ -48,7 +48,7 @@ pub struct Fleet {
     /// All other metrics.
     shared_metrics: PrometheusHandle,
     _recorder_guard: metrics::LocalRecorderGuard<'static>,
-    random: Environment,
+    pub random: Environment,
     /// Query nodes that start are spread over this many zones.
     pub zone_count: usize,
     /// The rate at which nodes that start load segments in the background.
@@ -70,7 +70,7 @@ fn read_counter(metrics: &PrometheusHandle, name: &str) -> f64 {
 }
 
 impl Fleet {
-    /// Creates a fleet without nodes. `FLEET_SEED` selects another run.
+    /// Creates a fleet without nodes.
     pub fn new(max_run_row_count: u64) -> Self {
         let recorder = Box::leak(Box::new(PrometheusBuilder::new().build_recorder()));
         let throttle = ThrottleConfig { wait_get_per_call: READ_LATENCY, ..ThrottleConfig::default() };
@@ -88,9 +88,7 @@ impl Fleet {
             nodes: BTreeMap::new(),
             shared_metrics: recorder.handle(),
             _recorder_guard: metrics::set_default_local_recorder(recorder),
-            random: Environment::simulated(
-                std::env::var("FLEET_SEED").map_or(0, |seed| seed.parse().unwrap()),
-            ),
+            random: Environment::simulated(0),
             zone_count: 1,
             warming_bytes_per_second: None,
         }
