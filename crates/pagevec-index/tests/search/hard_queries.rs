@@ -81,11 +81,22 @@ fn recall_holds_when_a_filter_excludes_the_earlier_results() {
 
 #[test]
 fn recall_holds_when_the_earlier_results_are_deleted() {
+    let model = Model { layout: Default::default(), ..Model::new(Metric::Cosine, 300) };
+    check_recall_after_deleting_results(model, 90_000);
+}
+
+/// A known issue: the default recall holds, but a `recall_target` of 0.99 finds only 296 of 300 neighbors.
+#[test]
+#[should_panic(expected = "with recall_target Some(0.99)")]
+fn recall_holds_when_the_earlier_results_are_deleted_from_small_segments() {
+    check_recall_after_deleting_results(Model::new(Metric::Cosine, 300), 50_000);
+}
+
+fn check_recall_after_deleting_results(mut model: Model, row_count: usize) {
     let mut random = StdRng::seed_from_u64(11);
     let draw_vector =
         |_| (5..).zip(draw_gaussians(&mut random, 300)).map(|(axis, value)| value / axis as f32).collect();
-    let vectors: Vec<Vec<f32>> = (0..90_030).map(draw_vector).collect();
-    let mut model = Model { layout: Default::default(), ..Model::new(Metric::Cosine, 300) };
+    let vectors: Vec<Vec<f32>> = (0..row_count + 30).map(draw_vector).collect();
     model.add_run(0, &vectors[30..].concat());
     let requests = vectors[..30].iter().map(|query| create_request(query, 10));
     for _ in 0..28 {
