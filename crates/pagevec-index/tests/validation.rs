@@ -155,22 +155,18 @@ fn filters_follow_the_documented_semantics() {
 }
 
 #[test]
-fn datetime_operand_between_two_milliseconds_is_compared_exactly_or_refused() {
-    let (before_row, after_row) = ([vec![2], vec![0, 1]], [vec![0, 2], vec![1]]);
-    for (operand, [lower_ids, higher_ids]) in [
-        ("2019-05-31T23:59:59.999999Z", &before_row),
-        ("2019-06-01T00:00:00.000001Z", &after_row),
-        ("2019-06-01 02:00:00,0009+02", &after_row),
-        ("20190601T000000.000000000001Z", &after_row),
+fn datetime_operand_between_two_milliseconds_is_refused() {
+    for (operand, rounded) in [
+        ("2019-05-31T23:59:59.999999Z", "2019-05-31T23:59:59.999Z"),
+        ("2019-06-01T00:00:00.000001Z", "2019-06-01T00:00:00.000Z"),
+        ("2019-06-01 02:00:00,0009+02", "2019-06-01T00:00:00.000Z"),
+        ("20190601T000000.000000000001Z", "2019-06-01T00:00:00.000Z"),
     ] {
-        for (operator, expected) in
-            [("Lt", lower_ids), ("Lte", lower_ids), ("Gt", higher_ids), ("Gte", higher_ids)]
-        {
-            let expected = expected.iter().copied().map(RowId::Integer).collect();
-            assert_eq!(select_ids(&json!(["sent", operator, operand])), Ok(expected), "{operator} {operand}");
-        }
-        for operator in ["Eq", "NotEq", "In", "NotIn"] {
-            assert_refused(select_ids(&json!(["sent", operator, operand])), "fraction of a millisecond");
+        for operator in ["Lt", "Lte", "Gt", "Gte", "Eq", "NotEq", "In", "NotIn"] {
+            for expected in ["fraction of a millisecond", rounded] {
+                assert_refused(select_ids(&json!(["sent", operator, operand])), expected);
+            }
+            select_ids(&json!(["sent", operator, rounded])).unwrap();
         }
     }
     assert_eq!(
@@ -272,6 +268,22 @@ fn references_are_checked_even_if_no_row_has_their_value() {
         ("owner", "Eq", "matter"),
     ]) {
         conform_condition(attribute, operator, new_attribute).unwrap();
+    }
+}
+
+#[test]
+fn reference_to_a_datetime_with_microseconds_equals_the_stored_value() {
+    let mut request =
+        create_request(json!([{"sent": "2019-06-01T00:00:00.123456Z"}]), json!({"sent": "datetime"}));
+    let schema = request.conform(None).unwrap();
+    for operator in ["Lt", "Gte", "Eq"] {
+        let condition = Condition::from_json(&json!(["sent", operator, {"$ref_new": "sent"}])).unwrap();
+        let mut filters = [
+            condition.bind_values(&request.upserts.attributes[0]),
+            Filter::from_json(&json!(["sent", operator, "2019-06-01T00:00:00.123Z"])).unwrap(),
+        ];
+        filters.iter_mut().for_each(|filter| schema.conform_filter(filter).unwrap());
+        assert_eq!(filters[0], filters[1]);
     }
 }
 

@@ -65,14 +65,14 @@ impl Validator<'_> {
                 }
                 Ok(())
             }
-            Filter::Compare { attribute, operator: conformed_operator, value } => {
-                let (name, operator) = (abbreviate_text(&attribute), *conformed_operator);
+            Filter::Compare { attribute, operator, value } => {
+                let (name, operator) = (abbreviate_text(&attribute), *operator);
                 let add_context =
                     |error: InvalidInput| error.with_context(format_args!("{operator:?} on {name:?}"));
                 check_operand_shape(operator, value.as_ref()).map_err(add_context)?;
                 if attribute != ID_FIELD {
                     return self
-                        .conform_attribute_condition(attribute, conformed_operator, value.as_mut())
+                        .conform_attribute_condition(attribute, operator, value.as_mut())
                         .map_err(add_context);
                 }
                 if let Some(operand) = value {
@@ -86,7 +86,7 @@ impl Validator<'_> {
     fn conform_attribute_condition(
         &mut self,
         attribute: &str,
-        operator: &mut Operator,
+        operator: Operator,
         operand: Option<&mut Value>,
     ) -> Result<(), InvalidInput> {
         let Some(declared) = self.schema.attributes.get(attribute) else {
@@ -97,12 +97,12 @@ impl Validator<'_> {
         let attribute_type = declared.attribute_type;
         if attribute_type.is_array {
             ensure_input!(
-                requires_array_attribute(*operator) || matches!(operator, Operator::In | Operator::NotIn),
+                requires_array_attribute(operator) || matches!(operator, Operator::In | Operator::NotIn),
                 "operator does not apply to type {attribute_type}; use Contains or ContainsAny"
             );
         } else {
             ensure_input!(
-                !requires_array_attribute(*operator),
+                !requires_array_attribute(operator),
                 "operator needs an array, got type {attribute_type}"
             );
         }
@@ -115,9 +115,12 @@ impl Validator<'_> {
             let is_rounded = attribute_type.scalar == ScalarType::Datetime
                 && matches!(element, Value::Text(text) if has_submilliseconds(text));
             element.conform_scalar(attribute_type.scalar)?;
-            if is_rounded {
-                *operator = adapt_to_rounded_datetime(*operator, element)?;
-            }
+            // A stored value equal to `element` can have been written with a time before, at or after the operand.
+            ensure_input!(
+                !is_rounded,
+                "the operand has a fraction of a millisecond, but stored datetimes are rounded down to milliseconds; \
+                 send at most 3 fractional digits, such as {element}"
+            );
         }
         Ok(())
     }
@@ -145,18 +148,6 @@ impl Validator<'_> {
             Ok(id)
         })
         .collect()
-    }
-}
-
-/// Returns the operator that gives on the operand `rounded` what `operator` gives on a time within the next millisecond.
-/// No stored value equals such a time, not even one that was written with it, so a test for equality is a mistake.
-fn adapt_to_rounded_datetime(operator: Operator, rounded: &Value) -> Result<Operator, InvalidInput> {
-    match operator {
-        Operator::Lt | Operator::Lte => Ok(Operator::Lte),
-        Operator::Gt | Operator::Gte => Ok(Operator::Gt),
-        _ => Err(InvalidInput::new(format!(
-            "the operand has a fraction of a millisecond, but datetimes are stored in whole milliseconds; use {rounded}"
-        ))),
     }
 }
 
