@@ -9,7 +9,7 @@ delete filter over patched lists stalled the committer for 10 s.
 thread. A list counted as one condition when a subquery chose its thread.
 
 **Fix.** `RowMatcher` and the rewrite for patches sort each list once and search it. 128 values count as one condition. Above 64 conditions,
-the scoring of ranges, the scan of the log and the rewrite run on compute threads.
+the scoring of ranges, the scan of the log and the rewrite run on [the heavy pool](bug-search-behind-counts.md).
 
 **Cost.** A filtered search copies its filter once more.
 

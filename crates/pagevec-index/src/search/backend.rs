@@ -53,6 +53,14 @@ pub trait SearchBackend: Sync {
         async { work() }
     }
 
+    /// Like [`Self::compute`], for the `work` of a costly filter, which must not share a queue with other kinds of query.
+    fn compute_heavy<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = T> + Send {
+        self.compute(work)
+    }
+
     /// Records that the search has decoded `byte_count` more bytes of its answer. The error ends the search.
     fn charge_memory(&self, _byte_count: usize) -> Result<(), Self::Error> {
         Ok(())

@@ -58,14 +58,12 @@ impl LogScan {
         if inputs.is_empty() || !query.get_filter().is_some_and(Filter::is_costly) {
             return Ok(self.scan_objects(&inputs, run_count)?);
         }
-        for input in inputs {
-            // If the future is dropped, the next call starts again.
-            let mut scan = std::mem::replace(self, Self::new(&self.query, self.initial_bound));
-            *self = context
-                .backend
-                .compute(move || scan.scan_objects(&[input], run_count).map(|()| scan))
-                .await?;
-        }
+        // If the future is dropped, the next call starts again.
+        let mut scan = std::mem::replace(self, Self::new(&self.query, self.initial_bound));
+        *self = context
+            .backend
+            .compute_heavy(move || scan.scan_objects(&inputs, run_count).map(|()| scan))
+            .await?;
         Ok(())
     }
 

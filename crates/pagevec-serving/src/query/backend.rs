@@ -225,6 +225,11 @@ impl SearchBackend for Backend<'_> {
         self.reads.artifacts.store.get_environment().compute(work).await
     }
 
+    async fn compute_heavy<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let _stage = enter_stage(Stage::Search);
+        self.reads.artifacts.store.get_environment().compute_heavy(work).await
+    }
+
     fn charge_memory(&self, byte_count: usize) -> Result<()> {
         self.reads.quota.charge_bytes(byte_count)
     }

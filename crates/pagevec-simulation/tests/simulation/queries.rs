@@ -168,6 +168,28 @@ fn each_read_and_subquery_of_a_search_with_a_long_list_uses_the_heavy_pool() {
     });
 }
 
+/// Counts occupy the foreground pool, and each further job would wait for the whole queue again.
+#[test]
+fn log_scan_with_many_conditions_is_one_job_on_the_heavy_pool() {
+    run_scenario(create_large_topology(), async |simulation| {
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        for first_id in (0..50).step_by(10) {
+            upsert_rows(&simulation, 0, first_id..first_id + 10).await;
+        }
+        let conditions = (0..65).map(|id| Filter::compare("id", Operator::Gte, RowId::Integer(id)));
+        let filter = Some(Filter::Or(conditions.collect()));
+        let request =
+            SearchRequest { vector: vec![1.0; SHAPE.dimension], filter, ..SearchRequest::default() };
+        let get_heavy_count = || simulation.get_event_count("computation on the heavy pool");
+        let initial_count = get_heavy_count();
+        assert_eq!(simulation.count_rows(0, NAME, None).await, Ok(50));
+        let outcome =
+            simulation.call_node(0, async move |node| node.query(NAME, request).await).await.unwrap();
+        assert_eq!(outcome.hits.len(), 10);
+        assert_eq!(get_heavy_count() - initial_count, 1 + outcome.statistics.store_reads);
+    });
+}
+
 /// Milvus 1944: deleted rows occupied the slots of the result.
 #[test]
 fn recall_holds_after_the_nearest_thousand_rows_are_deleted() {
