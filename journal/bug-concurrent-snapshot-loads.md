@@ -8,7 +8,8 @@
 limited the loads.
 
 **Fix.** A load first takes three times its stored size from a budget of 256 MiB, or `--memory` if that is less, and keeps it until the
-queries that waited for it end. A larger version loads alone. The budget is not part of the memory pool, because those queries then wait for
+queries that waited for it end. One version or namespace takes [at most three quarters](bug-load-blocks-other-namespaces.md) of it.
+The budget is not part of the memory pool, because those queries then wait for
 the pool. The log of a subquery's mask reserves from the pool while it loads.
 
 **Cost.** Large snapshots load in turn, so some of many simultaneous first queries can reach their timeout.

@@ -12,18 +12,54 @@ use tokio::time::{sleep, timeout};
 use crate::store_link::{Bucket, StoreLink};
 use crate::workload::generate_rows;
 
-#[tokio::test(start_paused = true)]
-async fn large_log_loads_on_a_slow_link() {
+async fn start_node() -> (Arc<Bucket>, Arc<Node>) {
     let environment = Environment::simulated(1);
     let bucket = Bucket::new(environment.clone());
     let store = Store::new(Arc::new(StoreLink::new(bucket.clone(), Some(0))), environment.clone());
     let config = NodeConfig::new(Role::Query, 1 << 30, "node:1".to_owned());
     let transport = MemoryNetwork::new(Duration::from_millis(1)).bind("node:1");
-    let node = Node::start(config, store, environment, transport).await.unwrap();
-    for first_id in (0..30_000).step_by(200) {
+    (bucket, Node::start(config, store, environment, transport).await.unwrap())
+}
+
+/// Writes log objects whose index sections have about 1 KB per row.
+async fn write_log(node: &Node, name: &str, row_count: u64) {
+    for first_id in (0..row_count).step_by(200) {
         let upserts = generate_rows(first_id..first_id + 200, 768);
-        node.write("documents", WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
+        node.write(name, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
     }
+}
+
+/// Counts a log of `row_count` rows while the log loads of `stalled_names` get no response from the store.
+async fn count_beside_stalled_loads(stalled_names: &[&str], row_count: u64) {
+    let (bucket, node) = start_node().await;
+    for name in stalled_names {
+        write_log(&node, name, 20_000).await;
+    }
+    write_log(&node, "documents", row_count).await;
+    for name in stalled_names {
+        bucket.stalled_key_patterns.lock().push(format!("/n-{name}/"));
+        assert!(timeout(Duration::from_millis(500), node.count(name, None)).await.is_err());
+    }
+    let outcome = timeout(Duration::from_secs(2), node.count("documents", None)).await;
+    assert_eq!(outcome.expect("the count waits for another namespace").unwrap().count, row_count);
+    node.stop();
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_log_load_blocks_no_store_read_of_another_namespace() {
+    // The committer holds only the last 8 MiB of these sections.
+    count_beside_stalled_loads(&["archive"], 12_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalled_log_loads_block_no_fetch_from_the_committer() {
+    count_beside_stalled_loads(&["archive", "mail"], 2_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_log_loads_on_a_slow_link() {
+    let (bucket, node) = start_node().await;
+    write_log(&node, "documents", 30_000).await;
     // The sections have about 30 MB, and so take 30 s.
     *bucket.transfer_time_per_byte.lock() = Duration::from_micros(1);
     let count_rows = async {

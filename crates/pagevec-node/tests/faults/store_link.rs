@@ -31,6 +31,8 @@ pub struct Bucket {
     pub latency_ms: Mutex<Range<u64>>,
     /// The time for which a byte of records occupies the link of its node.
     pub transfer_time_per_byte: Mutex<Duration>,
+    /// Range reads of keys that contain one of these strings never complete.
+    pub stalled_key_patterns: Mutex<Vec<String>>,
     pub segment_load_count: AtomicUsize,
     /// The query nodes that have read each range, until [`Self::identify_segments`].
     range_readers: Mutex<Option<RangeReaders>>,
@@ -44,6 +46,7 @@ impl Bucket {
             random,
             latency_ms: Mutex::new(NORMAL_LATENCY_MS),
             transfer_time_per_byte: Mutex::default(),
+            stalled_key_patterns: Mutex::default(),
             segment_load_count: AtomicUsize::new(0),
             range_readers: Mutex::new(Some(BTreeMap::new())),
             segment_replicas: Mutex::default(),
@@ -118,6 +121,15 @@ impl ObjectStore for StoreLink {
         if self.node_index.is_some()
             && let Some(GetRange::Bounded(range)) = &options.range
         {
+            if self
+                .bucket
+                .stalled_key_patterns
+                .lock()
+                .iter()
+                .any(|pattern| location.as_ref().contains(pattern))
+            {
+                std::future::pending::<()>().await;
+            }
             self.transfer_range((location.clone(), range.start), range.end - range.start).await;
         }
         self.bucket.objects.get_opts(location, options).await

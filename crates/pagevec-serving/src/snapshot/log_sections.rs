@@ -64,16 +64,23 @@ impl SnapshotCache {
         extent: Extent,
         is_bulk: bool,
     ) -> Result<Arc<LogIndex>> {
-        let _permit = if is_bulk {
-            Some(self.page_loader.load_limits.log_reads.acquire_bytes(extent.length).await)
-        } else {
-            None
-        };
         let decode = |bytes| async move {
             let decode = move || LogIndex::decode(&extent, bytes).map(Arc::new).map_err(Error::from);
             if is_bulk { self.store.get_environment().compute(decode).await } else { decode() }
         };
         let store_read = async {
+            // `fetch` needs no permit: the committer holds only the last few sections of a namespace.
+            let _permit = if is_bulk {
+                Some(
+                    self.page_loader
+                        .load_limits
+                        .log_reads
+                        .acquire_bytes(&namespace.name, extent.length)
+                        .await,
+                )
+            } else {
+                None
+            };
             let _suspension = is_bulk.then(|| self.store.suspend_warming_window());
             let priority = if is_bulk { Priority::Warming } else { Priority::Head };
             Artifacts::new(&self.store, &namespace.name, priority).read_decoded(extent, decode).await

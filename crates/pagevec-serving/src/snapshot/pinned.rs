@@ -6,10 +6,10 @@ use pagevec_catalog::Pin;
 use pagevec_error::{Result, catch_panic};
 use pagevec_index::Extent;
 use pagevec_storage::{Retention, SingleFlight};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::cache::SnapshotCache;
 use super::detached_load::join_detached_load;
+use super::load_limits::BytePermit;
 use super::loaded::Snapshot;
 use crate::namespace::Namespace;
 use crate::segments::{NamespaceKey, PageKey, PageLoader, SegmentsConfig};
@@ -22,7 +22,7 @@ const LOAD_COPY_COUNT: u64 = 3;
 #[derive(Clone)]
 pub struct PinnedVersion {
     pub snapshot: Arc<Snapshot>,
-    _permit: Option<Arc<OwnedSemaphorePermit>>,
+    _permit: Option<Arc<BytePermit>>,
 }
 
 type PinnedLoads = SingleFlight<PageKey, Result<PinnedVersion>>;
@@ -51,8 +51,8 @@ impl SnapshotCache {
         let manifest = self.read_manifest(&namespace.name, head.get_manifest_id()).await?;
         let top_lengths = manifest.runs.iter().map(|run| run.info.top.length);
         let stored_bytes: u64 = top_lengths.chain(head.log.iter().map(|entry| entry.index_length)).sum();
-        let permit =
-            self.page_loader.load_limits.pinned_versions.acquire_bytes(LOAD_COPY_COUNT * stored_bytes).await;
+        let limit = &self.page_loader.load_limits.pinned_versions;
+        let permit = limit.acquire_bytes(&namespace.name, LOAD_COPY_COUNT * stored_bytes).await;
         // Reservations evict pages of any class. Those of this version go to an empty cache, which sums them.
         let mut private_loader =
             PageLoader::new(self.cluster.clone(), self.store.clone(), &SegmentsConfig::new(0));

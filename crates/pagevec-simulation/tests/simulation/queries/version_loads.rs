@@ -146,6 +146,20 @@ fn snapshots_that_exceed_the_memory_are_loaded_in_turn() {
     });
 }
 
+#[test]
+fn readers_of_large_snapshots_block_no_small_snapshot_of_another_namespace() {
+    run_with_large_snapshots(async |simulation| {
+        simulation.write(0, "other", SHAPE, simulation.generate_upserts(SHAPE, 0..5)).await.unwrap();
+        simulation.create_snapshot(0, "other", "hold").await.unwrap();
+        let open_snapshots = simulation.call_node(0, async |node| {
+            let _first_reader = node.open_snapshot(NAME, "first").await?;
+            assert!(timeout(Duration::from_secs(1), node.open_snapshot(NAME, "second")).await.is_err());
+            node.open_snapshot("other", "hold").await.map(drop)
+        });
+        open_snapshots.await.unwrap();
+    });
+}
+
 /// See `journal/bug-snapshot-evicts-replicas.md`.
 #[test]
 #[should_panic(expected = "the export has evicted replicas")]
