@@ -12,7 +12,7 @@ The import's schema was extended before the rows were compared with the stored o
 ## Fix
 
 The extension now follows the storing of the rows, and precedes the summary that makes the part present. If a concurrent part has
-meanwhile fixed another type, the refused rows keep their part index, and the client must begin a new import.
+meanwhile fixed another type, the refused rows [are replaced](bug-concurrent-part-cannot-be-stored.md).
 
 ## Test
 

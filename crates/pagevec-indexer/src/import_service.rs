@@ -8,7 +8,7 @@ use pagevec_catalog::{WriteIdentity, get_epoch, get_nonce, list_artifacts, make_
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{RowBatch, Schema, WriteRequest};
-use pagevec_serving::state::{ConflictPolicy, find_import};
+use pagevec_serving::state::{ConflictPolicy, Head, find_import};
 use pagevec_serving::{
     Artifacts, Control, ImportRequest, NamespaceRegistry, conform_import_part, find_common_attributes,
     find_job_holder,
@@ -16,7 +16,10 @@ use pagevec_serving::{
 use pagevec_storage::{Priority, SwapOutcome};
 
 use crate::progress::{BuildProgress, GetImportProgress, ImportProgressReply};
-use crate::staged::{PartSummary, ROWS_PART, SUMMARY_PART, encode_part, match_stored_part, read_summary};
+use crate::staged::{
+    PartSummary, ROWS_PART, SUMMARY_PART, decode_part, encode_part, has_type_conflict, match_stored_part,
+    read_summary,
+};
 use crate::term::CatalogClient;
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -66,14 +69,28 @@ impl ImportService {
                 && let Some(job_id) =
                     request.find_resumed_import(&*self.catalog.head_reader.confirm_head(&namespace).await?)
             {
-                return Ok(job_id);
+                return self.record_resumed_import(name, job_id, identity).await;
             }
             let control = Control::BeginImport(request.clone());
             match self.catalog.commit_client.commit_keyed_control(name, control, identity).await {
                 Err(error) if error.code == ErrorCode::Conflict => may_resume = true,
-                result => return Ok(result?.version),
+                result => return Ok(result?.get_job_id()),
             }
         }
+    }
+
+    /// Makes `job_id` the result of the key in `identity`, if there is one. Returns the first result of that key.
+    pub async fn record_resumed_import(
+        &self,
+        name: &str,
+        job_id: u64,
+        identity: Option<WriteIdentity>,
+    ) -> Result<u64> {
+        if identity.is_none_or(|identity| identity.key_hash.is_none()) {
+            return Ok(job_id);
+        }
+        let control = Control::ResumeImport { job_id };
+        Ok(self.catalog.commit_client.commit_keyed_control(name, control, identity).await?.get_job_id())
     }
 
     /// Returns the job id of an import with one of `resume_keys` that is committed and not acknowledged.
@@ -110,6 +127,21 @@ impl ImportService {
         part_index: u32,
         rows: RowBatch,
     ) -> Result<()> {
+        let mut unstored_rows = Some(rows);
+        while let Some(rows) = unstored_rows {
+            unstored_rows = self.try_store_part(name, job_id, part_index, rows).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the rows if they must be conformed again, because a concurrent part has fixed other types.
+    async fn try_store_part(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_index: u32,
+        rows: RowBatch,
+    ) -> Result<Option<RowBatch>> {
         let namespace = self.namespaces.open(name)?;
         let head = self.catalog.head_reader.confirm_head(&namespace).await?;
         if find_import(&head, job_id)?.commit.is_some() {
@@ -118,7 +150,7 @@ impl ImportService {
         let id = make_artifact_id(job_id, part_index.into());
         let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);
         let key = artifacts.format_key(id, ROWS_PART);
-        let sealed_key = key.clone();
+        let (sealed_key, base) = (key.clone(), head.clone());
         let encode = move || {
             let import = find_import(&head, job_id)?;
             let mut request =
@@ -135,7 +167,9 @@ impl ImportService {
             Ok::<_, Error>((extension, encode_part(id, &sealed_key, request.upserts)))
         };
         let (extension, (bytes, summary)) = self.catalog.store.get_environment().compute(encode).await?;
-        let Some(summary) = create_part(&artifacts, &key, bytes, Arc::new(summary)).await? else {
+        let base_schema = find_import(&base, job_id)?.schema.as_ref();
+        let Some(summary) = create_part(&artifacts, &key, &bytes, Arc::new(summary), base_schema).await?
+        else {
             let message = format!("part {part_index} of import {job_id} is already stored with other rows");
             return Err(Error::new(ErrorCode::InvalidInput, message));
         };
@@ -149,10 +183,25 @@ impl ImportService {
         let result = store_summary.await;
         // If the import has ended during the upload, its objects may have been collected, and a purge completed.
         let head = self.catalog.head_reader.confirm_head(&namespace).await;
-        if head.is_ok_and(|head| head.find_job(job_id).is_none()) {
-            artifacts.store.delete(vec![key, artifacts.format_key(id, SUMMARY_PART)]).await?;
+        if head.as_ref().is_ok_and(|head| head.find_job(job_id).is_none()) {
+            artifacts.store.delete(vec![key.clone(), artifacts.format_key(id, SUMMARY_PART)]).await?;
         }
-        result
+        let has_new_schema = |head: Arc<Head>| {
+            find_import(&head, job_id).is_ok_and(|import| import.schema.as_ref() != base_schema)
+        };
+        match result {
+            Err(error) if error.code == ErrorCode::InvalidInput && has_new_schema(head.clone()?) => {
+                let decode = move || decode_part(&key, &bytes, summary.rows);
+                artifacts
+                    .store
+                    .get_environment()
+                    .compute(decode)
+                    .await
+                    .map(|(rows, _)| Some(rows))
+                    .ok_or(error)
+            }
+            result => result.map(|()| None),
+        }
     }
 
     /// Returns the row count of a stored part, and the XXH3-128 of its encoded rows unless it predates format 4.
@@ -274,24 +323,35 @@ impl ImportService {
 }
 
 /// Stores `bytes`, which `summary` describes, unless `key` exists. Returns the summary of the stored object, or `None`
-/// if that has other rows.
+/// if that has other rows. It replaces rows that conflict with the import's `schema`, since no summary can follow those.
 async fn create_part(
     artifacts: &Artifacts,
     key: &str,
-    bytes: Bytes,
+    bytes: &Bytes,
     summary: Arc<PartSummary>,
+    schema: Option<&Schema>,
 ) -> Result<Option<Arc<PartSummary>>> {
-    let mut result = Ok(None);
+    let (mut result, mut replaced_version) = (Ok(None), None);
     for _ in 0..MAX_ATTEMPT_COUNT {
-        result = match artifacts.store.swap(key, bytes.clone(), None).await {
+        result = match artifacts.store.swap(key, bytes.clone(), replaced_version.take().as_ref()).await {
             SwapOutcome::Applied(_) => Ok(Some(summary.clone())),
             // A difference can also come from corruption in transit, so it has to repeat.
             SwapOutcome::Conflict => Ok(match artifacts.store.get(key, artifacts.priority).await? {
-                Some((stored, _)) if stored == bytes => Some(summary.clone()),
-                Some((stored, _)) => {
-                    let (key, summary) = (key.to_owned(), summary.clone());
-                    let match_part = move || match_stored_part(&key, &stored, &summary).map(Arc::new);
-                    artifacts.store.get_environment().compute(match_part).await
+                Some((stored, _)) if stored == *bytes => Some(summary.clone()),
+                Some((stored, version)) => {
+                    let (key, summary, schema) = (key.to_owned(), summary.clone(), schema.cloned());
+                    let match_part = move || {
+                        let matched = match_stored_part(&key, &stored, &summary).map(Arc::new);
+                        let is_refused = matched.is_none()
+                            && schema.is_some_and(|schema| {
+                                decode_part(&key, &stored, summary.rows)
+                                    .is_some_and(|(rows, _)| has_type_conflict(&rows, &schema))
+                            });
+                        (matched, is_refused)
+                    };
+                    let (matched, is_refused) = artifacts.store.get_environment().compute(match_part).await;
+                    replaced_version = is_refused.then_some(version);
+                    matched
                 }
                 None => None,
             }),

@@ -99,7 +99,7 @@ impl NamespaceCopy<'_> {
         let mut content_hash = 0;
         if key_hash.is_none() {
             let head = self.confirm_head(self.source).await?;
-            let content = (head.get_manifest_id(), head.log.last(), &head.schema, head.updated_at_ms);
+            let content = (head.deleted_at_ms, head.created_at_ms, &head.schema, head.updated_at_ms);
             content_hash = xxh3_64(&seal("", &content));
         }
         Ok(CopyCall { key_hash, fingerprint, content_hash })
@@ -131,6 +131,15 @@ impl NamespaceCopy<'_> {
             };
             if let Some(row_count) = committed.get_copied_row_count() {
                 return Ok(Some(CopyOutcome { version: committed.version, row_count }));
+            }
+            // Before format 4, the record had the id of the import, and only the publication had the row count.
+            let import_id = committed.version;
+            if head.find_import_version(import_id).is_some() || find_import_commit(&head, import_id).is_ok() {
+                let version = self.wait_for_publication(import_id, 0).await?.version;
+                let head = self.confirm_head(self.name).await.map_err(create_unpublished_copy_error)?;
+                if let Some(publication) = head.publications.iter().find(|found| found.version == version) {
+                    return Ok(Some(CopyOutcome { version, row_count: publication.row_count }));
+                }
             }
         }
         let message = "a copy with this Idempotency-Key was committed, but its publication is not recorded; if it \

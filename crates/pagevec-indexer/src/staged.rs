@@ -1,7 +1,7 @@
 //! The uploaded parts of an import.
 //!
-//! Part `K` is the artifact with the import's epoch and nonce `K`. Its rows are written first and at most once. Its
-//! summary follows and marks the part as present.
+//! Part `K` is the artifact with the import's epoch and nonce `K`. Its rows are written first. Its summary follows once
+//! the import's schema covers them, and marks the part as present. Only rows that it can never cover are replaced.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use pagevec_catalog::{ArtifactId, make_artifact_id};
 use pagevec_error::Result;
-use pagevec_index::{Extent, RowBatch, RowId};
+use pagevec_index::{Extent, RowBatch, RowId, Schema};
 use pagevec_serving::Artifacts;
 use pagevec_storage::measure_sealed_length;
 use serde::{Deserialize, Serialize};
@@ -80,13 +80,12 @@ pub fn encode_part(artifact_id: ArtifactId, key: &str, rows: RowBatch) -> (Bytes
     (bytes.freeze(), PartSummary { rows, ids, sections, digest })
 }
 
-/// Returns the summary of the `stored` content of `key`, if it has the rows of `expected`. An earlier format has
-/// other bytes and other sections for equal rows.
-pub fn match_stored_part(key: &str, stored: &[u8], expected: &PartSummary) -> Option<PartSummary> {
+/// Returns the rows and the sections of the `stored` content of `key`, whose artifact `location` names.
+pub fn decode_part(key: &str, stored: &[u8], location: Extent) -> Option<(RowBatch, Vec<PartSection>)> {
     let (mut rows, mut sections, mut offset) = (None::<RowBatch>, Vec::new(), 0);
     while offset < stored.len() {
         let length = measure_sealed_length(&stored[offset..])?;
-        let extent = Extent { offset: offset as u64, length: length as u64, ..expected.rows };
+        let extent = Extent { offset: offset as u64, length: length as u64, ..location };
         let batch: RowBatch = decode_section(key, extent.offset, &stored[offset..][..length]).ok()?;
         sections.push(PartSection::new(extent, &batch));
         match &mut rows {
@@ -95,7 +94,28 @@ pub fn match_stored_part(key: &str, stored: &[u8], expected: &PartSummary) -> Op
         }
         offset += length;
     }
-    let (rows, digest) = (rows?, expected.digest);
+    Some((rows?, sections))
+}
+
+/// Returns whether `schema` has another type than the conformed `rows`. No extension of `schema` changes that.
+pub fn has_type_conflict(rows: &RowBatch, schema: &Schema) -> bool {
+    rows.dimension != schema.dimension
+        || rows.ids.iter().any(|id| id.get_id_type() != schema.id_type)
+        || rows.attributes.iter().flat_map(|attributes| attributes.iter()).any(|(name, value)| {
+            schema.attributes.get(name).map(|attribute| attribute.attribute_type).is_some_and(|expected| {
+                value.is_array() != expected.is_array
+                    || value
+                        .get_elements()
+                        .iter()
+                        .any(|element| element.get_scalar_type() != Some(expected.scalar))
+            })
+        })
+}
+
+/// Returns the summary of the `stored` content of `key`, if it has the rows of `expected`. An earlier format has
+/// other bytes and other sections for equal rows.
+pub fn match_stored_part(key: &str, stored: &[u8], expected: &PartSummary) -> Option<PartSummary> {
+    let ((rows, sections), digest) = (decode_part(key, stored, expected.rows)?, expected.digest);
     let whole = Extent { length: stored.len() as u64, ..expected.rows };
     (digest == Some(xxh3_128(&rows.encode()))).then_some(PartSummary {
         rows: whole,

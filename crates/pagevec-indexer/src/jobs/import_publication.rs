@@ -10,12 +10,13 @@ use futures::TryStreamExt;
 use pagevec_catalog::{EditInput, ManifestEdit, RunPositions};
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{Filter, RowId, RunInfo, SelectMatch};
-use pagevec_serving::state::{ConflictPolicy, ImportCommit, find_import_commit};
+use pagevec_serving::state::{ConflictPolicy, ImportCommit, find_import_commit, list_committed_imports};
 use pagevec_serving::{LoadedIndex, Snapshot};
 use rustc_hash::FxHashSet;
 use tokio::sync::Mutex;
 
 use super::context::Job;
+use super::pending_conflicts::PendingConflictCheck;
 use crate::base::Base;
 use crate::candidate::{EditKind, ResolvedEdit};
 use crate::delete_resolver::{contains_position, insert_positions};
@@ -61,6 +62,7 @@ pub async fn publish_import(job: &Job, import: &BuiltImport) -> Result<()> {
         replaced_validation_rows: Vec::new(),
         superseded_positions: RunPositions::new(),
         write_set_version: None,
+        checked_version: import.commit.version,
     });
     drop((snapshot, pin));
     let resolve_edit = |base: Base| async move { prepared.lock().await.resolve_edit(&base).await };
@@ -101,6 +103,8 @@ struct PreparedImport<'a> {
     superseded_positions: RunPositions,
     /// The last write set that `superseded_positions` covers.
     write_set_version: Option<u64>,
+    /// The imports that were committed up to this version have been checked for conflicts with this one.
+    checked_version: u64,
 }
 
 impl<'a> PreparedImport<'a> {
@@ -124,9 +128,29 @@ impl<'a> PreparedImport<'a> {
         Ok(())
     }
 
+    /// Refuses the later imports of `snapshot` that may not replace the rows of this one, but would.
+    async fn check_later_imports(&mut self, snapshot: &Snapshot) -> Result<()> {
+        for (later_import_id, commit) in Vec::from_iter(list_committed_imports(&snapshot.head)) {
+            if commit.version > self.checked_version && commit.conflict_policy == ConflictPolicy::Fail {
+                let check = PendingConflictCheck {
+                    job: self.job,
+                    snapshot,
+                    built_import_id: self.import.import_id,
+                    runs: &self.preview.run_set,
+                    first_run_index: self.preview.tops.len() - self.import.output.runs.len(),
+                    later_import_id,
+                };
+                check.refuse_conflicting_import().await?;
+            }
+        }
+        self.checked_version = snapshot.head.version;
+        Ok(())
+    }
+
     /// `base` must be no older than that of the previous call.
     async fn resolve_edit(&mut self, base: &Base) -> Result<ResolvedEdit<'a>> {
         self.apply_later_writes(&base.snapshot).await?;
+        self.check_later_imports(&base.snapshot).await?;
         let (resolver, index, import) = (&self.job.resolver, &base.snapshot.index, self.import);
         let kind = EditKind::Import { import_id: import.import_id };
         let mut resolved = ResolvedEdit::new(kind, import.create_edit(), &import.output.ground_truth);

@@ -7,6 +7,7 @@ mod flush_input;
 mod import;
 mod import_conflicts;
 mod import_publication;
+mod pending_conflicts;
 mod placement;
 mod validation;
 

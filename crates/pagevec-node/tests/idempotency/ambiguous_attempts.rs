@@ -210,3 +210,32 @@ async fn an_unmarked_repetition_of_a_release_keeps_a_new_snapshot() {
     let snapshots = service.list_snapshots(NAME).await.unwrap();
     assert!(!snapshots.is_empty(), "the repetition has released the new snapshot");
 }
+
+#[tokio::test(start_paused = true)]
+async fn one_retry_fails_exactly_one_of_several_concurrent_equal_calls() {
+    let deployment = Deployment::start().await;
+    let send_attempt = |is_retry| {
+        deployment.send_write(create_upsert(0..1, 1.0), deployment.create_identity(None, 1, is_retry))
+    };
+    send_attempt(true).await.unwrap();
+    deployment.node.write(NAME, create_delete(0)).await.unwrap();
+    let results = join_all((0..8).map(|_| send_attempt(false))).await;
+    assert_eq!(Vec::from_iter(results.into_iter().filter_map(Result::err)), [ErrorCode::OutcomeUnknown]);
+    assert_eq!(deployment.count_rows().await, 1);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an unrelated write must not need the archive")]
+async fn a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write() {
+    let mut deployment = Deployment::start().await;
+    deployment.send_write(create_upsert(0..1, 1.0), deployment.create_identity(None, 1, true)).await.unwrap();
+    deployment.send_unrelated_writes(10..14).await;
+    deployment.store.delete(deployment.list_archive_keys().await).await.unwrap();
+    deployment.replace_node().await;
+    let send_write = |id, key_hash| {
+        deployment.send_write(create_upsert(id..id + 1, 1.0), deployment.create_identity(key_hash, id, false))
+    };
+    let (result, keyed_result) = futures::join!(send_write(2, None), send_write(3, Some(6)));
+    keyed_result.unwrap();
+    assert!(result.is_ok(), "an unrelated write must not need the archive: {result:?}");
+}

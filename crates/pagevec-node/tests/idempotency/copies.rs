@@ -2,7 +2,7 @@
 
 use std::pin::Pin;
 
-use pagevec_serving::state::{Head, list_committed_imports};
+use pagevec_serving::state::{ConflictPolicy, Head, list_committed_imports};
 
 use super::*;
 
@@ -222,4 +222,49 @@ async fn no_error_after_the_commit_of_a_copy_denies_its_effect() {
     let rows_key = format_part_key(NAME, pagevec_catalog::make_artifact_id(1, 0), 0);
     deployment.store.delete(vec![rows_key]).await.unwrap();
     assert_eq!(copy.await, Err(ErrorCode::OutcomeUnknown));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retry_continues_a_copy_after_a_flush_but_not_after_a_restore_of_its_source() {
+    for (should_restore, expected_count) in [(false, 29), (true, 30)] {
+        let deployment = start_with_sources().await;
+        let (node, service) = (&deployment.node, deployment.node.get_retention_service());
+        service.create_snapshot("first", "before", None).await.unwrap();
+        node.write("first", create_delete(4)).await.unwrap();
+        poll_until(&deployment, &mut send_copy(&deployment, "first", None, false), has_job).await;
+        assert!(!node.get_cached_head("first").unwrap().log.is_empty());
+        sleep(MAINTENANCE_DURATION).await;
+        assert!(node.get_cached_head("first").unwrap().log.is_empty());
+        if should_restore {
+            service.restore_snapshot("first", "before", None).await.unwrap();
+        }
+        assert_eq!(send_copy(&deployment, "first", None, true).await.unwrap().1, expected_count);
+        assert_eq!(node.get_import(NAME, 1).await.is_err(), should_restore);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_that_format_3_recorded_with_the_import_id_repeats_the_result_of_its_copy() {
+    let deployment = start_with_sources().await;
+    let (node, identity) = (&deployment.node, deployment.create_identity(Some(6), 1, false));
+    let job_id =
+        node.get_import_service().begin_import(NAME, Default::default(), Some(identity)).await.unwrap();
+    node.put_import_part(NAME, job_id, 0, create_upsert(0..30, 1.0).upserts).await.unwrap();
+    node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await.unwrap();
+    for _ in 0..2 {
+        let outcome = node.copy_namespace(NAME, "first", identity).await.unwrap();
+        let expected_version = node.get_cached_head(NAME).unwrap().find_import_version(job_id);
+        assert_eq!((Some(outcome.version), outcome.row_count), (expected_version, 30));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_update_time_rises_with_each_write_within_one_millisecond() {
+    let (deployment, mut previous_time_ms) = (Deployment::start().await, 0);
+    for id in 0..5 {
+        deployment.node.write(NAME, create_upsert(id..id + 1, 1.0)).await.unwrap();
+        let time_ms = deployment.node.get_cached_head(NAME).unwrap().updated_at_ms;
+        assert!(time_ms > previous_time_ms);
+        previous_time_ms = time_ms;
+    }
 }

@@ -210,3 +210,112 @@ async fn a_refused_part_adds_no_attribute() {
     let description = node.describe_namespace(NAME).await.unwrap();
     assert_eq!((description.approximate_row_count, description.schema.attributes.len()), (5, 0));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_string_is_valid_after_the_commit_of_an_import_that_declares_it_unfilterable() {
+    let create_write = |id, length| WriteRequest {
+        upserts: create_rows(id..id + 1, "text", "x".repeat(length).as_str().into()),
+        ..WriteRequest::default()
+    };
+    for (has_filterable_row, expected) in [(false, Ok(())), (true, Err(ErrorCode::WriteBacklog))] {
+        let mut deployment = start_without_indexer().await;
+        let node = &deployment.node;
+        let unfilterable = AttributeSchema { filterable: false, ..ScalarType::Text.into() };
+        let declaration =
+            SchemaUpdate { attributes: [("text".into(), unfilterable)].into(), ..SchemaUpdate::default() };
+        for (id, declaration) in (0..).zip([declaration, SchemaUpdate::default()]) {
+            let job_id = upload_import(node, declaration, &[create_write(id, 5000).upserts]).await;
+            node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+        }
+        if has_filterable_row {
+            node.write(NAME, create_write(2, 5)).await.unwrap();
+        }
+        let result = node.write(NAME, create_write(2, 5000)).await;
+        assert_eq!(result.map(drop).map_err(|error| error.code), expected);
+        start_indexer(&mut deployment).await;
+        deployment.node.write(NAME, create_write(3, 5000)).await.unwrap();
+        assert_eq!(deployment.count_rows().await, 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_part_is_conformed_to_the_types_that_a_concurrent_part_has_fixed() {
+    for (value, expected) in [(Value::Int(2), Ok(())), ("two".into(), Err(ErrorCode::InvalidInput))] {
+        let deployment = Deployment::start().await;
+        let node = &deployment.node;
+        let job_id = upload_import(node, SchemaUpdate::default(), &[]).await;
+        deployment.bucket.config_mut(|config| config.wait_put_per_call = Duration::from_millis(50));
+        let put_part = async |index: u32, value| {
+            let id = u64::from(index);
+            sleep(Duration::from_millis(10 * id)).await;
+            let result =
+                node.put_import_part(NAME, job_id, index, create_rows(id..id + 1, "score", value)).await;
+            result.map_err(|error| error.code)
+        };
+        assert_eq!(futures::join!(put_part(0, Value::Float(1.5)), put_part(1, value)), (Ok(()), expected));
+        assert_eq!(put_part(1, Value::Int(2)).await, Ok(()));
+        assert_eq!(put_part(1, Value::Int(3)).await, Err(ErrorCode::InvalidInput));
+        node.commit_import(NAME, job_id, 2, ConflictPolicy::Replace).await.unwrap();
+        sleep(MAINTENANCE_DURATION).await;
+        let filter = Filter::compare("score", Operator::Eq, Value::Float(2.0));
+        assert_eq!(node.count(NAME, Some(filter)).await.unwrap().count, 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_delete_before_its_commit_ends_the_conflict_of_an_import_with_an_earlier_one() {
+    let create_filter_delete = |id: u64| WriteRequest {
+        delete_filter: Some(Filter::id_in(vec![id.into()])),
+        ..WriteRequest::default()
+    };
+    for (earlier_write, has_conflict) in [
+        (create_delete(0), true),
+        (create_filter_delete(0), true),
+        (create_upsert(1..2, 3.0), true),
+        (create_delete(1), false),
+        (create_filter_delete(1), false),
+    ] {
+        for later_write in [create_delete(1), create_filter_delete(1), create_upsert(1..2, 3.0)] {
+            let mut deployment = start_without_indexer().await;
+            let (node, mut job_id) = (&deployment.node, 0);
+            for (ids, policy, write) in
+                [(0..2, ConflictPolicy::Replace, &earlier_write), (1..3, ConflictPolicy::Fail, &later_write)]
+            {
+                job_id =
+                    upload_import(node, SchemaUpdate::default(), &[create_upsert(ids, 1.0).upserts]).await;
+                node.commit_import(NAME, job_id, 1, policy).await.unwrap();
+                node.write(NAME, write.clone()).await.unwrap();
+            }
+            start_indexer(&mut deployment).await;
+            let status = deployment.node.get_import(NAME, job_id).await.map_err(|error| error.code);
+            let expected = if has_conflict { Err(ErrorCode::InvalidInput) } else { Ok(true) };
+            let is_done = status.map(|status| matches!(status, ImportStatus::Done { .. }));
+            assert_eq!(is_done, expected, "{earlier_write:?}, {later_write:?}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_key_of_a_resumed_import_repeats_its_id_after_the_import_has_ended() {
+    let deployment = Deployment::start().await;
+    let (service, identity) =
+        (deployment.node.get_import_service(), Some(deployment.create_identity(Some(6), 1, false)));
+    let request = ImportRequest { resume_key: Some(7), ..ImportRequest::default() };
+    let job_id = service.begin_import(NAME, request.clone(), None).await.unwrap();
+    assert_eq!(service.begin_import(NAME, request.clone(), identity).await, Ok(job_id));
+    deployment.node.cancel_job(NAME, job_id).await.unwrap();
+    assert_eq!(service.begin_import(NAME, request, identity).await, Ok(job_id));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the key of a released export must repeat its result")]
+async fn the_key_of_a_released_export_repeats_its_result() {
+    let deployment = Deployment::start().await;
+    deployment.node.write(NAME, create_upsert(0..5, 1.0)).await.unwrap();
+    let (service, identity) =
+        (deployment.node.get_export_service(), Some(deployment.create_identity(Some(6), 1, false)));
+    let job_id = service.begin_export(NAME, None, identity).await.unwrap().job_id;
+    service.finish_export(NAME, job_id, None).await.unwrap();
+    let result = service.begin_export(NAME, None, identity).await.map(|export| export.job_id);
+    assert_eq!(result, Ok(job_id), "the key of a released export must repeat its result");
+}

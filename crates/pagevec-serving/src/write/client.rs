@@ -138,31 +138,36 @@ impl CommitClient {
         let (namespace, operation) = (self.namespaces.open(name)?, Arc::new(operation));
         let start_time = Instant::now();
         let deadline = start_time + self.timeout;
-        let mut repetition = loop {
-            match self.commit(&namespace, operation.clone(), identity, deadline).await {
+        'attempt: loop {
+            let mut repetition = match self.commit(&namespace, operation.clone(), identity, deadline).await {
                 Ok(Ok(committed)) => return Ok(committed),
-                Ok(Err(repetition)) => break repetition,
+                Ok(Err(repetition)) => repetition,
                 Err(error)
                     if error.code == ErrorCode::WriteBacklog
                         && start_time.elapsed() + BACKLOG_RETRY_DELAY <= backlog_timeout =>
                 {
-                    sleep(BACKLOG_RETRY_DELAY).await
+                    sleep(BACKLOG_RETRY_DELAY).await;
+                    continue;
                 }
                 Err(error) => return Err(error),
-            }
-        };
-        let attempt = identity.expect("an operation without an identity is never a repetition");
-        loop {
-            let Resolution { response, recording } = (self.repetition_resolver)
-                .resolve_repetition(&namespace, &operation, attempt, repetition, deadline)
-                .await;
-            let Some(recording) = recording else { return response };
-            let outcome = self.commit(&namespace, Arc::new(recording), identity, deadline).await;
-            // A success is valid only with its record, which keeps a delayed first attempt from being executed.
-            let committed = response?;
-            match outcome.map_err(|error| create_unknown_outcome_error(&error))? {
-                Ok(_) => return Ok(committed),
-                Err(newer_repetition) => repetition = newer_repetition,
+            };
+            let attempt = identity.expect("an operation without an identity is never a repetition");
+            loop {
+                let Resolution { response, recording } = (self.repetition_resolver)
+                    .resolve_repetition(&namespace, &operation, attempt, repetition, deadline)
+                    .await;
+                let Some(recording) = recording else { return response };
+                let outcome = self.commit(&namespace, Arc::new(recording), identity, deadline).await;
+                // Concurrent attempts have been matched with all recorded retries, so this one follows them as a new call.
+                if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict) {
+                    continue 'attempt;
+                }
+                // A success is valid only with its record, which keeps a delayed first attempt from being executed.
+                let committed = response?;
+                match outcome.map_err(|error| create_unknown_outcome_error(&error))? {
+                    Ok(_) => return Ok(committed),
+                    Err(newer_repetition) => repetition = newer_repetition,
+                }
             }
         }
     }

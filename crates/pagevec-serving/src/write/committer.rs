@@ -110,10 +110,15 @@ impl Pending {
 
     /// Whether both can be attempts of one write. They must not share a swap, which looks up neither's record.
     fn may_repeat_request(&self, other: &Self) -> bool {
+        let is_recording =
+            |pending: &Self| matches!(*pending.request.operation, Operation::RecordAttempt { .. });
         self.request.request_id == other.request.request_id
             || self.request.identity.zip(other.request.identity).is_some_and(|(first, second)| {
                 first.get_lookup_hash() == second.get_lookup_hash()
-                    && (first.may_be_repetition() || second.may_be_repetition())
+                    && (first.may_be_repetition()
+                        || second.may_be_repetition()
+                        || is_recording(self)
+                        || is_recording(other))
             })
     }
 }
@@ -301,9 +306,12 @@ impl Committer {
         is_cached: bool,
         waiting: &mut VecDeque<Pending>,
     ) -> Result<()> {
-        let (mut index, mut lookup_error) = (0, None::<Error>);
+        // Requests with and without a key read different archives.
+        let (mut index, mut lookup_errors) = (0, [None::<Error>, None]);
         while let Some(identity) = waiting.get(index).map(|pending| pending.request.identity) {
-            let lookup = match (identity, &lookup_error) {
+            let lookup_error =
+                &mut lookup_errors[usize::from(identity.is_some_and(|identity| identity.key_hash.is_some()))];
+            let lookup = match (identity, &*lookup_error) {
                 (None, _) => Ok(None),
                 (Some(identity), Some(error)) if identity.may_be_repetition() => Err(error.clone()),
                 (Some(identity), _) => {
@@ -346,7 +354,7 @@ impl Committer {
         }
         let mut preconditions = Vec::new();
         for pending in &*group {
-            preconditions.push(self.check_preconditions(namespace, &base.head, &pending.request).await);
+            preconditions.push(self.check_preconditions(namespace, base, &pending.request).await);
         }
         let inputs = Group {
             preconditions,
@@ -376,13 +384,19 @@ impl Committer {
         let mut results = Vec::new();
         for ((admission, targets), pending) in admissions.into_iter().zip(targets).zip(&*group) {
             let matches = std::mem::take(&mut delete_matches);
-            results.push(admission.and(targets).map(|targets| Committed {
-                version,
-                matched_count: matches.count,
-                matched_ids: (!pending.request.operation.omits_matched_ids()).then_some(matches.ids),
-                applied_counts: targets.as_ref().map(WriteTargets::count_rows),
-                targets,
-                head: None,
+            results.push(admission.and(targets).map(|targets| {
+                Committed {
+                    version,
+                    matched_count: matches.count,
+                    matched_ids: (!pending.request.operation.omits_matched_ids()).then_some(matches.ids),
+                    applied_counts: (targets.as_ref().map(WriteTargets::count_rows)).or(pending
+                        .request
+                        .operation
+                        .get_resumed_import_id()
+                        .map(Into::into)),
+                    targets,
+                    head: None,
+                }
             }));
         }
         let conflict = || {
@@ -470,13 +484,19 @@ impl Committer {
     async fn check_preconditions(
         &self,
         namespace: &Namespace,
-        base: &Arc<Head>,
+        base: &StoredHead,
         request: &Commit,
     ) -> Result<()> {
-        if let Some(WriteIdentity { key_hash: Some(_), .. }) = request.identity {
-            self.idempotency_store.check_key_capacity(namespace, base)?;
+        if let (Operation::RecordAttempt { .. }, Some(identity)) = (&*request.operation, request.identity)
+            && !identity.may_be_repetition()
+            && self.idempotency_store.find_repetition(namespace, base, identity).await?.is_none()
+        {
+            return Err(Error::new(ErrorCode::Conflict, "no recorded retry lacks its first attempt"));
         }
-        self.copy_checker.check_destination(namespace, base, &request.operation).await
+        if let Some(WriteIdentity { key_hash: Some(_), .. }) = request.identity {
+            self.idempotency_store.check_key_capacity(namespace, &base.head)?;
+        }
+        self.copy_checker.check_destination(namespace, &base.head, &request.operation).await
     }
 
     async fn store_log_object(&self, namespace: &Namespace, head: &Head, bytes: Bytes) -> Result<()> {

@@ -175,6 +175,8 @@ impl Group {
             );
             return Err(Error::new(ErrorCode::WriteBacklog, message));
         }
+        // The writes of one swap share an update time.
+        head.updated_at_ms = self.base.updated_at_ms;
         adopt_schema(head, schema, self.now_ms);
         head.is_provisional &= request.upserts.is_empty() && request.schema == Default::default();
         Ok(request)

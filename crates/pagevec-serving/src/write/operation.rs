@@ -14,7 +14,7 @@ use super::retention::RetentionChange;
 use crate::limits::Limits;
 use crate::state::{
     ConflictPolicy, Head, ImportState, JobKind, create_missing_job_error, create_missing_namespace_error,
-    find_import, find_snapshot,
+    find_import, find_snapshot, list_committed_imports,
 };
 
 /// These bound the size of the head. An import holds two schemas, and one import of the largest schema fits.
@@ -28,7 +28,8 @@ pub enum Operation {
     /// Has a swap to itself, so that a job id is also no log object's epoch.
     Control(Control),
     /// Stores only the idempotency record of an ambiguous attempt. With `max_executed_version`, it does so only if no
-    /// equal request has been executed after that version.
+    /// equal request has been executed after that version. That of an unmarked attempt fails with `Conflict` if the
+    /// attempt is no longer ambiguous.
     RecordAttempt {
         max_executed_version: Option<u64>,
     },
@@ -47,6 +48,11 @@ impl Operation {
         }
     }
 
+    pub(super) fn get_resumed_import_id(&self) -> Option<u64> {
+        let Self::Control(Control::ResumeImport { job_id }) = self else { return None };
+        Some(*job_id)
+    }
+
     pub(super) fn omits_matched_ids(&self) -> bool {
         matches!(self, Self::Write(write) if write.omits_matched_ids)
     }
@@ -57,6 +63,10 @@ impl Operation {
 pub enum Control {
     Retention(RetentionChange),
     BeginImport(ImportRequest),
+    /// Changes only the version. The `applied_counts` of its receipt and its record are the bits of `job_id`.
+    ResumeImport {
+        job_id: u64,
+    },
     Copy(CopyChange),
     ExtendImportSchema {
         job_id: u64,
@@ -147,7 +157,12 @@ pub fn adopt_schema(head: &mut Head, schema: Schema, now_ms: u64) {
     if head.schema.replace(schema).is_none() {
         head.created_at_ms = now_ms;
     }
-    head.updated_at_ms = now_ms;
+    advance_update_time(head, now_ms);
+}
+
+/// Records a change of the content. A copy identifies its source by this time, so it rises even if the clock does not.
+pub(super) fn advance_update_time(head: &mut Head, now_ms: u64) {
+    head.updated_at_ms = now_ms.max(head.updated_at_ms + 1);
 }
 
 impl From<RetentionChange> for Control {
@@ -235,7 +250,7 @@ impl Control {
                     proof.erased_through_version.max(head.purge.proof.erased_through_version);
                 head.purge.proof = ErasureProof { erased_through_version, ..proof.clone() };
             }
-            Self::Advance => {}
+            Self::Advance | Self::ResumeImport { .. } => {}
             Self::Settle { expected_version, due_ms, discarded_at_ms, unlisted_since_ms } => {
                 if version != expected_version + 1 {
                     let message = format!("the namespace has changed since version {expected_version}");
@@ -265,6 +280,18 @@ impl IndexChange {
                 self.base_manifest_id,
                 head.get_manifest_id()
             );
+            return Err(Error::new(ErrorCode::VersionRetired, message));
+        }
+        // The leader has compared the ids only with the imports of its base, and a write can hide a conflict.
+        if self.import_id.is_some()
+            && let Some((job_id, _)) = list_committed_imports(head).find(|(_, commit)| {
+                commit.version > self.base_version
+                    && commit.conflict_policy == ConflictPolicy::Fail
+                    && head.log.last().is_some_and(|entry| commit.is_before(entry, head))
+            })
+        {
+            let message =
+                format!("import {job_id} was committed after the base version {}", self.base_version);
             return Err(Error::new(ErrorCode::VersionRetired, message));
         }
         if let Some(import_id) = self.import_id

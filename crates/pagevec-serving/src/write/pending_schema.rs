@@ -1,7 +1,7 @@
 //! The schemas of committed imports. A namespace adopts one only at its publication, since the import can
 //! still be refused or cancelled. Until then, no write may conflict with it.
 
-use pagevec_error::Result;
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::limits::MAX_FILTERABLE_STRING_BYTES;
 use pagevec_index::{AttributeSchema, Schema, Value, WriteRequest};
 
@@ -19,11 +19,20 @@ pub fn merge_pending_schemas(head: &Head) -> Result<Option<Schema>> {
     Ok(merged)
 }
 
-/// Adds the attributes of `future` to `current`. The imports fix their types, but not yet their options.
-fn reserve_types(current: &Schema, future: &Schema) -> Schema {
+/// Returns whether `request` gives the attribute `name` a string that only an unfilterable attribute can hold.
+fn has_long_string(request: &WriteRequest, name: &str) -> bool {
+    let rows = request.upserts.attributes.iter().chain(request.list_patches().map(|patch| &patch.values));
+    (rows.filter_map(|attributes| attributes.get(name)).flat_map(Value::get_elements))
+        .any(|value| matches!(value, Value::Text(text) if text.len() > MAX_FILTERABLE_STRING_BYTES))
+}
+
+/// Adds the attributes of `future` to `current`. The imports fix their types, but only those options that the values
+/// of `request` need.
+fn reserve_types(current: &Schema, future: &Schema, request: &WriteRequest) -> Schema {
     let mut reserved = current.clone();
-    for (name, attribute) in &future.attributes {
-        reserved.attributes.entry(name.clone()).or_insert(attribute.attribute_type.into());
+    for (name, pending) in &future.attributes {
+        let attribute = reserved.attributes.entry(name.clone()).or_insert(pending.attribute_type.into());
+        attribute.filterable &= pending.filterable || !has_long_string(request, name);
     }
     reserved
 }
@@ -32,7 +41,7 @@ fn reserve_types(current: &Schema, future: &Schema) -> Schema {
 /// schema of that import after them. That has nothing else of the namespace's schema, which a restore can replace.
 pub fn conform_import_part(head: &Head, import: &ImportState, request: &mut WriteRequest) -> Result<Schema> {
     let namespace_schema = match (&head.schema, merge_pending_schemas(head)?) {
-        (Some(current), Some(future)) => Some(reserve_types(current, &future)),
+        (Some(current), Some(future)) => Some(reserve_types(current, &future, request)),
         (current, _) => current.clone(),
     };
     let known_schema = match (namespace_schema, &import.schema) {
@@ -40,16 +49,11 @@ pub fn conform_import_part(head: &Head, import: &ImportState, request: &mut Writ
         (namespace_schema, own_schema) => namespace_schema.or(own_schema.clone()),
     };
     let mut schema = request.conform(known_schema.as_ref())?;
-    let has_long_string = |name: &str| {
-        let values = request.upserts.attributes.iter().filter_map(|attributes| attributes.get(name));
-        (values.flat_map(Value::get_elements))
-            .any(|value| matches!(value, Value::Text(text) if text.len() > MAX_FILTERABLE_STRING_BYTES))
-    };
     schema.attributes.retain(|name, attribute| {
         let stored = import.schema.as_ref().and_then(|schema| schema.attributes.get(name));
         let mut definitions = stored.into_iter().chain(request.schema.attributes.get(name));
         attribute.filterable = definitions.all(|definition: &AttributeSchema| definition.filterable)
-            && (attribute.filterable || !has_long_string(name));
+            && (attribute.filterable || !has_long_string(request, name));
         stored.is_some() || request.writes_attribute(name)
     });
     Ok(schema)
@@ -60,7 +64,18 @@ pub fn conform_write(head: &Head, request: &mut WriteRequest) -> Result<Schema> 
     let (Some(current), Some(future)) = (&head.schema, merge_pending_schemas(head)?) else {
         return Ok(request.conform(head.schema.as_ref())?);
     };
-    let mut schema = request.conform(Some(&reserve_types(current, &future)))?;
+    let mut schema = request.conform(Some(&reserve_types(current, &future, request)))?;
+    // The import can still be cancelled, so only the request's own declaration disables the filters of visible rows.
+    for (name, attribute) in &current.attributes {
+        let is_declared = request.schema.attributes.get(name).is_some_and(|declared| !declared.filterable);
+        if attribute.filterable && !schema.attributes[name].filterable && !is_declared {
+            let message = format!(
+                "attribute {name:?} accepts strings of more than {MAX_FILTERABLE_STRING_BYTES} bytes once a committed \
+                 import is published, or if the write declares it with filterable: false"
+            );
+            return Err(Error::new(ErrorCode::WriteBacklog, message));
+        }
+    }
     schema
         .attributes
         .retain(|name, _| current.attributes.contains_key(name) || request.writes_attribute(name));

@@ -63,6 +63,11 @@ impl Committed {
         self.applied_counts.map(u64::from)
     }
 
+    /// Returns the id of the job that the operation has opened or resumed.
+    pub fn get_job_id(&self) -> u64 {
+        self.applied_counts.map_or(self.version, u64::from)
+    }
+
     /// The result as a receipt or an idempotency record has it, which is without ids.
     pub(super) fn from_record(
         version: u64,

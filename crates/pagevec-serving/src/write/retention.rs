@@ -6,6 +6,7 @@ use pagevec_catalog::{Job, Pin, Publication, PublicationKind};
 use pagevec_error::{Error, ErrorCode, Result};
 use serde::{Deserialize, Serialize};
 
+use super::operation::advance_update_time;
 use crate::limits::Limits;
 use crate::state::{Head, JobKind, create_missing_namespace_error, find_snapshot, list_committed_imports};
 
@@ -135,8 +136,8 @@ fn restore_version(name: &str, head: &mut Head, pinned: &Head, now_ms: u64) -> R
     head.unacknowledged_imports.retain(|import| import.version <= pinned.version);
     (head.schema, head.index) = (pinned.schema.clone(), pinned.index);
     head.restore_log(pinned);
-    (head.created_at_ms, head.updated_at_ms, head.discarded_at_ms) =
-        (pinned.created_at_ms, now_ms, Some(now_ms));
+    (head.created_at_ms, head.discarded_at_ms) = (pinned.created_at_ms, Some(now_ms));
+    advance_update_time(head, now_ms);
     if let Some(&measured) = pinned.publications.back() {
         let (version, kind) = (head.version, PublicationKind::Restore);
         head.record_publication(Publication { version, time_ms: now_ms, kind, ..measured }, None);

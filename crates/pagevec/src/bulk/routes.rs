@@ -69,7 +69,7 @@ async fn begin_import(
     let service = state.node.get_import_service();
     let earlier_keys: Vec<_> = earlier_resume_keys.into_iter().map(hash_key).collect();
     let import_id = match service.find_committed_import(&namespace, &earlier_keys).await? {
-        Some(import_id) => import_id,
+        Some(import_id) => service.record_resumed_import(&namespace, import_id, identity).await?,
         None => service.begin_import(&namespace, request, identity).await?,
     };
     let max_part_bytes = get_max_part_bytes(&state);
