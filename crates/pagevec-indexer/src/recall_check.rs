@@ -13,7 +13,7 @@ use pagevec_index::{
 };
 use tokio::time::{Instant, timeout_at};
 
-pub use self::measurement::compute_recall;
+pub use self::measurement::compute_strict_recall;
 use self::measurement::{Measurement, Sample};
 use crate::validation::{QueryClass, RECALL_DEPTH, ValidationQuery};
 

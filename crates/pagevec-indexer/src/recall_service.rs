@@ -12,7 +12,7 @@ use pagevec_serving::{
 };
 use pagevec_storage::{Priority, Store};
 
-use crate::recall_check::compute_recall;
+use crate::recall_check::compute_strict_recall;
 use crate::source::Source;
 use crate::validation::{QueryClass, RowScanner, ValidationSet};
 
@@ -77,7 +77,8 @@ impl RecallService {
             let rows = query.neighbors.get_rows().iter().take(top_k).cloned();
             let exact_hits: Vec<_> =
                 rows.map(|(id, distance)| Hit { id, distance, vector: None, attributes: None }).collect();
-            let recall = compute_recall(&output, &Vec::from_iter(exact_hits.iter().map(|hit| hit.distance)));
+            let exact_distances = Vec::from_iter(exact_hits.iter().map(|hit| hit.distance));
+            let recall = compute_strict_recall(&output, &exact_distances, snapshot.index.view.get_metric());
             RecallSample { vector: query.vector, approximate_hits: output.hits, exact_hits, recall }
         };
         Ok(queries.into_iter().zip(answers).map(create_sample).collect())

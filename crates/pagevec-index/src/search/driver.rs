@@ -9,7 +9,7 @@ use super::look_ahead::LookAhead;
 use super::math::get_sort_key;
 use super::rerank::{RerankCache, Reranker};
 use super::steps::find_step;
-use super::ties::compute_max_copy_radius;
+use super::ties::{compute_max_copy_radius, compute_tie_tolerance};
 use super::{
     EffortBoost, EstimatedRow, Estimates, IndexView, LogMask, RotatedQueries, ScanFilter, ScanQuery,
     SearchBackend, SearchOutput, SearchParameters, SearchRequest, Traversal,
@@ -82,6 +82,7 @@ impl Search {
     ) -> Self {
         if !parameters.is_exhaustive {
             parameters.max_copy_radius = compute_max_copy_radius(index.get_metric(), &request.vector);
+            parameters.max_copy_spread = compute_tie_tolerance(index.get_metric(), 0.0);
         }
         let query = ScanQuery {
             rotated: Arc::new(RotatedQueries::new(&index, &request.vector)),
@@ -159,19 +160,35 @@ impl Search {
         log: &LogView,
         backend: &B,
     ) -> Result<SearchOutput, B::Error> {
-        let Some(context) = self.inputs.create_context(log, backend)? else {
+        let Some(mut context) = self.inputs.create_context(log, backend)? else {
             return Ok(SearchOutput::default());
         };
-        let mut stream = CandidateStream::new(&context, &mut self.traversals);
-        let mut reranker = Reranker::new(&context, &mut self.reads);
-        match context.query.parameters.is_beam {
-            true => search_beam(&mut reranker, &mut stream).await?,
-            false => {
-                LookAhead { reranker: &mut reranker, stream: &mut stream, plan: Default::default() }
-                    .search()
-                    .await?
+        loop {
+            let mut stream = CandidateStream::new(&context, &mut self.traversals);
+            let mut reranker = Reranker::new(&context, &mut self.reads);
+            let (parameters, mut has_exceeded_limit) = (context.query.parameters, false);
+            let result = match parameters.is_beam {
+                true => search_beam(&mut reranker, &mut stream).await,
+                false => {
+                    let look_ahead = LookAhead {
+                        reranker: &mut reranker,
+                        stream: &mut stream,
+                        plan: Default::default(),
+                        has_exceeded_limit: &mut has_exceeded_limit,
+                    };
+                    look_ahead.search().await
+                }
+            };
+            if !has_exceeded_limit
+                || parameters.max_copy_radius == 0.0
+                || parameters.max_copy_spread == f32::MAX
+            {
+                return result.and_then(|()| reranker.finish(self.offset, stream.work));
             }
+            // The candidates are too many to read, so all noisy copies among them become ties.
+            drop((stream, reranker));
+            context.query.parameters.max_copy_spread = f32::MAX;
+            self.traversals = TraversalCache::default();
         }
-        reranker.finish(self.offset, stream.work)
     }
 }

@@ -20,6 +20,8 @@ pub(super) struct LookAhead<'a, 'b, B> {
     pub reranker: &'a mut Reranker<'b, B>,
     pub stream: &'a mut CandidateStream<'b, B>,
     pub plan: ReadPlan,
+    /// Whether the search has failed because the plan exceeds `max_rescan_bytes`.
+    pub has_exceeded_limit: &'a mut bool,
 }
 
 impl<B: SearchBackend> LookAhead<'_, '_, B> {
@@ -110,6 +112,7 @@ impl<B: SearchBackend> LookAhead<'_, '_, B> {
         loop {
             self.extend_plan(step).await?;
             if size_of_val(&self.plan.rows[first_row_count..]) as u64 > parameters.max_rescan_bytes {
+                *self.has_exceeded_limit = true;
                 return Err(context.backend.create_limit_error(format!(
                     "the {} nearest rows are undetermined within the limit of {} bytes of memory: too many rows are \
                      almost equally far from the query vector; add a filter, {}or rescale vector components that \

@@ -61,7 +61,7 @@ pub use scan_filter::ScanFilter;
 pub use scored_range::{RangeRead, RangeScorer, ScoredRange};
 pub use steps::round_top_k;
 pub use task_execution::execute_scan;
-pub use ties::estimate_robust_norm;
+pub use ties::{compute_tie_tolerance, estimate_robust_norm};
 pub use traversal::Traversal;
 pub(crate) use view::SegmentKey;
 pub use view::{IndexView, RunShards};

@@ -70,6 +70,8 @@ pub struct SearchParameters {
     pub min_hop_share: f32,
     /// The rows of a block count as copies of one vector only up to this radius. The search derives it from the query.
     pub max_copy_radius: f32,
+    /// Such copies are ties if the spread of their squared distances is at most this, or within the rounding of those.
+    pub max_copy_spread: f32,
 }
 
 impl SearchParameters {
@@ -102,6 +104,7 @@ impl SearchParameters {
             max_miss_share: (0.04 * tolerance).min(0.1),
             min_hop_share: (0.3 * tolerance).min(0.4),
             max_copy_radius: 0.0,
+            max_copy_spread: 0.0,
         };
         let parameters = parameters.widen_scan(level);
         let is_exhaustive = effort >= MAX_EFFORT || request.strategy == Strategy::Exhaustive;

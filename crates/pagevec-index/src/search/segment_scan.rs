@@ -64,8 +64,7 @@ impl<'a> SegmentScan<'a> {
             let cells = cells.get(row.block_index as usize).copied().unwrap_or_default();
             let key = (self.source, segment.get_first_position() + row.row);
             let radius = segment.codes.get_centroids().get_radius(blocks[row.block_index as usize] as usize);
-            let noise =
-                CopyNoise::round_estimate(&mut row, radius, query.parameters.max_copy_radius, self.scanner);
+            let noise = CopyNoise::round_estimate(&mut row, radius, &query.parameters, self.scanner);
             pool.insert_row(key, RowEstimate::new(&row, noise, cells, &query.parameters));
         }
     }

@@ -1,12 +1,14 @@
 //! The distances that an approximate search treats as equal. See `journal/bug-noisy-copies-stop-flushes.md`.
 //!
 //! *Noisy copies* are the rows of a block that differ only by rounding, as embeddings of one text do. No code can
-//! separate them, so the search gives them equal estimates and treats them like identical rows.
+//! separate them, so the search gives them equal estimates and treats them like identical rows, provided that their
+//! distances from the query also differ only by rounding, or that they are too many to read.
 
 use bytemuck::{Pod, Zeroable};
 use pagevec_vector::{Estimate, Scanner};
 use serde::{Deserialize, Serialize};
 
+use super::SearchParameters;
 use crate::Metric;
 
 /// Squared distances within this fraction are always equal. It is a few `f32` rounding steps.
@@ -15,7 +17,7 @@ const TIE_TOLERANCE: f32 = 4e-7;
 const MAX_RELATIVE_COPY_RADIUS: f32 = 2e-4;
 
 /// Returns the difference up to which any two squared distances near `squared_distance` are equal.
-pub(super) fn compute_tie_tolerance(metric: Metric, squared_distance: f32) -> f32 {
+pub fn compute_tie_tolerance(metric: Metric, squared_distance: f32) -> f32 {
     match metric {
         Metric::Cosine => TIE_TOLERANCE * squared_distance.max(1.0),
         Metric::EuclideanSquared => (TIE_TOLERANCE * squared_distance).max(f32::MIN_POSITIVE),
@@ -53,10 +55,23 @@ pub(super) struct CopyNoise {
 impl CopyNoise {
     /// Rounds the estimate of `row` to a grid, if its block of `radius` holds noisy copies.
     #[inline]
-    pub fn round_estimate(row: &mut Estimate, radius: f32, max_radius: f32, scanner: &Scanner) -> Self {
+    pub fn round_estimate(
+        row: &mut Estimate,
+        radius: f32,
+        parameters: &SearchParameters,
+        scanner: &Scanner,
+    ) -> Self {
         const RANKS_PER_STEP: f32 = 16.0;
         let distance = row.squared_distance.max(0.0).sqrt();
-        if radius == 0.0 || radius > max_radius || radius > scanner.compute_resolution(distance) {
+        if radius == 0.0
+            || radius > parameters.max_copy_radius
+            || radius > scanner.compute_resolution(distance)
+        {
+            return Self::default();
+        }
+        // Half of the standard deviation of the squared distances in the block.
+        let spread = radius * (distance + radius) / (scanner.get_dimension() as f32).sqrt();
+        if spread > parameters.max_copy_spread.max(TIE_TOLERANCE * row.squared_distance) {
             return Self::default();
         }
         // A power of two of 2 to 4 errors. No other step has the same cell centers, so equal keys sort next to each other.

@@ -22,6 +22,14 @@ fn rows_that_codes_cannot_separate_are_searched_within_any_memory_limit() {
     assert!(result.is_ok(), "a valid query fails: {result:?}");
 }
 
+/// The limit is scaled down with the rows. Beyond it, noisy copies are ties even if their distances differ.
+#[test]
+#[should_panic(expected = "the cluster has a recall of")]
+fn recall_holds_in_a_tight_cluster_that_exceeds_the_memory_limit() {
+    let recall = super::noisy_copies::measure_tight_cluster_recall(2e-6, 400_000);
+    assert!(recall >= 0.95, "the cluster has a recall of {recall}");
+}
+
 #[test]
 #[should_panic(expected = "scattered neighbors have a recall of")]
 fn neighbors_that_share_only_a_name_with_the_query_are_found_without_extra_effort() {

@@ -58,6 +58,57 @@ fn a_search_near_noisy_copies_reads_few_of_them_and_finds_closer_rows() {
 }
 
 #[test]
+fn an_unindexed_row_among_thousands_of_noisy_copies_is_found_by_its_own_vector() {
+    for (dimension, noise) in [(128, 2e-7), (128, 3e-6), (768, 2e-7)] {
+        let mut generator = CopyGenerator::new(dimension);
+        let rows = [generator.draw_copies(4_000, noise), generator.draw_copies(1_000, 9.0)].concat();
+        let mut model = Model::new(Metric::EuclideanSquared, dimension);
+        model.add_log(0, &rows.concat(), &[]);
+        for id in (0..4_000).step_by(200) {
+            for distance_limit in [None, Some(0.0)] {
+                let request = SearchRequest { distance_limit, ..create_request(&rows[id], 10) };
+                let hits = model.index.search(request, DEFAULT_EFFORT).unwrap().hits;
+                let first_id = hits.first().map(|hit| get_integer_id(&hit.id));
+                assert_eq!(
+                    first_id,
+                    Some(id as u64),
+                    "dimension {dimension}, noise {noise}, limit {distance_limit:?}"
+                );
+            }
+        }
+    }
+}
+
+/// Returns the recall of queries at `query_noise` from the center of a Euclidean cluster whose radius is 2e-6 of its norm.
+pub(super) fn measure_tight_cluster_recall(query_noise: f32, max_rescan_bytes: u64) -> f64 {
+    let mut generator = CopyGenerator::new(128);
+    let mut draw_vectors = |count, noise| {
+        let mut vectors = generator.draw_copies(count, noise);
+        vectors.iter_mut().flatten().for_each(|value| *value *= 6e6);
+        vectors
+    };
+    let rows = [draw_vectors(4_000, 2e-6), draw_vectors(4_000, 9.0)].concat();
+    let model = create_model(Metric::EuclideanSquared, &rows);
+    let measure_recall = |query: &Vec<f32>| {
+        let request = create_request(query, 10);
+        let mut search = Search::new(model.index.get_view().clone(), request.clone(), DEFAULT_EFFORT)
+            .with_max_rescan_bytes(max_rescan_bytes);
+        let hits = block_on(search.run(model.index.get_log(), &model.index)).unwrap().hits;
+        pagevec_dataset::compute_recall(
+            &model.search_exactly(&request),
+            hits.iter().map(|hit| hit.distance.into()),
+        )
+    };
+    draw_vectors(30, query_noise).iter().map(measure_recall).sum::<f64>() / 30.0
+}
+
+#[test]
+fn recall_holds_in_and_near_a_tight_cluster_far_from_the_origin() {
+    let recalls = [2e-6, 2e-5, 1e-3, 2e-2].map(|noise| measure_tight_cluster_recall(noise, 128 << 20));
+    assert!(recalls.iter().all(|&recall| recall >= 0.95), "recalls {recalls:?}");
+}
+
+#[test]
 fn noisy_copies_can_be_paged_deleted_and_found_by_their_own_vectors() {
     let mut generator = CopyGenerator::new(64);
     let rows = [generator.draw_copies(250, 1e-6), generator.draw_copies(5_000, 9.0)].concat();

@@ -1,7 +1,7 @@
 //! The recall of one class of validation queries, and what it implies for the settings.
 
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{EffortBoost, SearchOutput};
+use pagevec_index::{EffortBoost, Metric, SearchOutput, compute_tie_tolerance};
 
 use super::REQUIRED_RECALL;
 use crate::validation::RECALL_DEPTH;
@@ -31,8 +31,18 @@ const QUERIES_PER_OWN_ROW_MISS: usize = 100;
 /// Returns the share of the exact neighbors, given by their ascending `exact_distances`, that `output` matches. Rows that
 /// the search treats as tied with the last distance are interchangeable, but do not replace a closer row.
 pub fn compute_recall(output: &SearchOutput, exact_distances: &[f32]) -> f64 {
+    compute_recall_with_tolerance(output, exact_distances, output.tie_tolerance)
+}
+
+/// Like [`compute_recall`], but only distances within `f32` rounding are tied, whatever the search has assumed.
+pub fn compute_strict_recall(output: &SearchOutput, exact_distances: &[f32], metric: Metric) -> f64 {
+    let tolerance = exact_distances.last().map_or(0.0, |&last| compute_tie_tolerance(metric, last));
+    compute_recall_with_tolerance(output, exact_distances, tolerance)
+}
+
+fn compute_recall_with_tolerance(output: &SearchOutput, exact_distances: &[f32], tolerance: f32) -> f64 {
     let Some(&last) = exact_distances.last() else { return 1.0 };
-    let ties = last - output.tie_tolerance..=last + output.tie_tolerance;
+    let ties = last - tolerance..=last + tolerance;
     let tied_slot_count = exact_distances.iter().filter(|&distance| ties.contains(distance)).count();
     let closer_count = output.hits.iter().filter(|hit| hit.distance < *ties.start()).count();
     let tied_count = output.hits.iter().filter(|hit| ties.contains(&hit.distance)).count();

@@ -6,6 +6,7 @@ use pagevec_index::{Hit, NeighborList};
 
 use super::CheckScope::{AllClasses, Calibration, Rows};
 use super::QueryClass::{Mean, Perturbed, Row};
+use super::measurement::compute_recall;
 use super::*;
 
 const CLASS_QUERY_COUNT: usize = 192;
@@ -310,6 +311,17 @@ fn distances_that_the_search_treats_as_equal_are_tied() {
     };
     assert_eq!(compute_recall(&output, &[0.501, 0.502]), 1.0);
     assert_eq!(compute_recall(&output, &[0.3, 0.502]), 0.5);
+}
+
+#[test]
+fn strict_recall_ignores_the_tolerance_of_the_search() {
+    let create_hit = |distance| Hit { id: 0.into(), distance, vector: None, attributes: None };
+    let output = SearchOutput {
+        hits: [200.00002, 210.0].map(create_hit).into(),
+        tie_tolerance: 2e3,
+        ..Default::default()
+    };
+    assert_eq!(compute_strict_recall(&output, &[200.0, 200.0], pagevec_index::Metric::EuclideanSquared), 0.5);
 }
 
 /// Makes three in four queries copies of a frequent vector, which any effort answers correctly.
