@@ -132,3 +132,27 @@ fn noisy_copies_can_be_paged_deleted_and_found_by_their_own_vectors() {
     };
     assert_eq!((0..25).flat_map(delete_page).collect::<BTreeSet<_>>(), expected_ids);
 }
+
+/// An open bug. See `journal/bug-copies-behind-excluded-rows.md`.
+#[test]
+#[should_panic(expected = "recalls behind excluded rows")]
+fn copies_just_behind_the_excluded_rows_are_found() {
+    let measure_recall = |noise| {
+        let mut generator = CopyGenerator::new(128);
+        let rows = [generator.draw_copies(5_000, noise), generator.draw_copies(1_000, 9.0)].concat();
+        let model = create_model(Metric::Cosine, &rows);
+        let measure_query = |query: &Vec<f32>| {
+            let excluded_rows = model.search_exactly(&create_request(query, 200));
+            let filter = !Filter::id_in(excluded_rows.iter().map(|row| row.id.into()).collect());
+            let request = SearchRequest { filter: Some(filter), ..create_request(query, 10) };
+            let hits = model.index.search(request.clone(), DEFAULT_EFFORT).unwrap().hits;
+            pagevec_dataset::compute_recall(
+                &model.search_exactly(&request),
+                hits.iter().map(|hit| hit.distance.into()),
+            )
+        };
+        rows[5_000..5_100].iter().map(measure_query).sum::<f64>() / 100.0
+    };
+    let recalls = [0.0, 1e-7, 1e-5, 1e-3].map(measure_recall);
+    assert!(recalls.iter().all(|&recall| recall >= 0.95), "recalls behind excluded rows: {recalls:?}");
+}
