@@ -47,7 +47,7 @@ fn look_ahead_reaches_its_recall_in_one_round_of_few_reads() {
     let search = |query| SHARED.index.search(create_request(query, 10), DEFAULT_EFFORT).unwrap();
     let outputs: Vec<_> = queries.chunks(DIMENSION).map(search).collect();
     assert!(outputs.iter().filter(|output| output.read_rounds > 1).count() <= 2);
-    assert!(outputs.iter().map(|output| output.scanned_code_count).sum::<u64>() < 200 * ROW_COUNT * 4 / 5);
+    assert!(outputs.iter().map(|output| output.scanned_code_count).sum::<u64>() < 200 * 23_000);
 }
 
 #[test]

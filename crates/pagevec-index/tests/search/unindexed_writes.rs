@@ -33,7 +33,7 @@ fn unindexed_deletes_and_overwrites_cost_few_further_stages() {
     let stage_count = compute_mean(&outputs, |output| output.scan_stages);
     let read_count = compute_mean(&outputs, |output| output.read_count);
     assert!(
-        recall >= 0.95 && stage_count <= 4.5 && read_count <= 9.5,
+        recall >= 0.95 && stage_count <= 4.5 && read_count <= 8.8,
         "{recall}, {stage_count}, {read_count}"
     );
 
