@@ -17,8 +17,10 @@ write between the two commits names or matches, and refuses the later import if 
 whose base precedes such a commit and a write, so that the leader repeats the check.
 
 The cost is one more lookup of the later import's ids for each pending earlier one, which can delay a flush if the commit falls
-into the publication. An unreadable part summary of the later import blocks the earlier one until either is cancelled. The refusal
-stays if the earlier import is cancelled between the check and its publication.
+into the publication. An unreadable part summary of the later import blocks the earlier one until either is cancelled.
+
+A first attempt refused the later import in a swap of its own. The tester's model check then found a refusal because of a cancelled
+import in 2 of 296 histories. The refusal is now part of the publication's swap.
 
 ## Test
 

@@ -44,6 +44,8 @@ pub struct ResolvedEdit<'a> {
     pub deleted_rows: Arc<DeletedRows>,
     /// An index that has the top layers of the added runs.
     pub preview: Option<Arc<LoadedIndex>>,
+    /// See [`IndexChange::refused_imports`].
+    pub refused_imports: Vec<(u64, u64)>,
     /// Ground truth that the job has computed on an earlier index.
     pub set_update: Option<&'a SetUpdate>,
 }
@@ -66,6 +68,7 @@ impl<'a> ResolvedEdit<'a> {
             ground_truth,
             deleted_rows: Arc::default(),
             preview: None,
+            refused_imports: Vec::new(),
             set_update: None,
         }
     }

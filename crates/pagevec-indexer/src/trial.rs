@@ -320,7 +320,7 @@ impl CheckOutcome {
         index: Arc<LoadedIndex>,
         (set_id, set): (ArtifactId, ValidationSet),
     ) -> Candidate {
-        let (ResolvedEdit { kind, edit, deleted_rows, .. }, head, report) =
+        let (ResolvedEdit { kind, edit, deleted_rows, refused_imports, .. }, head, report) =
             (resolved, &base.head, &self.report);
         let (kind, flushed_version, import_id) = match kind {
             EditKind::Flush { flushed_version } => (PublicationKind::Flush, flushed_version, None),
@@ -372,6 +372,7 @@ impl CheckOutcome {
             index: pointer,
             flushed_version,
             import_id,
+            refused_imports,
             discards_rows: row_count < base.index.live_row_count + written_row_count
                 || flushed_entries.any(|entry| entry.patch_bytes > 0),
             publication,

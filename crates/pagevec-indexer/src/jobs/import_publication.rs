@@ -3,6 +3,7 @@
 //! All work that grows with the import runs outside the publisher, on a pinned version: resolving deletes,
 //! prefetching and calibrating. Inside the publisher, the work is proportional to the writes since then.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -63,6 +64,7 @@ pub async fn publish_import(job: &Job, import: &BuiltImport) -> Result<()> {
         superseded_positions: RunPositions::new(),
         write_set_version: None,
         checked_version: import.commit.version,
+        conflict_counts: BTreeMap::new(),
     });
     drop((snapshot, pin));
     let resolve_edit = |base: Base| async move { prepared.lock().await.resolve_edit(&base).await };
@@ -105,6 +107,8 @@ struct PreparedImport<'a> {
     write_set_version: Option<u64>,
     /// The imports that were committed up to this version have been checked for conflicts with this one.
     checked_version: u64,
+    /// The conflicts of those that have any, by job id.
+    conflict_counts: BTreeMap<u64, u64>,
 }
 
 impl<'a> PreparedImport<'a> {
@@ -128,7 +132,7 @@ impl<'a> PreparedImport<'a> {
         Ok(())
     }
 
-    /// Refuses the later imports of `snapshot` that may not replace the rows of this one, but would.
+    /// Finds the later imports of `snapshot` that may not replace the rows of this one, but would.
     async fn check_later_imports(&mut self, snapshot: &Snapshot) -> Result<()> {
         for (later_import_id, commit) in Vec::from_iter(list_committed_imports(&snapshot.head)) {
             if commit.version > self.checked_version && commit.conflict_policy == ConflictPolicy::Fail {
@@ -140,7 +144,9 @@ impl<'a> PreparedImport<'a> {
                     first_run_index: self.preview.tops.len() - self.import.output.runs.len(),
                     later_import_id,
                 };
-                check.refuse_conflicting_import().await?;
+                if let count @ 1.. = check.count_open_conflicts().await? {
+                    self.conflict_counts.insert(later_import_id, count);
+                }
             }
         }
         self.checked_version = snapshot.head.version;
@@ -169,6 +175,7 @@ impl<'a> PreparedImport<'a> {
         resolved.edit.deleted_positions = positions.clone();
         resolved.edit.deleted_positions.extend(self.superseded_positions.clone());
         resolved.preview = Some(self.preview.clone());
+        resolved.refused_imports = self.conflict_counts.clone().into_iter().collect();
         Ok(resolved)
     }
 }

@@ -8,7 +8,7 @@ use pagevec_error::Result;
 use pagevec_index::Filter;
 use pagevec_serving::later_writes::read_later_writes;
 use pagevec_serving::state::find_import_commit;
-use pagevec_serving::{Control, RunSet, Snapshot};
+use pagevec_serving::{RunSet, Snapshot};
 use rustc_hash::FxHashMap;
 
 use super::context::Job;
@@ -25,20 +25,11 @@ pub struct PendingConflictCheck<'a> {
 }
 
 impl PendingConflictCheck<'_> {
-    /// Ends the later import if the built one had a row with one of its ids at its commit.
-    pub async fn refuse_conflicting_import(&self) -> Result<()> {
-        let (term, import_id) = (&self.job.term, self.later_import_id);
-        let refuse = async {
-            if let conflict_count @ 1.. = self.count_conflicts().await? {
-                term.commit_control(Control::RefuseImport { job_id: import_id, conflict_count }).await?;
-                let namespace = &term.namespace.name;
-                tracing::info!(%namespace, import_id, conflict_count, "refused an import that replaces rows");
-            }
-            Ok(())
-        };
-        let result = refuse.await;
-        if result.is_err() && term.confirm_head().await?.find_job(import_id).is_none() {
-            return Ok(());
+    /// Returns a lower bound on the ids of the later import that the built one had at its commit, or 0 if it has ended.
+    pub async fn count_open_conflicts(&self) -> Result<u64> {
+        let result = self.count_conflicts().await;
+        if result.is_err() && self.job.term.confirm_head().await?.find_job(self.later_import_id).is_none() {
+            return Ok(0);
         }
         result
     }

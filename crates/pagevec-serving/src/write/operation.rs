@@ -146,6 +146,8 @@ pub struct IndexChange {
     pub flushed_version: u64,
     /// The import that this change completes.
     pub import_id: Option<u64>,
+    /// Job id and conflict count of the later imports that end, because they may not replace the rows of that one.
+    pub refused_imports: Vec<(u64, u64)>,
     /// Whether the change drops or marks a row that was deleted or overwritten.
     pub discards_rows: bool,
     /// The committer fills in the version and the time.
@@ -319,6 +321,12 @@ impl IndexChange {
         }
         let publication = Publication { version: head.version, time_ms: now_ms, ..self.publication };
         head.record_publication(publication, self.import_id);
+        for &(job_id, conflict_count) in &self.refused_imports {
+            if head.find_job(job_id).is_some() {
+                head.record_refused_import(job_id, conflict_count);
+                discard_import(head, now_ms);
+            }
+        }
         Ok(())
     }
 }
