@@ -91,7 +91,8 @@ pub struct PublishedImport {
 pub struct Purge {
     /// The version that committed the last request, or 0.
     pub requested_version: u64,
-    /// What a listing of the bucket has last shown.
+    /// What a listing of the bucket has last shown. The field `proof` of format 3 can be false, and is ignored.
+    #[serde(default, rename = "erasure_proof")]
     pub proof: ErasureProof,
 }
 

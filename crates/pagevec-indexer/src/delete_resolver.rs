@@ -9,7 +9,7 @@ use futures::{StreamExt, TryStreamExt};
 use pagevec_catalog::RunPositions;
 use pagevec_error::{Error, Result};
 use pagevec_index::{Filter, RowId, SelectMatch, SelectMode, SelectQuery};
-use pagevec_serving::later_writes::{WriteSet, read_later_writes};
+use pagevec_serving::later_writes::{WriteSet, read_later_writes, read_write_sets};
 use pagevec_serving::state::{Manifest, find_import_commit};
 use pagevec_serving::{Artifacts, RunSet, SegmentClient, Snapshot};
 use tokio::sync::SemaphorePermit;
@@ -127,7 +127,9 @@ impl DeleteResolver {
         let mut positions =
             self.find_positions(runs, self.read_imported_ids(import_id, commit.part_count)).await?;
         if !positions.is_empty() {
-            let later_writes = self.read_later_writes(base, import_id, None).await?;
+            // A write that is still in the log has no row in `runs`, so a row with its id is a replaced one.
+            let later_writes =
+                self.merge_writes(read_write_sets(&self.artifacts, import_id, commit, None).await?);
             for (run_id, later_positions) in self.find_positions(runs, later_writes).await? {
                 positions.entry(run_id).and_modify(|positions| *positions -= later_positions);
             }

@@ -41,12 +41,33 @@ pub fn find_erased_version(head: &Head, manifest: &Manifest) -> u64 {
         return 0;
     }
     let run_versions = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_version());
-    // An import overwrites rows at its commit, but only its publication marks them.
-    let import_versions = list_committed_imports(head)
-        .filter(|(_, commit)| commit.conflict_policy == ConflictPolicy::Replace)
-        .map(|(_, commit)| commit.version);
-    let delete_versions = run_versions.chain(import_versions).chain(head.find_oldest_logged_version());
+    let delete_versions =
+        run_versions.chain(list_replacing_versions(head)).chain(head.find_oldest_logged_version());
     delete_versions.map(|version| version.saturating_sub(1)).fold(head.version, u64::min)
+}
+
+/// Like [`find_erased_version`], for a pinned head. One of format 3 has no jobs, so each of its replacing
+/// `import_commits` without a publication counts from the version that began the import. Later formats store none.
+pub fn find_pinned_erased_version(head: &Head, manifest: &Manifest) -> u64 {
+    (head.import_commits.iter())
+        .filter(|&&(job_id, _, may_replace_rows)| {
+            may_replace_rows && head.find_import_version(job_id).is_none()
+        })
+        .map(|&(job_id, ..)| job_id)
+        .fold(find_erased_version(head, manifest), u64::min)
+}
+
+/// Returns the commit versions of the unpublished imports that have overwritten rows without marking them.
+fn list_replacing_versions(head: &Head) -> impl Iterator<Item = u64> {
+    list_committed_imports(head)
+        .filter(|(_, commit)| commit.conflict_policy == ConflictPolicy::Replace)
+        .map(|(_, commit)| commit.version)
+}
+
+/// Returns the version to record for rows that writes from `write_version` on delete. An unpublished import of
+/// `head` may have overwritten them earlier.
+pub fn find_delete_version(head: &Head, write_version: u64) -> u64 {
+    list_replacing_versions(head).fold(write_version, u64::min)
 }
 
 impl PurgeVerifier {
@@ -88,5 +109,20 @@ impl PurgeVerifier {
             job_versions.iter().copied().filter(|&(_, version)| version < purged_version).unzip();
         let erased_through_version = versions.into_iter().fold(purged_version, u64::min);
         Some(ErasureProof { purged_version, erased_through_version, blocking_job_ids })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unpublished_import_commit_limits_a_pinned_head_of_format_3() {
+        let import_commits = [(2, 1, true), (5, 1, false), (7, 1, true)].into();
+        let mut head =
+            Head { version: 10, import_commits, finished_imports: [(2, 4)].into(), ..Head::default() };
+        assert_eq!(find_pinned_erased_version(&head, &Manifest::default()), 7);
+        head.finished_imports.push_back((7, 9));
+        assert_eq!(find_pinned_erased_version(&head, &Manifest::default()), 10);
     }
 }

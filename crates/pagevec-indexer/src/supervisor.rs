@@ -32,6 +32,7 @@ use crate::flush_policy::{FlushState, LogSize};
 use crate::garbage_collector::{TermCause, find_listing_time};
 use crate::jobs::JobServices;
 use crate::planner::CompactionPolicy;
+use crate::purge::is_proof_due;
 use crate::rebalancer::is_placement_due;
 use crate::scheduler::Scheduler;
 use crate::term::{CatalogClient, Term};
@@ -298,6 +299,10 @@ impl Supervisor {
         head: &Head,
         stored_ms: Option<u64>,
     ) -> Result<Option<u64>> {
+        // A settled head of format 3 has no valid proof of its purges.
+        if is_proof_due(head) {
+            return Ok(Some(0));
+        }
         if stored_ms.is_none_or(|due_ms| due_ms <= self.environment.get_unix_time_ms()) {
             return Ok(stored_ms);
         }
@@ -385,7 +390,7 @@ impl Supervisor {
         let check_head = |name: String| async move {
             let result = StoredHead::read(&self.catalog.store, &name, Priority::Background).await;
             match result.inspect(|stored| self.record_placement_summary(&name, &stored.head)) {
-                Ok(stored) if stored.head.maintenance_due_ms.is_none() => {}
+                Ok(stored) if stored.head.maintenance_due_ms.is_none() && !is_proof_due(&stored.head) => {}
                 Err(error) if !error.is_corrupt() => return Err(error.into()),
                 // The supervisor retries a corrupt head, which must not keep the scan from the other namespaces.
                 _ => self.wake_namespace(Wake { namespace: name.into(), flush_version: 0 })?,

@@ -166,10 +166,20 @@ pub async fn read_later_writes<'a>(
     known_version: Option<u64>,
 ) -> Result<BoxStream<'a, Result<WriteSet>>> {
     let logged_writes = stream::iter([Ok(read_logged_writes(artifacts, snapshot, commit, 0).await?)]);
+    Ok(logged_writes.chain(read_write_sets(artifacts, job_id, commit, known_version).await?).boxed())
+}
+
+/// Like [`read_later_writes`], without the logged writes.
+pub async fn read_write_sets(
+    artifacts: &Artifacts,
+    job_id: u64,
+    commit: ImportCommit,
+    known_version: Option<u64>,
+) -> Result<BoxStream<'_, Result<WriteSet>>> {
     let first_version = known_version.map_or(0, |version| version + 1);
     let is_new = move |version: &u64| *version >= first_version;
     let Some(last_version) = commit.write_set_version.filter(is_new) else {
-        return Ok(logged_writes.boxed());
+        return Ok(stream::empty().boxed());
     };
     // The listing lets the reads overlap. It includes the write sets of flushes that were never published.
     let first_id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + first_version);
@@ -195,5 +205,5 @@ pub async fn read_later_writes<'a>(
                 format!("the write set of import {job_id} at version {expected_version} is missing");
             Err(Error::new(ErrorCode::CorruptData, message))
         });
-    Ok(logged_writes.chain(stored_writes).boxed())
+    Ok(stored_writes.boxed())
 }

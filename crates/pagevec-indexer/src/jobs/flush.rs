@@ -14,6 +14,7 @@ use super::flush_input::{FlushInput, prepare_flush_input};
 use crate::base::Base;
 use crate::candidate::{EditKind, ResolvedEdit};
 use crate::deleted_rows::LocatedRows;
+use crate::purge::find_delete_version;
 use crate::run_builder::BuildInput;
 use crate::source::Size;
 
@@ -46,7 +47,8 @@ pub async fn run_flush(job: Job, snapshot: Arc<Snapshot>, is_large: bool) -> Res
 
     let masked_rows = &Mutex::new(LocatedRows::new(masked_ids));
     let resolve_edit = |base: Base| async move {
-        let edit = output.create_edit(EditInput::NewRows(added_row_count), oldest_ms, oldest_version);
+        let delete_version = find_delete_version(&base.snapshot.head, oldest_version);
+        let edit = output.create_edit(EditInput::NewRows(added_row_count), oldest_ms, delete_version);
         let mut resolved = ResolvedEdit::new(EditKind::Flush { flushed_version }, edit, &output.ground_truth);
         resolved.deleted_rows = masked_rows.lock().await.locate_rows(&job.resolver, &base).await?;
         for (&run_id, positions) in &resolved.deleted_rows.positions {

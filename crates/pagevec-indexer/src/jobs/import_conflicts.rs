@@ -28,6 +28,8 @@ impl ConflictCheck<'_> {
         let mut imported_ids = self.read_imported_ids();
         while let Some(mut ids) = self.find_indexed_ids(&mut imported_ids, 1).await? {
             let mut later_writes = self.read_later_writes().await?;
+            // An indexed row with the id of a logged write is a replaced one, which a purge must erase.
+            later_writes.try_next().await?;
             while let Some(writes) = later_writes.try_next().await? {
                 for id in writes.ids {
                     ids.remove(&id.into_shortest_form());

@@ -1,5 +1,6 @@
 //! The namespace of the fixture that has what format 3 added.
 
+use pagevec_catalog::ErasureProof;
 use pagevec_index::{Patch, WriteRequest};
 use pagevec_node::WriteIdentity;
 
@@ -131,4 +132,30 @@ async fn a_purge_replaces_the_splitters_of_version_3() {
     deployment.start_indexer(&LONG_IDS).await;
     wait_until_settled(&node, NAME).await;
     assert!(read_root_region().await != Some(region), "a splitter of version 3 has outlived the purge");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_proof_of_version_3_is_discarded_and_repeated_without_a_request() {
+    #[derive(serde::Serialize)]
+    struct StoredPurge {
+        requested_version: u64,
+        proof: ErasureProof,
+    }
+    let proof = ErasureProof { purged_version: 5, erased_through_version: 5, blocking_job_ids: Vec::new() };
+    let stored_purge = StoredPurge { requested_version: 5, proof };
+    let purge: pagevec_catalog::Purge =
+        pagevec_storage::unseal("purge", &pagevec_storage::seal("purge", &stored_purge)).unwrap();
+    assert_eq!((purge.requested_version, purge.proof.erased_through_version), (5, 0));
+
+    let deployment = Deployment::load_namespace(3, NAME).await;
+    let store = &deployment.store;
+    let (head, receipts) = StoredHead::read(store, NAME, Priority::Query).await.unwrap().get_content();
+    let head = Head { purge, maintenance_due_ms: None, log_only_until_ms: None, ..Head::clone(&head) };
+    let key = pagevec_catalog::format_head_key(NAME);
+    store.put(&key, pagevec_storage::seal(&key, &(head, receipts)), Priority::Head).await.unwrap();
+    let _node = deployment.start_query_node().await;
+    deployment.start_indexer(&LONG_IDS).await;
+    tokio::time::sleep(std::time::Duration::from_secs(300)).await;
+    let head = StoredHead::read(store, NAME, Priority::Query).await.unwrap().head;
+    assert_eq!(head.purge.proof.purged_version, 5);
 }

@@ -91,7 +91,7 @@ pub async fn stop_import_publication(simulation: &Simulation, job_id: u64) -> im
 }
 
 /// Makes each flush fail while an import is committed. Its first upload is a write set.
-fn fail_flushes(simulation: &Simulation) {
+pub fn fail_flushes(simulation: &Simulation) {
     let is_write_set_upload = |_, access, key: &str| {
         access == Access::Put
             && parse_artifact_id(key).is_some_and(|id| WRITE_SET_NONCES.contains(&get_nonce(id)))

@@ -6,7 +6,7 @@ use futures::FutureExt;
 use pagevec_simulation::{Topology, run_scenario};
 use tokio::time::sleep;
 
-use super::import_order::{ROWS_PART, block_reads, stop_import_publication, upload_import};
+use super::import_order::{ROWS_PART, block_reads, fail_flushes, stop_import_publication, upload_import};
 use super::retention::index_marker_row;
 use super::*;
 
@@ -208,4 +208,47 @@ fn log_object_of_a_first_write_whose_committer_dies_is_collected() {
         sleep(Duration::from_secs(200)).await;
         assert!(!contains_marker(&simulation), "the log object of the first write was not collected");
     });
+}
+
+/// Commits a replacing import, purges, and writes a replaced id again before the publication.
+fn check_purge_of_rewritten_row(is_flushed_first: bool) {
+    for is_delete in [false, true] {
+        let mut topology = Topology::default();
+        topology.indexer.max_run_row_count = 1000;
+        run_scenario(topology, async move |simulation| {
+            simulation.write(0, NAME, SHAPE, generate_marker_rows(&simulation, 0..600, 7..8)).await.unwrap();
+            simulation.wait_until_settled(NAME).await;
+            let rows = simulation.generate_upserts(SHAPE, 7..8).upserts;
+            let job_id = upload_import(&simulation, &[&rows]).await;
+            let blocked_reads = block_reads(&simulation, job_id, ROWS_PART);
+            simulation.commit_import(2, NAME, job_id, 1).await.unwrap();
+            let version = simulation.purge_namespace(0, NAME).await.unwrap();
+            if !is_flushed_first {
+                // The import finds its replaced rows while the write is in the log.
+                fail_flushes(&simulation);
+            }
+            match is_delete {
+                true => delete_rows(&simulation, 7..8).await,
+                false => upsert_rows(&simulation, 0, 7..8).await,
+            };
+            if is_flushed_first {
+                simulation
+                    .wait_until("the log is flushed", || simulation.get_head(NAME).log.is_empty())
+                    .await;
+            }
+            drop(blocked_reads);
+            wait_for_erasure(&simulation, version).await;
+            assert!(!contains_marker(&simulation), "the replaced row is stored, is_delete={is_delete}");
+        });
+    }
+}
+
+#[test]
+fn purge_erases_a_replaced_row_whose_id_has_a_logged_write() {
+    check_purge_of_rewritten_row(false);
+}
+
+#[test]
+fn purge_erases_a_replaced_row_whose_id_has_a_flushed_write() {
+    check_purge_of_rewritten_row(true);
 }

@@ -185,3 +185,23 @@ fn stalled_deletes_expire_no_node() {
         }
     });
 }
+
+#[test]
+#[should_panic(expected = "no other indexer has flushed the log")]
+fn leading_indexer_whose_data_transfers_fail_is_replaced() {
+    run_scenario(Topology::default(), async |simulation| {
+        let log_read = simulation.intercept(|node, access, key| {
+            INDEXERS.contains(&node) && access == Access::Get && is_data_key(key)
+        });
+        let (leader, ()) = futures::join!(async { log_read.await.node }, index_rows(&simulation, 0, 0..20));
+        let is_failing: fn(usize, Access, &str) -> bool = match leader == INDEXERS.start {
+            true => |node, _, key| node == INDEXERS.start && is_data_key(key),
+            false => |node, _, key| node == INDEXERS.start + 1 && is_data_key(key),
+        };
+        let failing_requests = Some((is_failing, Duration::ZERO));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        upsert_rows(&simulation, 0, 40..60).await;
+        sleep(Duration::from_secs(100)).await;
+        assert!(simulation.get_head(NAME).log.is_empty(), "no other indexer has flushed the log");
+    });
+}
