@@ -213,7 +213,10 @@ impl Control {
                 Self::EndJob { job_id: *job_id }.apply(name, head, now_ms, limits)?;
             }
             Self::AcknowledgeImport { job_id } => {
-                head.unacknowledged_imports.retain(|import| import.id != *job_id);
+                // Each import that began without `resumes_published` can add an entry with the same key.
+                let imports = &mut head.unacknowledged_imports;
+                let key = imports.iter().find(|import| import.id == *job_id).map(|import| import.resume_key);
+                imports.retain(|import| Some(import.resume_key) != key);
             }
             Self::BeginExport { snapshot_name, copy_destination } => {
                 let pin = match snapshot_name {

@@ -104,7 +104,7 @@ pub async fn list_directory(store: &Store, directory: &str) -> anyhow::Result<Ve
                 || key.ends_with("_$folder$")
                 || path.ends_with("_SUCCESS")
                 || parents.contains(path)
-                || path.extension().is_none() && !has_object(store, key).await?);
+                || !has_object(store, key).await?);
         if !is_marker {
             objects.push(entry.clone());
         }

@@ -171,7 +171,7 @@ impl NodePool {
             node = &self.nodes[0];
         }
         let outcome = send(node.client.clone()).await;
-        if outcome.as_ref().is_err_and(|error| !is_refusal(error)) {
+        if outcome.as_ref().is_err_and(|error| !is_refusal(error) || has_status(error, 413)) {
             node.record_failure();
         }
         outcome
@@ -206,6 +206,13 @@ impl NodePool {
         let send = async |client: Client| client.send_bytes(Method::PUT, path, body.clone()).await;
         let attempt =
             async || self.upload_window.run_request(body.len() as u64, self.send_attempt(&send)).await;
+        // A restart can lower the body limit of a node, which is avoided after its 413.
+        for _ in 1..self.nodes.len() {
+            match self.repeat_attempt(&attempt).await {
+                Err(error) if has_status(&error, 413) => {}
+                outcome => return outcome,
+            }
+        }
         self.repeat_attempt(attempt).await
     }
 

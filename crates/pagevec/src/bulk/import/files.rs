@@ -62,6 +62,12 @@ fn is_job_marker(path: &str) -> bool {
 pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
     let root = std::path::Path::new(location);
     check_local_ancestors(&root.canonicalize().with_context(|| format!("cannot open {location}"))?)?;
+    // A symbolic link can lead out of a table. The components before a `..` are not ancestors of `root`.
+    for ancestor in root.ancestors() {
+        let (Some(parent), Some(name)) = (ancestor.parent(), ancestor.file_name()) else { break };
+        let parent = parent.join(".").canonicalize().with_context(|| format!("cannot open {location}"))?;
+        check_local_ancestors(&parent.join(name))?;
+    }
     if !root.is_dir() {
         return Ok(vec![InputFile::from_path(location)?]);
     }

@@ -177,7 +177,16 @@ impl ImportJob {
             ensure!(*digest == format_digest(xxh3_128(&body)), PartMismatch(part_index));
             return Ok(stored);
         }
-        let response = self.pool.put_bytes(&path, body).await?;
+        let response = match self.pool.put_bytes(&path, body).await {
+            // The error code is the same as for invalid rows.
+            Err(error)
+                if has_status(&error, 400)
+                    && format!("{error:#}").contains("is already stored with other rows") =>
+            {
+                bail!(PartMismatch(part_index))
+            }
+            response => response?,
+        };
         serde_json::from_slice(&response).with_context(|| format!("cannot decode the response of {path}"))
     }
 

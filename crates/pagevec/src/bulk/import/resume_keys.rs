@@ -11,14 +11,14 @@ use crate::bulk::input::InputFile;
 /// Must not change, or a command would not find the import that an earlier release has committed.
 const KEY_VERSION: &str = "0.1.0";
 
-/// Returns the key of the files and the flags, and the keys that the releases of formats 1 and 2 derived from them.
+/// Returns the key of the files and the flags, and the keys that the releases of formats 1 to 3 derived from them.
 /// The rows also depend on the namespace's schema, so stored parts are compared.
 pub fn compute_resume_keys(
     arguments: &ImportArguments,
     files: &[InputFile],
     partition_values: &str,
 ) -> (String, Vec<String>) {
-    let compute_key = |flags: String| {
+    let compute_key = |flags: &str, partition_values: &str| {
         let mut hasher = Sha256::new_with_prefix(flags);
         for file in files {
             hasher.update(format!("{:?}", (&file.revision, file.size)));
@@ -27,8 +27,12 @@ pub fn compute_resume_keys(
         BASE64_STANDARD.encode(hasher.finalize())
     };
     let ImportArguments { type_options, part_size, read_options, .. } = arguments;
-    let key = compute_key(format!("{:?}", (KEY_VERSION, type_options, part_size, read_options)));
-    (key, format_earlier_flags(arguments).into_iter().map(compute_key).collect())
+    let flags = format!("{:?}", (KEY_VERSION, type_options, part_size, read_options));
+    let key = compute_key(&flags, partition_values);
+    // No earlier release hashed `partition_values`. Format 3 differs in nothing else.
+    let mut earlier_flags = format_earlier_flags(arguments);
+    earlier_flags.extend((!partition_values.is_empty()).then_some(flags));
+    (key, earlier_flags.iter().map(|flags| compute_key(flags, "")).collect())
 }
 
 /// Returns the `Debug` text of the flags in the releases of formats 1 and 2.

@@ -319,6 +319,11 @@ async fn closed_output_streams_do_not_fail_a_transfer() {
 /// Commits a file under the resume key that an earlier release derived from its `flags`, deletes its row, and
 /// repeats the command.
 async fn repeat_import_of_earlier_release(flags: &str) {
+    tokio::join!(repeat_import_with_path(flags, false), repeat_import_with_path(flags, true));
+}
+
+/// A relative path omits the partition directory.
+async fn repeat_import_with_path(flags: &str, is_relative: bool) {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &[]).await;
     let path = directory.path().canonicalize().unwrap().join("matter=m7/rows.jsonl");
@@ -336,7 +341,8 @@ async fn repeat_import_of_earlier_release(flags: &str) {
     send(Method::POST, "/1/commit", json!({"part_count": 1})).await;
     wait_until("the import is published", async || count_rows(&node.api).await == 1).await;
     node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
-    expect_success(&mut create_import(&node.api, path)).await;
+    let location = if is_relative { Path::new("rows.jsonl") } else { path.as_path() };
+    expect_success(create_import(&node.api, location).current_dir(path.parent().unwrap())).await;
     assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
 }
 
@@ -386,4 +392,54 @@ async fn a_repeated_export_releases_the_job_of_a_killed_one() {
     child.kill().await.unwrap();
     expect_success(&mut create_bulk_command("export", &node.api, "docs", &path)).await;
     assert!(!has_job().await, "the killed export has left its job");
+}
+
+#[tokio::test]
+async fn an_acknowledgment_releases_every_import_with_its_resume_key() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    let send = async |method, suffix: &str, body: Json| {
+        let request = node.api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}"));
+        Reply::receive(request.json(&body)).await.expect_success()
+    };
+    let get_state = async |id: &Json| {
+        node.api.get_path(&format!("/v1/namespaces/docs/imports/{id}")).await.body["state"].take()
+    };
+    for _ in 0..2 {
+        let id = send(Method::POST, "", json!({"resume_key": "key"})).await["import_id"].take();
+        send(Method::PUT, &format!("/{id}/parts/0"), json!({"upsert_rows": [{"id": 1, "vector": [1]}]}))
+            .await;
+        send(Method::POST, &format!("/{id}/commit"), json!({"part_count": 1})).await;
+        wait_until("the import is published", async || get_state(&id).await == "done").await;
+    }
+    let request = json!({"resume_key": "key", "resume_published": true});
+    let id = send(Method::POST, "", request.clone()).await["import_id"].take();
+    send(Method::POST, &format!("/{id}/acknowledge"), json!({})).await;
+    assert_eq!(get_state(&send(Method::POST, "", request).await["import_id"]).await, "uploading");
+}
+
+#[tokio::test]
+async fn a_different_part_without_a_digest_restarts_the_upload() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let path = directory.path().join("rows.npy");
+    let write_file = |vectors: &[f32]| {
+        std::fs::write(&path, encode_rows(vectors, DIMENSION)).unwrap();
+        File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    };
+    write_file(&vec![1.0; ROW_COUNT * DIMENSION]);
+    upload_without_commit(&node.api, &path).await;
+    write_file(&create_vectors());
+    let proxy = start_proxy(&node.api, |request| async {
+        if request.method != Method::GET || !request.path.contains("/parts/") {
+            return request.forward().await;
+        }
+        let (status, body) = request.forward().await;
+        let mut summary: Json = serde_json::from_slice(&body).unwrap();
+        summary["digest"] = Json::Null;
+        (status, summary.to_string().into())
+    })
+    .await;
+    expect_success(&mut create_import(&proxy, &path)).await;
+    assert_has_vectors(&node.api, "docs").await;
 }

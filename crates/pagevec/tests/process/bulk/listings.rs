@@ -23,6 +23,7 @@ async fn an_empty_object_without_an_extension_is_not_a_directory_marker() {
     let (node, endpoint) = (Node::start(&store, &[]).await, store.get_endpoint());
     put_object(&endpoint, "input/000000_0", encode_rows(&create_vectors(), DIMENSION)).await;
     put_object(&endpoint, "input/empty/", Vec::new()).await;
+    put_object(&endpoint, "input/score=0.5/", Vec::new()).await;
     let mut command = create_bulk_command("import", &node.api, "docs", "s3://pagevec/input/");
     expect_success(allow_bucket_access(command.args(["--format", "npy", "--first-id", "0"]), &store)).await;
     put_object(&endpoint, "input/000001_0", Vec::new()).await;

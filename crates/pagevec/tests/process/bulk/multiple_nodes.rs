@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use futures::future::join_all;
 
 use super::faults::write_vectors;
-use super::proxy::start_proxy;
+use super::proxy::{start_proxy, start_refusing_proxy};
 use super::*;
 
 #[tokio::test]
@@ -114,4 +114,25 @@ async fn concurrent_part_requests_load_the_exported_version_once() {
     }
     let load_count = (store.get_stats().total.read_bytes - initial_bytes) / log_bytes;
     assert!(load_count <= 1, "the log was read {load_count} times");
+}
+
+#[tokio::test]
+async fn a_part_that_exceeds_the_limit_of_one_node_is_sent_to_another() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let smaller_node = start_refusing_proxy(&node.api, "/parts/0", StatusCode::PAYLOAD_TOO_LARGE).await;
+    let mut status = node.api.get_path("/v1/status").await.expect_success();
+    status["members"][0]["http_address"] = smaller_node.url.trim_start_matches("http://").into();
+    let proxy = start_proxy(&node.api, move |request| {
+        let status = status.to_string();
+        async move {
+            match request.path.starts_with("/v1/status") {
+                true => (StatusCode::OK, status.into()),
+                false => request.forward().await,
+            }
+        }
+    })
+    .await;
+    expect_success(&mut create_bulk_command("import", &proxy, "docs", write_vectors(directory.path()))).await;
+    assert_has_vectors(&node.api, "docs").await;
 }

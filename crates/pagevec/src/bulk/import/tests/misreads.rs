@@ -364,3 +364,20 @@ async fn a_file_without_rows_has_lost_no_pandas_index() {
         [create_lines_file(r#"{"id": 9, "vector": [1, 2, 3, 4]}"#), open_fixture("index_empty.parquet")];
     assert_rows(&files, "", json!([{"id": 9}])).await;
 }
+
+#[test]
+fn no_symbolic_link_out_of_a_table_is_followed() {
+    let directory = tempfile::tempdir().unwrap();
+    let get_path = |name: &str| directory.path().join(name);
+    for name in ["table/_delta_log", "table/day=1", "cache"] {
+        std::fs::create_dir_all(get_path(name)).unwrap();
+    }
+    std::fs::write(get_path("cache/0.json"), "[1]").unwrap();
+    std::os::unix::fs::symlink(get_path("cache/0.json"), get_path("table/day=1/0.json")).unwrap();
+    std::os::unix::fs::symlink(get_path("cache"), get_path("table/day=2")).unwrap();
+    for name in ["table/day=1/0.json", "table/day=2", "table/day=2/0.json"] {
+        let error = resolve_local_path(get_path(name).to_str().unwrap()).err().unwrap();
+        assert!(error.to_string().contains("deleted and overwritten rows"));
+    }
+    assert_eq!(resolve_local_path(get_path("table/../cache").to_str().unwrap()).unwrap().len(), 1);
+}
