@@ -1,17 +1,17 @@
-# A purge ignored a format 3 snapshot that was taken during an import
+# A purge ignores a format 3 snapshot that was taken during an import
 
-Found by a model tester of purges. A snapshot was taken between the commit and the publication of a replacing import, before an upgrade. The purge
-then completed without naming it, although it held all replaced rows.
+Not fixed. Found by a model tester of purges. A snapshot was taken between the commit and the publication of a replacing import, before an upgrade.
+The purge then completed without naming it, although it held all replaced rows. Releasing such a snapshot before a new purge avoids that.
 
 ## Cause
 
-A pinned head of format 3 has no jobs, which the proof took for the absence of a committed import.
+A pinned head of format 3 has no jobs, which the proof takes for the absence of a committed import.
 
-## Fix
+## Failed attempt
 
-Such a head has `import_commits`. A replacing commit without a publication limits the proof to the version that began the import. Newer pinned heads
-have the jobs, and omit that history. The cost: a format 3 snapshot that followed the cancellation of a committed import can block a purge needlessly.
+Counting the unpublished `import_commits` of the pinned head did not change the result on a bucket of the released binaries. Untried: letting every
+pin of format 3 block all purges.
 
 ## Test
 
-`unpublished_import_commit_limits_a_pinned_head_of_format_3`.
+`pinned_head_of_format_3_proves_no_purge_during_an_import`, expected to fail. It checks the bound of such a head, not a stored bucket.

@@ -15,8 +15,8 @@ The pass that lists the objects reports a bound for every pin and job in its `Re
 is named in `purge.blocking_import_ids`. A pinned head keeps its imports.
 An import also starts only with the validation set of the current manifest, because it stores that set. That race was found by reading, and has no
 test.
-The cost: an abandoned import delays a purge until it is cancelled or expires, whatever rows it has. For pinned heads of format 3, see
-`bug-purge-ignores-format-3-snapshot.md`.
+The cost: an abandoned import delays a purge until it is cancelled or expires, whatever rows it has. Pinned heads of format 3 still lack their
+imports.
 
 ## Tests
 

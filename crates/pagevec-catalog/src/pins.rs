@@ -96,8 +96,6 @@ pub async fn write_pinned_head<S: Clone + Serialize, I: Clone + Serialize>(
     let mut head = Head { idempotency_archives: Vec::new(), ..base.clone() };
     // A purge must know that a committed import has already overwritten rows of this version.
     head.jobs.retain(|job| matches!(job.kind, JobKind::Import(_)));
-    // A purge would take a cancelled import in this history for an open one, as it must for format 3.
-    head.import_commits.clear();
     let key = format_part_key(namespace, id, 0);
     store.put(&key, seal(&key, &head), Priority::Head).await
 }

@@ -16,7 +16,7 @@ use pagevec_serving::state::{Head, ImportState, Manifest};
 use tokio::time::Instant;
 
 use crate::config::IndexerConfig;
-use crate::purge::find_pinned_erased_version;
+use crate::purge::find_erased_version;
 use crate::term::Term;
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_millis(500);
@@ -291,8 +291,7 @@ impl PassState {
         is_in_progress: impl Fn(ArtifactId) -> bool,
     ) -> Result<Option<ListingStatistics>> {
         let (store, name) = (&term.catalog.store, &term.namespace.name);
-        self.job_versions =
-            self.pins.resolve_pins(store, name, &mut retained, find_pinned_erased_version).await?;
+        self.job_versions = self.pins.resolve_pins(store, name, &mut retained, find_erased_version).await?;
         // The epoch of an import has its parts, and the log objects of the swaps that lost to its registration.
         self.job_versions.extend(retained.get_job_ids().iter().map(|&job_id| (job_id, job_id - 1)));
         let mut listing = None;

@@ -46,17 +46,6 @@ pub fn find_erased_version(head: &Head, manifest: &Manifest) -> u64 {
     delete_versions.map(|version| version.saturating_sub(1)).fold(head.version, u64::min)
 }
 
-/// Like [`find_erased_version`], for a pinned head. One of format 3 has no jobs, so each of its replacing
-/// `import_commits` without a publication counts from the version that began the import. Later formats store none.
-pub fn find_pinned_erased_version(head: &Head, manifest: &Manifest) -> u64 {
-    (head.import_commits.iter())
-        .filter(|&&(job_id, _, may_replace_rows)| {
-            may_replace_rows && head.find_import_version(job_id).is_none()
-        })
-        .map(|&(job_id, ..)| job_id)
-        .fold(find_erased_version(head, manifest), u64::min)
-}
-
 /// Returns the commit versions of the unpublished imports that have overwritten rows without marking them.
 fn list_replacing_versions(head: &Head) -> impl Iterator<Item = u64> {
     list_committed_imports(head)
@@ -117,12 +106,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn unpublished_import_commit_limits_a_pinned_head_of_format_3() {
-        let import_commits = [(2, 1, true), (5, 1, false), (7, 1, true)].into();
-        let mut head =
-            Head { version: 10, import_commits, finished_imports: [(2, 4)].into(), ..Head::default() };
-        assert_eq!(find_pinned_erased_version(&head, &Manifest::default()), 7);
-        head.finished_imports.push_back((7, 9));
-        assert_eq!(find_pinned_erased_version(&head, &Manifest::default()), 10);
+    #[should_panic(expected = "the pin does not block the purge")]
+    fn pinned_head_of_format_3_proves_no_purge_during_an_import() {
+        // Format 3 has omitted the job of a replacing import that version 7 committed.
+        let head = Head { version: 8, ..Head::default() };
+        assert!(find_erased_version(&head, &Manifest::default()) < 7, "the pin does not block the purge");
     }
 }
