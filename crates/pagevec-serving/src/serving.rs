@@ -75,6 +75,7 @@ impl Serving {
             cluster: cluster.clone(),
             namespaces: namespaces.clone(),
             election: election.clone(),
+            recent_logs: Default::default(),
         });
         log_fetcher.register_handler();
         let (change_sender, change_receiver) = unbounded_channel();

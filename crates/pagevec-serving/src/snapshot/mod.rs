@@ -15,4 +15,4 @@ pub use self::cache::{Derivation, Prepare, Refresh, SnapshotCache};
 pub(crate) use self::load_limits::LoadLimits;
 pub use self::loaded::{LoadedIndex, Snapshot};
 pub use self::pinned::PinnedVersion;
-pub use self::recent_logs::{LogFetcher, RecentLogs};
+pub use self::recent_logs::LogFetcher;

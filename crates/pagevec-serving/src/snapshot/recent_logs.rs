@@ -14,38 +14,36 @@ use serde::{Deserialize, Serialize};
 
 use crate::election::Election;
 use crate::namespace::{Namespace, NamespaceRegistry};
-use crate::state::Head;
 
-const MAX_SECTION_COUNT: usize = 64;
+const MAX_SECTION_COUNT: usize = 256;
 const MAX_SECTION_BYTES: usize = 8 << 20;
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The sections that this node wrote or relayed last.
+/// The sections of all namespaces that this node wrote or relayed last.
 #[derive(Default)]
-pub struct RecentLogs {
-    sections: Mutex<VecDeque<(ArtifactId, Bytes)>>,
-    fetches: SingleFlight<ArtifactId, Result<Bytes>>,
-}
+pub struct RecentLogs(Mutex<VecDeque<(Arc<str>, ArtifactId, Bytes)>>);
+
+/// The sections of one namespace that this node is fetching as a relay.
+#[derive(Default)]
+struct RelayFetches(SingleFlight<ArtifactId, Result<Bytes>>);
 
 impl RecentLogs {
-    /// Keeps the section `id`, and drops those that precede the log of `head` or exceed the limits.
-    pub fn insert(&self, head: &Head, id: ArtifactId, bytes: Bytes) {
+    /// Keeps the section `id` of the namespace `name`, and drops the oldest ones that exceed the limits.
+    pub fn insert(&self, name: &Arc<str>, id: ArtifactId, bytes: Bytes) {
         // Each reply is a copy, so all nodes read a larger section from the store.
         if bytes.len() > MAX_SECTION_BYTES {
             return;
         }
-        let mut sections = self.sections.lock();
-        sections.retain(|(id, _)| head.log.first().is_none_or(|first| *id >= first.id));
-        while sections.len() >= MAX_SECTION_COUNT
-            || sections.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() > MAX_SECTION_BYTES
-        {
-            sections.pop_front();
+        let mut sections = self.0.lock();
+        let mut byte_count: usize = sections.iter().map(|(.., bytes)| bytes.len()).sum();
+        while sections.len() >= MAX_SECTION_COUNT || byte_count > MAX_SECTION_BYTES {
+            byte_count -= sections.pop_front().map_or(0, |(.., bytes)| bytes.len());
         }
-        sections.push_back((id, bytes));
+        sections.push_back((name.clone(), id, bytes));
     }
 
-    fn get(&self, id: ArtifactId) -> Option<Bytes> {
-        Some(self.sections.lock().iter().find(|entry| entry.0 == id)?.1.clone())
+    fn get(&self, name: &str, id: ArtifactId) -> Option<Bytes> {
+        Some(self.0.lock().iter().rfind(|entry| entry.1 == id && *entry.0 == *name)?.2.clone())
     }
 }
 
@@ -68,6 +66,7 @@ pub struct LogFetcher {
     pub cluster: Arc<Cluster>,
     pub namespaces: Arc<NamespaceRegistry>,
     pub election: Arc<Election>,
+    pub recent_logs: RecentLogs,
 }
 
 impl LogFetcher {
@@ -80,8 +79,7 @@ impl LogFetcher {
         FetchLog { namespace, id, should_relay }: FetchLog,
     ) -> Result<Bytes> {
         let namespace = self.namespaces.open(&namespace)?;
-        let recent_logs = namespace.get_state::<RecentLogs>();
-        if let Some(bytes) = recent_logs.get(id) {
+        if let Some(bytes) = self.recent_logs.get(&namespace.name, id) {
             return Ok(bytes);
         }
         if !should_relay {
@@ -89,13 +87,13 @@ impl LogFetcher {
                 format!("the committer does not hold log object {id:032x} of namespace {:?}", namespace.name);
             return Err(Error::new(ErrorCode::VersionRetired, message));
         }
-        recent_logs.fetches.join_load(id, |_| self.relay_log(namespace.clone(), id)).await
+        namespace.get_state::<RelayFetches>().0.join_load(id, |_| self.relay_log(namespace.clone(), id)).await
     }
 
     async fn relay_log(self: Arc<Self>, namespace: Arc<Namespace>, id: ArtifactId) -> Result<Bytes> {
         let bytes =
             self.request_log(&self.election.elect_committer(&namespace), &namespace, id, false).await?;
-        namespace.get_state::<RecentLogs>().insert(&namespace.get_newest_head(), id, bytes.clone());
+        self.recent_logs.insert(&namespace.name, id, bytes.clone());
         Ok(bytes)
     }
 
@@ -117,5 +115,17 @@ impl LogFetcher {
     ) -> Result<Bytes> {
         let request = FetchLog { namespace: namespace.name.clone(), id, should_relay };
         self.cluster.call_if_responsive(member, request, FETCH_TIMEOUT).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn all_namespaces_share_one_limit() {
+        let (logs, names) = (RecentLogs::default(), ["a", "b", "c", "d"].map(Arc::from));
+        names.iter().for_each(|name| logs.insert(name, 7, vec![0; MAX_SECTION_BYTES].into()));
+        assert_eq!(names.map(|name| logs.get(&name, 7).is_some()), [false, false, true, true]);
     }
 }

@@ -32,7 +32,6 @@ use crate::limits::Limits;
 use crate::memory_pool::{MemoryClass, MemoryPool, MemoryReservation};
 use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::namespace_listing::spawn_tombstone_update;
-use crate::snapshot::RecentLogs;
 use crate::state::{Head, StoredHead};
 
 const MAX_GROUP_REQUEST_COUNT: usize = 256;
@@ -503,7 +502,11 @@ impl Committer {
         let entry = head.log.last().expect("the proposal has added an entry");
         let index_section = Bytes::copy_from_slice(&bytes[..entry.index_length as usize]);
         Artifacts::new(&self.store, &namespace.name, Priority::Head).put(entry.id, 0, bytes).await?;
-        namespace.get_state::<RecentLogs>().insert(head, entry.id, index_section);
+        self.target_resolver.snapshot_cache.log_fetcher.recent_logs.insert(
+            &namespace.name,
+            entry.id,
+            index_section,
+        );
         Ok(())
     }
 }

@@ -3,14 +3,16 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use anyhow::Context as _;
 use axum::Router;
 use bytes::Bytes;
+use futures::TryFutureExt;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::service::Service;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
@@ -18,7 +20,7 @@ use hyper_util::service::TowerToHyperService;
 use pagevec_storage::WakeFilter;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
@@ -27,6 +29,10 @@ use tokio_rustls::rustls::{ServerConfig, crypto};
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_CONNECTION_COUNT: usize = 32_768;
 const MAX_BUFFER_BYTES: usize = 256 << 10;
+/// A body grows hyper's read buffer, which then stays as long as its connection. This size covers a query vector.
+const MAX_UNCOUNTED_BODY_BYTES: u64 = 16 << 10;
+/// Further connections with a grown buffer are closed after their response.
+const MAX_GROWN_BUFFER_COUNT: usize = 1024;
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -68,6 +74,7 @@ pub async fn serve_connections(
 ) {
     let connections = GracefulShutdown::new();
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    let buffer_permits = Arc::new(Semaphore::new(MAX_GROWN_BUFFER_COUNT));
     let accept = async {
         while let Ok(permit) = permits.clone().acquire_owned().await {
             let stream = match listener.accept().await.and_then(|(stream, _)| configure_stream(stream)) {
@@ -79,14 +86,15 @@ pub async fn serve_connections(
                 }
             };
             let (tls, router, watcher) = (tls.clone(), router.clone(), connections.watcher());
+            let buffer = BufferAccount { permits: buffer_permits.clone(), permit: OnceLock::new() };
             tokio::spawn(async move {
                 let _permit = permit;
-                let Some(tls) = tls else { return serve_connection(stream, router, watcher).await };
+                let Some(tls) = tls else { return serve_connection(stream, router, watcher, buffer).await };
                 match timeout(HANDSHAKE_TIMEOUT, tls.accept(stream))
                     .await
                     .unwrap_or_else(|error| Err(error.into()))
                 {
-                    Ok(stream) => serve_connection(stream, router, watcher).await,
+                    Ok(stream) => serve_connection(stream, router, watcher, buffer).await,
                     Err(error) => tracing::debug!(%error, "TLS handshake failed"),
                 }
             });
@@ -110,14 +118,35 @@ fn configure_stream(stream: TcpStream) -> std::io::Result<TcpStream> {
     Ok(stream)
 }
 
+/// Counts the read buffer of one connection toward [`MAX_GROWN_BUFFER_COUNT`].
+struct BufferAccount {
+    permits: Arc<Semaphore>,
+    permit: OnceLock<Option<OwnedSemaphorePermit>>,
+}
+
+impl BufferAccount {
+    /// Returns whether the connection may stay open after a request with `body`.
+    fn allows_keep_alive(&self, body: &Incoming) -> bool {
+        body.size_hint().upper().is_some_and(|byte_count| byte_count <= MAX_UNCOUNTED_BODY_BYTES)
+            || self.permit.get_or_init(|| self.permits.clone().try_acquire_owned().ok()).is_some()
+    }
+}
+
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
     watcher: Watcher,
+    buffer: BufferAccount,
 ) {
     let router = TowerToHyperService::new(router);
     let service = hyper::service::service_fn(move |request: hyper::Request<Incoming>| {
-        router.call(request.map(|body| DiscardOnDrop(Some(body))))
+        let should_close = !buffer.allows_keep_alive(request.body());
+        router.call(request.map(|body| DiscardOnDrop(Some(body)))).map_ok(move |mut response| {
+            if should_close {
+                response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+            }
+            response
+        })
     });
     let connection = hyper::server::conn::http1::Builder::new()
         .timer(TokioTimer::new())

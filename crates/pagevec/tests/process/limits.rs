@@ -202,3 +202,20 @@ async fn overload_and_store_outages_are_explicit() {
         "{reply:?}"
     );
 }
+
+#[tokio::test]
+async fn only_some_connections_stay_open_after_a_large_body() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
+    let limit = rustix::process::Rlimit { current: limit, maximum: limit };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, limit).unwrap();
+    let is_closed = async |api: &crate::support::Api, byte_count| {
+        api.post_body("docs/query", " ".repeat(byte_count)).await.headers.contains_key("connection")
+    };
+    let clients = Vec::from_iter((0..1026).map(|_| crate::support::Api::new(&node.api.url)));
+    for (index, api) in clients.iter().enumerate() {
+        assert_eq!(is_closed(api, 20_000).await, index >= 1024, "connection {index}");
+    }
+    assert!(!is_closed(&clients[0], 20_000).await && !is_closed(&clients[1025], 100).await);
+}
