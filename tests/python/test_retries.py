@@ -139,14 +139,16 @@ def test_a_refused_write_is_not_mistaken_for_an_equal_earlier_one(
 
 
 def test_a_repeated_deletion_without_a_key_can_be_undone(
-    create_client, name, namespace, proxy, create_retrying_namespace
+    request, create_client, name, namespace, proxy, create_retrying_namespace
 ):
     namespace.write(upsert_rows=ROWS)
     proxy.faults.append(lambda: namespace.write(upsert_rows=ROWS[:1]))
     # aiohttp repeats a DELETE without the retry mark. For the synchronous SDK, the proxy does that.
-    try:
+    if request.node.callspec.params["create_client"] == "async":
         response = create_retrying_namespace().delete_all().to_dict()
-    except turbopuffer.InternalServerError:
+    else:
+        with pytest.raises(turbopuffer.InternalServerError, match="outcome_unknown"):
+            create_retrying_namespace().delete_all()
         assert get_matters(namespace) == {4: "m1"}
         response = json.loads(send_request(proxy.node_address, *proxy.requests[0])[1])
     path = f"/v1/namespaces/{name}/snapshots/{response['snapshot']['name']}/restore"

@@ -25,7 +25,9 @@ class PurgeCheck:
         self.client = Client(cluster.query_ports, "purges", [])
         self.store_port = cluster.ports[STORE]
         self.report = report
-        self.rows = [{"id": row_id, "vector": generate_vector(source)} for row_id in range(ROW_COUNT)]
+        self.rows: list[Json] = [
+            {"id": row_id, "vector": generate_vector(source)} for row_id in range(ROW_COUNT)
+        ]
         self.delete_versions: dict[str, int] = {}
         self.erased_version = 0
 

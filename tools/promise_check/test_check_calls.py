@@ -3,20 +3,22 @@
 import pytest
 
 from .check_calls import check_calls
-from .history import Event
+from .history import Event, Json
 from .report import Report
 
-SUCCESS = (200, {})
+Response = tuple[int, Json]
+
+SUCCESS: Response = (200, {})
 UNKNOWN = (503, {"code": "outcome_unknown"})
 REFUSAL = (503, {"code": "store_unavailable"})
 MISSING = (404, {"code": "namespace_not_found"})
 
 
-def create_read(values):
+def create_read(values: dict[int, str]) -> tuple[str, Response]:
     return "read_rows", (200, {"rows": [{"id": row_id, "value": value} for row_id, value in values.items()]})
 
 
-def has_violation(steps):
+def has_violation(steps: list[tuple[str, Response]]) -> bool:
     report = Report()
     calls = [
         Event(
@@ -35,13 +37,13 @@ def has_violation(steps):
 
 
 @pytest.mark.parametrize(("response", "is_violation"), [(UNKNOWN, False), (SUCCESS, True), (REFUSAL, True)])
-def test_only_an_unknown_outcome_permits_a_late_effect(response, is_violation):
+def test_only_an_unknown_outcome_permits_a_late_effect(response: Response, is_violation: bool) -> None:
     assert (
         has_violation([("upsert b", response), ("upsert a", SUCCESS), create_read({0: "b"})]) == is_violation
     )
 
 
-def test_a_restore_takes_effect_once():
+def test_a_restore_takes_effect_once() -> None:
     overwrite = [("upsert b", SUCCESS), create_read({0: "a"})]
     steps = [("create_snapshot", SUCCESS), ("restore_snapshot", UNKNOWN), *overwrite]
     assert not has_violation(steps)
@@ -49,16 +51,16 @@ def test_a_restore_takes_effect_once():
 
 
 @pytest.mark.parametrize("row_count", [0, 1])
-def test_a_delete_reports_its_count(row_count):
+def test_a_delete_reports_its_count(row_count: int) -> None:
     assert has_violation([("delete_row", (200, {"rows_deleted": row_count}))]) == (row_count == 0)
 
 
-def test_a_write_that_requires_the_namespace_does_not_create_it():
+def test_a_write_that_requires_the_namespace_does_not_create_it() -> None:
     steps = [("upsert_existing c", UNKNOWN), ("delete_namespace", SUCCESS)]
     assert not has_violation([*steps, ("read_rows", MISSING)])
     assert has_violation([*steps, create_read({0: "c"})])
 
 
-def test_a_copy_requires_an_empty_destination():
+def test_a_copy_requires_an_empty_destination() -> None:
     assert not has_violation([("delete_namespace", SUCCESS), ("copy", SUCCESS), create_read({1: "a"})])
     assert has_violation([("copy", UNKNOWN), create_read({0: "a", 1: "a"})])

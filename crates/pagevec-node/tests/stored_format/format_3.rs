@@ -56,7 +56,16 @@ async fn check_rows(node: &Arc<Node>, expected: &Table) {
 
 #[tokio::test(start_paused = true)]
 async fn version_3_has_a_snapshot_a_patch_and_manifest_deltas() {
-    let deployment = Deployment::load_namespace(3, NAME).await;
+    check_snapshot_and_patch(3).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn version_4_has_a_snapshot_a_patch_and_manifest_deltas() {
+    check_snapshot_and_patch(4).await;
+}
+
+async fn check_snapshot_and_patch(version: u8) {
+    let deployment = Deployment::load_namespace(version, NAME).await;
     let read_head = async || StoredHead::read(&deployment.store, NAME, Priority::Query).await.unwrap().head;
     let head = read_head().await;
     let manifest: Manifest = pagevec_catalog::read_manifest(&deployment.store, NAME, &head).await.unwrap();

@@ -1,5 +1,5 @@
-//! Every version of pagevec must open the buckets in `version_1/` to `version_3/`. The commits `8e299ad` and `905d9da`
-//! wrote the first two, and the commit that added the third wrote that one.
+//! Every version of pagevec must open the buckets in `version_1/` to `version_4/`. The commits `8e299ad` and `905d9da`
+//! wrote the first two, and each later one is from the commit that added it.
 //!
 //! If a test here fails after a change to a stored type, the change has broken the format: see `docs/format.md`.
 //! Never regenerate the files. A new format version adds a directory of its own.
@@ -24,7 +24,7 @@ use pagevec_storage::{Priority, Store, unseal_upgrading};
 use crate::deployment::{Deployment, wait_until_settled};
 use crate::rows::{FIXTURES, Fixture, LOGGED_WRITES, STAGED_WRITE, Write};
 
-const RELEASED_VERSIONS: [u8; 3] = [1, 2, 3];
+const RELEASED_VERSIONS: [u8; 4] = [1, 2, 3, 4];
 
 type Table = BTreeMap<RowId, (Vec<f32>, Attributes)>;
 

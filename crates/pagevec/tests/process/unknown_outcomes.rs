@@ -3,7 +3,7 @@
 use reqwest::Method;
 use serde_json::json;
 
-use crate::support::{Node, Reply, start_store};
+use crate::support::{Node, Reply, create_serve_command, start_store};
 
 #[tokio::test]
 async fn affected_ids_are_complete_when_a_receipt_proves_the_commit() {
@@ -31,16 +31,20 @@ async fn affected_ids_are_complete_when_a_receipt_proves_the_commit() {
 async fn a_retry_that_cannot_look_for_its_first_attempt_denies_no_effect() {
     let store = start_store();
     let node = Node::start(&store, &["--role", "query"]).await;
-    let send_attempt = async |retry_count: u32| {
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let send_attempt = async |node: &Node, retry_count: u32| {
         let request = node.api.create_request(Method::POST, "/v2/namespaces/docs");
         let body = json!({"deletes": [1], "create_namespace": false}).to_string();
         Reply::receive(request.header("x-stainless-retry-count", retry_count).body(body)).await
     };
-    // The node has never read this head, so it cannot know which records it has.
+    send_attempt(&node, 0).await.expect_success();
+    { node }.child.kill().await.unwrap();
+    // The next node has never read this head, so it cannot know which records it has.
     store.configure(|settings| {
         (settings.error_rate, settings.fault_key_substring) = (1.0, "heads/".to_owned())
     });
-    let (first, retry) = tokio::join!(send_attempt(0), send_attempt(1));
+    let node = Node::spawn(&mut create_serve_command(&store, &["--role", "query"])).await;
+    let (first, retry) = tokio::join!(send_attempt(&node, 0), send_attempt(&node, 1));
     assert!(first.status == 503 && first.body["code"] != "outcome_unknown", "{first:?}");
     retry.expect_error(503, "outcome_unknown", "an earlier attempt may have taken effect");
     assert!(retry.headers.contains_key("retry-after"));
