@@ -6,8 +6,11 @@
 
 **Cause.** Failures to list the namespaces, to open one and to load its segments were only logged.
 
-**Fix.** The node repeats the load after a transient error, up to its join timeout. Damage and a lack of memory still let it become ready, so that one namespace cannot stop the others.
+**Fix.** The node repeats the load after a transient error, up to its join timeout, while a peer has all of its own segments. Damage and a lack of memory still let it become ready.
+
+The first attempt had no condition on the peers. A model tester of the fix showed that one archived object then kept every node unready after a full restart.
+So after a full restart, a node whose loads fail still becomes ready, and loads on demand.
 
 **Cost.** A node can stay unready for 30 minutes while the objects of one namespace are unavailable.
 
-**Test.** `store_access::joining_node_is_unready_until_its_reads_of_the_index_succeed`.
+**Test.** `store_access::joining_node_is_unready_until_its_reads_of_the_index_succeed` and `namespace_that_no_node_can_read_keeps_no_node_unready`.

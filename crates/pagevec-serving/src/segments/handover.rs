@@ -117,7 +117,8 @@ impl Handover {
         let request = ListNamespaces(self.cluster.get_local_member().id);
         let replies = self.cluster.broadcast(peers.to_vec(), request, LISTING_TIMEOUT).await;
         let mut names: BTreeSet<_> = replies.into_iter().flatten().collect();
-        if names.is_empty() {
+        let is_served = !names.is_empty();
+        if !is_served {
             // After a restart of the whole cluster, nobody knows which namespaces were in use.
             let recent_names = list_recent_namespace_names(&self.store, RECENT_NAMESPACE_COUNT).await?;
             names.extend(recent_names.into_iter().map(Arc::from));
@@ -126,13 +127,20 @@ impl Handover {
             return Ok(());
         }
         match self.clone().warm_segments(names.into_iter().collect()).await {
-            Err(error) if should_retry(&error) => return Err(error),
+            Err(error) if should_retry(&error) && is_served && self.has_warm_peer(peers).await => {
+                return Err(error);
+            }
             Err(error) => tracing::warn!(%error, "warming failed; segments will be loaded on demand"),
             Ok(()) => {}
         }
         // The load bound also moves some segments between the other nodes.
         self.cluster.broadcast(peers.to_vec(), WarmSegments(Vec::new()), self.config.drain_timeout).await;
         Ok(())
+    }
+
+    /// Without such a peer, one unreadable object would keep every node from serving the other namespaces.
+    async fn has_warm_peer(&self, peers: &[Member]) -> bool {
+        !self.cluster.broadcast(peers.to_vec(), WarmSegments(Vec::new()), LISTING_TIMEOUT).await.is_empty()
     }
 
     fn list_namespaces_of(&self, id: NodeId) -> Vec<Arc<str>> {

@@ -205,3 +205,18 @@ fn leading_indexer_whose_data_transfers_fail_is_replaced() {
         assert!(simulation.get_head(NAME).log.is_empty(), "no other indexer has flushed the log");
     });
 }
+
+#[test]
+fn namespace_that_no_node_can_read_keeps_no_node_unready() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..400).await;
+        let is_failing: fn(usize, Access, &str) -> bool = |_, _, key| is_data_key(key);
+        let failing_requests = Some((is_failing, Duration::ZERO));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        for indexes in [0..INDEXERS.end, 1..2] {
+            indexes.for_each(|index| simulation.restart_node(index));
+            sleep(Duration::from_secs(120)).await;
+            assert_eq!(list_unready_nodes(&simulation).await, [0; 0]);
+        }
+    });
+}
