@@ -32,7 +32,7 @@ pub use head::{
     ErasureProof, Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind, Purge,
     RecallAlarm,
 };
-pub use head_copy::{HeadCopy, HeadPair};
+pub use head_copy::{HeadCopy, write_copy_artifact};
 pub use head_store::{HeadContent, StoredHead, list_namespace_names, list_recent_namespace_names};
 pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity};
 pub use keys::{

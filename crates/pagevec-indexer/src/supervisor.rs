@@ -17,7 +17,7 @@ use pagevec_catalog::{
 };
 use pagevec_cluster::{Cluster, Member, Role};
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
-use pagevec_serving::state::{Head, HeadPair, Manifest, list_committed_imports};
+use pagevec_serving::state::{Head, Manifest, StoredHead, list_committed_imports};
 use pagevec_serving::{
     LATE_SWAP_DELAY, Namespace, NamespaceRegistry, WAKE_TIMEOUT, Wake, check_namespace_name, find_job_holder,
 };
@@ -388,12 +388,9 @@ impl Supervisor {
             self.cluster.rank(name, Role::Indexer).iter().take(2).any(|member| self.cluster.is_local(member))
         });
         let check_head = |name: String| async move {
-            let result = HeadPair::read(&self.catalog.store, &name, Priority::Background).await;
-            match result.inspect(|pair| self.record_placement_summary(&name, pair.get_newest_head())) {
-                Ok(pair)
-                    if pair.stored.head.maintenance_due_ms.is_none()
-                        && !pair.is_copy_ahead()
-                        && !is_proof_due(&pair.stored.head) => {}
+            let result = StoredHead::read(&self.catalog.store, &name, Priority::Background).await;
+            match result.inspect(|stored| self.record_placement_summary(&name, &stored.head)) {
+                Ok(stored) if stored.head.maintenance_due_ms.is_none() && !is_proof_due(&stored.head) => {}
                 Err(error) if !error.is_corrupt() => return Err(error.into()),
                 // The supervisor retries a corrupt head, which must not keep the scan from the other namespaces.
                 _ => self.wake_namespace(Wake { namespace: name.into(), flush_version: 0 })?,

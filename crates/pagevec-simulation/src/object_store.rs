@@ -61,17 +61,13 @@ impl ObjectStore for BucketClient {
             _ if path.starts_with("head-copies/") => Access::CopySwap,
             _ => Access::Swap,
         };
-        // MinIO creates a missing object despite `If-Match`. Every second node sees that behavior.
-        let requires_object = self.node.is_multiple_of(2);
         let put = move |content: &mut Content| {
             let stored = content.objects.get(&path);
             match options.mode {
                 PutMode::Create if stored.is_some() => {
                     Err(Error::AlreadyExists { path, source: "412".into() })
                 }
-                PutMode::Update(expected)
-                    if stored.map_or(requires_object, |stored| compute_e_tag(stored) != expected.e_tag) =>
-                {
+                PutMode::Update(expected) if stored.and_then(compute_e_tag) != expected.e_tag => {
                     Err(Error::Precondition { path, source: "412".into() })
                 }
                 _ => {

@@ -37,8 +37,6 @@ const RETENTION_SEED_PERIOD: u64 = 2;
 const SHORT_ERASURE_DEADLINE: Duration = Duration::from_secs(100);
 /// In one seed of this many, a node is cut off during all requests.
 const PARTITIONED_SEED_PERIOD: u64 = 11;
-/// In one seed of this many, an operator damages and recovers a head. In the others, `head_lost` is a violation.
-const HEAD_DAMAGE_SEED_PERIOD: u64 = 3;
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
@@ -65,9 +63,6 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
         }
         if seed.is_multiple_of(PARTITIONED_SEED_PERIOD) {
             tasks.spawn(simulation.clone().isolate_node_until(end + random.draw_duration(100..=30_000)));
-        }
-        if seed % HEAD_DAMAGE_SEED_PERIOD == 2 {
-            tasks.spawn(simulation.clone().damage_head_until(NAMES[0], end));
         }
         for _ in 0..CLIENT_COUNT {
             tasks.spawn(simulation.clone().run_client(end, max_id));
@@ -256,11 +251,7 @@ impl Simulation {
         for name in NAMES {
             let index = self.random.choose(self.list_nodes().as_slice());
             self.with_model(|model| model.check_calls(name));
-            // A recovery contacts no node, and no node polls a settled namespace.
-            if self.with_namespace(name, |namespace| namespace.is_recovered_while_settled) {
-                let _ = self.count_rows(index, name, None).await;
-            }
-            // Otherwise no request prompts this: the indexers must find the remaining work themselves.
+            // No request prompts this: the indexers must find the remaining work themselves.
             let start = Instant::now();
             self.wait_until_settled(name).await;
             tracing::info!(name, delay_ms = start.elapsed().as_millis(), "settled after the drain");

@@ -9,7 +9,6 @@ mod delete_counts;
 mod deployment;
 mod format_3;
 mod generator;
-mod head_copies;
 mod open_jobs;
 mod rows;
 

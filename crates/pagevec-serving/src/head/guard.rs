@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_catalog::{
-    HeadCopy, Recovery, RecoveryError, backfill_creation_markers, find_proven_version, format_head_key,
+    Recovery, RecoveryError, backfill_creation_markers, find_proven_version, format_head_key,
     read_creation_marker,
 };
 use pagevec_cluster::Cluster;
@@ -20,18 +20,20 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, oneshot};
 use tokio::time::{Instant, timeout};
 
+use super::copy::{HeadCopier, HeadCopyState, get_proven_version, observe_proven_version};
+use crate::election::Election;
 use crate::indexer_notifier::IndexerNotifier;
 use crate::namespace::Namespace;
-use crate::state::{Head, HeadPair, ImportState, StoredHead};
+use crate::state::{ImportState, StoredHead};
 
+const COPY_PREFETCH_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time for which a creation waits for the backfill of the markers, before it lists its own artifacts.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct GuardState {
-    /// The version that a listing of the artifacts has proven.
-    listed_version: OnceCell<u64>,
+    artifact_listing: OnceCell<()>,
     /// When the current fault was last logged. `None` while the head is valid.
     fault_log_time: Mutex<Option<Instant>>,
 }
@@ -49,6 +51,8 @@ pub async fn recover_head(
 pub struct HeadGuard {
     pub cluster: Arc<Cluster>,
     pub store: Store,
+    pub election: Arc<Election>,
+    pub copier: Arc<HeadCopier>,
     pub indexer_notifier: Arc<IndexerNotifier>,
     /// Holds the time at which the last backfill of the creation markers ended.
     pub backfill_lock: Arc<tokio::sync::Mutex<Option<Instant>>>,
@@ -60,84 +64,70 @@ impl HeadGuard {
         namespace.get_state::<GuardState>().fault_log_time.lock().is_some()
     }
 
-    async fn read_head_object(&self, namespace: &Arc<Namespace>) -> Result<StoredHead> {
-        StoredHead::read(&self.store, &namespace.name, Priority::Head).await.map_err(|error| {
-            if !error.is_corrupt() {
-                return error.into();
-            }
-            self.record_head_fault(namespace, ErrorCode::CorruptData, &format!("is unreadable ({error})"))
-        })
-    }
-
-    /// Reads the head and its copy, and fails if the head is corrupt or lost. With `checks_creation`, a namespace
-    /// without both objects is also checked for a creation marker, and then for artifacts. `copy_sender` receives the
-    /// committed version as soon as the copy shows it.
-    pub async fn read_checked_pair(
+    /// Reads the head object, and fails if it is corrupt or older than a published version. With `is_for_swap`,
+    /// a namespace without a head and a copy is also checked for a creation marker, and then for artifacts.
+    pub async fn read_checked_head(
         &self,
         namespace: &Arc<Namespace>,
-        checks_creation: bool,
-        mut copy_sender: Option<oneshot::Sender<Arc<Head>>>,
-    ) -> Result<HeadPair> {
-        metrics::counter!("pagevec_head_reads_total").increment(1);
+        is_for_swap: bool,
+    ) -> Result<StoredHead> {
         let (name, guard) = (&*namespace.name, &namespace.get_state::<GuardState>());
-        let (pair, min_version) = loop {
+        let read_head = || async {
             let min_version = namespace.get_min_version();
-            let read_copy = async {
-                let copy = HeadCopy::read(&self.store, name, Priority::Head).await?;
-                if let Some(sender) = copy_sender.take()
-                    && copy.head.commits_in_copy
-                    && copy.head.version >= min_version
-                {
-                    _ = sender.send(copy.head.clone());
-                }
-                Ok(copy)
-            };
-            let (stored, copy) = futures::try_join!(self.read_head_object(namespace), read_copy)?;
-            let min_version = min_version.max(copy.get_proven_version());
-            namespace.observe_published_version(min_version);
-            let mut pair = HeadPair { stored, copy };
-            // The copy may be of a version that was committed after the read of the head.
-            if !pair.is_consistent() {
-                pair.stored = self.read_head_object(namespace).await?;
+            match StoredHead::read(&self.store, name, Priority::Head).await {
+                Err(error) if error.is_corrupt() => Err(self.record_head_fault(
+                    namespace,
+                    ErrorCode::CorruptData,
+                    &format!("is unreadable ({error})"),
+                )),
+                result => Ok((result?, min_version)),
             }
-            let version = pair.stored.head.version;
-            // A bucket of format 1 has no copy, and a deletion by prefix may have removed both objects.
-            if pair.copy.head.version == 0 && (checks_creation || version > 0) {
-                let list_artifacts = || async {
-                    if version == 0 && !self.may_have_existed(name).await? {
-                        return Ok(0);
-                    }
-                    find_proven_version(&self.store, name, version).await
-                };
-                let listed_version = *guard.listed_version.get_or_try_init(list_artifacts).await?;
-                if listed_version > min_version.max(version) {
-                    namespace.observe_published_version(listed_version);
-                    continue;
-                }
-            }
-            // Only the swap of the head commits a proposal of format 3.
-            if pair.is_copy_ahead() && !pair.copy.head.commits_in_copy {
-                let result = pair.synchronize_objects(&self.store, name).await;
-                let Some(synchronized) = result.map_err(StoreError::from)? else { continue };
-                pair = synchronized;
-            }
-            break (pair, min_version);
         };
-        let version = pair.stored.head.version;
-        if !pair.is_consistent() || pair.get_newest_head().version < min_version {
-            let min_version = min_version.max(pair.copy.head.version);
-            let cause = match version {
-                0 => format!("is missing, although version {min_version} was published"),
-                _ if version == min_version => {
-                    format!("differs from its copy, although both have version {version}")
+        // Only the committer reads the copy beside the head, and briefly, so a failing store gets few more retries.
+        let prefetch = async {
+            if namespace.get_state::<HeadCopyState>().has_expired()
+                && self.cluster.is_local(&self.election.elect_committer(namespace))
+            {
+                timeout(COPY_PREFETCH_TIMEOUT, self.copier.refresh_head_copy(namespace)).await.ok();
+            }
+            Ok(())
+        };
+        let ((mut stored, mut min_version), ()) = futures::try_join!(read_head(), prefetch)?;
+        self.copier.refresh_head_copy(namespace).await?;
+        // A bucket of format 1 has no copy, and a deletion by prefix may have removed both objects.
+        if namespace.get_state::<HeadCopyState>().is_missing() && (is_for_swap || stored.head.version > 0) {
+            let list_artifacts = || async {
+                if stored.head.version == 0 && !self.may_have_existed(name).await? {
+                    return Ok(());
                 }
-                _ => format!(
-                    "is rolled back to version {version}, although version {min_version} was published"
-                ),
+                let version = find_proven_version(&self.store, name, stored.head.version).await;
+                version.map(|version| observe_proven_version(namespace, version))
             };
+            guard.artifact_listing.get_or_try_init(list_artifacts).await?;
+        }
+        // The proof may be of a version that was published after the first read.
+        if (min_version..get_proven_version(namespace)).contains(&stored.head.version) {
+            (stored, min_version) = read_head().await?;
+        }
+        if self.copier.roll_forward(namespace, &stored, min_version).await? {
+            self.indexer_notifier.notify_indexer(namespace);
+            (stored, min_version) = read_head().await?;
+        }
+        let (version, copy) = (stored.head.version, namespace.get_state::<HeadCopyState>().get_copy());
+        // The copy follows another head of this version, so the head was rolled back and then swapped again.
+        if copy.version == version + 1 && version > 0 && !copy.is_successor_of(&stored.head) {
+            min_version = copy.version;
+        }
+        if version < min_version {
+            let state = if version == 0 {
+                "is missing".into()
+            } else {
+                format!("is rolled back to version {version}")
+            };
+            let cause = format!("{state}, although version {min_version} was published");
             return Err(self.record_head_fault(namespace, ErrorCode::HeadLost, &cause));
         }
-        if checks_creation && version == 0 && name.ends_with('.') && self.store.removes_trailing_dots() {
+        if is_for_swap && version == 0 && name.ends_with('.') && self.store.removes_trailing_dots() {
             let message = format!(
                 "namespace {name:?} cannot be created, because the store removes the trailing dots of path segments"
             );
@@ -146,7 +136,7 @@ impl HeadGuard {
         if guard.fault_log_time.lock().take().is_some() {
             tracing::info!(namespace = name, version, "the head is valid again");
         }
-        Ok(pair)
+        Ok(stored)
     }
 
     /// Returns false if the creation markers prove that `name` has never been created.

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use pagevec_cluster::{Cluster, Member, Rpc};
 use pagevec_error::Result;
-use pagevec_storage::{HedgePolicy, LatencyTracker, Store};
+use pagevec_storage::{Environment, HedgePolicy, LatencyTracker, Store};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
+use super::copy::{HeadCopier, HeadCopyState};
 use super::delta::{HeadDelta, KnownHead};
 use super::fresh_read::{FreshRead, ReadDelay};
 use super::guard::HeadGuard;
@@ -25,7 +25,7 @@ use crate::election::Election;
 use crate::fallback::race_with_fallback;
 use crate::indexer_notifier::IndexerNotifier;
 use crate::namespace::{Namespace, NamespaceRegistry};
-use crate::state::{Head, HeadPair, StoredHead};
+use crate::state::{Head, StoredHead};
 
 /// Spaces the store reads of one head by one node.
 const STORE_READ_DELAY: ReadDelay = ReadDelay::AfterPreviousStart(Duration::from_millis(8));
@@ -43,9 +43,6 @@ const HEDGE_POLICY: HedgePolicy = HedgePolicy {
 const FALLBACK_INTERVAL_PER_MEMBER: Duration = Duration::from_micros(2500);
 const MAX_FALLBACK_INTERVAL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// How long a query waits for the head object once it has the copy, which holds the committed version. MinIO blocks
-/// the reads of an object while it waits for the body of a conditional PUT, also if the sender is lost.
-const HEAD_OBJECT_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// Asks for a fresh store read of a head.
 #[derive(Serialize, Deserialize)]
@@ -81,11 +78,11 @@ struct ReaderState {
 
 /// Provides linearizable reads of heads.
 pub struct HeadReader {
-    pub(super) cluster: Arc<Cluster>,
-    pub(super) store: Store,
+    cluster: Arc<Cluster>,
     namespaces: Arc<NamespaceRegistry>,
     election: Arc<Election>,
     indexer_notifier: Arc<IndexerNotifier>,
+    pub(super) copier: Arc<HeadCopier>,
     guard: HeadGuard,
 }
 
@@ -94,17 +91,26 @@ impl HeadReader {
     pub(crate) fn new(
         cluster: Arc<Cluster>,
         store: Store,
+        environment: Environment,
         namespaces: Arc<NamespaceRegistry>,
         election: Arc<Election>,
         indexer_notifier: Arc<IndexerNotifier>,
     ) -> Arc<Self> {
-        let guard = HeadGuard {
+        let copier = Arc::new(HeadCopier {
             cluster: cluster.clone(),
             store: store.clone(),
+            environment,
+            election: election.clone(),
+        });
+        let guard = HeadGuard {
+            cluster: cluster.clone(),
+            store,
+            election: election.clone(),
+            copier: copier.clone(),
             indexer_notifier: indexer_notifier.clone(),
             backfill_lock: Arc::default(),
         };
-        let reader = Arc::new(Self { cluster, store, namespaces, election, indexer_notifier, guard });
+        let reader = Arc::new(Self { cluster, namespaces, election, indexer_notifier, copier, guard });
         reader.cluster.register_method(&reader, Self::handle_read_head);
         reader
     }
@@ -166,7 +172,12 @@ impl HeadReader {
         let HeadReply { delta, fleet_time_ms } =
             self.cluster.call_if_responsive(member, request, CALL_TIMEOUT).await?;
         self.election.observe_fleet_time(fleet_time_ms);
-        Ok(namespace.observe_head(delta.map(|delta| delta.restore_head(&known).into()).unwrap_or(known)))
+        let head =
+            namespace.observe_head(delta.map(|delta| delta.restore_head(&known).into()).unwrap_or(known));
+        if !self.cluster.is_local(member) {
+            namespace.get_state::<HeadCopyState>().record_peer_check();
+        }
+        Ok(head)
     }
 
     async fn join_fallback_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
@@ -187,42 +198,26 @@ impl HeadReader {
     }
 
     async fn read_head(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
-        let (copy_sender, copy_receiver) = oneshot::channel();
-        let wait_for_copy = async {
-            let head = copy_receiver.await.ok()?;
-            sleep(HEAD_OBJECT_TIMEOUT).await;
-            (!self.guard.has_fault(&namespace)).then_some(head)
-        };
-        tokio::select! {
-            biased;
-            pair = self.guard.read_checked_pair(&namespace, false, Some(copy_sender)) => {
-                let pair = pair?;
-                if !pair.is_synchronized() {
-                    self.schedule_repair(&namespace, pair.get_newest_head().version);
-                }
-                Ok(self.observe_pair(&namespace, &pair))
-            }
-            Some(head) = wait_for_copy => Ok(self.observe_head(&namespace, head)),
+        Ok(self.read_and_observe_head(&namespace, false).await?.head.clone())
+    }
+
+    /// Reads the head object from the store, as the base of a swap.
+    pub async fn read_stored_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<StoredHead>> {
+        self.read_and_observe_head(namespace, true).await
+    }
+
+    async fn read_and_observe_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        is_for_swap: bool,
+    ) -> Result<Arc<StoredHead>> {
+        metrics::counter!("pagevec_head_reads_total").increment(1);
+        let stored = self.guard.read_checked_head(namespace, is_for_swap).await?;
+        let stored = observe_stored_head(namespace, stored);
+        self.indexer_notifier.observe_head(namespace, &stored.head);
+        if stored.head.version > 0 && namespace.get_state::<HeadCopyState>().is_missing() {
+            self.copier.start_head_copy(namespace);
         }
-    }
-
-    /// Reads and checks both objects. If neither exists, also checks that the namespace has never been created.
-    pub(crate) async fn read_head_pair(&self, namespace: &Arc<Namespace>) -> Result<HeadPair> {
-        let pair = self.guard.read_checked_pair(namespace, true, None).await?;
-        self.observe_pair(namespace, &pair);
-        Ok(pair)
-    }
-
-    fn observe_pair(&self, namespace: &Arc<Namespace>, pair: &HeadPair) -> Arc<Head> {
-        if let Some(base) = pair.get_swap_base() {
-            observe_stored_head(namespace, base);
-        }
-        self.observe_head(namespace, pair.get_newest_head().clone())
-    }
-
-    fn observe_head(&self, namespace: &Arc<Namespace>, head: Arc<Head>) -> Arc<Head> {
-        let head = namespace.observe_head(head);
-        self.indexer_notifier.observe_head(namespace, &head);
-        head
+        Ok(stored)
     }
 }

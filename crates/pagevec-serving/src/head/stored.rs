@@ -1,4 +1,4 @@
-//! The newest version that this node has read from, or written to, both the head and its copy.
+//! The newest head object that this node has read or written itself.
 
 use std::sync::Arc;
 
