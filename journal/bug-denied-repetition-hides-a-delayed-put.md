@@ -1,6 +1,7 @@
 # A denied repetition hides a delayed PUT
 
 Open; no fix was tried. A model tester of the heads found it with a mock gateway. The previous release has it too.
+The cause below is that in the [withdrawn](commit-in-the-copy.md) commit `f512058`; the test also fails without it.
 
 ## Symptom
 

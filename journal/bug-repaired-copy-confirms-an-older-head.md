@@ -1,6 +1,7 @@
 # A repaired copy confirms an older head
 
 Open; no fix was tried. A model tester of the heads found it.
+The cause below is that in the [withdrawn](commit-in-the-copy.md) commit `f512058`; the test also fails without it.
 
 ## Symptom
 
