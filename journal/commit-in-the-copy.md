@@ -8,7 +8,7 @@ A change of the commit protocol needs 10,000 clean new simulation seeds, and two
 | A purge was not proven within 60 s of continuous purges | 27 runs, with compactions of 13 to 16 s. The third store round may contribute |
 | An idle namespace caused one store request | A lone read of a run's part, 3.4 s after the previous request. Its cause is unknown |
 
-No control ran without the change, so either may be independent of it. Those runs preceded a rebase, after which the seeds draw other histories. The rebased commit was not built.
+Without the change, 6,000 other seeds pass, which is too few to attribute either failure to it. Those runs preceded a rebase, after which the seeds draw other histories. The rebased commit was not built.
 
 ## Other evidence
 
