@@ -1,4 +1,4 @@
-# A repeated command misses a directory import of format 1
+# A repeated command missed a directory import of format 1
 
 **Found by.** A model tester of import and export.
 
@@ -8,6 +8,8 @@ the same effect in one run.
 
 **Cause.** Format 1 hashed the files in key order, and `compute_resume_keys` uses numeric order.
 
-**Open.** No fix was tried. Let such an import finish, and do not repeat its command.
+**Fix.** The earlier keys also cover the key order, and an empty `--schema`.
 
-**Test.** None: it needs the binary of format 1.
+**Cost.** Up to eight earlier keys instead of three.
+
+**Test.** `a_repeated_command_finds_the_directory_import_of_format_1`.

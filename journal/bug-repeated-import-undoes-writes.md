@@ -15,10 +15,11 @@ again. A failed acknowledgment is a warning, because it may have taken effect.
 would break restoring one backup twice.
 
 **Cost.** One more swap per import, and up to 64 entries in the head. A deliberate re-import after an interrupted
-command takes two runs, which the first one says. A command that is killed between its acknowledgment and its exit
-counts as finished; it has printed `published` by then.
+command takes two runs, which the first one says.
 
-**Test.** `only_a_completed_command_is_imported_again`.
+**The end of the command.** After `published` is printed, SIGINT and SIGTERM only end the wait for the acknowledgment, and
+the exit code is 0. SIGKILL between the acknowledgment and the exit still counts as finished. No protocol closes that
+interval: a process cannot record its own exit, so a command that is killed after its last request leaves the state of
+one that has exited. Only a flag for every re-import would.
 
-**Still open.** Formats 1 and 2 derived other keys, and no earlier format recorded the key of a publication. Repeating
-such an import after the upgrade imports it again. `a_repeated_command_finds_the_import_of_format_2` is expected to fail.
+**Test.** `only_a_completed_command_is_imported_again`, `a_signal_during_the_acknowledgment_does_not_fail_the_command`.

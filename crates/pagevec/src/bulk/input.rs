@@ -95,6 +95,15 @@ impl InputFile {
         }
     }
 
+    pub fn has_extension(&self) -> bool {
+        std::path::Path::new(&*self.name).extension().is_some()
+    }
+
+    /// Returns whether the file is empty and has no extension, like `DONE` or `placeholder`.
+    pub fn may_be_marker(&self) -> bool {
+        self.size == 0 && !self.has_extension()
+    }
+
     /// Returns the file with reads that can be damaged in transit, for a caller that verifies a checksum.
     pub fn skip_confirmation(mut self) -> Self {
         if let Content::Remote { confirms_reads, .. } = &mut self.content {

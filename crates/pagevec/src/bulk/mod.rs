@@ -27,3 +27,14 @@ fn run_blocking<T: Send + 'static>(
     let task = tokio::task::spawn_blocking(function);
     async move { task.await? }
 }
+
+/// Turns `stop_signal`, a result of `listen_for_stop`, into an error of `future`.
+async fn run_until_stopped<T>(
+    stop_signal: impl Future<Output = ()>,
+    future: impl Future<Output = anyhow::Result<T>>,
+) -> anyhow::Result<T> {
+    tokio::select! {
+        outcome = future => outcome,
+        () = stop_signal => anyhow::bail!("stopped by a signal"),
+    }
+}

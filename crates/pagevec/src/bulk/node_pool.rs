@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use super::transfer_window::TransferWindow;
 use crate::client::{Client, ClientArguments, READ_TIMEOUT, ResponseError};
+use crate::http::escape_namespace;
 use crate::output::eprint_line;
 use crate::wire::{MemberStatus, NodeList, Status};
 
@@ -43,6 +44,12 @@ pub struct TransferArguments {
     /// Time for which a failing request is repeated
     #[arg(long, value_name = "DURATION", default_value = "5m")]
     pub retry_timeout: humantime::Duration,
+}
+
+impl TransferArguments {
+    pub fn format_namespace_path(&self) -> String {
+        format!("/v1/namespaces/{}", escape_namespace(&self.namespace))
+    }
 }
 
 struct PoolNode {

@@ -123,7 +123,7 @@ pub async fn audit_request(
     let mut line = AuditLine {
         key_name: principal.get_name(),
         operation,
-        namespace: find_parameter("namespace").unwrap_or_default(),
+        namespace: super::extractors::unescape_namespace(find_parameter("namespace").unwrap_or_default()),
         outcome: Some("unknown"),
         subject: request.extensions_mut().get_or_insert_default::<Arc<AuditSubject>>().clone(),
         details: AuditDetails { job_id, snapshot: snapshot.clone(), ..AuditDetails::default() },

@@ -52,6 +52,19 @@ impl FromRequestParts<ApiState> for AdminAccess {
     }
 }
 
+/// URL libraries remove the path segments `.` and `..`, also if they are percent-encoded. No name contains `~`.
+const ESCAPED_NAMESPACES: [&str; 2] = ["~.", "~.."];
+
+/// Returns the path segment for the namespace `name`.
+pub fn escape_namespace(name: &str) -> &str {
+    ESCAPED_NAMESPACES.into_iter().find(|segment| &segment[1..] == name).unwrap_or(name)
+}
+
+/// Returns the namespace that the path `segment` names.
+pub fn unescape_namespace(segment: &str) -> &str {
+    if ESCAPED_NAMESPACES.contains(&segment) { &segment[1..] } else { segment }
+}
+
 async fn authorize_namespace(
     parts: &mut Parts,
     state: &ApiState,
@@ -62,6 +75,7 @@ async fn authorize_namespace(
         .await
         .map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
     let namespace = parameters.iter().find(|(name, _)| *name == "namespace").map_or("", |(_, value)| value);
+    let namespace = unescape_namespace(namespace);
     pagevec_node::check_namespace_name(namespace)?;
     principal.require_access(namespace, access)?;
     Ok(namespace.to_owned())

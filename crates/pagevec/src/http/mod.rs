@@ -25,7 +25,7 @@ pub use auth::ApiKeys;
 pub use body::{BodyReader, RequestBody};
 pub use codec_pool::CodecPool;
 pub use error::{ApiError, Code};
-pub use extractors::{AdminAccess, Authenticated, ReadAccess, WriteAccess};
+pub use extractors::{AdminAccess, Authenticated, ReadAccess, WriteAccess, escape_namespace};
 pub use idempotency::AttemptHeaders;
 pub use query_observer::QueryObserver;
 pub use routes::create_router;

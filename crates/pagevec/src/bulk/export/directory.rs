@@ -31,7 +31,7 @@ impl OutputDirectory {
         Ok(Self::Remote { bucket: Bucket::open(bucket_url, connection)?, prefix })
     }
 
-    /// Lists the files by name, except hidden ones. The value is an error if the entry is not a readable file.
+    /// Lists the files by name, except hidden ones and markers. The value is an error if the entry is not a readable file.
     pub async fn list_files(&self) -> anyhow::Result<BTreeMap<String, anyhow::Result<InputFile>>> {
         let mut files = BTreeMap::new();
         match self {
@@ -49,7 +49,9 @@ impl OutputDirectory {
                 }
             }
         }
-        files.retain(|name, _| !name.starts_with('.'));
+        files.retain(|name, file| {
+            !name.starts_with('.') && !file.as_ref().is_ok_and(InputFile::may_be_marker)
+        });
         Ok(files)
     }
 

@@ -30,7 +30,7 @@ use super::manifest::{ExportFileName, compute_checksum_patch};
 use super::node_pool::{NodePool, TransferArguments, is_not_found};
 use super::progress::{PARTS_TEMPLATE, start_progress_bar};
 use super::protocol::ExportResponse;
-use super::run_blocking;
+use super::{run_blocking, run_until_stopped};
 use crate::cli::{ConnectionArguments, listen_for_stop};
 use crate::output::{eprint_line, print_line};
 
@@ -72,14 +72,6 @@ pub async fn run_export(arguments: ExportArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Turns SIGINT and SIGTERM into an error of `future`, so that the caller can release its job.
-async fn run_until_stopped<T>(future: impl Future<Output = anyhow::Result<T>>) -> anyhow::Result<T> {
-    tokio::select! {
-        outcome = future => outcome,
-        () = listen_for_stop()? => anyhow::bail!("stopped by a signal"),
-    }
-}
-
 async fn export_to_file(
     pool: NodePool,
     transfer: &TransferArguments,
@@ -88,7 +80,7 @@ async fn export_to_file(
 ) -> anyhow::Result<(ExportJob, usize)> {
     let (file, temporary_path) = create_hidden_file(&path)?.into_parts();
     let job = ExportJob::open(pool, transfer, snapshot, None).await?;
-    let outcome = run_until_stopped(async {
+    let outcome = run_until_stopped(listen_for_stop()?, async {
         let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;
         run_blocking(move || {
             let (offset, checksum) =
@@ -157,22 +149,25 @@ async fn export_to_directory(
             is_resumable.set(true);
             Ok(row_count)
         });
-    let row_counts: Vec<usize> =
-        match run_until_stopped(writes.buffer_unordered(PARALLEL_FILE_COUNT).try_collect()).await {
-            Ok(row_counts) => row_counts,
-            // A write that has failed or was abandoned may have stored its file.
-            Err(error)
-                if is_resumable.get()
-                    || directory.list_files().await.is_ok_and(|files| !files.is_empty()) =>
-            {
-                return Err(error.context("the export was interrupted; repeat the command to resume it"));
-            }
-            Err(error) => {
-                // Without a file, no later command can find the job.
-                job.pool.release_job(&job.path).await;
-                return Err(error.context("nothing was exported"));
-            }
-        };
+    let row_counts: Vec<usize> = match run_until_stopped(
+        listen_for_stop()?,
+        writes.buffer_unordered(PARALLEL_FILE_COUNT).try_collect(),
+    )
+    .await
+    {
+        Ok(row_counts) => row_counts,
+        // A write that has failed or was abandoned may have stored its file.
+        Err(error)
+            if is_resumable.get() || directory.list_files().await.is_ok_and(|files| !files.is_empty()) =>
+        {
+            return Err(error.context("the export was interrupted; repeat the command to resume it"));
+        }
+        Err(error) => {
+            // Without a file, no later command can find the job.
+            job.pool.release_job(&job.path).await;
+            return Err(error.context("nothing was exported"));
+        }
+    };
     // Both lists are sorted, because the numbers in the names are padded.
     if !directory.list_files().await?.keys().eq(&expected_names) {
         job.pool.release_job(&job.path).await;
@@ -216,7 +211,7 @@ impl ExportJob {
         snapshot: Option<String>,
         job_id: Option<u64>,
     ) -> anyhow::Result<Self> {
-        let path = format!("/v1/namespaces/{}/exports", transfer.namespace);
+        let path = format!("{}/exports", transfer.format_namespace_path());
         let export: ExportResponse = match job_id {
             Some(job_id) => pool.get_json(&format!("{path}/{job_id}")).await?,
             None => {
@@ -236,7 +231,7 @@ impl ExportJob {
         );
         if let Some(name) = snapshot.filter(|_| job_id.is_some()) {
             let list: serde_json::Value =
-                pool.get_json(&format!("/v1/namespaces/{}/snapshots", transfer.namespace)).await?;
+                pool.get_json(&format!("{}/snapshots", transfer.format_namespace_path())).await?;
             let mut snapshots = list["snapshots"].as_array().into_iter().flatten();
             ensure!(
                 snapshots

@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use pagevec_storage::ObjectEntry;
 use walkdir::WalkDir;
 
+use super::commit_logs::{is_log_file, select_committed_files};
 use super::table_logs::{check_bucket_ancestors, check_local_ancestors, check_table_log};
 use crate::bulk::bucket::{Bucket, find_object, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
@@ -30,7 +31,11 @@ pub async fn resolve_files(
         check_bucket_ancestors(bucket, key, &mut checked_urls).await?;
         files.extend(entries.iter().map(|entry| InputFile::from_object(bucket, entry)));
     }
-    Ok(files)
+    // Such a file, like `DONE`, marks the end of a job. Among files without extensions, it can be a truncated one.
+    if files.iter().all(|file| file.may_be_marker() || file.has_extension()) {
+        files.retain(|file| !file.may_be_marker());
+    }
+    select_committed_files(files, &buckets).await
 }
 
 async fn resolve_key(bucket: &Bucket, location: &str, key: &str) -> anyhow::Result<Vec<ObjectEntry>> {
@@ -52,11 +57,10 @@ async fn resolve_key(bucket: &Bucket, location: &str, key: &str) -> anyhow::Resu
 
 /// Whether Spark, Hadoop or Dask wrote the file beside the data. The shell's expansion of `directory/*` includes these.
 fn is_job_marker(path: &str) -> bool {
-    let name = path.rsplit('/').next().unwrap_or(path);
-    ["_SUCCESS", "_metadata", "_common_metadata"].contains(&name)
+    let name = path.trim_end_matches('/').rsplit('/').next().unwrap_or(path);
+    ["_SUCCESS", "_metadata", "_common_metadata", "_spark_metadata"].contains(&name)
         || name.ends_with(".crc")
-        || ["_committed_", "_started_"]
-            .contains(&name.trim_end_matches(|character: char| character.is_ascii_digit()))
+        || is_log_file(name)
 }
 
 pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {

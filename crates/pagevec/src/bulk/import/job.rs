@@ -47,7 +47,7 @@ impl ImportJob {
     /// Begins a job, or finds the one with `resume_key`.
     pub async fn begin(
         pool: NodePool,
-        namespace: &str,
+        namespace_path: &str,
         initial_schema: Schema,
         resume_key: String,
         earlier_resume_keys: Vec<String>,
@@ -60,7 +60,7 @@ impl ImportJob {
             resume_published: true,
             earlier_resume_keys,
         };
-        let path = format!("/v1/namespaces/{namespace}/imports");
+        let path = format!("{namespace_path}/imports");
         let BeginImportResponse { import_id, max_part_bytes } = pool.post_json(&path, &request).await?;
         let path = format!("{path}/{import_id}");
         // Any node can get any part.

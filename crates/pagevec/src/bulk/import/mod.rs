@@ -5,6 +5,7 @@
 
 mod build_display;
 mod builder;
+mod commit_logs;
 mod distinct_ids;
 mod files;
 mod job;
@@ -36,7 +37,8 @@ use super::formats::{DEFAULT_CHUNK_BYTES, ReadOptions};
 use super::input::InputFile;
 use super::node_pool::{NodePool, TransferArguments, is_not_found};
 use super::protocol::{ImportState, MAX_PART_BYTES, WireSchema};
-use crate::cli::ConnectionArguments;
+use super::run_until_stopped;
+use crate::cli::{ConnectionArguments, listen_for_stop};
 use crate::output::{eprint_line, print_line};
 
 #[derive(Debug, clap::Args)]
@@ -71,10 +73,11 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
         job => job?,
     };
     let version = job.wait_until_published().await?;
+    // The acknowledgment may take effect, so from here on no signal or failure must make the caller repeat the command.
+    let stop_signal = listen_for_stop()?;
     let (namespace, seconds) = (&arguments.transfer.namespace, start_time.elapsed().as_secs_f64());
     print_line!("published version {version} of namespace {namespace} after {seconds:.1} s");
-    // The acknowledgment may have taken effect, so a failure must not make the caller repeat the command.
-    if let Err(error) = job.acknowledge_publication().await {
+    if let Err(error) = run_until_stopped(stop_signal, job.acknowledge_publication()).await {
         eprint_line!(
             "warning: the next command with these files and flags may report this publication instead of importing \
              them again: {error:#}"
@@ -89,12 +92,11 @@ async fn upload_files(
     files: &[InputFile],
     pool: &NodePool,
 ) -> anyhow::Result<ImportJob> {
-    let namespace = &arguments.transfer.namespace;
-    let current_schema =
-        match pool.get_json::<WireSchema>(&format!("/v2/namespaces/{namespace}/metadata")).await {
-            Err(error) if is_not_found(&error) => None,
-            metadata => Some(metadata?.parse_schema()?),
-        };
+    let namespace_path = &arguments.transfer.format_namespace_path();
+    let current_schema = match pool.get_json::<WireSchema>(&format!("{namespace_path}/metadata")).await {
+        Err(error) if is_not_found(&error) => None,
+        metadata => Some(metadata?.parse_schema()?),
+    };
     let total_bytes = files.iter().map(|file| file.size).sum();
     let concurrency = arguments.transfer.concurrency.get();
     let ImportArguments { read_options, type_options, part_size, .. } = arguments;
@@ -111,8 +113,9 @@ async fn upload_files(
     // The first part supplies the dimension and the id type, and most mistakes show before a job exists.
     let first_part = parts.try_next().await?.context("the files have no rows")?;
     let (resume_key, earlier_keys) = compute_resume_keys(arguments, files, &partition_values);
-    let job = ImportJob::begin(pool.clone(), namespace, first_part.schema.clone(), resume_key, earlier_keys)
-        .await?;
+    let job =
+        ImportJob::begin(pool.clone(), namespace_path, first_part.schema.clone(), resume_key, earlier_keys)
+            .await?;
     match job.get_state().await? {
         ImportState::Uploading { parts: stored_parts, .. } => {
             let parts = futures::stream::iter([Ok(first_part)]).chain(parts);

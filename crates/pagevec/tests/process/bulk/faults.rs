@@ -332,13 +332,7 @@ async fn repeat_import_with_path(flags: &str, is_relative: bool) {
     std::fs::write(&path, row.to_string()).unwrap();
     File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
     let key_text = format!("{flags}{:?}", (format!("{}@0", path.display()), row.to_string().len()));
-    let send = async |method, suffix: &str, body: Json| {
-        let request = node.api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}"));
-        Reply::receive(request.json(&body)).await.expect_success()
-    };
-    send(Method::POST, "", json!({"resume_key": BASE64_STANDARD.encode(Sha256::digest(key_text))})).await;
-    send(Method::PUT, "/1/parts/0", json!({"upsert_rows": [row]})).await;
-    send(Method::POST, "/1/commit", json!({"part_count": 1})).await;
+    commit_earlier_import(&node.api, &key_text, json!([row])).await;
     wait_until("the import is published", async || count_rows(&node.api).await == 1).await;
     node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
     let location = if is_relative { Path::new("rows.jsonl") } else { path.as_path() };
@@ -366,6 +360,73 @@ async fn a_repeated_command_finds_the_import_of_format_1() {
          excluded_columns: [] })",
     )
     .await;
+}
+
+#[tokio::test]
+async fn a_repeated_command_finds_the_directory_import_of_format_1() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &["--role", "query"]).await;
+    let root = directory.path().canonicalize().unwrap();
+    let mut key_text = "(\"0.1.0\", None, None, 0, 16000, ReadOptions { format: None, id_column: None, \
+                        vector_column: None, excluded_columns: [] })"
+        .to_owned();
+    for path in ["10.jsonl", "2.jsonl"].map(|name| root.join(name)) {
+        std::fs::write(&path, "[1]").unwrap();
+        File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        key_text += &format!("{:?}", (format!("{}@0", path.display()), 3));
+    }
+    commit_earlier_import(&node.api, &key_text, json!([{"id": 1, "vector": [1]}])).await;
+    let mut child = create_import(&node.api, root.join("")).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    let line = tokio::time::timeout(TIMEOUT, lines.next_line()).await;
+    assert_eq!(line.unwrap().unwrap().unwrap(), "resuming: every part is already uploaded");
+}
+
+/// Sends the requests of an earlier release's command, whose resume key is the digest of `key_text`.
+async fn commit_earlier_import(api: &Api, key_text: &str, rows: Json) {
+    let send = async |method, suffix: &str, body: Json| {
+        let request = api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}"));
+        Reply::receive(request.json(&body)).await.expect_success()
+    };
+    send(Method::POST, "", json!({"resume_key": BASE64_STANDARD.encode(Sha256::digest(key_text))})).await;
+    send(Method::PUT, "/1/parts/0", json!({"upsert_rows": rows})).await;
+    send(Method::POST, "/1/commit", json!({"part_count": 1})).await;
+}
+
+#[tokio::test]
+async fn a_signal_during_the_acknowledgment_does_not_fail_the_command() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let proxy = start_proxy(&node.api, move |request| {
+        let sender = request.path.ends_with("/acknowledge").then(|| sender.clone());
+        async move {
+            let response = request.forward().await;
+            if sender.is_some_and(|sender| sender.send(()).is_ok()) {
+                std::future::pending::<()>().await;
+            }
+            response
+        }
+    })
+    .await;
+    let mut child = create_import(&proxy, write_vectors(directory.path())).spawn().unwrap();
+    tokio::time::timeout(TIMEOUT, receiver.recv()).await.unwrap();
+    send_signal(&child, Signal::TERM);
+    assert_eq!(child.wait().await.unwrap().code(), Some(0));
+}
+
+#[tokio::test]
+async fn a_namespace_named_with_dots_is_imported_and_exported() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let output = directory.path().join("export");
+    expect_success(&mut create_bulk_command("import", &node.api, "..", write_vectors(directory.path())))
+        .await;
+    expect_success(&mut create_bulk_command("export", &node.api, "..", &output)).await;
+    expect_success(&mut create_bulk_command("import", &node.api, ".", &output)).await;
+    assert_has_vectors(&node.api, "~.").await;
+    let listing = node.api.get_path("/v1/namespaces").await.expect_success();
+    assert_eq!([0, 1].map(|index| listing["namespaces"][index]["id"].clone()), [".", ".."]);
 }
 
 fn format_flags(read_options: &str) -> String {

@@ -49,3 +49,66 @@ async fn an_object_is_found_after_any_number_of_similar_keys() {
     expect_success(&mut create_import(&store, &node)).await;
     assert_eq!(node.api.count_rows("docs").await.body["aggregations"]["count"], 101);
 }
+
+/// Imports `files` from a local directory and from a bucket, and checks that `expected_ids` are the rows of both.
+async fn check_imported_ids(files: &[(&str, &str)], expected_ids: &[u64]) {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    for (name, content) in files {
+        let path = directory.path().join(name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, content).unwrap();
+        put_object(&store.get_endpoint(), &format!("input/{name}"), content.as_bytes().into()).await;
+    }
+    for (namespace, location) in [("local", directory.path()), ("remote", Path::new("s3://pagevec/input/"))] {
+        let mut command = create_bulk_command("import", &node.api, namespace, location);
+        expect_success(allow_bucket_access(&mut command, &store)).await;
+        let rows = list_rows(&node.api, namespace).await;
+        let ids = Vec::from_iter(rows.as_array().unwrap().iter().map(|row| row["id"].as_u64().unwrap()));
+        assert_eq!(ids, expected_ids, "{namespace}");
+    }
+}
+
+#[tokio::test]
+async fn an_empty_marker_beside_files_with_extensions_is_ignored() {
+    check_imported_ids(&[("DONE", ""), ("rows.csv", "id,vector\n1,[1]")], &[1]).await;
+}
+
+#[tokio::test]
+async fn only_the_files_in_the_log_of_a_streaming_query_are_imported() {
+    let format_batch =
+        |name| format!("v1\n{}", json!({"path": format!("s3a://moved/day=1/{name}"), "action": "add"}));
+    let files = [
+        ("day=1/part-1.csv", "id,vector\n1,[1]"),
+        ("day=1/part 2.csv", "id,vector\n2,[1]"),
+        ("day=1/part-3.csv", "id,vector\n3,[1]"),
+        ("_spark_metadata/9.compact", &format_batch("part-1.csv")),
+        ("_spark_metadata/10", &format_batch("part%202.csv")),
+        ("_spark_metadata/.11.tmp", &format_batch("part-3.csv")),
+    ];
+    check_imported_ids(&files, &[1, 2]).await;
+}
+
+#[tokio::test]
+async fn overwritten_and_uncommitted_files_of_databricks_jobs_are_omitted() {
+    let files = [
+        ("part-0-tid-1-a.csv", "id,vector\n1,[1]"),
+        ("part-0-tid-2-b.csv", "id,vector\n2,[1]"),
+        ("part-0-tid-3-c.csv", "id,vector\n3,[1]"),
+        ("_committed_1", r#"{"added":["part-0-tid-1-a.csv"],"removed":[]}"#),
+        ("_started_2", ""),
+        ("_committed_2", r#"{"added":["part-0-tid-2-b.csv"],"removed":["part-0-tid-1-a.csv"]}"#),
+        ("_started_3", ""),
+    ];
+    check_imported_ids(&files, &[2]).await;
+}
+
+#[tokio::test]
+async fn an_export_accepts_a_prefix_with_an_empty_marker() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    put_object(&store.get_endpoint(), "backup/placeholder", Vec::new()).await;
+    let mut command = create_bulk_command("export", &node.api, "docs", "s3://pagevec/backup");
+    expect_success(allow_bucket_access(&mut command, &store)).await;
+}
