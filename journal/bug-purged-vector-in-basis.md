@@ -19,11 +19,9 @@ rewrite every run.
 
 The costs: one rewrite of each format 3 namespace with a basis. Rows that all agree within 2% on most axes get no center and no matrix. A vector whose
 copies fill several runs needs further partitioning passes.
-Not fixed: a splitter of format 3 is kept. A new one would not match the rows that are already in its children, and one job without checkpoints
-would have to rebuild them all. A copy of the namespace gets new splitters.
+A purge also replaces the centers of splitters: see `bug-splitter-keeps-purged-near-duplicates.md`.
 
 ## Tests
 
 `no_basis_or_splitter_keeps_the_vector_of_purged_duplicates`, `the_center_of_a_basis_is_no_row_of_its_sample`,
 `a_purge_replaces_the_basis_of_version_3`, `copies_that_differ_by_rounding_count_once`.
-`a_purge_replaces_the_splitters_of_version_3` is expected to fail.

@@ -152,7 +152,7 @@ mod tests {
                 deletes,
             }
         });
-        let regions = [(Vec::new(), Region { splitter_id: None, child_count })].into();
+        let regions = [(Vec::new(), Region::new(None, child_count))].into();
         let goal = PlacementGoal { fleet_hash: child_count.into(), node_count: 1, replica_factor: 1.5 };
         Manifest {
             runs: runs.collect(),

@@ -70,6 +70,29 @@ pub struct Region {
     pub splitter_id: Option<ArtifactId>,
     /// Number of children.
     pub child_count: u16,
+    /// A version at or before each delete of a row that the splitter may derive from. It is 0 before format 5.
+    #[serde(default)]
+    pub oldest_delete_version: u64,
+    /// Bit `child % 64` is 0 if that child has had such a delete. All are 0 before format 5.
+    #[serde(default)]
+    pub clean_child_bits: u64,
+}
+
+impl Region {
+    /// Describes a division that derives from live rows only.
+    pub fn new(splitter_id: Option<ArtifactId>, child_count: u16) -> Self {
+        Self { splitter_id, child_count, oldest_delete_version: u64::MAX, clean_child_bits: u64::MAX }
+    }
+
+    /// Returns whether the splitter may derive from a deleted row of `child`.
+    pub fn is_stale_child(&self, child: u16) -> bool {
+        self.clean_child_bits >> (child % 64) & 1 == 0
+    }
+
+    pub(crate) fn record_delete(&mut self, child: u16, version: u64) {
+        self.oldest_delete_version = self.oldest_delete_version.min(version);
+        self.clean_child_bits &= !(1 << (child % 64));
+    }
 }
 
 impl<R> Default for Manifest<R> {

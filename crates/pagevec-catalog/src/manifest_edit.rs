@@ -18,7 +18,7 @@ pub struct ManifestEdit<R> {
     pub added_runs: Vec<Run<R>>,
     /// The region that is no longer divided, together with its descendants.
     pub removed_region: Option<RegionPath>,
-    /// Splitters that cannot be read. `added_regions` replaces their regions.
+    /// Splitters that cannot be read, or derive from purged rows. `added_regions` replaces their regions.
     pub lost_splitter_ids: Vec<ArtifactId>,
     /// The regions that were divided. A region that is already divided keeps its children.
     pub added_regions: BTreeMap<RegionPath, Region>,
@@ -122,6 +122,11 @@ fn delete_positions<R>(manifest: &mut Manifest<R>, edit: &ManifestEdit<R>) -> Re
         }
         if !positions.is_empty() {
             run.deletes.lower_oldest_version(edit.delete_version);
+            for depth in 0..run.region.len() {
+                if let Some(region) = manifest.regions.get_mut(&run.region[..depth]) {
+                    region.record_delete(run.region[depth], edit.delete_version);
+                }
+            }
         }
         run.deletes.insert_positions(positions, edit.delete_time_ms);
     }

@@ -5,11 +5,12 @@
 
 use std::borrow::Cow;
 
-use pagevec_storage::{Priority, Store, StoreError, seal};
+use pagevec_storage::{
+    Priority, Store, StoreError, read_format_version, retry_on_corruption, seal, unseal_upgrading,
+};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::retention::read_artifact;
 use crate::{ArtifactId, Head, Job, JobKind, format_part_key, make_artifact_id, version_1};
 
 /// Retains the artifact `head_id` and everything that the head in it references.
@@ -55,7 +56,23 @@ impl Pin {
         store: &Store,
         namespace: &str,
     ) -> Result<Head<S, I>, StoreError> {
-        read_artifact::<version_1::Head, _>(store, namespace, self.head_id).await
+        Ok(self.read_versioned_head(store, namespace).await?.0)
+    }
+
+    /// Like [`Self::read_head`], and also returns the format version in which the head is stored.
+    pub(crate) async fn read_versioned_head<S: DeserializeOwned, I: DeserializeOwned>(
+        &self,
+        store: &Store,
+        namespace: &str,
+    ) -> Result<(Head<S, I>, u32), StoreError> {
+        let key = format_part_key(namespace, self.head_id, 0);
+        retry_on_corruption(StoreError::is_corrupt, || async {
+            let object = store.get(&key, Priority::Warming).await?;
+            let (bytes, _) = object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?;
+            let head = unseal_upgrading::<version_1::Head, _>(&key, &bytes)?;
+            Ok((head, read_format_version(&bytes).expect("a valid object has a header")))
+        })
+        .await
     }
 }
 

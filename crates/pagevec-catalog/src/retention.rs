@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, unseal_upgrading};
+use pagevec_storage::{Priority, Store, StoreError};
 use rustc_hash::FxHashSet;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::{ArtifactId, Head, Manifest, Pin, format_part_key, get_epoch};
+use crate::{ArtifactId, Head, Manifest, Pin, get_epoch};
 
 impl<S, I> Head<S, I> {
     /// Returns the artifacts that the head references directly. [`Manifest::list_artifact_ids`] has the others.
@@ -49,20 +48,6 @@ pub async fn read_manifest<S, I, R: Clone + PartialEq + DeserializeOwned>(
         Some(id) => Manifest::read_from_store(store, namespace, id, Priority::Warming).await,
         None => Ok(Manifest::default()),
     }
-}
-
-pub(crate) async fn read_artifact<Version1: Serialize + DeserializeOwned, T: DeserializeOwned>(
-    store: &Store,
-    namespace: &str,
-    id: ArtifactId,
-) -> Result<T, StoreError> {
-    let key = format_part_key(namespace, id, 0);
-    retry_on_corruption(StoreError::is_corrupt, || async {
-        let object = store.get(&key, Priority::Warming).await?;
-        let (bytes, _) = object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?;
-        unseal_upgrading::<Version1, T>(&key, &bytes)
-    })
-    .await
 }
 
 /// The artifacts that one version or its pinned versions reference, or that a later version may still reference.
@@ -137,17 +122,22 @@ impl PinCache {
         for (&job_id, pin) in &retained.pins {
             let content = match self.0.entry(pin.head_id) {
                 Entry::Occupied(entry) => entry.into_mut(),
-                Entry::Vacant(entry) => entry.insert(match pin.read_head::<S, I>(store, namespace).await {
-                    // Formats 1 and 2 stored the head after the swap. Nobody can read an export that lacks it.
-                    Err(StoreError::NotFound { .. }) if pin.version == job_id => PinContent::default(),
-                    result => {
-                        let head = result?;
-                        let manifest: Manifest<R> = read_manifest(store, namespace, &head).await?;
-                        let artifact_ids =
-                            head.list_artifact_ids().chain(manifest.list_artifact_ids()).collect();
-                        PinContent { artifact_ids, erased_version: find_erased_version(&head, &manifest) }
-                    }
-                }),
+                Entry::Vacant(entry) => {
+                    entry.insert(match pin.read_versioned_head::<S, I>(store, namespace).await {
+                        // Formats 1 and 2 stored the head after the swap. Nobody can read an export that lacks it.
+                        Err(StoreError::NotFound { .. }) if pin.version == job_id => PinContent::default(),
+                        result => {
+                            let (head, format_version) = result?;
+                            let manifest: Manifest<R> = read_manifest(store, namespace, &head).await?;
+                            let artifact_ids =
+                                head.list_artifact_ids().chain(manifest.list_artifact_ids()).collect();
+                            // Format 3 omitted the committed imports, which may have replaced any row at any time.
+                            let erased_version =
+                                if format_version == 3 { 0 } else { find_erased_version(&head, &manifest) };
+                            PinContent { artifact_ids, erased_version }
+                        }
+                    })
+                }
             };
             if !content.artifact_ids.iter().all(|id| retained.referenced_ids.contains(id)) {
                 erased_versions.push((job_id, content.erased_version));

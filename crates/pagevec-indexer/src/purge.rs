@@ -41,8 +41,10 @@ pub fn find_erased_version(head: &Head, manifest: &Manifest) -> u64 {
         return 0;
     }
     let run_versions = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_version());
+    let splitters = manifest.regions.values().filter(|region| region.splitter_id.is_some());
+    let index_versions = run_versions.chain(splitters.map(|region| region.oldest_delete_version));
     let delete_versions =
-        run_versions.chain(list_replacing_versions(head)).chain(head.find_oldest_logged_version());
+        index_versions.chain(list_replacing_versions(head)).chain(head.find_oldest_logged_version());
     delete_versions.map(|version| version.saturating_sub(1)).fold(head.version, u64::min)
 }
 
@@ -57,6 +59,11 @@ fn list_replacing_versions(head: &Head) -> impl Iterator<Item = u64> {
 /// `head` may have overwritten them earlier.
 pub fn find_delete_version(head: &Head, write_version: u64) -> u64 {
     list_replacing_versions(head).fold(write_version, u64::min)
+}
+
+/// Returns a version at or before each delete that a publication after `head` applies to its runs.
+pub fn find_next_delete_version(head: &Head) -> u64 {
+    find_delete_version(head, head.find_oldest_logged_version().unwrap_or(head.version + 1))
 }
 
 impl PurgeVerifier {
@@ -103,13 +110,34 @@ impl PurgeVerifier {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use pagevec_catalog::{Job, LogEntry, Pin, PinCache, Retained, format_part_key, make_artifact_id};
+    use pagevec_serving::state::JobKind;
+    use pagevec_storage::{Environment, Priority, Store, seal, seal_body};
+
     use super::*;
 
-    #[test]
-    #[should_panic(expected = "the pin does not block the purge")]
-    fn pinned_head_of_format_3_proves_no_purge_during_an_import() {
-        // Format 3 has omitted the job of a replacing import that version 7 committed.
-        let head = Head { version: 8, ..Head::default() };
-        assert!(find_erased_version(&head, &Manifest::default()) < 7, "the pin does not block the purge");
+    #[tokio::test]
+    async fn pinned_head_of_format_3_proves_no_purge_during_an_import() {
+        for (format_version, expected_version) in [(3, 0), (4, 7)] {
+            let (store, pin) =
+                (Store::new(Arc::new(InMemory::new()), Environment::simulated(1)), Pin::new(8, None, 0));
+            // Format 3 has omitted the job of a replacing import that version 7 committed.
+            let log = vec![LogEntry { id: make_artifact_id(8, 0), ..LogEntry::default() }];
+            let key = format_part_key("name", pin.head_id, 0);
+            let bytes = seal(&key, &Head { version: 8, log, ..Head::default() });
+            store
+                .put(&key, seal_body(&key, format_version, &bytes[16..]).into(), Priority::Head)
+                .await
+                .unwrap();
+            let jobs = vec![Job { id: 9, expires_at_ms: None, kind: JobKind::Pin(pin) }];
+            let head = Head { version: 20, jobs, ..Head::default() };
+            let mut retained = Retained::new(&head, &Manifest::default(), None);
+            let versions =
+                PinCache::default().resolve_pins(&store, "name", &mut retained, find_erased_version).await;
+            assert_eq!(versions, Ok(vec![(9, expected_version)]));
+        }
     }
 }

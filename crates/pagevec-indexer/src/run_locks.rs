@@ -21,8 +21,8 @@ pub struct RunLocks {
 
 struct CompactionInputs {
     run_ids: BTreeSet<ArtifactId>,
-    /// The delete bitmaps that the compaction reads. A publication can retire them at any time.
-    bitmap_ids: Vec<ArtifactId>,
+    /// The delete bitmaps and the splitters that the compaction reads. A publication can retire them at any time.
+    read_ids: Vec<ArtifactId>,
     /// The rows that publications have deleted from the runs since the compaction began.
     late_deletes: Arc<IdList>,
 }
@@ -52,12 +52,12 @@ impl RunLocks {
         job_number: u32,
         manifest_id: Option<ArtifactId>,
         run_ids: BTreeSet<ArtifactId>,
-        bitmap_ids: Vec<ArtifactId>,
+        read_ids: Vec<ArtifactId>,
     ) -> bool {
         let is_available = manifest_id == self.manifest_id && run_ids.iter().all(|&id| !self.is_locked(id));
         if is_available {
             self.compactions
-                .insert(job_number, CompactionInputs { run_ids, bitmap_ids, late_deletes: Arc::default() });
+                .insert(job_number, CompactionInputs { run_ids, read_ids, late_deletes: Arc::default() });
         }
         is_available
     }
@@ -69,7 +69,7 @@ impl RunLocks {
     /// Returns the artifacts that running jobs read, and that garbage collection must retain.
     pub fn list_retained_ids(&self) -> Vec<ArtifactId> {
         let mut ids: Vec<_> =
-            self.compactions.values().flat_map(|inputs| &inputs.bitmap_ids).copied().collect();
+            self.compactions.values().flat_map(|inputs| &inputs.read_ids).copied().collect();
         self.pins.iter().filter_map(Weak::upgrade).for_each(|pin| ids.extend(pin.list_artifact_ids()));
         ids
     }

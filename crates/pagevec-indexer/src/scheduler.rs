@@ -23,8 +23,8 @@ use crate::capacity::compute_batch_row_count;
 use crate::flush_policy::{FlushPlan, FlushState, LogSize};
 use crate::garbage_collector::{GcPass, GcSchedule, TermCause, find_listing_time};
 use crate::jobs::{
-    Job, JobFactory, JobKind, JobServices, is_validation_due, run_compactions, run_flush, run_import,
-    run_placement, run_validation,
+    Job, JobFactory, JobKind, JobServices, is_validation_due, list_stale_regions, run_compactions, run_flush,
+    run_import, run_placement, run_splitter_refit, run_validation,
 };
 use crate::planner::{CompactionPolicy, batch_compactions, list_input_runs};
 use crate::publisher::Publisher;
@@ -184,6 +184,7 @@ impl Scheduler {
                 self.start_placement(snapshot);
                 self.start_import(snapshot);
                 self.start_compactions(snapshot, now_ms);
+                self.start_splitter_refit(&snapshot.index.manifest);
                 self.start_validation(snapshot, self.running_jobs.is_empty() && !is_flush_pending);
             }
         }
@@ -302,6 +303,20 @@ impl Scheduler {
         }
     }
 
+    /// Waits for the rewrites of a purge, which replace the runs that the job reads.
+    fn start_splitter_refit(&mut self, manifest: &Manifest) {
+        if let Some(version) = self.policy.purged_version
+            && list_stale_regions(manifest, version).next().is_some()
+            && manifest
+                .runs
+                .iter()
+                .all(|run| run.deletes.get_oldest_version().is_none_or(|oldest| oldest > version))
+            && !self.running_jobs.values().any(|&kind| kind == JobKind::SplitterRefit)
+        {
+            self.spawn_job(JobKind::SplitterRefit, |job| run_splitter_refit(job, version).boxed());
+        }
+    }
+
     fn start_validation(&mut self, snapshot: &Snapshot, is_idle: bool) {
         if Instant::now() >= self.validation_backoff_end
             && !self.running_jobs.values().any(|&kind| kind == JobKind::Validation)
@@ -344,11 +359,12 @@ impl Scheduler {
         {
             let inputs = list_input_runs(&batch, &index.manifest);
             let input_ids = inputs.clone().map(|run| run.id).collect();
-            let bitmap_ids = inputs.filter_map(|run| run.deletes.get_stored_id()).collect();
+            let splitter_ids = index.manifest.regions.values().filter_map(|region| region.splitter_id);
+            let read_ids = inputs.filter_map(|run| run.deletes.get_stored_id()).chain(splitter_ids).collect();
             let number = self.next_job_number.load(Ordering::SeqCst);
             // After a concurrent publication, the end of its job leads to a new plan.
             if locks
-                .send_if_modified(|locks| locks.lock_inputs(number, index.manifest_id, input_ids, bitmap_ids))
+                .send_if_modified(|locks| locks.lock_inputs(number, index.manifest_id, input_ids, read_ids))
             {
                 let queue = self.services.admission_queues.compactions.clone();
                 self.spawn_job(JobKind::Compaction, |job| {
@@ -372,7 +388,7 @@ impl Scheduler {
         let kind = self.running_jobs.remove(&number).expect("each job ends once");
         self.gc_schedule.record_ended_job(result.is_err());
         match kind {
-            JobKind::Flush | JobKind::Placement => {}
+            JobKind::Flush | JobKind::Placement | JobKind::SplitterRefit => {}
             JobKind::Validation if result.is_err() => {
                 self.validation_backoff_end = Instant::now() + VALIDATION_BACKOFF
             }

@@ -58,6 +58,11 @@ pub fn unseal_upgrading<Version1: Serialize + DeserializeOwned, T: DeserializeOw
     })
 }
 
+/// Returns the format version in the header of `bytes`, without validating it.
+pub fn read_format_version(bytes: &[u8]) -> Option<u32> {
+    Some(u32::from_le_bytes(*bytes.get(4..)?.first_chunk()?))
+}
+
 /// Returns the length of the first output of [`seal`] in `bytes`, without validating it. Format 1 has one per object.
 pub fn measure_sealed_length(bytes: &[u8]) -> Option<usize> {
     let (header, mut remainder) = bytes.split_first_chunk::<HEADER_LENGTH>()?;

@@ -80,6 +80,24 @@ impl KMeans {
         (model, labels)
     }
 
+    /// Returns the row-major centroids.
+    pub fn get_centroids(&self) -> &[f32] {
+        &self.centroids
+    }
+
+    /// Returns a model with one of `centroids` for each cluster, or `None` if all are `None`. A cluster without a
+    /// centroid repeats another one, with a higher bias.
+    pub fn replace_centroids(&self, centroids: &[Option<Vec<f32>>]) -> Option<Self> {
+        let first_cluster = centroids.iter().position(Option::is_some)?;
+        let (first_centroid, first_bias) = (centroids[first_cluster].as_ref()?, self.biases[first_cluster]);
+        let clusters = centroids.iter().zip(&self.biases).map(|(centroid, &bias)| match centroid {
+            Some(centroid) => (centroid.as_slice(), bias),
+            None => (first_centroid.as_slice(), first_bias + first_bias.abs() + 1.0),
+        });
+        let (centroids, biases): (Vec<_>, _) = clusters.unzip();
+        Some(Self { centroids: centroids.concat(), biases })
+    }
+
     /// Returns the number of clusters.
     pub fn get_cluster_count(&self) -> usize {
         self.biases.len()

@@ -3,6 +3,8 @@
 use pagevec_vector::{Cpu, Metric, QuantizedMatrix, normalize_vector};
 use serde::{Deserialize, Serialize};
 
+use super::adjacency::list_indexes;
+
 /// Rows that a frame is fitted to.
 const SAMPLE_ROW_COUNT: usize = 31;
 /// Bound on a mapped value. It keeps sums of 4,096 squares finite, whatever the outliers.
@@ -19,6 +21,16 @@ pub struct Vectors<'a> {
 impl Vectors<'_> {
     pub fn get_row_count(&self) -> usize {
         self.values.len() / self.dimension
+    }
+
+    /// Returns the mean of the rows, which are normalized under the cosine metric.
+    pub fn compute_mean(&self) -> Vec<f32> {
+        let (mut sums, mut values) = (vec![0.0; self.dimension], vec![0.0; self.dimension]);
+        for row in 0..self.get_row_count() {
+            self.load_row(row as u32, &mut values);
+            sums.iter_mut().zip(&values).for_each(|(sum, &value)| *sum += f64::from(value));
+        }
+        sums.into_iter().map(|sum| (sum / self.get_row_count() as f64) as f32).collect()
     }
 
     /// Copies `row` to `output`, normalized under the cosine metric.
@@ -58,6 +70,29 @@ impl Frame {
         });
         let magnitude = find_median(magnitudes.filter(|magnitude| magnitude.is_normal()), &mut values);
         Self { center, gain: magnitude.map_or(1.0, f32::recip) }
+    }
+
+    /// Returns a frame with the same scale, whose center is that of the non-empty, row-major `points`.
+    pub fn move_center(&self, points: &[f32]) -> Self {
+        let vectors =
+            Vectors { values: points, dimension: self.get_dimension(), metric: Metric::EuclideanSquared };
+        Self { gain: self.gain, ..Self::fit(vectors, &list_indexes(vectors.get_row_count())) }
+    }
+
+    pub fn map_point(&self, point: &[f32]) -> Vec<f32> {
+        let map_value = |(value, center): (&f32, &f32)| {
+            ((value - center) * self.gain).clamp(-MAX_MAGNITUDE, MAX_MAGNITUDE)
+        };
+        point.iter().zip(&self.center).map(map_value).collect()
+    }
+
+    /// The inverse of [`Self::map_point`].
+    pub fn unmap_point(&self, point: &[f32]) -> Vec<f32> {
+        point
+            .iter()
+            .zip(&self.center)
+            .map(|(value, center)| (center + value / self.gain).clamp(f32::MIN, f32::MAX))
+            .collect()
     }
 
     pub fn get_dimension(&self) -> usize {

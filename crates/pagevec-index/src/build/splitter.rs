@@ -2,6 +2,8 @@
 //!
 //! The order of fields and variants is the stored format: see `docs/format.md`.
 
+use std::collections::BTreeMap;
+
 use pagevec_vector::{KMeans, KMeansOptions, Metric};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -11,6 +13,8 @@ use super::frame::{Frame, Vectors};
 
 /// Rows that are quantized and assigned at a time.
 const TASK_ROW_COUNT: usize = 384;
+/// A mean of fewer rows would approximate each of them.
+const MIN_CENTER_ROW_COUNT: usize = 4;
 
 /// Assigns vectors to spatially coherent children of about equal size.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +83,30 @@ impl Splitter {
             children[largest.unwrap_or(0)].push(spare_child as u32);
         }
         Self { metric, frame, model, children, child_count }
+    }
+
+    /// Returns the center of a child whose rows are like the row-major `sample`, unless that has too few rows.
+    pub fn compute_center(&self, sample: &[f32]) -> Option<Vec<f32>> {
+        let vectors = Vectors { values: sample, dimension: self.frame.get_dimension(), metric: self.metric };
+        (vectors.get_row_count() >= MIN_CENTER_ROW_COUNT).then(|| vectors.compute_mean())
+    }
+
+    /// Returns a splitter that keeps nothing of the former rows of the children in `centers`, which has their results
+    /// of [`Self::compute_center`]. Returns `None` if no child has a center.
+    pub fn replace_centers(&self, centers: &BTreeMap<u32, Option<Vec<f32>>>) -> Option<Self> {
+        let centroids = self.model.get_centroids().chunks(self.frame.get_dimension());
+        let points = Vec::from_iter(self.children.iter().zip(centroids).map(|(children, centroid)| {
+            let mut new_centers = children.iter().filter_map(|child| centers.get(child)).peekable();
+            match new_centers.peek() {
+                Some(_) => new_centers.find_map(Clone::clone),
+                None => Some(self.frame.unmap_point(centroid)),
+            }
+        }));
+        let values = Vec::from_iter(points.iter().flatten().flatten().copied());
+        let frame = (!values.is_empty()).then(|| self.frame.move_center(&values))?;
+        let centroids = Vec::from_iter(points.iter().map(|point| Some(frame.map_point(point.as_ref()?))));
+        let model = self.model.replace_centroids(&centroids)?;
+        Some(Self { frame, model, children: self.children.clone(), ..*self })
     }
 
     /// Returns the number of children.

@@ -314,6 +314,24 @@ fn splitter_balances_rows_outside_its_sample() {
 }
 
 #[test]
+fn refitted_splitter_keeps_the_children_of_most_rows() {
+    let rows: Vec<f32> = generate_rows(60_000, 16, 9).iter().map(|value| value.powi(3)).collect();
+    let mut splitter = Splitter::train(&rows[..20_000 * 16], 16, Metric::EuclideanSquared, 7, 0);
+    let children = splitter.assign(&rows);
+    for first_row in [40_000, 20_000, 0] {
+        let compute_center = |child| {
+            let stored_rows = rows.chunks(16).zip(&children).skip(first_row).take(20_000);
+            let sample = stored_rows.filter(|(_, other)| **other == child).flat_map(|(row, _)| row.to_vec());
+            (child, splitter.compute_center(&Vec::from_iter(sample)))
+        };
+        splitter = splitter.replace_centers(&(0..7).map(compute_center).collect()).unwrap();
+        let kept_count =
+            splitter.assign(&rows).iter().zip(&children).filter(|(left, right)| left == right).count();
+        assert!(kept_count >= 54_000, "{kept_count} rows have kept their children");
+    }
+}
+
+#[test]
 fn splitter_spreads_identical_rows_over_children() {
     for distinct_count in [0, 1_000, 4_000, 6_000] {
         let rows = [generate_rows(distinct_count, 8, 10), vec![0.5; (8_000 - distinct_count) * 8]].concat();

@@ -13,7 +13,7 @@ use crate::candidate::{EditKind, ResolvedEdit};
 use crate::delete_resolver::insert_positions;
 use crate::planner::{Compaction, list_input_runs};
 use crate::prefetcher::BACKGROUND_PREFETCH_TIMEOUT;
-use crate::purge::find_delete_version;
+use crate::purge::find_next_delete_version;
 use crate::run_builder::{BuildInput, BuildOutput};
 use crate::source::Source;
 use crate::step_runner::join_steps;
@@ -30,8 +30,7 @@ pub async fn run_compactions(
     let input_ids = list_input_runs(&compactions, &index.manifest).map(|run| run.id).collect();
     // No delete that reaches the inputs from now on was committed before this time.
     let oldest_ms = snapshot.head.log.first().map_or(now_ms, |entry| entry.time_ms);
-    let write_version = snapshot.head.find_oldest_logged_version().unwrap_or(snapshot.head.version + 1);
-    let oldest_version = find_delete_version(&snapshot.head, write_version);
+    let oldest_version = find_next_delete_version(&snapshot.head);
     let removed_region =
         compactions.iter().find(|compaction| compaction.removes_children).map(|merge| merge.region.clone());
     let validation_set = job.publisher.get_validation_set();

@@ -40,6 +40,7 @@ pub enum JobKind {
     Compaction,
     Placement,
     Validation,
+    SplitterRefit,
     Import { import_id: u64 },
 }
 
@@ -91,7 +92,7 @@ impl JobFactory {
         let ids = Arc::new(IdAllocator::for_job(term.id, number, environment));
         let (output_ids, mode) = match kind {
             JobKind::Flush => (ids.clone(), StepMode::Urgent),
-            JobKind::Compaction | JobKind::Placement | JobKind::Validation => {
+            JobKind::Compaction | JobKind::Placement | JobKind::Validation | JobKind::SplitterRefit => {
                 (ids.clone(), StepMode::Background)
             }
             JobKind::Import { import_id } => (

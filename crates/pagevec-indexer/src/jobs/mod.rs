@@ -9,6 +9,7 @@ mod import_conflicts;
 mod import_publication;
 mod pending_conflicts;
 mod placement;
+mod splitters;
 mod validation;
 
 pub use self::compaction::run_compactions;
@@ -16,4 +17,5 @@ pub use self::context::{Job, JobFactory, JobKind, JobServices};
 pub use self::flush::run_flush;
 pub use self::import::run_import;
 pub use self::placement::run_placement;
+pub use self::splitters::{list_stale_regions, run_splitter_refit};
 pub use self::validation::{is_validation_due, run_validation};

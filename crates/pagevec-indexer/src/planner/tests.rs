@@ -91,7 +91,7 @@ fn orders_the_root_first_and_then_the_oldest_run() {
 fn merges_the_children_of_a_hash_region_with_few_rows() {
     let mut manifest = create_manifest(&[(&[0], 500), (&[200], 500), (&[], 10)]);
     for (splitter_id, child_count, is_due) in [(Some(9), 256, false), (None, 4, false), (None, 256, true)] {
-        manifest.regions.insert(Vec::new(), Region { splitter_id, child_count });
+        manifest.regions.insert(Vec::new(), Region::new(splitter_id, child_count));
         assert_eq!(plan(&manifest, &[]), Vec::from_iter(is_due.then(|| (vec![0, 1], false))));
     }
     assert_eq!(plan(&manifest, &[1]), []);

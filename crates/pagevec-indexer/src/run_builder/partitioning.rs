@@ -181,6 +181,8 @@ impl Build<'_> {
         if self.is_stored() {
             *id = self.steps.ids.allocate_id();
             artifacts.put_sealed(*id, 0, &splitter).await?;
+            // The deletes until its publication are recorded only for the original.
+            (region.oldest_delete_version, region.clean_child_bits) = (0, 0);
         }
         Ok(Some(region))
     }

@@ -22,7 +22,7 @@ pub use self::deduplicate::{
 };
 pub use self::partition::{LeafSources, PartitionRows, RegionTree};
 pub use self::scan::ScanRows;
-pub use self::train::{MIN_SAMPLE_ROW_COUNT, SampleRequest, TrainBasis, TrainPartitioner};
+pub use self::train::{MIN_SAMPLE_ROW_COUNT, RefitSplitter, SampleRequest, TrainBasis, TrainPartitioner};
 
 pub fn register_worker(cluster: &Cluster, worker: Worker) {
     let worker = &Arc::new(worker);
@@ -31,6 +31,7 @@ pub fn register_worker(cluster: &Cluster, worker: Worker) {
     cluster.register_method(worker, scan::scan_rows);
     cluster.register_method(worker, train::train_basis);
     cluster.register_method(worker, train::train_partitioner);
+    cluster.register_method(worker, train::refit_splitter);
     cluster.register_method(worker, deduplicate::describe_parts);
     cluster.register_method(worker, deduplicate::partition_ids);
     cluster.register_method(worker, deduplicate::find_duplicates);

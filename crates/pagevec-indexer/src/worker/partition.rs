@@ -123,7 +123,7 @@ impl Router {
 
     /// Appends to `leaves` one section for each leaf of `tree`, which is at `path`, that gets any of `row_indexes`.
     fn route_rows(&self, tree: &RegionTree, path: &[u16], row_indexes: Vec<u32>, leaves: &mut Vec<Section>) {
-        let Region { splitter_id, child_count } = tree.region;
+        let Region { splitter_id, child_count, .. } = tree.region;
         let seed = self.seed.wrapping_add(path.len() as u64);
         let assign_by_hash =
             |&index: &u32| (hash_id(&self.rows.ids[index as usize], seed) % u64::from(child_count)) as u32;

@@ -1,10 +1,11 @@
 //! The steps that train on a sample of rows: the children of a region, and the basis of the codes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use pagevec_catalog::Region;
+use pagevec_catalog::{ArtifactId, Region};
 use pagevec_cluster::Rpc;
-use pagevec_error::Result;
+use pagevec_error::{ErrorCode, Result};
 use pagevec_index::build::Splitter;
 use pagevec_index::{Basis, Metric};
 use pagevec_serving::Artifacts;
@@ -97,10 +98,46 @@ pub async fn train_partitioner(worker: Arc<Worker>, request: TrainPartitioner) -
         is_balanced.then_some(partitioner)
     };
     let Some(partitioner) = worker.run_computation(&header, train).await else {
-        return Ok(Region { splitter_id: None, child_count });
+        return Ok(Region::new(None, child_count));
     };
     worker.open_artifacts(&header).put_sealed(header.output_id, 0, &partitioner).await?;
-    Ok(Region { splitter_id: Some(header.output_id), child_count: partitioner.get_child_count() as u16 })
+    Ok(Region::new(Some(header.output_id), partitioner.get_child_count() as u16))
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RefitSplitter {
+    pub header: StepHeader,
+    pub splitter_id: ArtifactId,
+    /// The rows of the children whose centers are replaced.
+    pub samples: Vec<(u16, SampleRequest)>,
+}
+
+impl Rpc for RefitSplitter {
+    const METHOD: &'static str = "indexer.refit_splitter";
+    /// The new splitter, or `None` if the old one is lost or no child has enough distinct rows.
+    type Reply = Option<ArtifactId>;
+}
+
+pub async fn refit_splitter(worker: Arc<Worker>, request: RefitSplitter) -> Result<Option<ArtifactId>> {
+    let RefitSplitter { header, splitter_id, samples } = request;
+    let (artifacts, mut centers) = (worker.open_artifacts(&header), BTreeMap::new());
+    let splitter: Arc<Splitter> = match artifacts.read_sealed(splitter_id, 0).await {
+        Err(error) if error.is_corrupt() || error.code == ErrorCode::VersionRetired => return Ok(None),
+        result => Arc::new(result?),
+    };
+    for (child, request @ SampleRequest { dimension, .. }) in samples {
+        let (mut sample, memory) =
+            draw_sample(&worker, &header, request, MIN_SAMPLE_ROW_COUNT, 4 * dimension as u64).await?;
+        let splitter = splitter.clone();
+        let compute_center = move || {
+            let _memory = memory;
+            splitter.compute_center(select_distinct_vectors(&mut sample, dimension, 1)?)
+        };
+        centers.insert(child.into(), worker.run_computation(&header, compute_center).await);
+    }
+    let Some(splitter) = splitter.replace_centers(&centers) else { return Ok(None) };
+    artifacts.put_sealed(header.output_id, 0, &splitter).await?;
+    Ok(Some(header.output_id))
 }
 
 /// Returns at most `max_row_count` vectors, and the reservation of `row_bytes` for each.

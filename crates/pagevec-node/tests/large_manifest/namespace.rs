@@ -70,9 +70,7 @@ pub async fn store_namespace(store: &Store, run_count: u64, config: &IndexerConf
         let info = write_run(id, &rows, Metric::EuclideanSquared, &options, &store_part);
         let region = vec![(run_index / u64::from(CHILD_COUNT)) as u16, run_index as u16 % CHILD_COUNT];
         for depth in 0..region.len() {
-            manifest
-                .regions
-                .insert(region[..depth].to_vec(), Region { splitter_id: None, child_count: CHILD_COUNT });
+            manifest.regions.insert(region[..depth].to_vec(), Region::new(None, CHILD_COUNT));
         }
         let logical_bytes = u64::from(CLAIMED_ROWS_PER_RUN) * 4 * DIMENSION as u64;
         let deletes = draw_deletes(config, random);

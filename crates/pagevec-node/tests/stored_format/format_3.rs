@@ -126,7 +126,6 @@ async fn an_export_of_version_3_keeps_patched_rows_in_their_original_parts() {
 
 /// Such a splitter has the vector of its sample's duplicates, if there were many.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a splitter of version 3 has outlived the purge")]
 async fn a_purge_replaces_the_splitters_of_version_3() {
     let deployment = Deployment::load_namespace(3, NAME).await;
     let read_root_region = async || {
@@ -140,7 +139,11 @@ async fn a_purge_replaces_the_splitters_of_version_3() {
     node.get_retention_service().purge_namespace(NAME, None).await.unwrap();
     deployment.start_indexer(&LONG_IDS).await;
     wait_until_settled(&node, NAME).await;
-    assert!(read_root_region().await != Some(region), "a splitter of version 3 has outlived the purge");
+    let splitter_id = read_root_region().await.unwrap().splitter_id;
+    assert!(
+        splitter_id.is_some() && splitter_id != region.splitter_id,
+        "a splitter of version 3 has outlived the purge"
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -142,6 +142,66 @@ fn no_basis_or_splitter_keeps_the_vector_of_purged_duplicates() {
     }
 }
 
+/// Returns the least distance from [`MARKER_VECTOR`] to a center in any stored splitter.
+fn measure_center_distance(simulation: &Simulation) -> f32 {
+    #[derive(serde::Deserialize)]
+    struct Frame {
+        center: Vec<f32>,
+        gain: f32,
+    }
+    #[derive(serde::Deserialize)]
+    struct Model {
+        centroids: Vec<f32>,
+    }
+    #[derive(serde::Deserialize)]
+    struct Splitter {
+        frame: Frame,
+        model: Model,
+    }
+    let mut distances = Vec::new();
+    for key in simulation.list_objects(NAME).keys() {
+        let Ok(Splitter { frame, model }) = unseal(key, &simulation.get_object(key).unwrap()) else {
+            continue;
+        };
+        for centroid in model.centroids.chunks(4).chain([&[0.0; 4][..]]) {
+            let compute_offset =
+                |axis: usize| frame.center[axis] + centroid[axis] / frame.gain - MARKER_VECTOR[axis];
+            distances.push((0..4).map(|axis| compute_offset(axis).powi(2)).sum::<f32>().sqrt());
+        }
+    }
+    distances.into_iter().reduce(f32::min).expect("the namespace has a splitter")
+}
+
+#[test]
+fn no_splitter_keeps_the_vector_of_purged_copies_with_additive_noise() {
+    let mut topology = Topology::default();
+    topology.indexer.max_run_row_count = 100;
+    run_scenario(topology, async |simulation| {
+        let mut rows = simulation.generate_upserts(SHAPE, 0..400).upserts;
+        for (_, row) in rows.range_mut(..220) {
+            row.vector =
+                row.vector.iter().zip(MARKER_VECTOR).map(|(noise, value)| value + 0.01 * noise).collect();
+        }
+        let job_id = upload_import(&simulation, &[&rows]).await;
+        simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        assert!(measure_center_distance(&simulation) < 1.0);
+        delete_rows(&simulation, 0..220).await;
+        // The runs with the copies are gone before the purge.
+        simulation.wait_until_settled(NAME).await;
+        wait_for_erasure(&simulation, simulation.purge_namespace(0, NAME).await.unwrap()).await;
+        let distance = measure_center_distance(&simulation);
+        assert!(distance > 1000.0, "a center is {distance} from the purged vector");
+
+        // A purge without further deletes changes no splitter, and later rows are still partitioned.
+        let manifest_id = simulation.get_head(NAME).get_manifest_id();
+        wait_for_erasure(&simulation, simulation.purge_namespace(0, NAME).await.unwrap()).await;
+        assert_eq!(simulation.get_head(NAME).get_manifest_id(), manifest_id);
+        upsert_rows(&simulation, 0, 400..700).await;
+        simulation.wait_until_settled(NAME).await;
+    });
+}
+
 /// Pauses a committer during the upload of a row, purges that row through another, and lets the upload take effect.
 async fn upload_after_purge(simulation: &Simulation) -> usize {
     let committer = find_committer(simulation).await;

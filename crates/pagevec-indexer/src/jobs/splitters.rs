@@ -1,0 +1,97 @@
+//! The job that fits splitters to the live rows again, so that none is derived from a purged row.
+//!
+//! No row moves: a splitter only chooses the regions of later rows. See `journal/bug-splitter-keeps-purged-near-duplicates.md`.
+
+use std::collections::BTreeMap;
+use std::future::ready;
+
+use pagevec_catalog::{ArtifactId, Region, RegionPath};
+use pagevec_error::Result;
+use pagevec_serving::LoadedIndex;
+use pagevec_serving::state::Manifest;
+
+use super::context::Job;
+use crate::base::Base;
+use crate::candidate::{EditKind, ResolvedEdit};
+use crate::purge::find_next_delete_version;
+use crate::source::Source;
+use crate::step_runner::join_steps;
+use crate::worker::{RefitSplitter, SampleRequest};
+
+/// Returns the regions whose splitters may derive from a row that was deleted up to `purged_version`.
+pub fn list_stale_regions(
+    manifest: &Manifest,
+    purged_version: u64,
+) -> impl Iterator<Item = (&RegionPath, &Region)> {
+    (manifest.regions.iter()).filter(move |(_, region)| {
+        region.splitter_id.is_some() && region.oldest_delete_version <= purged_version
+    })
+}
+
+/// Returns the child and the index of each run with live rows below a stale child of `region`, which is at `path`.
+fn list_sampled_runs(manifest: &Manifest, path: &[u16], region: Region) -> Vec<(u16, usize)> {
+    let runs = manifest.runs.iter().enumerate().filter(|(_, run)| run.get_live_count() > 0);
+    let runs = runs.filter_map(|(index, run)| Some((*run.region.strip_prefix(path)?.first()?, index)));
+    runs.filter(|&(child, _)| region.is_stale_child(child)).collect()
+}
+
+/// Returns the new splitter of `region`, or `None` if a later job has to train one.
+async fn refit_region(
+    job: &Job,
+    index: &LoadedIndex,
+    path: &[u16],
+    region: Region,
+) -> Result<Option<ArtifactId>> {
+    let Some(splitter_id) = region.splitter_id else { return Ok(None) };
+    let capacity = job.run_builder.compute_capacity(index, 0);
+    let max_chunk_bytes = job.config.max_partition_input_bytes.min(capacity.get_partition_bytes());
+    let runs = list_sampled_runs(&index.manifest, path, region);
+    let create_sample = |child| {
+        let runs = runs.iter().filter(|(other, _)| *other == child);
+        let sources = runs.map(|&(_, run_index)| Source::from_run(index, run_index)).collect();
+        (child, SampleRequest { sources, dimension: capacity.dimension, max_chunk_bytes })
+    };
+    let create_request = |header| {
+        let children = (0..region.child_count).filter(|&child| region.is_stale_child(child));
+        RefitSplitter { header, splitter_id, samples: children.map(create_sample).collect() }
+    };
+    job.steps.call_worker(create_request).await
+}
+
+pub async fn run_splitter_refit(job: Job, purged_version: u64) -> Result<()> {
+    let Base { snapshot, pin, .. } = job.pin_base().await?;
+    let (index, next_delete_version) = (snapshot.index.clone(), find_next_delete_version(&snapshot.head));
+    let manifest = index.manifest.clone();
+    drop(snapshot);
+    let regions = Vec::from_iter(list_stale_regions(&manifest, purged_version));
+    let refits = regions.iter().map(|(path, region)| refit_region(&job, &index, path, **region));
+    let splitter_ids = join_steps(refits.collect()).await?;
+    drop((index, pin));
+    let resolve_edit = |base: Base| {
+        let (current, mut resolved) =
+            (&base.snapshot.index.manifest, ResolvedEdit::without_rows(EditKind::Compaction));
+        let live_counts = BTreeMap::from_iter(current.runs.iter().map(|run| (run.id, run.get_live_count())));
+        let is_unchanged = |(_, run_index): (u16, usize)| {
+            let run = &manifest.runs[run_index];
+            live_counts.get(&run.id) == Some(&run.get_live_count())
+        };
+        for (&(path, &old), &splitter_id) in regions.iter().zip(&splitter_ids) {
+            let Some(&(mut region)) =
+                current.regions.get(path).filter(|region| region.splitter_id == old.splitter_id)
+            else {
+                continue;
+            };
+            resolved.edit.lost_splitter_ids.extend(old.splitter_id);
+            if list_sampled_runs(&manifest, path, old).into_iter().all(is_unchanged) {
+                region.clean_child_bits |= !old.clean_child_bits;
+            }
+            region.oldest_delete_version =
+                if region.clean_child_bits == u64::MAX { u64::MAX } else { next_delete_version };
+            if splitter_id.is_some() {
+                resolved.edit.added_regions.insert(path.clone(), Region { splitter_id, ..region });
+            }
+        }
+        ready(Ok(resolved))
+    };
+    job.publish_edit(resolve_edit).await
+}
