@@ -29,7 +29,7 @@ pub struct ServeArguments {
     #[arg(long, env = "PAGEVEC_ROLE", default_value = "all")]
     role: RoleName,
     /// Memory for the index and for requests, or for index builds [default: half of the machine's memory]
-    #[arg(long, env = "PAGEVEC_MEMORY", value_name = "SIZE")]
+    #[arg(long, env = "PAGEVEC_MEMORY", value_name = "SIZE", value_parser = parse_memory)]
     memory: Option<ByteSize>,
     /// Threads for distance work and for index builds [default: the CPU count; on an indexer, at most one per 64 MiB of --memory]
     #[arg(long, env = "PAGEVEC_THREADS", value_name = "COUNT")]
@@ -172,6 +172,13 @@ struct IndexArguments {
     erasure_deadline: Duration,
 }
 
+fn parse_memory(text: &str) -> Result<ByteSize, String> {
+    let size: ByteSize = text.parse()?;
+    (size >= ByteSize::mib(1))
+        .then_some(size)
+        .ok_or_else(|| format!("{size} is less than 1 MiB; add a unit, as in 22GiB"))
+}
+
 fn parse_zone(name: &str) -> anyhow::Result<String> {
     let byte_count = name.len();
     anyhow::ensure!(
@@ -281,5 +288,16 @@ impl NetworkArguments {
             self.listen
         );
         Ok(keys)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_memory_size_without_its_unit_is_refused() {
+        assert!(parse_memory("22").unwrap_err().contains("add a unit"));
+        assert_eq!(parse_memory("1048576"), Ok(ByteSize::mib(1)));
     }
 }

@@ -77,9 +77,23 @@ fn read_timestamp<T: ArrowTimestampType, const UNITS_PER_MS: i64>(
 /// stays an integer, so that validation refuses a conversion that would lose digits.
 fn read_decimal(array: &dyn Array, index: usize) -> anyhow::Result<Value> {
     let text = array.as_primitive::<Decimal128Type>().value_as_string(index);
-    let text = text.trim_end_matches('0').strip_suffix('.').unwrap_or(&text);
-    let integer = text.parse().map(Value::Int).or_else(|_| text.parse().map(Value::Uint));
-    Ok(integer.or_else(|_| Value::parse_float(text))?)
+    parse_decimal(&text)
+}
+
+fn parse_decimal(text: &str) -> anyhow::Result<Value> {
+    let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
+    let fraction = fraction.trim_end_matches('0');
+    if fraction.is_empty() {
+        let integer = whole.parse().map(Value::Int).or_else(|_| whole.parse().map(Value::Uint));
+        return Ok(integer.or_else(|_| Value::parse_float(whole))?);
+    }
+    // A decimal that was converted from a float has its shortest digits, or its rounded ones.
+    let (number, text) = (text.parse::<f64>()?, text.trim_end_matches('0'));
+    ensure!(
+        text == number.to_string() || text == format!("{number:.*}", fraction.len()),
+        "the decimal {text} has more digits than a float can hold; cast its column to a float or a string"
+    );
+    Ok(Value::Float(number))
 }
 
 /// Checks that a float16 or float32 column has no id so large that it may be another id, rounded.
@@ -169,5 +183,19 @@ impl ValueReader {
                 .map(|index| (self.read_scalar)(&elements, index))
                 .collect::<anyhow::Result<_>>()?,
         )))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_decimal_is_read_only_if_its_float_keeps_every_digit() {
+        for text in ["0.100000000000000000", "0.100000000000000006", "0.10"] {
+            assert_eq!(parse_decimal(text).unwrap(), Value::Float(0.1));
+        }
+        assert_eq!(parse_decimal("-120.00").unwrap(), Value::Int(-120));
+        assert!(parse_decimal("12345678901234567.01").unwrap_err().to_string().contains("more digits"));
     }
 }
