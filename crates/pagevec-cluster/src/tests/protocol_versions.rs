@@ -92,11 +92,15 @@ async fn two_protocol_versions_share_a_cluster() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_without_a_common_protocol_version_is_not_a_member() {
-    let (_fixture, nodes) = start_nodes_with_versions(&[2..=2, 3..=4, 4..=5]).await;
+    let (old_version, previous_version) = (CURRENT_VERSION - 2, CURRENT_VERSION - 1);
+    let ranges =
+        [old_version..=old_version, previous_version..=CURRENT_VERSION, CURRENT_VERSION..=NEXT_VERSION];
+    let (_fixture, nodes) = start_nodes_with_versions(&ranges).await;
     assert_one_cluster(&nodes[1..]).await;
     sleep(Duration::from_secs(1)).await;
     let error = call_echo(&nodes[1], &nodes[0]).await.unwrap_err();
-    assert!(error.message.contains("no protocol version from 3 to 4"), "{error}");
+    let expected = format!("no protocol version from {previous_version} to {CURRENT_VERSION}");
+    assert!(error.message.contains(&expected), "{error}");
     sleep(EXPIRY_DELAY).await;
     assert_one_cluster(&nodes[1..]).await;
 }
