@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -91,6 +92,7 @@ pub struct SegmentCache {
     residency: RwLock<Residency>,
     warming_bytes_per_second: u64,
     next_warming_start: tokio::sync::Mutex<Instant>,
+    subquery_count: AtomicU64,
 }
 
 impl SegmentCache {
@@ -112,6 +114,7 @@ impl SegmentCache {
             residency: RwLock::default(),
             warming_bytes_per_second,
             next_warming_start: tokio::sync::Mutex::new(Instant::now()),
+            subquery_count: AtomicU64::new(0),
         });
         let subscriber = cache.clone();
         cache.cluster.spawn(poll_fn(move |context| {
@@ -325,13 +328,14 @@ impl SegmentCache {
                 }
                 let mut cause = if is_new_manifest { LoadCause::Publication } else { LoadCause::Background };
                 loop {
-                    if let Err(error) =
-                        self.load_page_set(&run_set.namespace, &page_set, concurrency, cause).await
-                    {
-                        tracing::debug!(%error, namespace = %run_set.namespace.name, "warming failed");
+                    match self.load_page_set(&run_set.namespace, &page_set, concurrency, cause).await {
+                        Ok(()) => self.wait_for_activity(&page_set).await,
+                        Err(error) => {
+                            tracing::debug!(%error, namespace = %run_set.namespace.name, "warming failed");
+                            sleep(PAGE_SET_CHECK_INTERVAL).await;
+                        }
                     }
                     cause = LoadCause::Background;
-                    sleep(PAGE_SET_CHECK_INTERVAL).await;
                 }
             };
             is_new_manifest = tokio::select! {
@@ -341,6 +345,22 @@ impl SegmentCache {
                 () = keep_loaded => false,
             };
             is_new_membership = !is_new_manifest;
+        }
+    }
+
+    /// Returns after the first interval in which this node serves a subquery, or `page_set` loses a page. Timers free
+    /// memory long after the last request, and loading into it would make an idle node read the store.
+    async fn wait_for_activity(&self, page_set: &PageSet) {
+        let count_resident_pages = || page_set.keys().filter(|key| self.loader.cache.contains(key)).count();
+        let (subquery_count, page_count) =
+            (self.subquery_count.load(Ordering::Relaxed), count_resident_pages());
+        loop {
+            sleep(PAGE_SET_CHECK_INTERVAL).await;
+            if self.subquery_count.load(Ordering::Relaxed) != subquery_count
+                || count_resident_pages() != page_count
+            {
+                return;
+            }
         }
     }
 
@@ -563,6 +583,7 @@ impl SegmentCache {
         namespace: &NamespaceKey,
         run_ids: impl Iterator<Item = ArtifactId> + Clone,
     ) {
+        self.subquery_count.fetch_add(1, Ordering::Relaxed);
         let name = &namespace.name;
         let needs_refresh = || {
             let residency = self.residency.read();

@@ -279,6 +279,25 @@ async fn subqueries_make_idle_owners_load_their_shares() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_idle_node_loads_segments_into_freed_memory_only_after_a_subquery() {
+    let nodes = Fixture::new(1.5, 1).await.start_warm_nodes(1).await;
+    let (node, run_bytes) = (&nodes[0], RUNS[0].state.info.memory_bytes);
+    let reservation = node.loader.cache.reserve(run_bytes);
+    sleep(Duration::from_secs(10)).await;
+    let resident_segments = list_resident_segments(&nodes);
+    drop(reservation);
+    sleep(Duration::from_secs(60)).await;
+    assert_eq!(list_resident_segments(&nodes), resident_segments);
+    node.search(0, Strategy::LookAhead).await.unwrap();
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(node.get_cached_bytes(Retention::Primary), run_bytes);
+
+    drop(node.loader.cache.reserve(run_bytes));
+    sleep(Duration::from_secs(10)).await;
+    assert_eq!(node.get_cached_bytes(Retention::Primary), run_bytes);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_second_replica_hides_a_node_that_is_cut_off() {
     let fixture = Fixture::new(0.7, 2).await;
     let nodes = fixture.start_warm_nodes(5).await;
