@@ -1,22 +1,14 @@
-# A new committer ignores the version that the receiving node has seen
+# A new committer ignored the version that the receiving node had seen
 
-Open; no fix was tried. A model tester of the heads found it. The previous release has it too.
+**Found by.** A model tester of the heads.
 
-## Symptom
+**Symptom.** A head and its copy were both rolled back, and only the committer restarted. Writes through the other node succeeded, and their
+versions ended its `head_lost`. The rolled-back writes were lost.
 
-A head and its copy are rolled back from version 15 to 5, and only the committer restarts. Writes through the other node, which already reports `head_lost`,
-get the versions 6 to 45. That node then answers without 10 of the 15 acknowledged rows. A query or an indexer's poll before the writes prevents it:
-4 of 4 runs failed without an indexer, and 1 of 4 with one.
+**Cause.** A forwarded read of the head carried the caller's minimum version, and a forwarded commit did not.
 
-## Cause
+**Fix.** `Commit` has `min_version`, and the committer starts from no older head. The receiving node also records the version of each reply.
 
-`ReadHead` carries the sender's `min_version`, and `handle_read_head` passes it to `observe_published_version`. `handle_commit` in `write/committer.rs` has no such call.
-Once the new history passes version 15, the receiving node's own check passes too.
+**Cost.** One field of protocol 5.
 
-## Likely fix
-
-Add the sender's `get_min_version()` to `Commit`, and observe it at the start of `handle_commit`. That changes the protocol.
-
-## Test
-
-`test_new_committer_respects_the_version_that_the_receiving_node_has_seen` in `tests/known_issues/test_heads.py` is expected to fail.
+**Test.** `new_committer_respects_the_version_that_the_receiving_node_has_seen`.

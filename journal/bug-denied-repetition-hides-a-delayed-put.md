@@ -1,21 +1,14 @@
-# A denied repetition hides a delayed PUT
+# A denied repetition hid a delayed PUT
 
-Open; no fix was tried. A model tester of the heads found it with a mock gateway. The previous release has it too.
-The cause below is that in the [withdrawn](commit-in-the-copy.md) commit `f512058`; the test also fails without it.
+**Found by.** A model tester of the heads, with a mock gateway.
 
-## Symptom
+**Symptom.** A gateway repeated a delayed PUT of a head's copy, and relayed the 403 of the repetition. The first PUT arrived later. A delete got
+`store_unavailable`, which promises no effect, and took effect.
 
-A gateway repeats a delayed PUT of a head's copy, and relays the 403 of the repetition. The first PUT arrives later. A delete gets `store_unavailable`,
-which promises no effect, and takes effect. `SlowDown` in place of the 403 correctly gives `outcome_unknown`.
+**Cause.** After a refusal, the committer read the object once, and took an unchanged one as proof. The delayed PUT's `If-Match` still held at that time.
 
-## Cause
+**Fix.** A refused swap is undecided, unless that read finds its proposal. A denial still ends the write at once, with its cause.
 
-After a refusal, `commit_proposal` in `head/swap.rs` reads the copy once, and clears `may_take_effect` if it is unchanged. The delayed PUT's `If-Match` still holds at that time.
+**Cost.** A policy that allows log objects and denies heads gives `outcome_unknown` instead of `store_unavailable`.
 
-## Likely fix
-
-Report no effect only once another swap has replaced the base, and `outcome_unknown` otherwise. A plain lack of permission would then also give `outcome_unknown`, so its message must keep the cause.
-
-## Test
-
-`test_delete_that_is_refused_after_a_denied_put_has_no_effect` in `tests/known_issues/test_heads.py` is expected to fail.
+**Test.** `a_refused_swap_is_undecided_and_names_its_cause`.

@@ -1,7 +1,5 @@
 # A former committer overwrote acknowledged versions
 
-**Open.** The fix and the tests below are those of `f512058`, which is [withdrawn](commit-in-the-copy.md).
-
 **Found by.** Three model testers: of the histories, the snapshots and the stores.
 
 **Symptom.** The head was rolled back to a version that a former committer had cached, or was deleted on MinIO, which creates a missing
@@ -15,8 +13,8 @@ copy, then the head, and is then acknowledged. A stale committer fails at the co
 lifetimes are gone.
 
 Four cases needed more than that order. Version 1 is stored in the head first, so that a missing head is always a fault. A committer reads
-the head beside the upload of the log object, or the first write after a loss would be committed and get `outcome_unknown` instead of
-`head_lost`. Nodes of formats 1 to 3 commit in the head, so the first commit rewrites that head with `commits_in_copy` before the copy
+both objects beside the upload of the log object, or the first write after a loss would be committed and get `outcome_unknown` instead of
+`head_lost`. Nodes of formats 1 to 4 commit in the head, so the first commit rewrites that head with `commits_in_copy` before the copy
 decides anything. And a copy counts as corrupt only if every attempt returns the same bytes, because a repair after damaged transfers would
 replace a committed version.
 
@@ -26,7 +24,7 @@ committer, so queries would compete with most commits.
 One case remains. If the copy itself is deleted or rolled back between the two swaps, a query can have seen a write that then disappears.
 That write was not acknowledged.
 
-**Cost.** A write takes three sequential store requests instead of two, and one more GET. The latency was not measured. A copy that cannot be written stops
+**Cost.** A write takes three sequential store requests instead of two, and two more GETs ([measurements](commit-in-the-copy.md#cost)). A copy that cannot be written stops
 writes.
 
 **Tests.** `former_committer_replaces_no_version_after_the_loss_of_the_head`, and `stored_format::head_copies`. A third of the random seeds
@@ -34,4 +32,3 @@ roll back, delete and recover a head while a node is paused, and the model requi
 fix, 2 of 300 seeds failed that check, and 4 read an older version.
 
 **What failed.** An interrupted recovery stopped an intact namespace, so nodes now complete it like any other commit.
-Two seeds expected maintenance after the recovery of a settled namespace, which no node polls; in that case the workload sends a count.

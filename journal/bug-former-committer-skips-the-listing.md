@@ -1,21 +1,15 @@
-# A former committer accepts an older head without a copy
+# A former committer skipped the listing of the artifacts
 
-Open; no fix was tried. A model tester of the heads found it, on the test store and on MinIO. The previous release has it too.
+**Found by.** A model tester of the heads.
 
-## Symptom
+**Symptom.** An older head was restored without a copy. The node that had created the namespace, and had missed the later versions, accepted it.
 
-A node creates a namespace, and another node commits ten more versions and dies. Then the copy is deleted, and the head is restored to version 1.
-The first node acknowledges 15 writes, and 1 of the 11 earlier rows remains. A restarted node finds the ten newer log objects, and reports `head_lost`.
+**Cause.** A node listed the artifacts of a namespace once, and that node had done so before the creation. On MinIO its swap would also have
+created the missing copy, despite `If-Match`.
 
-## Cause
+**Fix.** A head whose copy is missing or older is checked at every read, until the copy is repaired. Only for a head of formats 1 to 4 is the result
+kept. A committer reads both objects beside the upload of its log object.
 
-Without a copy, the guard in `head/guard.rs` lists the artifacts for proof of a newer version. `GuardState::listed_version` is a `OnceCell`,
-and holds 0 since the creation, so the listing never runs again. By reading only: on MinIO a cached swap base also skips the guard, because `If-Match` creates a missing copy there.
+**Cost.** One more GET per commit, and 32 LIST requests per read of a head that lacks its copy.
 
-## Likely fix
-
-Clear `listed_version` whenever the node reads or writes a copy, so that each later absence causes a listing. Test the cached base on MinIO separately.
-
-## Test
-
-`test_former_committer_notices_an_older_head_without_a_copy` in `tests/known_issues/test_heads.py` is expected to fail.
+**Test.** `former_committer_notices_an_older_head_without_a_copy`.

@@ -1,7 +1,5 @@
 # Listings did not show a rolled-back head
 
-**Open.** The fix and the tests below are those of `f512058`, which is [withdrawn](commit-in-the-copy.md).
-
 **Found by.** A model tester of the snapshots.
 
 **Symptom.** Queries got `head_lost`, but `GET /v1/namespaces` showed no error.

@@ -1,7 +1,5 @@
 # Queries served a rolled-back head
 
-**Open.** The fix and the tests below are those of `f512058`, which is [withdrawn](commit-in-the-copy.md).
-
 **Found by.** A model tester of the histories, and a model review of the design.
 
 **Symptom.** After a rollback by one version, queries counted a deleted row for up to 28 s.
@@ -11,7 +9,7 @@
 **Fix.** Every read of the head also reads the copy, in parallel. [The copy now commits](bug-former-committer-overwrites-head-copy.md), so a
 reader uses it when the head is one version behind.
 
-**Cost.** Twice the GETs for heads, and the latency of the slower one. One small write every 30 s costs 13.2 requests, where the limit was
+**Cost.** Twice the GETs for heads, and the latency of the slower one. One small write every 30 s costs 14.4 requests, where the limit was
 12.
 
 **Tests.** `query_includes_a_rolled_back_delete_that_no_running_node_has_seen`, and the random seeds.

@@ -1,7 +1,5 @@
 # A recovered head with a collected snapshot stopped erasure
 
-**Open.** The fix and the tests below are those of `f512058`, which is [withdrawn](commit-in-the-copy.md).
-
 **Found by.** A model tester of the snapshots.
 
 **Symptom.** Every collection pass failed, and a purge neither completed nor named a blocker.

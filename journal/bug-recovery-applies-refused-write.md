@@ -1,7 +1,5 @@
 # `recover-head` applied a refused write
 
-**Open.** The fix and the tests below are those of `f512058`, which is [withdrawn](commit-in-the-copy.md).
-
 **Found by.** A model tester of the snapshots.
 
 **Symptom.** A delete got `head_lost`, and its row was gone, in 21 of 120 attempts.

@@ -1,7 +1,5 @@
 # `recover-head` discarded writes without `--accept-data-loss`
 
-**Open.** The fix and the tests below are those of `f512058`, which is [withdrawn](commit-in-the-copy.md).
-
 **Found by.** A model tester of the snapshots.
 
 **Symptom.** With an older head and no copy, the command exited with 0, and 10 of 310 acknowledged rows remained.
@@ -12,8 +10,11 @@ object of the next version.
 **Fix.** The flag is required unless the copy holds the recovered version and no artifact is newer. A committer deletes the log object of a
 write that it refuses, and the command looks four times, so that running writers rarely make the flag necessary.
 
-No fix is possible if both objects are rolled back and no running node has seen the later version. After one write, the bucket equals that
-after a crash before the commit, which must not stop a namespace. After collection, it can equal one with an unfinished flush.
+[The marker](bug-repaired-copy-confirms-an-older-head.md) counts like an artifact, so the command also refuses after the later log objects are
+collected, and if both objects are rolled back.
+
+Nodes cannot notice a rollback of both objects by one write that none of them has seen. The bucket then equals that after a crash before the commit,
+which must not stop a namespace. A longer rollback of both is noticed by the indexer's next listing; noticing it at every read would take 32 LIST requests.
 
 **Cost.** The flag is also needed after such a crash, and for a namespace without a copy.
 

@@ -1,24 +1,20 @@
-# A repaired copy confirms an older head
+# A repaired copy confirmed an older head
 
-Open; no fix was tried. A model tester of the heads found it.
-The cause below is that in the [withdrawn](commit-in-the-copy.md) commit `f512058`; the test also fails without it.
+**Found by.** A model tester of the heads.
 
-## Symptom
+**Symptom.** The head and the copy of a settled namespace were deleted, and an older head was restored. A joining node counted 1 row instead of 31
+in 5 of 6 runs, and in 2 `recover-head` then discarded 30 rows without `--accept-data-loss`.
 
-The head and the copy of a settled namespace are deleted, and an older head is restored. The running node reports `head_lost`. Another node joins, and becomes the head's reader.
-In 5 of 6 runs it counted 1 row instead of 31, and in 2 `recover-head` then discarded 30 rows without `--accept-data-loss`.
+**Cause.** Only log objects carry the version of their write; runs carry that at which their term began. So garbage collection deleted the last
+evidence of the later versions. The new node accepted the head, and created the copy from it.
 
-## Cause
+**Fix.** Before garbage collection deletes an artifact, it stores its version in the creation marker. Every check of the artifacts also reads the
+marker. A reader runs that check whenever the copy is missing, damaged or older than the head.
 
-The new node has not seen the latest version, and the newer log objects are collected. After 500 ms, `repair_pair` in `head/repair.rs` recreates the missing copy from the older head.
-`inspect_namespace` in `recovery.rs` takes a copy with the head's content for a confirmation.
+Refusing every head without a copy was rejected: putting back the latest head must bring a namespace back, and so must the loss of the copy alone.
+For the same reason one log object of the next version stops nothing. The bucket looks the same if the copy is deleted during a commit.
+`recover-head` does require the flag then.
 
-## Likely fix
+**Cost.** One PUT per collection pass that deletes objects, and one GET per listing.
 
-Mark a copy that is created from the head alone, and let `inspect_namespace` treat it as unconfirmed. To prevent the wrong count too, a reader must report `head_lost`
-for a missing copy, or first ask the running nodes for their versions. Heads of format 1 and interrupted creations have no copy, and must still open.
-
-## Test
-
-`test_joining_node_refuses_an_older_head_without_a_copy` in `tests/known_issues/test_heads.py` is expected to fail. It shows only the wrong count,
-because the repair usually loses a race with the first node's polls. The election is random, so one pass proves no fix.
+**Test.** `marker_reveals_an_older_head_after_the_later_log_objects_are_collected`.

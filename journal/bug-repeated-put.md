@@ -10,7 +10,7 @@ A conflict, a 409, a 429 and a 403 counted as proof that nothing was written. Th
 ## Fix
 
 Every transient refusal is now an unknown outcome, since the first attempt may still be in progress. After a conflict, the committer reads the head:
-its `swap_id` or `base_swap_id` decides, or else the receipts. A denial is definite only if a read shows the head unchanged. The copy and
+its `swap_id` or `base_swap_id` decides, or else the receipts. [A denial](bug-denied-repetition-hides-a-delayed-put.md) is an unknown outcome too. The copy and
 `recover-head` read after a conflict too.
 The costs: one more read after a conflict or a denial. A lasting 409 or 429 gives `outcome_unknown` after the write timeout, where it gave 503 within
 a second. A write through a node that has missed more requests than the head has receipts can get `outcome_unknown` once.

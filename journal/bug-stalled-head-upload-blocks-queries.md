@@ -1,20 +1,22 @@
 # On MinIO, a stalled upload of the head stopped all queries
 
-**Open.** The fix and the tests below are those of `f512058`, which is [withdrawn](commit-in-the-copy.md).
-
 **Found by.** A model tester of the stores.
 
 **Symptom.** The committer was lost within the body of its PUT, and queries failed for 22 s.
 
 **Cause.** MinIO blocks the reads of an object while it waits for the body of a conditional PUT.
 
-**Fix.** Partial. [The copy now commits](bug-former-committer-overwrites-head-copy.md), so a query that has the copy waits at most 750 ms
-for the head.
+**Fix.** [The copy now commits](bug-former-committer-overwrites-head-copy.md), so a query that has the copy waits at most 750 ms for the head.
 
-A stalled upload of the copy still stops queries, and either one stops writes. Using the head alone is no fix: another query may have
-returned the next version from the copy, and the head may be rolled back. Tolerating either object needs a majority of three.
+The head alone is not enough while the copy is blocked: another query may have returned the next version from the copy, and the head may be rolled
+back. But MinIO does not block listings. So after 750 ms a query lists the copy, and uses the head if the listed ETag is the MD5 of the copy that
+this head would have. A stalled upload always starts from such a pair.
+
+Writes still wait for MinIO, because only the blocked object can decide the next version. With server-side encryption an ETag is no MD5, and
+a blocked copy fails queries too.
 
 **Cost.** A query trusts the copy alone while the head does not answer. It can then miss a rollback of the copy, if its nodes have seen no
 later version.
 
-**Tests.** `queries_succeed_while_the_store_blocks_the_head`. `queries_succeed_while_the_store_blocks_the_copy` is expected to fail.
+**Tests.** `queries_succeed_while_the_store_blocks_the_head`, `queries_succeed_while_the_store_blocks_the_copy`,
+`head_that_is_behind_its_blocked_copy_is_not_served`.

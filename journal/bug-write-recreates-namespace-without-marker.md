@@ -1,7 +1,5 @@
 # A write re-created a namespace that had lost its head, copy and marker
 
-**Open.** The fix and the tests below are those of `f512058`, which is [withdrawn](commit-in-the-copy.md).
-
 **Found by.** A model tester of the snapshots.
 
 **Symptom.** After the deletion of those three keys, 20 writes succeeded, and collection deleted the earlier run and snapshot.

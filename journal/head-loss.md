@@ -1,5 +1,7 @@
 # Detecting and repairing a lost head
 
+The order of the swaps [has changed since](bug-former-committer-overwrites-head-copy.md).
+
 ## Problem
 
 A missing head counted as version 0. After its deletion, a restart and 20 writes, garbage collection removed all 9 objects of

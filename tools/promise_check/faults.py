@@ -13,7 +13,7 @@ STORE_FAULTS: dict[str, Json] = {
     "errors": {"error_rate": 0.25},
     "applied_but_failed": {"applied_error_rate": 0.5},
     "late_puts": {"late_put_rate": 0.5, "late_put_delay_ms": 700},
-    "late_swaps": {"late_put_rate": 0.95, "late_put_delay_ms": 2500, "fault_key_substring": "heads/"},
+    "late_swaps": {"late_put_rate": 0.95, "late_put_delay_ms": 2500, "fault_key_substring": "/head"},
     "conflicts": {"conflict_rate": 0.5},
     "damaged_bodies": {"cut_body_rate": 0.1, "corrupt_rate": 0.1},
     "throttling": {"prefix_read_limit": 5, "prefix_write_limit": 2},

@@ -1,12 +1,16 @@
 //! Creation markers, which tell a new namespace from one that has lost its head and the copy, without a listing.
 //!
-//! A marker is an empty object that is stored before the first copy of a head, and never deleted. Namespaces of
-//! format 1 have none, so a missing marker counts only after [`backfill_creation_markers`] has completed once.
+//! A marker is stored before the first copy of a head, and never deleted. Namespaces of format 1 have none, so a
+//! missing marker counts only after [`backfill_creation_markers`] has completed once.
+//!
+//! It holds a published version, or is empty. Garbage collection stores it again before it deletes the artifacts
+//! whose epochs prove that version. A delayed PUT can lower the version, which only makes it prove less.
 
 use std::collections::BTreeSet;
 
-use pagevec_storage::{Priority, Store, StoreError};
+use pagevec_storage::{Priority, Store, StoreError, seal, unseal};
 
+use crate::head_copy::read_replaceable;
 use crate::keys::{ARTIFACT_KEY_END, parse_artifact_directory};
 
 /// Exists once every namespace with artifacts has a marker. A deletion of the markers by prefix removes it too.
@@ -23,8 +27,17 @@ pub(crate) fn parse_marker_key(key: &str) -> Option<&str> {
     key.strip_prefix(MARKER_DIRECTORY)?.strip_prefix('/')?.strip_suffix("!marker")
 }
 
-pub(crate) async fn write_creation_marker(store: &Store, namespace: &str) -> Result<(), StoreError> {
-    store.put_empty_objects(vec![format_marker_key(namespace)], Priority::Head).await
+/// Stores the marker of `namespace`, with a `version` that has been published.
+pub async fn write_creation_marker(store: &Store, namespace: &str, version: u64) -> Result<(), StoreError> {
+    let key = format_marker_key(namespace);
+    store.put(&key, seal(&key, &version), Priority::Head).await
+}
+
+/// Returns the version in the marker of `namespace`, or 0 if the marker is missing, empty or corrupt.
+pub(crate) async fn read_marker_version(store: &Store, namespace: &str) -> Result<u64, StoreError> {
+    let decode = |key: &str, bytes: &[u8]| if bytes.is_empty() { Ok(0) } else { unseal(key, bytes) };
+    let (version, _) = read_replaceable(store, &format_marker_key(namespace), Priority::Head, decode).await?;
+    Ok(version.unwrap_or(0))
 }
 
 /// Returns whether `namespace` has ever been created, or `None` before [`backfill_creation_markers`].

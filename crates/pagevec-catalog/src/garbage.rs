@@ -11,6 +11,7 @@ use futures::{Stream, TryStreamExt, stream};
 use pagevec_storage::{ObjectEntry, Priority, Store, StoreError};
 use tokio::time::Instant;
 
+use crate::creation_markers::read_marker_version;
 use crate::head_store::check_exclusive_directories;
 use crate::keys::{list_artifact_directories, parse_artifact_id};
 use crate::{ArtifactId, Retained, format_part_key, get_epoch, make_artifact_id};
@@ -53,7 +54,7 @@ fn get_proven_version(id: ArtifactId) -> u64 {
     get_epoch(id).saturating_sub(1)
 }
 
-/// Returns the newest version that the artifacts of `namespace` prove, or `known_version` if that is newer.
+/// Returns the newest version that the artifacts and the marker of `namespace` prove, or `known_version` if that is newer.
 pub async fn find_proven_version(
     store: &Store,
     namespace: &str,
@@ -66,7 +67,8 @@ pub async fn find_proven_version(
         let ids = page.iter().filter_map(|entry| parse_artifact_id(&entry.key));
         version = ids.map(get_proven_version).fold(version, u64::max);
     }
-    Ok(version)
+    // The marker is read last, because it replaces the artifacts that were collected during the listing.
+    Ok(version.max(read_marker_version(store, namespace).await?))
 }
 
 /// What a listing of all objects of a namespace has found.
@@ -120,13 +122,14 @@ impl GarbageCollector {
             !(retained.contains(id) || is_in_progress(id))
         };
         let (artifacts, kept_count) = list_artifacts(store, namespace, 0, is_garbage).await?;
+        let proven_version = get_proven_version(max_id).max(read_marker_version(store, namespace).await?);
         let (previous, now) = (std::mem::take(&mut self.artifacts), Instant::now());
         for (id, keys) in artifacts {
             let retirement_time = previous.get(&id).map_or(now, |artifact| artifact.retirement_time);
             self.artifacts.insert(id, RetiredArtifact { retirement_time, keys });
         }
         let has_undecided_log = get_epoch(max_id) > retained.version;
-        Ok(ListingStatistics { kept_count, has_undecided_log, proven_version: get_proven_version(max_id) })
+        Ok(ListingStatistics { kept_count, has_undecided_log, proven_version })
     }
 
     /// Returns the retirement time of each artifact that is not deleted yet.

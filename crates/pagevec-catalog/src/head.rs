@@ -17,6 +17,9 @@ const REFUSAL_HISTORY_LENGTH: usize = 16;
 pub struct Head<S, I> {
     /// Increases by one with each swap, also across deletion and re-creation. 0 means no head object.
     pub version: u64,
+    /// Whether the swap of the copy commits the next version. Before format 5, the swap of the head did.
+    #[serde(default)]
+    pub commits_in_copy: bool,
     /// Random. Tells apart the heads that were proposed for one version. It is 0 before format 3.
     #[serde(default)]
     pub swap_id: u64,
@@ -286,6 +289,7 @@ impl<S, I> Default for Head<S, I> {
     fn default() -> Self {
         Self {
             version: 0,
+            commits_in_copy: false,
             swap_id: 0,
             base_swap_id: 0,
             schema: None,

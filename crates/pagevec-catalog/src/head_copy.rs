@@ -1,8 +1,12 @@
-//! The copy of a head: a second object that reveals and repairs the loss of the head.
+//! The copy of a head: the object whose swap commits a version, and which reveals and repairs the loss of the head.
 //!
-//! It is written at the same time as the head, so it holds a *proposal*: its previous version is published and its
-//! objects are stored, but its own swap may have failed. Compare-and-swap keeps a delayed write from lowering it.
+//! A commit swaps the copy, then the head, and is then acknowledged. It starts only from a version that both objects
+//! hold. So the copy is replaced only by a descendant, whatever happens to the head, and an intact head is at most
+//! one version behind. Version 1 is stored in the other order, so that a missing head is always a fault.
 
+use std::sync::Arc;
+
+use md5::{Digest, Md5};
 use pagevec_storage::{
     ObjectVersion, Priority, Store, StoreError, SwapError, retry_on_corruption, seal, unseal,
 };
@@ -11,135 +15,209 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::creation_markers::write_creation_marker;
-use crate::{
-    ArtifactId, Head, HeadContent, StoredHead, format_head_copy_key, format_part_key, make_artifact_id,
-};
-
-/// The state of the copy as it was last read or written.
-#[derive(Clone, Debug, Default)]
-pub struct HeadCopy {
-    /// The version of the copied head. It is 0 if the object is missing or corrupt.
-    pub version: u64,
-    /// See [`Head::swap_id`].
-    pub swap_id: u64,
-    base_swap_id: u64,
-    object_version: Option<ObjectVersion>,
-}
+use crate::{Head, HeadContent, Receipts, StoredHead, format_head_copy_key};
 
 /// Reads `key`, and returns its content unless it is missing or corrupt, and the token for replacing it.
 pub(crate) async fn read_replaceable<T>(
     store: &Store,
     key: &str,
+    priority: Priority,
     decode: fn(&str, &[u8]) -> Result<T, StoreError>,
 ) -> Result<(Option<T>, Option<ObjectVersion>), StoreError> {
-    let last_version = Mutex::new(None);
-    let content = retry_on_corruption(StoreError::is_corrupt, || async {
-        let (bytes, object_version) = store.get(key, Priority::Head).await?.unzip();
-        *last_version.lock() = object_version;
+    let responses = Mutex::new(Vec::new());
+    let result = retry_on_corruption(StoreError::is_corrupt, || async {
+        let (bytes, object_version) = store.get(key, priority).await?.unzip();
+        responses.lock().push((bytes.clone(), object_version));
         bytes.map(|bytes| decode(key, &bytes)).transpose()
-    });
-    let content = content.await.or_else(|error| if error.is_corrupt() { Ok(None) } else { Err(error) })?;
-    Ok((content, last_version.into_inner()))
+    })
+    .await;
+    let mut responses = responses.into_inner();
+    let last_response = responses.pop().unwrap_or_default();
+    match result {
+        Err(error) if error.is_corrupt() && responses.iter().all(|response| *response == last_response) => {
+            Ok((None, last_response.1))
+        }
+        // The object may be intact, and hold a committed version.
+        Err(error) if error.is_corrupt() => Err(StoreError::Unavailable {
+            message: format!("the store sends varying damaged content: {error}"),
+        }),
+        result => Ok((result?, last_response.1)),
+    }
 }
 
-pub(crate) fn get_copy_artifact_id(version: u64) -> ArtifactId {
-    make_artifact_id(version, u64::MAX)
-}
-
-/// Stores the published head `stored` as an artifact, for a commit whose copy cannot be replaced. Recovery lists it.
-pub async fn write_copy_artifact<S: Serialize, I: Serialize>(
-    store: &Store,
-    namespace: &str,
-    stored: &StoredHead<S, I>,
-) -> Result<(), StoreError> {
-    let key = format_part_key(namespace, get_copy_artifact_id(stored.head.version), 0);
-    store.put(&key, seal(&key, &(&stored.head, &stored.receipts)), Priority::Head).await
-}
-
-impl HeadCopy {
-    fn new<S, I>(head: &Head<S, I>, object_version: Option<ObjectVersion>) -> Self {
-        Self { version: head.version, swap_id: head.swap_id, base_swap_id: head.base_swap_id, object_version }
+impl<S, I> Head<S, I> {
+    /// Returns whether one swap has proposed both heads.
+    pub fn is_same_swap(&self, other: &Self) -> bool {
+        (self.version, self.swap_id) == (other.version, other.swap_id)
     }
 
+    /// Returns whether this head was proposed as the next version after `base`.
+    pub fn is_successor_of(&self, base: &Self) -> bool {
+        // A recovery skips versions. Before format 3, `swap_id` is 0 and identifies no version.
+        let is_later =
+            if base.swap_id == 0 { self.version == base.version + 1 } else { self.version > base.version };
+        base.version > 0 && is_later && self.base_swap_id == base.swap_id
+    }
+}
+
+/// The content of a copy as it was read or written, with the token for replacing it.
+#[derive(Clone, Debug)]
+pub struct HeadCopy<S, I> {
+    /// Has version 0 if the object is missing or corrupt.
+    pub head: Arc<Head<S, I>>,
+    receipts: Receipts,
+    object_version: Option<ObjectVersion>,
+}
+
+impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadCopy<S, I> {
     /// Reads the copy of the head of `namespace`.
-    pub async fn read<S: DeserializeOwned, I: DeserializeOwned>(
-        store: &Store,
-        namespace: &str,
-    ) -> Result<Self, StoreError> {
+    pub async fn read(store: &Store, namespace: &str, priority: Priority) -> Result<Self, StoreError> {
         let key = format_head_copy_key(namespace);
-        let (content, object_version) = read_replaceable::<HeadContent<S, I>>(store, &key, unseal).await?;
-        Ok(Self::new(&content.unwrap_or_default().0, object_version))
+        let (content, object_version) = read_replaceable(store, &key, priority, unseal).await?;
+        let (head, receipts) = content.unwrap_or_default();
+        Ok(Self { head, receipts, object_version })
     }
 
-    /// Returns the version whose publication the copy proves. Version 1 is copied only after its swap.
+    /// Returns the version whose commit the copy proves. A copy of formats 2 to 4 can be a proposal that has lost.
     pub fn get_proven_version(&self) -> u64 {
-        if self.version > 1 { self.version - 1 } else { self.version }
+        self.head.version - u64::from(!self.head.commits_in_copy && self.head.version > 1)
     }
 
-    /// Returns whether the copy is that of `head`.
-    pub fn is_copy_of<S, I>(&self, head: &Head<S, I>) -> bool {
-        (self.version, self.swap_id) == (head.version, head.swap_id)
-    }
-
-    /// Returns whether the copy was proposed as the next version after `head`.
-    pub fn is_successor_of<S, I>(&self, head: &Head<S, I>) -> bool {
-        head.version > 0 && (self.version, self.base_swap_id) == (head.version + 1, head.swap_id)
-    }
-
-    /// Returns whether the copy has every write of the published `head`.
-    pub fn includes_head<S, I>(&self, head: &Head<S, I>) -> bool {
-        self.version > head.version || self.is_copy_of(head)
-    }
-
-    /// Replaces an older copy with `content`. With `is_published`, also replaces another proposal of its version.
-    pub async fn update<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned>(
-        mut self,
+    async fn swap(
         store: &Store,
         namespace: &str,
         content: &HeadContent<S, I>,
-        is_published: bool,
-    ) -> Result<Self, SwapError> {
-        if self.version == 0 {
-            write_creation_marker(store, namespace).await.map_err(SwapError::without_effect)?;
-        }
-        while self.version < content.0.version || (is_published && !self.includes_head(&content.0)) {
-            self = match self.replace_content(store, namespace, content).await? {
-                Some(copy) => copy,
-                // The conflict can be that of a gateway's repetition.
-                None => Self::read::<S, I>(store, namespace)
-                    .await
-                    .map_err(|cause| SwapError { cause, may_take_effect: true })?,
-            };
-        }
-        Ok(self)
+        expected: Option<&ObjectVersion>,
+    ) -> Result<Option<Self>, SwapError> {
+        let key = format_head_copy_key(namespace);
+        let version = store.swap(&key, seal(&key, content), expected).await.into_result()?;
+        let (head, receipts) = content.clone();
+        Ok(version.map(|version| Self { head, receipts, object_version: Some(version) }))
     }
+}
 
-    /// Tries once to replace exactly this copy with `content`. Returns `None` after a conflict.
-    pub async fn replace_content<S: Serialize, I: Serialize>(
+impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHead<S, I> {
+    /// Like [`Self::swap`], for the copy of a head that [`HeadPair::get_swap_base`] has returned.
+    pub async fn swap_copy(
         &self,
         store: &Store,
         namespace: &str,
         content: &HeadContent<S, I>,
-    ) -> Result<Option<Self>, SwapError> {
-        let key = format_head_copy_key(namespace);
-        let version =
-            store.swap(&key, seal(&key, content), self.object_version.as_ref()).await.into_result()?;
-        Ok(version.map(|version| Self::new(&content.0, Some(version))))
+    ) -> Result<Option<HeadCopy<S, I>>, SwapError> {
+        HeadCopy::swap(store, namespace, content, self.copy_object_version.as_ref()).await
     }
 
-    /// Reads the copy, and repeats its swap if it is the successor of `base`. For a swap that was never applied,
-    /// this equals its late arrival. Also returns whether it has replaced the head.
-    pub async fn roll_forward<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned>(
+    /// Returns whether a listing shows that the copy has the content of this head, without a read of the copy. It is
+    /// always false on a store whose ETags are not the MD5 of the content.
+    pub async fn is_listed_as_copy(&self, store: &Store, namespace: &str) -> Result<bool, StoreError> {
+        let key = format_head_copy_key(namespace);
+        let (directory, _) = key.split_once('/').expect("the key of a copy has a directory");
+        let entries = store.list(directory, Some(&key[..key.len() - 1]), Some(1), Priority::Head).await?;
+        let digest = u128::from_be_bytes(Md5::digest(seal(&key, &self.get_content())).into());
+        let e_tag = format!("{digest:032x}");
+        Ok(entries.iter().any(|entry| entry.key == key && entry.version.get_e_tag() == Some(&e_tag)))
+    }
+
+    /// Returns the pair for which [`HeadPair::get_swap_base`] has returned this head.
+    pub fn into_pair(self) -> HeadPair<S, I> {
+        let ((head, receipts), object_version) = (self.get_content(), self.copy_object_version.clone());
+        HeadPair { stored: self, copy: HeadCopy { head, receipts, object_version } }
+    }
+}
+
+/// A head and its copy. The two reads are not atomic.
+#[derive(Clone, Debug)]
+pub struct HeadPair<S, I> {
+    /// The head object.
+    pub stored: StoredHead<S, I>,
+    /// The copy.
+    pub copy: HeadCopy<S, I>,
+}
+
+impl<S: Clone + Serialize + DeserializeOwned, I: Clone + Serialize + DeserializeOwned> HeadPair<S, I> {
+    /// Reads both objects concurrently.
+    pub async fn read(store: &Store, namespace: &str, priority: Priority) -> Result<Self, StoreError> {
+        let (stored, copy) = futures::try_join!(
+            StoredHead::read(store, namespace, priority),
+            HeadCopy::read(store, namespace, priority)
+        )?;
+        Ok(Self { stored, copy })
+    }
+
+    /// Returns whether both objects hold the same version.
+    pub fn is_synchronized(&self) -> bool {
+        self.copy.head.is_same_swap(&self.stored.head)
+    }
+
+    /// Returns whether the head lacks the last version: its swap is pending, has failed or was rolled back.
+    pub fn is_copy_ahead(&self) -> bool {
+        let (head, copy) = (&self.stored.head, &self.copy.head);
+        // A node of format 4 can still store a proposal in the copy after the head is upgraded.
+        copy.is_successor_of(head) && (copy.commits_in_copy || !head.commits_in_copy)
+    }
+
+    /// Returns whether commits can explain both objects. If not, and the head was read last, it has been lost.
+    pub fn is_consistent(&self) -> bool {
+        let (head, copy) = (&self.stored.head, &self.copy.head);
+        head.version > copy.version
+            || (head.version == copy.version && !copy.commits_in_copy)
+            || copy.is_same_swap(head)
+            || copy.is_successor_of(head)
+    }
+
+    /// Returns the newer content of a consistent pair.
+    pub fn get_newest_head(&self) -> &Arc<Head<S, I>> {
+        if self.is_copy_ahead() { &self.copy.head } else { &self.stored.head }
+    }
+
+    /// Returns the head if a commit may start from it.
+    pub fn get_swap_base(&self) -> Option<StoredHead<S, I>> {
+        let (head, copy) = (&self.stored.head, &self.copy.head);
+        (self.is_synchronized() && (head.version == 0 || (head.commits_in_copy && copy.commits_in_copy)))
+            .then(|| {
+                let mut base = self.stored.clone();
+                base.copy_object_version = self.copy.object_version.clone();
+                base
+            })
+    }
+
+    /// Tries once to give the older object of a consistent pair the content of the newer one. Returns `None` if
+    /// another request has replaced that object first.
+    pub async fn synchronize_objects(
+        self,
         store: &Store,
         namespace: &str,
-        base: &StoredHead<S, I>,
-    ) -> Result<(Self, bool), StoreError> {
-        let key = format_head_copy_key(namespace);
-        let (content, object_version) = read_replaceable::<HeadContent<S, I>>(store, &key, unseal).await?;
-        let content = content.unwrap_or_default();
-        let copy = Self::new(&content.0, object_version);
-        let is_applied =
-            copy.is_successor_of(&base.head) && base.swap(store, namespace, &content).await?.is_some();
-        Ok((copy, is_applied))
+    ) -> Result<Option<Self>, SwapError> {
+        if self.is_copy_ahead() {
+            let content = (self.copy.head.clone(), self.copy.receipts.clone());
+            return Ok(self
+                .stored
+                .swap(store, namespace, &content)
+                .await?
+                .map(|stored| Self { stored, ..self }));
+        }
+        if self.is_synchronized() && (self.copy.head.commits_in_copy || !self.stored.head.commits_in_copy) {
+            return Ok(Some(self));
+        }
+        if self.copy.head.version == 0 {
+            write_creation_marker(store, namespace, self.stored.head.version)
+                .await
+                .map_err(SwapError::without_effect)?;
+        }
+        let (content, expected) = (self.stored.get_content(), self.copy.object_version.as_ref());
+        Ok(HeadCopy::swap(store, namespace, &content, expected).await?.map(|copy| Self { copy, ..self }))
+    }
+
+    /// Like [`Self::synchronize_objects`], but first upgrades a head of formats 1 to 4, without a new version. Nodes
+    /// of those formats commit by swapping the head, and can neither read nor swap it afterwards.
+    pub async fn prepare_swap(mut self, store: &Store, namespace: &str) -> Result<Option<Self>, SwapError> {
+        if self.stored.head.version > 0 && !self.stored.head.commits_in_copy {
+            let receipts = if self.is_copy_ahead() { &self.copy.receipts } else { &self.stored.receipts };
+            let head = Head { commits_in_copy: true, ..Head::clone(self.get_newest_head()) };
+            let content = (Arc::new(head), receipts.clone());
+            let Some(stored) = self.stored.swap(store, namespace, &content).await? else { return Ok(None) };
+            self.stored = stored;
+        }
+        self.synchronize_objects(store, namespace).await
     }
 }

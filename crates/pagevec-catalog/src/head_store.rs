@@ -26,6 +26,8 @@ pub struct StoredHead<S, I> {
     pub receipts: Receipts,
     /// `None` if the object does not exist.
     object_version: Option<ObjectVersion>,
+    /// The token for replacing the copy. Only [`crate::HeadPair::get_swap_base`] sets it.
+    pub(crate) copy_object_version: Option<ObjectVersion>,
 }
 
 impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHead<S, I> {
@@ -38,10 +40,11 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
                     head: Arc::default(),
                     receipts: Receipts::default(),
                     object_version: None,
+                    copy_object_version: None,
                 });
             };
             let (head, receipts) = unseal_upgrading::<version_1::HeadObject, _>(&key, &bytes)?;
-            Ok(Self { head, receipts, object_version: Some(object_version) })
+            Ok(Self { head, receipts, object_version: Some(object_version), copy_object_version: None })
         })
         .await
     }
@@ -61,7 +64,7 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
         // An ETag may be a hash of the body. The version makes every body unique, which rules out ABA.
         assert_eq!(head.version, self.head.version + 1, "a swap must advance the version by one");
         let (swap_id, base_swap_id) = (store.get_environment().draw_u64(), self.head.swap_id);
-        (Arc::new(Head { swap_id, base_swap_id, ..head }), receipts)
+        (Arc::new(Head { swap_id, base_swap_id, commits_in_copy: true, ..head }), receipts)
     }
 
     /// Returns the body of the object.
@@ -69,7 +72,7 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
         (self.head.clone(), self.receipts.clone())
     }
 
-    /// Tries once to replace this head with its successor `content`.
+    /// Tries once to replace this head with `content`.
     ///
     /// `Ok(None)` means that this head was replaced, possibly by a gateway's earlier attempt of this swap. Then, and
     /// after an error with `may_take_effect`, only a head newer than this one tells the outcome.
@@ -83,7 +86,12 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
         let version =
             store.swap(&key, seal(&key, content), self.object_version.as_ref()).await.into_result()?;
         let (head, receipts) = content.clone();
-        Ok(version.map(|version| Self { head, receipts, object_version: Some(version) }))
+        Ok(version.map(|version| Self {
+            head,
+            receipts,
+            object_version: Some(version),
+            copy_object_version: None,
+        }))
     }
 }
 

@@ -24,7 +24,7 @@ mod retention;
 mod tombstones;
 pub mod version_1;
 
-pub use creation_markers::{backfill_creation_markers, read_creation_marker};
+pub use creation_markers::{backfill_creation_markers, read_creation_marker, write_creation_marker};
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use garbage::{GarbageCollector, ListingStatistics, find_proven_version, list_artifacts};
@@ -32,7 +32,7 @@ pub use head::{
     ErasureProof, Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind, Purge,
     RecallAlarm,
 };
-pub use head_copy::{HeadCopy, write_copy_artifact};
+pub use head_copy::{HeadCopy, HeadPair};
 pub use head_store::{HeadContent, StoredHead, list_namespace_names, list_recent_namespace_names};
 pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity};
 pub use keys::{

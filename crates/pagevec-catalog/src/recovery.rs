@@ -1,28 +1,37 @@
 //! Replacing a lost, corrupt or rolled-back head at an operator's request.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use pagevec_storage::{Priority, Store, StoreError, SwapOutcome, seal, unseal, unseal_upgrading};
+use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, seal, unseal_upgrading};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::head_copy::{get_copy_artifact_id, read_replaceable};
+use crate::creation_markers::{read_marker_version, write_creation_marker};
+use crate::head_copy::read_replaceable;
 use crate::{
-    Head, HeadContent, JobKind, Manifest, format_head_copy_key, format_head_key, format_part_key, get_epoch,
-    list_artifacts, read_manifest, version_1,
+    ArtifactId, Head, HeadContent, JobKind, Manifest, Pin, format_head_copy_key, format_head_key,
+    format_part_key, get_epoch, get_nonce, list_artifacts, read_manifest, version_1,
 };
 
+/// A committer of formats 3 and 4 stored the head as an artifact with this nonce if it could not replace the copy.
+const COPY_ARTIFACT_NONCE: u64 = u64::MAX;
+/// A commit in progress looks like a lost version, until it swaps the copy or deletes its log object.
+const MAX_INSPECTION_COUNT: u32 = 4;
+const INSPECTION_INTERVAL: Duration = Duration::from_millis(500);
 /// The recovered head skips at least this many versions, because running nodes may know versions that left no object.
 const SKIPPED_VERSION_COUNT: u64 = 1_000_000;
 
 /// The result of [`recover_head`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Recovery {
     /// The version whose rows the namespace has again. With 0, the namespace does not exist.
     pub source_version: u64,
     /// The version of the new head.
     pub version: u64,
+    /// The snapshots and exports of `source_version` that were released, because their objects are missing.
+    pub released_pins: Vec<Pin>,
 }
 
 /// The reason why [`recover_head`] has not replaced the head.
@@ -38,6 +47,16 @@ pub enum RecoveryError {
     )]
     DataLoss { source_version: u64, proven_version: u64 },
     #[error(
+        "the copy of the head is missing, damaged or of another version, so nothing proves that version \
+         {source_version} is the latest: restore the copy, or pass --accept-data-loss to discard any later write"
+    )]
+    UnconfirmedVersion { source_version: u64 },
+    #[error(
+        "the snapshot or export of version {pinned_version} references the missing object {key}: restore that \
+         object, or pass --accept-data-loss to release the snapshot or export"
+    )]
+    IncompletePin { pinned_version: u64, key: String },
+    #[error(
         "version {source_version} references the missing object {key}: restore that object, or delete the head \
          and its copy and pass --accept-data-loss to discard the namespace"
     )]
@@ -48,8 +67,78 @@ pub enum RecoveryError {
     Store(#[from] StoreError),
 }
 
-/// Publishes the newest content among the head and its copies as a new version. Nodes may be running.
-/// If the bucket proves a later version, that requires `accepts_data_loss`, and its objects become garbage.
+/// The head or one of its copies.
+struct HeadObject<S, I> {
+    key: String,
+    /// Has version 0 if the object is missing or corrupt.
+    content: HeadContent<S, I>,
+    object_version: Option<ObjectVersion>,
+}
+
+impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadObject<S, I> {
+    async fn read_key(store: &Store, key: String) -> Result<Self, StoreError> {
+        let (content, object_version) =
+            read_replaceable(store, &key, Priority::Head, unseal_upgrading::<version_1::HeadObject, _>)
+                .await?;
+        Ok(Self { key, content: content.unwrap_or_default(), object_version })
+    }
+}
+
+/// What the bucket holds of one namespace.
+struct Inspection<S, I> {
+    head: HeadObject<S, I>,
+    copy: HeadObject<S, I>,
+    /// The newest readable content.
+    source: HeadContent<S, I>,
+    marker_version: u64,
+    /// The greatest epoch of an artifact, or `marker_version` if that is greater.
+    max_epoch: u64,
+    /// Set unless `source` has every acknowledged write.
+    possible_loss: Option<RecoveryError>,
+}
+
+async fn inspect_namespace<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned>(
+    store: &Store,
+    namespace: &str,
+) -> Result<Inspection<S, I>, RecoveryError> {
+    // In this order, completed commits cannot make the copy seem older than the artifacts or the head.
+    let mut max_epoch = 0;
+    let is_copy_artifact = |id| {
+        max_epoch = get_epoch(id).max(max_epoch);
+        get_nonce(id) == COPY_ARTIFACT_NONCE
+    };
+    let (copy_artifacts, _) = list_artifacts(store, namespace, 0, is_copy_artifact).await?;
+    let marker_version = read_marker_version(store, namespace).await?;
+    let max_epoch = max_epoch.max(marker_version);
+    let artifact = match copy_artifacts.into_values().flatten().next_back() {
+        Some(key) => HeadObject::read_key(store, key).await?.content,
+        None => HeadContent::default(),
+    };
+    let head = HeadObject::read_key(store, format_head_key(namespace)).await?;
+    let copy = HeadObject::read_key(store, format_head_copy_key(namespace)).await?;
+    if head.object_version.is_none() && copy.object_version.is_none() && max_epoch == 0 {
+        return Err(RecoveryError::NamespaceNotFound);
+    }
+    // Among equal versions the last one wins: only the object that is swapped second proves an acknowledgement.
+    let mut contents = [&copy.content, &artifact, &head.content];
+    if head.content.0.version == 1 {
+        contents.reverse();
+    }
+    let source = contents.into_iter().max_by_key(|(head, _)| head.version).cloned().unwrap_or_default();
+    let (source_version, proven_version) = (source.0.version, max_epoch.max(1));
+    let is_confirmed = [&copy.content.0, &artifact.0].iter().any(|copy| {
+        copy.is_same_swap(&source.0) || (copy.version == source_version && !copy.commits_in_copy)
+    });
+    let possible_loss = if source_version < proven_version {
+        Some(RecoveryError::DataLoss { source_version, proven_version })
+    } else {
+        (!is_confirmed).then_some(RecoveryError::UnconfirmedVersion { source_version })
+    };
+    Ok(Inspection { head, copy, source, marker_version, max_epoch, possible_loss })
+}
+
+/// Publishes the newest content among the head and its copies as a new version. Nodes may be running. Unless the copy
+/// has that content and no artifact is newer, this requires `accepts_data_loss`, and newer objects become garbage.
 pub async fn recover_head<S, I, R>(
     store: &Store,
     namespace: &str,
@@ -60,77 +149,115 @@ where
     I: Clone + Serialize + DeserializeOwned,
     R: Clone + PartialEq + DeserializeOwned,
 {
-    let (head_key, copy_key) = (format_head_key(namespace), format_head_copy_key(namespace));
-    // In this order, concurrent writes cannot make an intact head seem older than the other two.
-    let mut max_epoch = 0;
-    let is_copy_artifact = |id| {
-        max_epoch = get_epoch(id).max(max_epoch);
-        id == get_copy_artifact_id(get_epoch(id))
+    let mut inspection_count = 0;
+    let Inspection::<S, I> {
+        head: current, copy, source: (source, receipts), marker_version, max_epoch, ..
+    } = loop {
+        let mut inspection = inspect_namespace(store, namespace).await?;
+        inspection_count += 1;
+        match inspection.possible_loss.take().filter(|_| !accepts_data_loss) {
+            None => break inspection,
+            Some(error) if inspection_count == MAX_INSPECTION_COUNT => return Err(error),
+            Some(_) => tokio::time::sleep(INSPECTION_INTERVAL).await,
+        }
     };
-    let (copy_artifacts, _) = list_artifacts(store, namespace, 0, is_copy_artifact).await?;
-    let mut artifact = None;
-    if let Some(key) = copy_artifacts.values().flatten().next_back() {
-        (artifact, _) = read_replaceable::<HeadContent<S, I>>(store, key, unseal).await?;
-    }
-    let (copy, _) = read_replaceable::<HeadContent<S, I>>(store, &copy_key, unseal).await?;
-    let (current, object_version) =
-        read_replaceable(store, &head_key, unseal_upgrading::<version_1::HeadObject, _>).await?;
-    // A log object precedes its swap. Only a copy of format 3 shows that the last one was never acknowledged.
-    let has_complete_copy = copy.as_ref().is_some_and(|(head, _)| head.swap_id != 0)
-        && (artifact.is_some() || copy_artifacts.is_empty());
-    let proven_version = max_epoch.saturating_sub(has_complete_copy.into()).max(1);
-    // Among equal versions the last one wins, because the copy can be a proposal whose swap failed.
-    let source = [copy, artifact, current].into_iter().flatten().max_by_key(|(head, _)| head.version);
-    if source.is_none() && object_version.is_none() && max_epoch == 0 {
-        return Err(RecoveryError::NamespaceNotFound);
-    }
-    let (source, receipts) = source.unwrap_or_default();
-    let source_version = source.version;
-    if source_version < proven_version && !accepts_data_loss {
-        return Err(RecoveryError::DataLoss { source_version, proven_version });
-    }
-    if let Some(key) = find_missing_artifact::<S, I, R>(store, namespace, &source).await? {
-        return Err(RecoveryError::MissingObject { source_version, key });
-    }
-    // The clock keeps a second recovery above the first, even if no object proves the version of the first.
-    let time_ms = store.get_environment().get_unix_time_ms();
-    let version = time_ms.max(source_version.max(proven_version) + SKIPPED_VERSION_COUNT);
-    let mut head = Head {
-        version,
-        maintenance_due_ms: Some(0),
-        log_only_until_ms: None,
-        ..Arc::unwrap_or_clone(source)
-    };
+    let (source_version, mut head) = (source.version, Arc::unwrap_or_clone(source));
+    let commits_in_copy = head.commits_in_copy || current.content.0.commits_in_copy;
+    let released_pins = verify_references::<S, I, R>(store, namespace, &mut head, accepts_data_loss).await?;
     // The leader's plans may derive from a discarded version.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
-    let bytes = seal(&head_key, &(&head, &receipts));
-    match store.swap(&head_key, bytes.clone(), object_version.as_ref()).await {
-        SwapOutcome::Applied(_) => Ok(Recovery { source_version, version }),
-        // A gateway can have repeated the applied request.
-        SwapOutcome::Conflict => match store.get(&head_key, Priority::Head).await? {
-            Some((stored, _)) if stored == bytes => Ok(Recovery { source_version, version }),
-            _ => Err(RecoveryError::Conflict),
-        },
-        SwapOutcome::Refused(error) | SwapOutcome::Unknown(error) => Err(error.into()),
+    // The clock keeps a second recovery above the first, even if no object proves the version of the first.
+    let time_ms = store.get_environment().get_unix_time_ms();
+    let version = time_ms.max(source_version.max(max_epoch) + SKIPPED_VERSION_COUNT);
+    let head = Head {
+        version,
+        commits_in_copy: true,
+        swap_id: store.get_environment().draw_u64(),
+        base_swap_id: head.swap_id,
+        maintenance_due_ms: Some(0),
+        log_only_until_ms: None,
+        ..head
+    };
+    let content = (Arc::new(head), receipts);
+    if copy.content.0.version == 0 {
+        write_creation_marker(store, namespace, marker_version).await?;
     }
+    // The first swap competes with those of the committers. The second one competes only with their delayed requests.
+    let (first, mut second) = if commits_in_copy { (copy, current) } else { (current, copy) };
+    let outcome = store.swap(&first.key, seal(&first.key, &content), first.object_version.as_ref()).await;
+    // A gateway can have repeated the applied request.
+    if outcome.into_result().map_err(StoreError::from)?.is_none()
+        && !HeadObject::read_key(store, first.key).await?.content.0.is_same_swap(&content.0)
+    {
+        return Err(RecoveryError::Conflict);
+    }
+    while second.content.0.version < version {
+        let outcome =
+            store.swap(&second.key, seal(&second.key, &content), second.object_version.as_ref()).await;
+        if outcome.into_result().map_err(StoreError::from)?.is_some() {
+            break;
+        }
+        second = HeadObject::read_key(store, second.key).await?;
+    }
+    Ok(Recovery { source_version, version, released_pins })
 }
 
-/// Returns the first key of an artifact that `head` references and of which the bucket has no object.
-async fn find_missing_artifact<S, I, R: Clone + PartialEq + DeserializeOwned>(
+/// Fails if an artifact that `head` references is missing. With `releases_pins`, removes and returns the pins that
+/// lack an artifact, instead of failing for them.
+async fn verify_references<
+    S: DeserializeOwned,
+    I: DeserializeOwned,
+    R: Clone + PartialEq + DeserializeOwned,
+>(
+    store: &Store,
+    namespace: &str,
+    head: &mut Head<S, I>,
+    releases_pins: bool,
+) -> Result<Vec<Pin>, RecoveryError> {
+    let mut stored_ids = FxHashSet::<ArtifactId>::default();
+    let record_id = |id| {
+        stored_ids.insert(id);
+        false
+    };
+    list_artifacts(store, namespace, 0, record_id).await?;
+    match check_artifacts::<S, I, R>(store, namespace, head, &stored_ids).await {
+        Err(StoreError::NotFound { key }) => {
+            return Err(RecoveryError::MissingObject { source_version: head.version, key });
+        }
+        result => result?,
+    }
+    let pins = Vec::from_iter(head.jobs.iter().filter_map(|job| Some((job.id, job.get_pin()?.into_owned()))));
+    let mut released_pins = Vec::new();
+    for (job_id, pin) in pins {
+        let result = match pin.read_head(store, namespace).await {
+            // Formats 1 and 2 stored the head of an export after the swap, so collection tolerates its absence.
+            Err(StoreError::NotFound { .. }) if pin.version == job_id => Ok(()),
+            Err(error) => Err(error),
+            Ok(pinned) => check_artifacts::<S, I, R>(store, namespace, &pinned, &stored_ids).await,
+        };
+        match result {
+            Err(StoreError::NotFound { .. }) if releases_pins => {
+                head.jobs.retain(|job| job.id != job_id);
+                released_pins.push(pin);
+            }
+            Err(StoreError::NotFound { key }) => {
+                return Err(RecoveryError::IncompletePin { pinned_version: pin.version, key });
+            }
+            result => result?,
+        }
+    }
+    Ok(released_pins)
+}
+
+/// Fails with [`StoreError::NotFound`] if `head` or its manifest references an artifact outside `stored_ids`.
+async fn check_artifacts<S, I, R: Clone + PartialEq + DeserializeOwned>(
     store: &Store,
     namespace: &str,
     head: &Head<S, I>,
-) -> Result<Option<String>, StoreError> {
-    let manifest: Manifest<R> = match read_manifest(store, namespace, head).await {
-        Err(StoreError::NotFound { key }) => return Ok(Some(key)),
-        result => result?,
-    };
-    let mut missing_ids: FxHashSet<_> =
-        head.list_artifact_ids().chain(manifest.list_artifact_ids()).collect();
-    let mark_as_present = |id| {
-        missing_ids.remove(&id);
-        false
-    };
-    list_artifacts(store, namespace, 0, mark_as_present).await?;
-    Ok(missing_ids.into_iter().min().map(|id| format_part_key(namespace, id, 0)))
+    stored_ids: &FxHashSet<ArtifactId>,
+) -> Result<(), StoreError> {
+    let manifest: Manifest<R> = read_manifest(store, namespace, head).await?;
+    let ids = head.list_artifact_ids().chain(manifest.list_artifact_ids());
+    let missing_id = ids.filter(|id| !stored_ids.contains(id)).min();
+    missing_id.map_or(Ok(()), |id| Err(StoreError::NotFound { key: format_part_key(namespace, id, 0) }))
 }

@@ -11,6 +11,7 @@ mod membership;
 mod memory_network;
 mod partitions;
 mod peer;
+mod rescan;
 mod rpc;
 mod server;
 mod store_access;
@@ -44,6 +45,7 @@ pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_sco
 pub use self::memory_network::MemoryNetwork;
 pub use self::peer::Health;
 use self::peer::Peer;
+pub use self::rescan::request_rescan;
 pub use self::rpc::Rpc;
 use self::rpc::{HandlerTable, PROTOCOL_VERSIONS};
 use self::server::Server;

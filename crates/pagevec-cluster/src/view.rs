@@ -9,6 +9,7 @@ use tokio::sync::Notify;
 
 use crate::directory::{Directory, HEARTBEAT_DIRECTORY, format_heartbeat_key};
 use crate::member::{Member, MemberState, NodeId};
+use crate::rescan::RescanSignal;
 
 /// What the local node has stored under [`HEARTBEAT_DIRECTORY`].
 #[derive(Default)]
@@ -24,6 +25,7 @@ pub struct MembershipView {
     pub directory: Mutex<Directory>,
     members: RwLock<Arc<Vec<Member>>>,
     members_changed: Notify,
+    pub rescan_signal: RescanSignal,
     /// A copy from `directory`, so that elections do not take its lock.
     disconnected_ids: RwLock<Vec<NodeId>>,
     heartbeat_writer: tokio::sync::Mutex<HeartbeatWriter>,
@@ -36,6 +38,7 @@ impl MembershipView {
             directory: Mutex::new(Directory::new(local)),
             members: RwLock::default(),
             members_changed: Notify::new(),
+            rescan_signal: RescanSignal::default(),
             disconnected_ids: RwLock::default(),
             heartbeat_writer: tokio::sync::Mutex::default(),
         }
@@ -100,6 +103,7 @@ impl MembershipView {
 
     pub async fn list_heartbeats(&self, is_periodic: bool) -> Result<(), Error> {
         let objects = self.store.list(HEARTBEAT_DIRECTORY, None, None, Priority::Head).await?;
+        self.rescan_signal.record_listing(&objects);
         self.update_directory(|directory| directory.record_listing(objects, is_periodic));
         Ok(())
     }

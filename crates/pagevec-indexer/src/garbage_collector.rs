@@ -8,11 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_catalog::{ArtifactId, GarbageCollector, HeadCopy, ListingStatistics, PinCache, Retained};
+use pagevec_catalog::{
+    ArtifactId, GarbageCollector, ListingStatistics, PinCache, Retained, write_creation_marker,
+};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::Schema;
 use pagevec_serving::Control;
-use pagevec_serving::state::{Head, ImportState, Manifest};
+use pagevec_serving::state::{Head, HeadPair, Manifest};
+use pagevec_storage::Priority;
 use tokio::time::Instant;
 
 use crate::config::IndexerConfig;
@@ -308,7 +310,8 @@ impl PassState {
                 return Ok(None);
             }
             if self.collector.list_retirement_times().any(|time| time.elapsed() >= grace) {
-                check_head_copy(term, &head, retained.version).await?;
+                check_head_pair(term, retained.version).await?;
+                write_creation_marker(store, name, retained.version).await?;
             }
             let deleted_count = self.collector.delete_expired(store, &retained, grace).await?;
             metrics::counter!("pagevec_collected_objects_total").increment(deleted_count as u64);
@@ -317,12 +320,12 @@ impl PassState {
     }
 }
 
-/// Fails unless the copy of the head includes `version`, because a recovery from an older copy needs the garbage.
-/// `head` is that version or a later one.
-async fn check_head_copy(term: &Term, head: &Head, version: u64) -> Result<()> {
+/// Fails unless both the head and its copy include `version`, because a recovery from an older one needs the garbage.
+async fn check_head_pair(term: &Term, version: u64) -> Result<()> {
     let is_included = async || {
-        let copy = HeadCopy::read::<Schema, ImportState>(&term.catalog.store, &term.namespace.name).await?;
-        Result::<_>::Ok(copy.version > version || copy.is_copy_of(head))
+        let HeadPair { stored, copy } =
+            HeadPair::read(&term.catalog.store, &term.namespace.name, Priority::Head).await?;
+        Result::<_>::Ok(stored.head.version.min(copy.get_proven_version()) >= version)
     };
     if is_included().await? {
         return Ok(());
@@ -331,7 +334,7 @@ async fn check_head_copy(term: &Term, head: &Head, version: u64) -> Result<()> {
     is_included().await?.then_some(()).ok_or_else(|| {
         Error::new(
             ErrorCode::StoreUnavailable,
-            format!("the copy of the head is older than version {version}"),
+            format!("the head or its copy is older than version {version}"),
         )
     })
 }

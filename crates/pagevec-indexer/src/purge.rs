@@ -90,16 +90,19 @@ impl PurgeVerifier {
             && list_committed_imports(head).all(|(_, commit)| commit.version > purged_version)
             && find_erased_version(head, manifest) >= purged_version
         {
+            tracing::debug!(purged_version, "no artifact of the current version holds a purged row");
             *phase = Phase::WaitingForJobs { first_clean_job_number: next_job_number };
         }
         if let Phase::WaitingForJobs { first_clean_job_number } = *phase
             && oldest_running_job_number.is_none_or(|number| number >= first_clean_job_number)
         {
+            tracing::debug!(purged_version, "no running job holds a purged row");
             *phase = Phase::Collecting;
             gc_schedule.request_full_collection();
         }
         let job_versions =
             gc_schedule.get_collected_job_versions().filter(|_| matches!(phase, Phase::Collecting))?;
+        tracing::debug!(purged_version, "the artifacts with purged rows are collected");
         self.0 = None;
         let (blocking_job_ids, versions): (_, Vec<_>) =
             job_versions.iter().copied().filter(|&(_, version)| version < purged_version).unzip();

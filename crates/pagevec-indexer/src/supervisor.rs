@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::select;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{
     ArtifactId, PlacementSummary, find_proven_version, get_epoch, list_artifacts, list_namespace_names,
@@ -17,7 +18,7 @@ use pagevec_catalog::{
 };
 use pagevec_cluster::{Cluster, Member, Role};
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
-use pagevec_serving::state::{Head, Manifest, StoredHead, list_committed_imports};
+use pagevec_serving::state::{Head, HeadPair, Manifest, list_committed_imports};
 use pagevec_serving::{
     LATE_SWAP_DELAY, Namespace, NamespaceRegistry, WAKE_TIMEOUT, Wake, check_namespace_name, find_job_holder,
 };
@@ -323,15 +324,18 @@ impl Supervisor {
         Ok([first_erasure_ms, listing_ms, stored_ms].into_iter().flatten().min())
     }
 
-    /// Scans the heads at startup and whenever a member disappears, and again for the swaps that were in flight.
+    /// Scans the heads at startup and whenever a member disappears or a head is recovered, and again for the swaps
+    /// that were in flight.
     pub(crate) async fn watch_for_orphaned_namespaces(self: Arc<Self>) {
+        let mut rescans = self.cluster.subscribe_to_rescans();
         loop {
             let known = self.cluster.get_members();
-            let mut departure = pin!(self.wait_for_departure(known));
+            let (departure, rescan) = (pin!(self.wait_for_departure(known)), pin!(rescans.changed()));
+            let mut trigger = select(departure, rescan);
             self.scan_heads_until_success().await;
-            if timeout(LATE_SWAP_DELAY, &mut departure).await.is_err() {
+            if timeout(LATE_SWAP_DELAY, &mut trigger).await.is_err() {
                 self.scan_heads_until_success().await;
-                departure.await;
+                trigger.await;
             }
         }
     }
@@ -388,9 +392,12 @@ impl Supervisor {
             self.cluster.rank(name, Role::Indexer).iter().take(2).any(|member| self.cluster.is_local(member))
         });
         let check_head = |name: String| async move {
-            let result = StoredHead::read(&self.catalog.store, &name, Priority::Background).await;
-            match result.inspect(|stored| self.record_placement_summary(&name, &stored.head)) {
-                Ok(stored) if stored.head.maintenance_due_ms.is_none() && !is_proof_due(&stored.head) => {}
+            let result = HeadPair::read(&self.catalog.store, &name, Priority::Background).await;
+            match result.inspect(|pair| self.record_placement_summary(&name, pair.get_newest_head())) {
+                Ok(pair)
+                    if pair.stored.head.maintenance_due_ms.is_none()
+                        && !pair.is_copy_ahead()
+                        && !is_proof_due(&pair.stored.head) => {}
                 Err(error) if !error.is_corrupt() => return Err(error.into()),
                 // The supervisor retries a corrupt head, which must not keep the scan from the other namespaces.
                 _ => self.wake_namespace(Wake { namespace: name.into(), flush_version: 0 })?,

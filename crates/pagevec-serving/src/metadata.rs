@@ -1,5 +1,6 @@
 //! Describes, lists and warms namespaces.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::Either;
@@ -18,7 +19,9 @@ use crate::query::QueryService;
 use crate::request::{NamespaceDescription, NamespacePage};
 use crate::retention::PurgeStatus;
 use crate::snapshot::{LoadedIndex, SnapshotCache};
-use crate::state::{Head, JobKind, Manifest, Run, create_missing_namespace_error, get_log_index_extent};
+use crate::state::{
+    Head, HeadPair, JobKind, Manifest, Run, create_missing_namespace_error, get_log_index_extent,
+};
 
 /// Answers the requests about namespaces as a whole.
 pub struct MetadataService {
@@ -151,8 +154,20 @@ impl MetadataService {
             .into_iter()
             .flatten()
             .try_for_each(check_namespace_name)?;
-        let check_head = |name: String| async move {
-            Ok(self.head_reader.read_stored_head(&self.namespaces.open(&name)?).await?.head.schema.is_some())
+        let open_namespaces = self.namespaces.list_open_namespaces().into_iter();
+        let min_versions = &BTreeMap::from_iter(
+            open_namespaces.map(|namespace| (namespace.name.clone(), namespace.get_min_version())),
+        );
+        // Only a suspect head opens its namespace.
+        let check_head = |name: String, pair: Option<HeadPair>| async move {
+            let min_version = min_versions.get(&*name).copied().unwrap_or(0).max(1);
+            let pair = match pair.filter(|pair| {
+                pair.is_consistent() && pair.stored.head.version >= min_version && !pair.is_copy_ahead()
+            }) {
+                Some(pair) => pair,
+                None => self.head_reader.read_head_pair(&self.namespaces.open(&name)?).await?,
+            };
+            Ok(pair)
         };
         list_existing_namespaces(&self.cluster, &self.store, prefix, cursor, page_size, check_head).await
     }

@@ -7,7 +7,7 @@ use pagevec_error::Result;
 use pagevec_storage::{Priority, Store};
 
 use crate::request::NamespacePage;
-use crate::state::StoredHead;
+use crate::state::HeadPair;
 
 /// The heads that one LIST request returns.
 const LISTING_SIZE: usize = 1000;
@@ -30,15 +30,15 @@ pub fn spawn_tombstone_update(
     });
 }
 
-/// Lists up to `page_size` existing namespaces that start with `prefix` and follow `cursor`. `check_head` decides
-/// about a head that is missing or unreadable: it returns whether the namespace exists, or the fault.
-pub async fn list_existing_namespaces<F: Future<Output = Result<bool>>>(
+/// Lists up to `page_size` existing namespaces that start with `prefix` and follow `cursor`. `check_head` receives
+/// each head and its copy, or `None` if they are unreadable, and returns a valid pair or the fault.
+pub async fn list_existing_namespaces<F: Future<Output = Result<HeadPair>>>(
     cluster: &Cluster,
     store: &Store,
     prefix: &str,
     cursor: Option<&str>,
     page_size: usize,
-    check_head: impl Fn(String) -> F,
+    check_head: impl Fn(String, Option<HeadPair>) -> F,
 ) -> Result<NamespacePage> {
     let mut page = NamespacePage { next_cursor: cursor.map(str::to_owned), ..NamespacePage::default() };
     // A deleted namespace keeps its head, so one listing may not fill the page.
@@ -74,19 +74,16 @@ pub async fn list_existing_namespaces<F: Future<Output = Result<bool>>>(
 }
 
 /// Returns whether the namespace of `listed` exists, and the key of the tombstone that its head lacks.
-async fn read_listed_head<F: Future<Output = Result<bool>>>(
+async fn read_listed_head<F: Future<Output = Result<HeadPair>>>(
     store: &Store,
     listed: &ListedHead,
-    check_head: impl Fn(String) -> F,
+    check_head: impl Fn(String, Option<HeadPair>) -> F,
 ) -> Result<(bool, Option<String>)> {
-    match StoredHead::read(store, &listed.name, Priority::Query).await {
-        Ok(stored) if stored.head.version > 0 => {
-            let key = stored
-                .get_tombstone_key(&listed.name)
-                .filter(|key| listed.tombstone_key.as_ref() == Some(key));
-            Ok((stored.head.schema.is_some(), key))
-        }
-        Err(error) if error.is_transient() => Err(error.into()),
-        _ => Ok((check_head(listed.name.clone()).await?, None)),
-    }
+    let pair = match HeadPair::read(store, &listed.name, Priority::Query).await {
+        Err(error) if error.is_transient() => return Err(error.into()),
+        result => check_head(listed.name.clone(), result.ok()).await?,
+    };
+    let key = (pair.stored.get_tombstone_key(&listed.name))
+        .filter(|key| !pair.is_copy_ahead() && listed.tombstone_key.as_ref() == Some(key));
+    Ok((pair.get_newest_head().schema.is_some(), key))
 }

@@ -63,7 +63,6 @@ impl Serving {
         let head_reader = HeadReader::new(
             cluster.clone(),
             store.clone(),
-            environment.clone(),
             namespaces.clone(),
             election.clone(),
             indexer_notifier.clone(),

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 pub type Head = pagevec_catalog::Head<Schema, ImportState>;
 pub type HeadContent = pagevec_catalog::HeadContent<Schema, ImportState>;
+pub type HeadPair = pagevec_catalog::HeadPair<Schema, ImportState>;
 pub type StoredHead = pagevec_catalog::StoredHead<Schema, ImportState>;
 pub type JobKind = pagevec_catalog::JobKind<ImportState>;
 pub type Manifest = pagevec_catalog::Manifest<RunInfo>;

@@ -25,7 +25,7 @@ pub enum Access {
     Put,
     /// A conditional write.
     Swap,
-    /// The conditional write of a head's copy, which follows the head's `Swap`.
+    /// The conditional write of a head's copy, which commits every version but the first.
     CopySwap,
     /// A bulk delete. Its key is the first one.
     Delete,

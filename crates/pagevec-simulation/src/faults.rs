@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pagevec_catalog::{RecoveryError, format_head_copy_key, format_head_key};
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::fleet::format_address;
@@ -46,13 +47,55 @@ impl Simulation {
         self.heal_network();
     }
 
+    /// Rolls back or deletes the head of `name` until `end`, and recovers it each time. A node is paused from the
+    /// moment at which the older head is saved, so that it resumes with exactly that version in its cache.
+    pub(crate) async fn damage_head_until(self: Arc<Self>, name: &'static str, end: Instant) {
+        let (random, key) = (&self.random, format_head_key(name));
+        while timeout_at(end, sleep(random.draw_duration(500..=8000))).await.is_ok() {
+            let Ok(index) = timeout_at(end, self.choose_victim()).await else { return };
+            if self.get_object(&format_head_copy_key(name)).is_none() {
+                continue;
+            }
+            let old_head = self.get_object(&key).filter(|_| random.draw_bool(0.7));
+            self.pause_node(index);
+            sleep(random.draw_duration(10..=random.choose(&[300, 3000, 8000]))).await;
+            self.count_event(if old_head.is_some() {
+                "fault: head rollback"
+            } else {
+                "fault: head deletion"
+            });
+            self.replace_object(&key, old_head);
+            self.resume_node(index);
+            sleep(random.draw_duration(0..=random.choose(&[300, 4000]))).await;
+            // An uncommitted upload also requires the flag. The model checks that no version is lost with it either.
+            let mut accepts_data_loss = false;
+            while let Err(error) = self.recover_head(name, accepts_data_loss).await {
+                tracing::debug!(%error, "the recovery failed");
+                accepts_data_loss |= matches!(error, RecoveryError::DataLoss { .. });
+            }
+            self.count_event(if accepts_data_loss { "head recovery with the flag" } else { "head recovery" });
+        }
+    }
+
     async fn choose_victim(&self) -> usize {
         if self.random.draw_bool(0.5) {
             return self.choose_node();
         }
-        let target =
-            self.random.choose(&[Access::Swap, Access::Swap, Access::Put, Access::List, Access::Delete]);
-        self.intercept(move |_, access, key| access == target && !key.starts_with("nodes")).await.node
+        let target = self.random.choose(&[
+            Access::CopySwap,
+            Access::CopySwap,
+            Access::Swap,
+            Access::Put,
+            Access::List,
+            Access::Delete,
+        ]);
+        // A greater index is that of the operator.
+        let node_count = self.topology.roles.len();
+        self.intercept(move |node, access, key| {
+            node < node_count && access == target && !key.starts_with("nodes")
+        })
+        .await
+        .node
     }
 
     async fn inject_fault(self: &Arc<Self>, index: usize, duration: Duration) {
@@ -108,7 +151,8 @@ impl Simulation {
             }
             _ => {
                 self.count_event("fault: late swap");
-                let swap = self.intercept(|_, access, _| access == Access::Swap);
+                let target = self.random.choose(&[Access::CopySwap, Access::Swap]);
+                let swap = self.intercept(move |_, access, _| access == target);
                 if let Ok(mut swap) = tokio::time::timeout(duration, swap).await {
                     swap.fail_response();
                     sleep(duration / 4).await;

@@ -1,6 +1,6 @@
 //! The expected content of every version, and the invariants of the bucket.
 //!
-//! The model observes each head that the bucket accepts. From the stored data it takes only which requests a
+//! The model observes each version that the bucket commits. From the stored data it takes only which requests a
 //! version committed, and in which order. It computes the rows from the requests as the clients sent them.
 
 mod calls;
@@ -69,10 +69,12 @@ pub struct Version {
 #[derive(Default)]
 pub struct NamespaceModel {
     pub head: Head,
+    /// The `swap_id` of `head` and of all its ancestors.
+    swap_ids: BTreeSet<u64>,
     /// The length of the head object.
     pub head_length: usize,
-    /// Starts at version 1.
-    versions: Vec<Version>,
+    /// Starts at version 1. A recovery skips versions.
+    versions: BTreeMap<u64, Version>,
     /// The artifacts that `head` references.
     pub referenced_ids: BTreeSet<ArtifactId>,
     /// The artifacts of which an object was deleted.
@@ -89,6 +91,8 @@ pub struct NamespaceModel {
     logged_ids: BTreeMap<u64, Vec<u64>>,
     /// Namespace deletions that were requested, and neither refused nor applied.
     pub pending_deletion_count: i64,
+    /// Whether the operator has started a recovery of the head.
+    pub has_recovery_request: bool,
 }
 
 impl NamespaceModel {
@@ -98,7 +102,13 @@ impl NamespaceModel {
             "version {version} is newer than the head {}",
             self.head.version
         );
-        version.checked_sub(1).map_or_else(Version::default, |index| self.versions[index as usize].clone())
+        self.versions.range(..=version).next_back().map(|(_, content)| content.clone()).unwrap_or_default()
+    }
+
+    /// Returns `first_version` and the later versions.
+    fn list_versions(&self, first_version: u64) -> impl Iterator<Item = Version> {
+        let later_versions = self.versions.range(first_version + 1..).map(|(_, content)| content.clone());
+        std::iter::once(self.get_version(first_version)).chain(later_versions)
     }
 
     /// Returns the ids that the log of the head upserts or deletes.
@@ -108,7 +118,7 @@ impl NamespaceModel {
 
     /// Returns whether some version from `first_version` on satisfies `predicate`.
     pub fn has_version(&self, first_version: u64, predicate: impl Fn(&Version) -> bool) -> bool {
-        (first_version..=self.head.version).any(|version| predicate(&self.get_version(version)))
+        self.list_versions(first_version).any(|version| predicate(&version))
     }
 }
 
@@ -162,13 +172,23 @@ impl Model {
 
     /// Checks a PUT that is about to be applied to `objects`.
     pub fn observe_put(&mut self, objects: &Objects, key: &str, bytes: &Bytes) {
-        if let Some(name) = parse_head_key(key) {
+        let copied_name = key.strip_prefix("head-copies/").and_then(|key| key.strip_suffix("!copy"));
+        if let Some(name) = copied_name.or(parse_head_key(key)) {
             let (head, receipts): (Head, Receipts) = unseal(key, bytes).expect("a stored head is valid");
-            // A roll forward after an operator's rollback stores the current version again.
-            if head != self.open_namespace(name).head {
+            let namespace = self.open_namespace(name);
+            if copied_name.is_none() && namespace.head.version > 0 {
+                // A delayed creation succeeds if an operator has deleted the head.
+                assert!(
+                    namespace.swap_ids.contains(&head.swap_id)
+                        || (head.version == 1 && !objects.contains_key(key)),
+                    "version {} of {name} is in the head, but was not committed",
+                    head.version
+                );
+            } else if head != namespace.head {
+                namespace.head_length = bytes.len();
+                namespace.swap_ids.insert(head.swap_id);
                 self.observe_head(objects, name, head, receipts);
             }
-            self.open_namespace(name).head_length = bytes.len();
         } else if parse_part_key(key).is_some() {
             assert!(
                 objects.get(key).is_none_or(|stored| stored == bytes),
@@ -199,9 +219,17 @@ impl Model {
     fn observe_head(&mut self, objects: &Objects, name: &str, head: Head, receipts: Receipts) {
         let mut namespace = std::mem::take(self.open_namespace(name));
         let version = head.version;
-        assert_eq!(version, namespace.head.version + 1, "the versions of {name} are not consecutive");
+        let Head { version: base_version, swap_id: base_swap_id, .. } = namespace.head;
+        assert!(
+            head.base_swap_id == base_swap_id,
+            "version {version} of {name} does not descend from the committed version {base_version}"
+        );
+        assert!(
+            version == base_version + 1 || (version > base_version && namespace.has_recovery_request),
+            "the versions of {name} are not consecutive"
+        );
         let restored_version = namespace.retention.observe_snapshots(name, &namespace.head, &head);
-        let mut next = namespace.get_version(restored_version.unwrap_or(version - 1));
+        let mut next = namespace.get_version(restored_version.unwrap_or(base_version));
         let previous_table = next.table.clone();
         if restored_version.is_some() {
             namespace.history = SerialHistory::default();
@@ -287,17 +315,20 @@ impl Model {
             panic!("version {version} of {name} references the collected artifact {id:032x}");
         }
         tracing::debug!(name, version, row_count = next.table.len(), log = head.log.len(), jobs = ?head.jobs, "head");
-        namespace.versions.push(Version {
-            log_entry_count: head.log.len(),
-            log_index_bytes: head.get_log_index_bytes(),
-            log_patch_bytes: head.get_log_patch_bytes(),
-            lacks_attributes: next.table.is_empty()
-                && head.schema.as_ref().is_some_and(|schema| schema.attributes.is_empty())
-                && (next.lacks_attributes
-                    || namespace.head.schema.is_none() && list_committed_imports(&head).next().is_some()),
-            has_committed_import: list_committed_imports(&head).next().is_some(),
-            ..next
-        });
+        namespace.versions.insert(
+            version,
+            Version {
+                log_entry_count: head.log.len(),
+                log_index_bytes: head.get_log_index_bytes(),
+                log_patch_bytes: head.get_log_patch_bytes(),
+                lacks_attributes: next.table.is_empty()
+                    && head.schema.as_ref().is_some_and(|schema| schema.attributes.is_empty())
+                    && (next.lacks_attributes
+                        || namespace.head.schema.is_none() && list_committed_imports(&head).next().is_some()),
+                has_committed_import: list_committed_imports(&head).next().is_some(),
+                ..next
+            },
+        );
         let previous_head = std::mem::replace(&mut namespace.head, head);
         if let Some(index) = namespace.head.index.filter(|index| Some(*index) != previous_head.index) {
             let (manifest, table) =

@@ -8,6 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use md5::{Digest, Md5};
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
@@ -23,13 +24,16 @@ pub struct BucketClient {
     pub node: usize,
 }
 
-/// As on S3, the ETag is a hash of the content.
-fn compute_e_tag(bytes: &Bytes) -> Option<String> {
-    Some(xxh3_64(bytes).to_string())
+/// As on S3, the ETag is a hash of the content. Only that of a head's copy has to be the slower MD5.
+fn compute_e_tag(key: &str, bytes: &Bytes) -> Option<String> {
+    Some(match key.starts_with("head-copies/") {
+        true => format!("{:032x}", u128::from_be_bytes(Md5::digest(bytes).into())),
+        false => xxh3_64(bytes).to_string(),
+    })
 }
 
 fn describe_object(location: Path, bytes: &Bytes) -> ObjectMeta {
-    let (size, e_tag) = (bytes.len() as u64, compute_e_tag(bytes));
+    let (size, e_tag) = (bytes.len() as u64, compute_e_tag(location.as_ref(), bytes));
     ObjectMeta { location, last_modified: UNIX_EPOCH.into(), size, e_tag, version: None }
 }
 
@@ -61,17 +65,22 @@ impl ObjectStore for BucketClient {
             _ if path.starts_with("head-copies/") => Access::CopySwap,
             _ => Access::Swap,
         };
+        // MinIO creates a missing object despite `If-Match`. Every second node sees that behavior.
+        let requires_object = self.node.is_multiple_of(2);
         let put = move |content: &mut Content| {
             let stored = content.objects.get(&path);
             match options.mode {
                 PutMode::Create if stored.is_some() => {
                     Err(Error::AlreadyExists { path, source: "412".into() })
                 }
-                PutMode::Update(expected) if stored.and_then(compute_e_tag) != expected.e_tag => {
+                PutMode::Update(expected)
+                    if stored
+                        .map_or(requires_object, |stored| compute_e_tag(&path, stored) != expected.e_tag) =>
+                {
                     Err(Error::Precondition { path, source: "412".into() })
                 }
                 _ => {
-                    let e_tag = compute_e_tag(&bytes);
+                    let e_tag = compute_e_tag(&path, &bytes);
                     content.put(&path, bytes);
                     Ok(PutResult { e_tag, version: None, extensions: Default::default() })
                 }

@@ -1,15 +1,17 @@
-//! Direct access to the bucket, as an operator or a faulty tool has it. The model does not observe it.
+//! Direct access to the bucket, as an operator or a faulty tool has it. The model observes only recoveries.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::memory::InMemory;
+use pagevec_catalog::{Recovery, RecoveryError};
 use pagevec_cluster::MemoryNetwork;
 use pagevec_node::{Node, NodeConfig, Role, recover_head};
 use pagevec_storage::{Environment, Priority, Store};
 
 use crate::Simulation;
+use crate::object_store::BucketClient;
 use crate::topology::MEMORY_BYTES;
 
 const REPLACEMENT_EVENT: &str = "object replaced by the operator";
@@ -45,6 +47,14 @@ impl Simulation {
         let outcome = node.count(name, None).await;
         node.stop();
         outcome.unwrap().count
+    }
+
+    /// Recovers the head in the bucket itself, with the latency and the faults of a node's requests.
+    pub async fn recover_head(&self, name: &str, accepts_data_loss: bool) -> Result<Recovery, RecoveryError> {
+        self.with_namespace(name, |namespace| namespace.has_recovery_request = true);
+        let client = BucketClient { bucket: self.bucket.clone(), node: self.topology.roles.len() };
+        let store = Store::new(Arc::new(client), Environment::simulated(self.random.draw_seed()));
+        recover_head(&store, name, accepts_data_loss).await
     }
 
     pub(crate) fn has_replaced_objects(&self) -> bool {

@@ -37,6 +37,8 @@ const RETENTION_SEED_PERIOD: u64 = 2;
 const SHORT_ERASURE_DEADLINE: Duration = Duration::from_secs(100);
 /// In one seed of this many, a node is cut off during all requests.
 const PARTITIONED_SEED_PERIOD: u64 = 11;
+/// In one seed of this many, an operator damages and recovers a head. In the others, `head_lost` is a violation.
+const HEAD_DAMAGE_SEED_PERIOD: u64 = 3;
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
@@ -63,6 +65,9 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
         }
         if seed.is_multiple_of(PARTITIONED_SEED_PERIOD) {
             tasks.spawn(simulation.clone().isolate_node_until(end + random.draw_duration(100..=30_000)));
+        }
+        if seed % HEAD_DAMAGE_SEED_PERIOD == 2 {
+            tasks.spawn(simulation.clone().damage_head_until(NAMES[0], end));
         }
         for _ in 0..CLIENT_COUNT {
             tasks.spawn(simulation.clone().run_client(end, max_id));

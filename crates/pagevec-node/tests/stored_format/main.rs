@@ -1,4 +1,4 @@
-//! Every version of pagevec must open the buckets in `version_1/` to `version_4/`. The commits `8e299ad` and `905d9da`
+//! Every version of pagevec must open the buckets in `version_1/` to `version_5/`. The commits `8e299ad` and `905d9da`
 //! wrote the first two, and each later one is from the commit that added it.
 //!
 //! If a test here fails after a change to a stored type, the change has broken the format: see `docs/format.md`.
@@ -9,6 +9,7 @@ mod delete_counts;
 mod deployment;
 mod format_3;
 mod generator;
+mod head_copies;
 mod open_jobs;
 mod rows;
 
@@ -24,7 +25,7 @@ use pagevec_storage::{Priority, Store, unseal_upgrading};
 use crate::deployment::{Deployment, wait_until_settled};
 use crate::rows::{FIXTURES, Fixture, LOGGED_WRITES, STAGED_WRITE, Write};
 
-const RELEASED_VERSIONS: [u8; 4] = [1, 2, 3, 4];
+const RELEASED_VERSIONS: [u8; 5] = [1, 2, 3, 4, 5];
 
 type Table = BTreeMap<RowId, (Vec<f32>, Attributes)>;
 

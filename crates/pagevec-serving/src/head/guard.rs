@@ -2,57 +2,69 @@
 //!
 //! Versions only increase, so a head is rolled back exactly if it is older than a version that was known to be
 //! published before the read began. A node knows such versions from its own reads, from its callers, from the
-//! head's copy and from the epochs of artifacts. The check has no other state, so it passes again as soon as
+//! head's copy, from the epochs of artifacts and from the creation marker. The check has no other state, so it passes again as soon as
 //! the head is restored. See `journal/head-loss.md`.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use pagevec_catalog::{
-    Recovery, RecoveryError, backfill_creation_markers, find_proven_version, format_head_key,
+    HeadCopy, Recovery, RecoveryError, backfill_creation_markers, find_proven_version, format_head_key,
     read_creation_marker,
 };
-use pagevec_cluster::Cluster;
+use pagevec_cluster::{Cluster, request_rescan};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{RunInfo, Schema};
 use pagevec_storage::{Priority, Store, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, oneshot};
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::copy::{HeadCopier, HeadCopyState, get_proven_version, observe_proven_version};
-use crate::election::Election;
 use crate::indexer_notifier::IndexerNotifier;
 use crate::namespace::Namespace;
-use crate::state::{ImportState, StoredHead};
+use crate::state::{Head, HeadPair, ImportState, StoredHead};
 
-const COPY_PREFETCH_TIMEOUT: Duration = Duration::from_millis(200);
 /// The time for which a creation waits for the backfill of the markers, before it lists its own artifacts.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a query waits for the head once it has the copy, or the reverse. MinIO blocks the reads of an object while
+/// it waits for the body of a conditional PUT, also if the sender is lost.
+const SECOND_OBJECT_TIMEOUT: Duration = Duration::from_millis(750);
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct GuardState {
-    artifact_listing: OnceCell<()>,
+    /// The version that a listing has proven for a head of formats 1 to 4, which may never have had a copy.
+    listed_version: OnceCell<u64>,
     /// When the current fault was last logged. `None` while the head is valid.
     fault_log_time: Mutex<Option<Instant>>,
 }
 
-/// Replaces the head of `name` directly in the bucket. See [`pagevec_catalog::recover_head`].
+/// Replaces the head of `name` directly in the bucket, and has the indexers look for its work. See
+/// [`pagevec_catalog::recover_head`].
 pub async fn recover_head(
     store: &Store,
     name: &str,
     accepts_data_loss: bool,
 ) -> Result<Recovery, RecoveryError> {
-    pagevec_catalog::recover_head::<Schema, ImportState, RunInfo>(store, name, accepts_data_loss).await
+    let recovery =
+        pagevec_catalog::recover_head::<Schema, ImportState, RunInfo>(store, name, accepts_data_loss).await?;
+    request_rescan(store).await?;
+    Ok(recovery)
+}
+
+/// The result of [`HeadGuard::read_committed_head`].
+pub enum HeadRead {
+    Pair(Box<HeadPair>),
+    /// The committed version, while one of the two objects does not answer.
+    Single(Arc<Head>),
 }
 
 /// Checks each head that is read from the store.
 pub struct HeadGuard {
     pub cluster: Arc<Cluster>,
     pub store: Store,
-    pub election: Arc<Election>,
-    pub copier: Arc<HeadCopier>,
     pub indexer_notifier: Arc<IndexerNotifier>,
     /// Holds the time at which the last backfill of the creation markers ended.
     pub backfill_lock: Arc<tokio::sync::Mutex<Option<Instant>>>,
@@ -64,70 +76,136 @@ impl HeadGuard {
         namespace.get_state::<GuardState>().fault_log_time.lock().is_some()
     }
 
-    /// Reads the head object, and fails if it is corrupt or older than a published version. With `is_for_swap`,
-    /// a namespace without a head and a copy is also checked for a creation marker, and then for artifacts.
-    pub async fn read_checked_head(
+    async fn read_head_object(&self, namespace: &Arc<Namespace>) -> Result<StoredHead> {
+        StoredHead::read(&self.store, &namespace.name, Priority::Head).await.map_err(|error| {
+            if !error.is_corrupt() {
+                return error.into();
+            }
+            self.record_head_fault(namespace, ErrorCode::CorruptData, &format!("is unreadable ({error})"))
+        })
+    }
+
+    async fn read_copy(&self, namespace: &Namespace) -> Result<HeadCopy<Schema, ImportState>> {
+        Ok(HeadCopy::read(&self.store, &namespace.name, Priority::Head).await?)
+    }
+
+    async fn read_pair(&self, namespace: &Arc<Namespace>) -> Result<HeadPair> {
+        let (stored, copy) = futures::try_join!(self.read_head_object(namespace), self.read_copy(namespace))?;
+        Ok(HeadPair { stored, copy })
+    }
+
+    /// Reads the head and its copy, and fails if the head is corrupt or lost. A namespace without both objects is also
+    /// checked for a creation marker, and then for artifacts.
+    pub async fn read_checked_pair(&self, namespace: &Arc<Namespace>) -> Result<HeadPair> {
+        metrics::counter!("pagevec_head_reads_total").increment(1);
+        let min_version = namespace.get_min_version();
+        self.check_pair(namespace, self.read_pair(namespace).await?, min_version, true).await
+    }
+
+    /// Like [`Self::read_checked_pair`], without the check of the marker, and tolerates one blocked object. The copy
+    /// holds the committed version. So does the head if a listing shows the same content in the copy.
+    pub async fn read_committed_head(&self, namespace: &Arc<Namespace>) -> Result<HeadRead> {
+        metrics::counter!("pagevec_head_reads_total").increment(1);
+        let min_version = namespace.get_min_version();
+        let wait_for_timeout = async |head: &Head| {
+            sleep(SECOND_OBJECT_TIMEOUT).await;
+            head.commits_in_copy && head.version >= min_version && !self.has_fault(namespace)
+        };
+        let pair = match select(pin!(self.read_head_object(namespace)), pin!(self.read_copy(namespace))).await
+        {
+            Either::Left((stored, read_copy)) => {
+                let stored = stored?;
+                tokio::select! {
+                    biased;
+                    copy = read_copy => HeadPair { stored, copy: copy? },
+                    true = async {
+                        wait_for_timeout(&stored.head).await
+                            && stored.is_listed_as_copy(&self.store, &namespace.name).await == Ok(true)
+                    } => return Ok(HeadRead::Single(stored.head)),
+                }
+            }
+            Either::Right((copy, read_head)) => {
+                let copy = copy?;
+                tokio::select! {
+                    biased;
+                    stored = read_head => HeadPair { stored: stored?, copy },
+                    true = wait_for_timeout(&copy.head) => return Ok(HeadRead::Single(copy.head)),
+                }
+            }
+        };
+        Ok(HeadRead::Pair(self.check_pair(namespace, pair, min_version, false).await?.into()))
+    }
+
+    /// Returns the version that other objects prove if the copy of `pair` is missing or rolled back, and else 0.
+    async fn find_version_without_copy(&self, namespace: &Namespace, pair: &HeadPair) -> Result<u64> {
+        let (name, head, copy_version) = (&*namespace.name, &pair.stored.head, pair.copy.head.version);
+        let list_artifacts = || find_proven_version(&self.store, name, head.version);
+        Ok(match (head.commits_in_copy, copy_version) {
+            // The head may be of a version that was committed after the read of the copy.
+            (true, _)
+                if copy_version < head.version
+                    && self.read_copy(namespace).await?.head.version < head.version =>
+            {
+                list_artifacts().await?
+            }
+            (false, 0) if head.version > 0 => {
+                *namespace.get_state::<GuardState>().listed_version.get_or_try_init(list_artifacts).await?
+            }
+            (false, 0) if self.may_have_existed(name).await? => list_artifacts().await?,
+            _ => 0,
+        })
+    }
+
+    /// Checks `pair`, whose reads began after the publication of `min_version`.
+    async fn check_pair(
         &self,
         namespace: &Arc<Namespace>,
-        is_for_swap: bool,
-    ) -> Result<StoredHead> {
+        mut pair: HeadPair,
+        mut min_version: u64,
+        checks_creation: bool,
+    ) -> Result<HeadPair> {
         let (name, guard) = (&*namespace.name, &namespace.get_state::<GuardState>());
-        let read_head = || async {
-            let min_version = namespace.get_min_version();
-            match StoredHead::read(&self.store, name, Priority::Head).await {
-                Err(error) if error.is_corrupt() => Err(self.record_head_fault(
-                    namespace,
-                    ErrorCode::CorruptData,
-                    &format!("is unreadable ({error})"),
-                )),
-                result => Ok((result?, min_version)),
+        loop {
+            min_version = min_version.max(pair.copy.get_proven_version());
+            namespace.observe_published_version(min_version);
+            // The copy may be of a version that was committed after the read of the head.
+            if !pair.is_consistent() {
+                pair.stored = self.read_head_object(namespace).await?;
             }
-        };
-        // Only the committer reads the copy beside the head, and briefly, so a failing store gets few more retries.
-        let prefetch = async {
-            if namespace.get_state::<HeadCopyState>().has_expired()
-                && self.cluster.is_local(&self.election.elect_committer(namespace))
-            {
-                timeout(COPY_PREFETCH_TIMEOUT, self.copier.refresh_head_copy(namespace)).await.ok();
-            }
-            Ok(())
-        };
-        let ((mut stored, mut min_version), ()) = futures::try_join!(read_head(), prefetch)?;
-        self.copier.refresh_head_copy(namespace).await?;
-        // A bucket of format 1 has no copy, and a deletion by prefix may have removed both objects.
-        if namespace.get_state::<HeadCopyState>().is_missing() && (is_for_swap || stored.head.version > 0) {
-            let list_artifacts = || async {
-                if stored.head.version == 0 && !self.may_have_existed(name).await? {
-                    return Ok(());
+            let version = pair.stored.head.version;
+            if version >= min_version && (checks_creation || version > 0) {
+                let proven_version = self.find_version_without_copy(namespace, &pair).await?;
+                if proven_version > version {
+                    (pair, min_version) = (self.read_pair(namespace).await?, proven_version);
+                    continue;
                 }
-                let version = find_proven_version(&self.store, name, stored.head.version).await;
-                version.map(|version| observe_proven_version(namespace, version))
+            }
+            // Only the swap of the head commits a proposal of formats 2 to 4.
+            if pair.is_copy_ahead() && !pair.copy.head.commits_in_copy {
+                let result = pair.synchronize_objects(&self.store, name).await;
+                let Some(synchronized) = result.map_err(StoreError::from)? else {
+                    pair = self.read_pair(namespace).await?;
+                    continue;
+                };
+                pair = synchronized;
+            }
+            break;
+        }
+        let version = pair.stored.head.version;
+        if !pair.is_consistent() || pair.get_newest_head().version < min_version {
+            let min_version = min_version.max(pair.copy.head.version);
+            let cause = match version {
+                0 => format!("is missing, although version {min_version} was published"),
+                _ if version == min_version => {
+                    format!("differs from its copy, although both have version {version}")
+                }
+                _ => format!(
+                    "is rolled back to version {version}, although version {min_version} was published"
+                ),
             };
-            guard.artifact_listing.get_or_try_init(list_artifacts).await?;
-        }
-        // The proof may be of a version that was published after the first read.
-        if (min_version..get_proven_version(namespace)).contains(&stored.head.version) {
-            (stored, min_version) = read_head().await?;
-        }
-        if self.copier.roll_forward(namespace, &stored, min_version).await? {
-            self.indexer_notifier.notify_indexer(namespace);
-            (stored, min_version) = read_head().await?;
-        }
-        let (version, copy) = (stored.head.version, namespace.get_state::<HeadCopyState>().get_copy());
-        // The copy follows another head of this version, so the head was rolled back and then swapped again.
-        if copy.version == version + 1 && version > 0 && !copy.is_successor_of(&stored.head) {
-            min_version = copy.version;
-        }
-        if version < min_version {
-            let state = if version == 0 {
-                "is missing".into()
-            } else {
-                format!("is rolled back to version {version}")
-            };
-            let cause = format!("{state}, although version {min_version} was published");
             return Err(self.record_head_fault(namespace, ErrorCode::HeadLost, &cause));
         }
-        if is_for_swap && version == 0 && name.ends_with('.') && self.store.removes_trailing_dots() {
+        if checks_creation && version == 0 && name.ends_with('.') && self.store.removes_trailing_dots() {
             let message = format!(
                 "namespace {name:?} cannot be created, because the store removes the trailing dots of path segments"
             );
@@ -136,7 +214,7 @@ impl HeadGuard {
         if guard.fault_log_time.lock().take().is_some() {
             tracing::info!(namespace = name, version, "the head is valid again");
         }
-        Ok(stored)
+        Ok(pair)
     }
 
     /// Returns false if the creation markers prove that `name` has never been created.

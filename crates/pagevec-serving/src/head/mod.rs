@@ -1,10 +1,10 @@
 //! Reading the head of a namespace, and protecting it against loss.
 
-mod copy;
 mod delta;
 mod fresh_read;
 mod guard;
 mod reader;
+mod repair;
 mod stored;
 mod swap;
 

@@ -11,21 +11,20 @@ use std::time::Duration;
 
 use pagevec_cluster::{Cluster, Member, Rpc};
 use pagevec_error::Result;
-use pagevec_storage::{Environment, HedgePolicy, LatencyTracker, Store};
+use pagevec_storage::{HedgePolicy, LatencyTracker, Store};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::copy::{HeadCopier, HeadCopyState};
 use super::delta::{HeadDelta, KnownHead};
 use super::fresh_read::{FreshRead, ReadDelay};
-use super::guard::HeadGuard;
+use super::guard::{HeadGuard, HeadRead};
 use super::stored::{get_newest_stored_head, observe_stored_head};
 use crate::election::Election;
 use crate::fallback::race_with_fallback;
 use crate::indexer_notifier::IndexerNotifier;
 use crate::namespace::{Namespace, NamespaceRegistry};
-use crate::state::{Head, StoredHead};
+use crate::state::{Head, HeadPair, StoredHead};
 
 /// Spaces the store reads of one head by one node.
 const STORE_READ_DELAY: ReadDelay = ReadDelay::AfterPreviousStart(Duration::from_millis(8));
@@ -78,11 +77,11 @@ struct ReaderState {
 
 /// Provides linearizable reads of heads.
 pub struct HeadReader {
-    cluster: Arc<Cluster>,
+    pub(super) cluster: Arc<Cluster>,
+    pub(super) store: Store,
     namespaces: Arc<NamespaceRegistry>,
     election: Arc<Election>,
     indexer_notifier: Arc<IndexerNotifier>,
-    pub(super) copier: Arc<HeadCopier>,
     guard: HeadGuard,
 }
 
@@ -91,26 +90,17 @@ impl HeadReader {
     pub(crate) fn new(
         cluster: Arc<Cluster>,
         store: Store,
-        environment: Environment,
         namespaces: Arc<NamespaceRegistry>,
         election: Arc<Election>,
         indexer_notifier: Arc<IndexerNotifier>,
     ) -> Arc<Self> {
-        let copier = Arc::new(HeadCopier {
-            cluster: cluster.clone(),
-            store: store.clone(),
-            environment,
-            election: election.clone(),
-        });
         let guard = HeadGuard {
             cluster: cluster.clone(),
-            store,
-            election: election.clone(),
-            copier: copier.clone(),
+            store: store.clone(),
             indexer_notifier: indexer_notifier.clone(),
             backfill_lock: Arc::default(),
         };
-        let reader = Arc::new(Self { cluster, namespaces, election, indexer_notifier, copier, guard });
+        let reader = Arc::new(Self { cluster, store, namespaces, election, indexer_notifier, guard });
         reader.cluster.register_method(&reader, Self::handle_read_head);
         reader
     }
@@ -172,12 +162,7 @@ impl HeadReader {
         let HeadReply { delta, fleet_time_ms } =
             self.cluster.call_if_responsive(member, request, CALL_TIMEOUT).await?;
         self.election.observe_fleet_time(fleet_time_ms);
-        let head =
-            namespace.observe_head(delta.map(|delta| delta.restore_head(&known).into()).unwrap_or(known));
-        if !self.cluster.is_local(member) {
-            namespace.get_state::<HeadCopyState>().record_peer_check();
-        }
-        Ok(head)
+        Ok(namespace.observe_head(delta.map(|delta| delta.restore_head(&known).into()).unwrap_or(known)))
     }
 
     async fn join_fallback_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
@@ -198,26 +183,34 @@ impl HeadReader {
     }
 
     async fn read_head(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
-        Ok(self.read_and_observe_head(&namespace, false).await?.head.clone())
-    }
-
-    /// Reads the head object from the store, as the base of a swap.
-    pub async fn read_stored_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<StoredHead>> {
-        self.read_and_observe_head(namespace, true).await
-    }
-
-    async fn read_and_observe_head(
-        self: &Arc<Self>,
-        namespace: &Arc<Namespace>,
-        is_for_swap: bool,
-    ) -> Result<Arc<StoredHead>> {
-        metrics::counter!("pagevec_head_reads_total").increment(1);
-        let stored = self.guard.read_checked_head(namespace, is_for_swap).await?;
-        let stored = observe_stored_head(namespace, stored);
-        self.indexer_notifier.observe_head(namespace, &stored.head);
-        if stored.head.version > 0 && namespace.get_state::<HeadCopyState>().is_missing() {
-            self.copier.start_head_copy(namespace);
+        match self.guard.read_committed_head(&namespace).await? {
+            HeadRead::Pair(pair) => {
+                if !pair.is_synchronized() {
+                    self.schedule_repair(&namespace, pair.get_newest_head().version);
+                }
+                Ok(self.observe_pair(&namespace, &pair))
+            }
+            HeadRead::Single(head) => Ok(self.observe_head(&namespace, head)),
         }
-        Ok(stored)
+    }
+
+    /// Reads and checks both objects. If neither exists, also checks that the namespace has never been created.
+    pub(crate) async fn read_head_pair(&self, namespace: &Arc<Namespace>) -> Result<HeadPair> {
+        let pair = self.guard.read_checked_pair(namespace).await?;
+        self.observe_pair(namespace, &pair);
+        Ok(pair)
+    }
+
+    fn observe_pair(&self, namespace: &Arc<Namespace>, pair: &HeadPair) -> Arc<Head> {
+        if let Some(base) = pair.get_swap_base() {
+            observe_stored_head(namespace, base);
+        }
+        self.observe_head(namespace, pair.get_newest_head().clone())
+    }
+
+    fn observe_head(&self, namespace: &Arc<Namespace>, head: Arc<Head>) -> Arc<Head> {
+        let head = namespace.observe_head(head);
+        self.indexer_notifier.observe_head(namespace, &head);
+        head
     }
 }

@@ -1,4 +1,4 @@
-//! The newest head object that this node has read or written itself.
+//! The newest version that this node has read from, or written to, both the head and its copy.
 
 use std::sync::Arc;
 

@@ -1,39 +1,65 @@
-//! Replacing a head and its copy in one round of requests. See `journal/head-loss.md`.
+//! Committing a version: a swap of the copy, and then of the head. See `pagevec_catalog::HeadPair`.
 
 use std::sync::Arc;
 
-use pagevec_catalog::{Receipts, format_part_key, get_epoch};
+use pagevec_catalog::{HeadCopy, Receipts, find_proven_version, format_part_key, get_epoch};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_storage::{StoreError, SwapError};
+use pagevec_storage::{Priority, StoreError, SwapError};
 
-use super::copy::HeadCopyState;
 use super::reader::HeadReader;
 use crate::namespace::Namespace;
-use crate::state::{Head, HeadContent, StoredHead};
+use crate::state::{Head, HeadContent, HeadPair, StoredHead};
 
-/// A failed attempt to write a proposed head.
+/// An attempt to write a proposed head, which may have been published or may be later. Only the receipts of a newer
+/// head tell.
 pub(crate) struct SwapFailure {
     pub error: Error,
-    /// Whether the proposal may have been published, or may be later. Only the receipts of a newer head tell.
-    pub may_take_effect: bool,
     /// Whether the store will refuse every attempt until its settings or permissions change.
     pub is_permanent: bool,
 }
 
 impl From<SwapError> for SwapFailure {
-    fn from(SwapError { cause, may_take_effect }: SwapError) -> Self {
-        let is_permanent = matches!(cause, StoreError::Configuration { .. });
-        Self { error: cause.into(), may_take_effect, is_permanent }
+    /// A refusal can be that of a gateway's repetition, while its first request is applied or still in transit.
+    fn from(SwapError { cause, .. }: SwapError) -> Self {
+        Self { is_permanent: matches!(cause, StoreError::Configuration { .. }), error: cause.into() }
     }
 }
 
 impl From<Error> for SwapFailure {
     fn from(error: Error) -> Self {
-        Self { error, may_take_effect: true, is_permanent: false }
+        Self { error, is_permanent: false }
     }
 }
 
 impl HeadReader {
+    /// Returns whether both objects still hold `base`, or for version 0 whether no other object proves a version.
+    /// The swap of the copy cannot notice a lost head, nor on MinIO a deleted copy, and would commit a write that
+    /// must be refused.
+    pub(crate) async fn is_current_base(&self, namespace: &Namespace, base: &Head) -> Result<bool> {
+        if base.version == 0 {
+            let proven_version = find_proven_version(&self.store, &namespace.name, 0).await?;
+            namespace.observe_published_version(proven_version);
+            return Ok(proven_version == 0);
+        }
+        match HeadPair::read(&self.store, &namespace.name, Priority::Head).await {
+            Err(error) if error.is_corrupt() => Ok(false),
+            result => Ok(result.map(|pair| pair.is_synchronized() && pair.stored.head.is_same_swap(base))?),
+        }
+    }
+
+    /// Deletes the log object that `proposed` adds, in the background. No version may reference it.
+    pub(crate) fn discard_log_object(&self, namespace: &Namespace, proposed: &Head) {
+        let Some(entry) = proposed.log.last().filter(|entry| get_epoch(entry.id) == proposed.version) else {
+            return;
+        };
+        let (store, key) = (self.store.clone(), format_part_key(&namespace.name, entry.id, 0));
+        self.cluster.spawn(async move {
+            if let Err(error) = store.delete(vec![key]).await {
+                tracing::warn!(%error, "cannot delete an unreferenced log object");
+            }
+        });
+    }
+
     /// Tries once to replace `base` with its successor `head`. `Ok(None)` means that `head` is never published.
     pub(crate) async fn swap_head(
         self: &Arc<Self>,
@@ -42,98 +68,72 @@ impl HeadReader {
         head: Head,
         receipts: Receipts,
     ) -> Result<Option<StoredHead>, SwapFailure> {
-        let proposal = base.propose_successor(&self.copier.store, head, receipts);
-        let result = self.swap_proposal(namespace, base, &proposal).await;
+        let proposal = base.propose_successor(&self.store, head, receipts);
+        let result = self.commit_proposal(namespace, base, &proposal).await;
         // A node that was paused through a purge has just stored its rows again. The proof shows that neither the
         // head nor a pin references a log object of that version, and no listing is due that would find it.
         let erased_version = namespace.get_newest_head().purge.proof.erased_through_version;
-        if let Some(entry) = proposal.0.log.last()
-            && get_epoch(entry.id) == proposal.0.version
-            && proposal.0.version <= erased_version
-            && !matches!(result, Ok(Some(_)))
-        {
-            let (store, key) = (self.copier.store.clone(), format_part_key(&namespace.name, entry.id, 0));
-            self.copier.cluster.spawn(async move {
-                if let Err(error) = store.delete(vec![key]).await {
-                    tracing::warn!(%error, "cannot delete a log object that was stored after a purge");
-                }
-            });
+        if proposal.0.version <= erased_version && !matches!(result, Ok(Some(_))) {
+            self.discard_log_object(namespace, &proposal.0);
         }
-        result
+        let Some(pair) = result? else { return Ok(None) };
+        namespace.observe_published_version(proposal.0.version);
+        match pair.synchronize_objects(&self.store, &namespace.name).await {
+            Ok(Some(pair)) => Ok(Some(pair.get_swap_base().expect("both objects hold the proposal"))),
+            // Another request has completed the commit, or the head has been lost.
+            Ok(None) => match self.read_stored_head(namespace).await? {
+                current if current.head.is_same_swap(&proposal.0) => Ok(Some(StoredHead::clone(&current))),
+                _ => Err(create_replacement_failure(namespace, base)),
+            },
+            Err(error) => Err(error.into()),
+        }
     }
 
-    async fn swap_proposal(
-        self: &Arc<Self>,
-        namespace: &Arc<Namespace>,
+    /// Swaps the object that decides the next version. Returns the pair with `proposal` in that object.
+    async fn commit_proposal(
+        &self,
+        namespace: &Namespace,
         base: &StoredHead,
         proposal: &HeadContent,
-    ) -> Result<Option<StoredHead>, SwapFailure> {
-        let (mut outcome, copy) = self.copier.swap_and_copy(namespace, base, proposal).await;
-        if let Err(failure) = &mut outcome {
-            // Any node that reads the proposal in the copy can publish it.
-            failure.may_take_effect |= !matches!(copy, Ok(None));
-            // A gateway can have repeated an applied request on a route that refuses it.
-            if !failure.may_take_effect {
-                let current = self.read_stored_head(namespace).await;
-                failure.may_take_effect =
-                    !current.is_ok_and(|current| current.head.version == base.head.version);
+    ) -> Result<Option<HeadPair>, SwapFailure> {
+        let (store, name, is_creation) = (&self.store, &*namespace.name, base.head.version == 0);
+        let mut pair = base.clone().into_pair();
+        let outcome = match is_creation {
+            true => {
+                base.swap(store, name, proposal).await.map(|stored| stored.map(|stored| pair.stored = stored))
             }
-        }
-        if let Some(stored) = outcome? {
-            return Ok(Some(stored));
-        }
-        // The conflict can be with the proposal itself: a gateway has repeated the request, or another node has
-        // rolled the copy forward. A recovery would also publish that copy.
-        let (copy, proposed) = (copy?, &proposal.0);
-        let is_rejected = match self.read_stored_head(namespace).await {
-            Ok(current)
-                if (current.head.version, current.head.swap_id) == (proposed.version, proposed.swap_id) =>
-            {
-                return Ok(Some(StoredHead::clone(&current)));
+            false => {
+                base.swap_copy(store, name, proposal).await.map(|copy| copy.map(|copy| pair.copy = copy))
             }
-            Ok(current) => {
-                let Head { version, base_swap_id, .. } = *current.head;
-                if copy.is_some() {
-                    self.copier.make_recoverable(namespace, version).await?;
-                }
-                version == proposed.version
-                    || (version == proposed.version + 1 && base_swap_id != proposed.swap_id)
-            }
-            Err(error) if matches!(error.code, ErrorCode::HeadLost | ErrorCode::CorruptData) => match copy {
-                Some(copy) => self.copier.withdraw_proposal(namespace, copy, base).await?,
-                None => true,
-            },
-            Err(error) => return Err(error.into()),
         };
-        is_rejected.then_some(None).ok_or_else(|| {
-            let (name, version) = (&namespace.name, base.head.version);
-            Error::new(
-                ErrorCode::Overloaded,
-                format!("another node replaced version {version} of namespace {name:?}"),
-            )
-            .into()
-        })
-    }
-
-    /// Waits until a recovery would keep `version`, which this node has swapped in or read. Later swaps do not wait.
-    pub async fn wait_for_head_copy(
-        self: &Arc<Self>,
-        namespace: &Arc<Namespace>,
-        version: u64,
-    ) -> Result<()> {
-        self.copier.make_recoverable(namespace, version).await.map_err(|error| {
-            let message = format!("version {version} is committed, but its head cannot be copied: {error}");
-            Error::new(ErrorCode::OutcomeUnknown, message)
-        })?;
-        // A swap from a cached head also succeeds if the head object has been rolled back to that very version.
-        let (copy, head) = (namespace.get_state::<HeadCopyState>().get_copy(), namespace.get_newest_head());
-        if copy.version > head.version
-            && !copy.is_successor_of(&head)
-            && let Err(error) = self.read_stored_head(namespace).await
-            && error.code == ErrorCode::HeadLost
-        {
-            return Err(Error::new(ErrorCode::OutcomeUnknown, error.message));
+        let refusal = match outcome {
+            Ok(Some(())) => return Ok(Some(pair)),
+            Err(error) if error.may_take_effect => return Err(error.into()),
+            outcome => outcome.err(),
+        };
+        // A gateway can have repeated an applied request, and relayed the conflict or the refusal of the repetition.
+        let read_result = match is_creation {
+            true => StoredHead::read(store, name, Priority::Head).await.map(|stored| pair.stored = stored),
+            false => HeadCopy::read(store, name, Priority::Head).await.map(|copy| pair.copy = copy),
+        };
+        let (current, proposed) =
+            (if is_creation { &pair.stored.head } else { &pair.copy.head }, &proposal.0);
+        if current.is_same_swap(proposed) {
+            return Ok(Some(pair));
         }
-        Ok(())
+        refusal.map_or(Ok(()), Err)?;
+        read_result.map_err(Error::from)?;
+        if current.commits_in_copy {
+            namespace.observe_head(current.clone());
+        }
+        let is_rejected = current.version == proposed.version
+            || (current.version == proposed.version + 1 && !current.is_successor_of(proposed));
+        is_rejected.then_some(None).ok_or_else(|| create_replacement_failure(namespace, base))
     }
+}
+
+fn create_replacement_failure(namespace: &Namespace, base: &StoredHead) -> SwapFailure {
+    let message =
+        format!("another node replaced version {} of namespace {:?}", base.head.version, namespace.name);
+    Error::new(ErrorCode::Overloaded, message).into()
 }

@@ -200,13 +200,17 @@ impl CommitClient {
                 namespace: namespace.name.clone(),
                 request_id,
                 base_version,
+                min_version: namespace.get_min_version(),
                 operation: operation.clone(),
                 identity,
             };
             let timeout = deadline.saturating_duration_since(Instant::now());
             let (error, can_retry) =
                 match self.cluster.call(&self.election.elect_committer(namespace), request, timeout).await {
-                    Ok(CommitReply::Committed(committed)) => return Ok(Ok(committed)),
+                    Ok(CommitReply::Committed(committed)) => {
+                        namespace.observe_published_version(committed.version);
+                        return Ok(Ok(committed));
+                    }
                     Ok(CommitReply::Repeated(repetition)) => return Ok(Err(repetition)),
                     Ok(CommitReply::Aborted(cause)) => return Err(create_unknown_outcome_error(&cause)),
                     Ok(CommitReply::StaleBase { version }) => {

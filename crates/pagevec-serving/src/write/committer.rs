@@ -1,4 +1,4 @@
-//! Group commit: one log object and one swap of the head for all waiting writes.
+//! Group commit: one log object and one new version of the head for all waiting writes.
 //!
 //! The committer holds no lease. If another node swaps first, or the outcome of a swap is unknown, it
 //! reads the head, answers the requests whose receipts are there, and proposes the rest again.
@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use super::copy_jobs::{CopyChecker, create_result_record};
 use super::delete_matcher::DeleteMatcher;
 use super::group::{Group, GroupFootprint, Proposal};
-use super::idempotency::{EqualRequests, IdempotencyStore, Repetition};
+use super::idempotency::IdempotencyStore;
 use super::import_reconciler::ImportReconciler;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
@@ -175,6 +175,7 @@ impl Committer {
 
     async fn handle_commit(self: Arc<Self>, request: Commit) -> Result<CommitReply> {
         let namespace = self.namespaces.open(&request.namespace)?;
+        namespace.observe_published_version(request.min_version);
         if let (Operation::FindRepetition, Some(identity)) = (&*request.operation, request.identity) {
             let stored = self.head_reader.read_stored_head(&namespace).await?;
             let repetition = self.idempotency_store.find_repetition(&namespace, &stored, identity).await?;
@@ -209,21 +210,12 @@ impl Committer {
             .lock()
             .get_or_insert_with(start_task)
             .push_back(pending);
-        let reply = receiver.await.map_err(|_| {
+        receiver.await.map_err(|_| {
             Error::new(
                 ErrorCode::NodeUnreachable,
                 format!("the committer of namespace {:?} has stopped", namespace.name),
             )
-        })??;
-        if let CommitReply::Committed(Committed { version, .. })
-        | CommitReply::Repeated(
-            Repetition::Keyed(IdempotencyRecord { version, .. })
-            | Repetition::Ambiguous(EqualRequests { version, .. }),
-        ) = reply
-        {
-            self.head_reader.wait_for_head_copy(&namespace, version).await?;
-        }
-        Ok(reply)
+        })?
     }
 
     async fn run_committer(self: Arc<Self>, namespace: Arc<Namespace>) {
@@ -256,6 +248,7 @@ impl Committer {
                     return;
                 }
             }
+            known.take_if(|stored| stored.head.version < namespace.get_min_version());
             let is_cached = known.is_some();
             let stored = match known.take() {
                 Some(stored) => Ok(stored),
@@ -428,17 +421,24 @@ impl Committer {
                 let Some(bytes) = log_object else { return Ok(()) };
                 self.store_log_object(namespace, &head, bytes).await
             };
-            let update_archives = self.idempotency_store.update_archives(
-                namespace,
-                &base.head,
-                &head,
-                &mut receipts.idempotency,
-            );
+            let update_archives = async {
+                if !self.head_reader.is_current_base(namespace, &base.head).await? {
+                    return Err(conflict());
+                }
+                self.idempotency_store
+                    .update_archives(namespace, &base.head, &head, &mut receipts.idempotency)
+                    .await
+            };
             let (log_result, archives) = join(store_log, update_archives).await;
+            if archives.is_err() {
+                // A recovery would take the object for a lost write.
+                self.head_reader.discard_log_object(namespace, &head);
+                self.indexer_notifier.notify_indexer(namespace);
+            }
             self.idempotency_store.set_archives(namespace, &mut head, log_result.and(archives)?);
             write_pinned_head(&self.store, &namespace.name, &base.head, &head).await?;
             let outcome = self.head_reader.swap_head(namespace, base, head, receipts).await;
-            if outcome.as_ref().is_err_and(|failure| failure.may_take_effect) {
+            if outcome.is_err() {
                 for (pending, result) in group.iter_mut().zip(results.drain(..)) {
                     (pending.undecided_version, pending.undecided_result) = (Some(version), result.ok());
                 }

@@ -20,6 +20,8 @@ pub struct Commit {
     pub request_id: u64,
     /// A version at and before which no attempt of this request was committed.
     pub base_version: u64,
+    /// The commit fails if the head is older than this.
+    pub min_version: u64,
     pub operation: Arc<Operation>,
     pub identity: Option<WriteIdentity>,
 }

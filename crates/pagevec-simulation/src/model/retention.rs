@@ -108,8 +108,8 @@ impl NamespaceModel {
     pub(super) fn check_erasure(&self, name: &str) {
         let erased_version = self.head.purge.proof.erased_through_version;
         let mut live_rows = BTreeSet::new();
-        for version in erased_version..=self.head.version {
-            live_rows.extend(self.get_version(version).table.iter().map(|(id, row)| (*id, row.serial)));
+        for version in self.list_versions(erased_version) {
+            live_rows.extend(version.table.iter().map(|(id, row)| (*id, row.serial)));
         }
         for (id, rows) in
             self.retention.artifact_rows.iter().filter(|(id, _)| !self.collected_ids.contains(id))

@@ -64,6 +64,7 @@ impl Simulation {
             let _ = self.write(index, name, shape, write).await;
             versions.extend(self.purge_namespace(index, name).await);
         }
+        tracing::info!(remaining_ms = (deadline - Instant::now()).as_millis(), "a repeated purge is proven");
         self.count_event("proof under repeated purges");
         self.wait_until_settled(name).await;
     }

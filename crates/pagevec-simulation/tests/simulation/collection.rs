@@ -245,7 +245,7 @@ fn export_is_registered_only_after_its_pinned_head_is_stored() {
     run_scenario(Topology::default(), async |simulation| {
         let committer = find_committer(&simulation).await;
         index_rows(&simulation, 0, 0..20).await;
-        let swap = simulation.intercept(|_, access, _| access == Access::Swap);
+        let swap = simulation.intercept(|_, access, _| access == Access::CopySwap);
         let begin = simulation.call_node(committer, async |node| node.begin_export(NAME).await);
         let (result, ()) = futures::join!(begin, async { simulation.kill_node(swap.await.node) });
         assert!(result.is_err());

@@ -74,7 +74,7 @@ fn swap_that_lands_after_a_failed_request_is_reported_as_unknown() {
         Topology { roles: vec![pagevec_node::Role::Query], ..Topology::default() },
         async |simulation| {
             upsert_rows(&simulation, 0, 0..1).await;
-            let swap = simulation.intercept(|_, access, _| access == Access::Swap);
+            let swap = simulation.intercept(|_, access, _| access == Access::CopySwap);
             let fail_swap = async {
                 let mut swap = swap.await;
                 simulation
@@ -197,7 +197,7 @@ fn write_is_indexed_although_its_committer_is_lost_before_it_notifies_an_indexer
     run_scenario(Topology::default(), async |simulation| {
         let committer = find_committer(&simulation).await;
         simulation.wait_until_settled(NAME).await;
-        let swap = simulation.intercept(|_, access, _| access == Access::Swap);
+        let swap = simulation.intercept(|_, access, _| access == Access::CopySwap);
         let write = simulation.write(committer, NAME, SHAPE, simulation.generate_upserts(SHAPE, [1]));
         let (result, ()) = join!(write, async { simulation.lose_node(swap.await.node) });
         assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
@@ -213,14 +213,11 @@ fn swap_that_lands_after_the_indexers_have_scanned_is_indexed() {
         // The second scan finds the first swap. Only a request finds the second one.
         for (id, delay_seconds) in [(1, 10), (2, 100)] {
             simulation.wait_until_settled(NAME).await;
-            let swap = simulation.intercept(|_, access, _| access == Access::Swap);
-            // Otherwise a reader of the copy could complete the swap early.
-            let copy_swap = simulation.intercept(|_, access, _| access == Access::CopySwap);
+            let swap = simulation.intercept(|_, access, _| access == Access::CopySwap);
             let write = simulation.write(committer, NAME, SHAPE, simulation.generate_upserts(SHAPE, [id]));
             let (_, swap) = join!(write, swap.inspect(|swap| simulation.restart_node(swap.node)));
             sleep(Duration::from_secs(delay_seconds)).await;
             swap.resume();
-            drop(copy_swap);
             sleep(Duration::from_secs(1)).await;
             assert_eq!(simulation.get_head(NAME).log.len(), 1);
             if delay_seconds > 30 {

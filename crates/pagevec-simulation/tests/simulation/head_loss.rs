@@ -3,12 +3,16 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pagevec_catalog::{format_head_copy_key, format_head_key, format_part_key};
+use pagevec_catalog::{RecoveryError, format_head_copy_key, format_head_key, format_part_key};
 use pagevec_node::{ErrorCode, Role};
 use pagevec_simulation::{Query, StoreFaults, Topology, run_scenario};
 use tokio::time::{Instant, sleep};
 
 use super::*;
+
+fn create_query_topology() -> Topology {
+    Topology { roles: vec![Role::Query; 3], ..Topology::default() }
+}
 
 /// Checks that every query node refuses queries and writes with `code`, and that no object is deleted.
 async fn assert_stopped(simulation: &Simulation, code: ErrorCode) {
@@ -73,7 +77,7 @@ fn invalid_head_stops_the_namespace_until_it_is_restored() {
 #[test]
 fn head_that_is_one_version_older_is_rolled_forward() {
     for should_restart in [false, true] {
-        run_scenario(Topology { roles: vec![Role::Query; 3], ..Topology::default() }, async |simulation| {
+        run_scenario(create_query_topology(), async |simulation| {
             let key = format_head_key(NAME);
             upsert_rows(&simulation, 0, 0..6).await;
             let previous_head = simulation.get_object(&key);
@@ -83,53 +87,193 @@ fn head_that_is_one_version_older_is_rolled_forward() {
                 restart_all_nodes(&simulation).await;
             }
             simulation.assert_readable(NAME).await;
-            assert_eq!(simulation.get_object(&key), head);
+            simulation.wait_until("the head is rolled forward", || simulation.get_object(&key) == head).await;
         });
     }
 }
 
 #[test]
-fn write_takes_two_sequential_store_requests() {
+fn write_takes_three_sequential_store_requests() {
     run_scenario(Topology { roles: vec![Role::Query], ..Topology::default() }, async |simulation| {
         upsert_rows(&simulation, 0, 0..1).await;
         let response_delay = Duration::from_millis(500);
         simulation.set_store_faults(StoreFaults { response_delay, ..StoreFaults::default() });
         let start_time = Instant::now();
         upsert_rows(&simulation, 0, 1..2).await;
-        assert_eq!(start_time.elapsed().as_millis() / response_delay.as_millis(), 2);
+        assert_eq!(start_time.elapsed().as_millis() / response_delay.as_millis(), 3);
     });
 }
 
 #[test]
-fn recovery_keeps_every_write_that_was_acknowledged_while_the_copy_failed() {
-    for idle_seconds in [0, 40] {
-        run_scenario(Topology::default(), async |simulation| {
-            index_rows(&simulation, 0, 0..12).await;
-            let failing_requests =
-                Some(((|_, access, _: &str| access == Access::CopySwap) as _, Duration::from_millis(30)));
+fn write_is_acknowledged_only_when_the_head_and_its_copy_have_it() {
+    type RequestFilter = fn(usize, Access, &str) -> bool;
+    let cases: [(RequestFilter, _); 2] =
+        [(|_, access, _| access == Access::CopySwap, 3), (|_, access, _| access == Access::Swap, 2)];
+    for (is_failing, expected_row_count) in cases {
+        run_scenario(create_query_topology(), async |simulation| {
+            upsert_rows(&simulation, 0, 0..3).await;
+            let failing_requests = Some((is_failing, Duration::from_millis(30)));
             simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
-            delete_rows(&simulation, 3..8).await;
-            sleep(Duration::from_secs(idle_seconds)).await;
-            let indexes = simulation.list_nodes();
-            indexes.clone().for_each(|index| simulation.kill_node(index));
-            sleep(Duration::from_secs(1)).await;
-            simulation.set_store_faults(StoreFaults::default());
+            let result = simulation.write(0, NAME, SHAPE, Write::from_deletes([1])).await;
+            assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+            for index in QUERY_NODES {
+                assert_eq!(simulation.count_rows(index, NAME, None).await, Ok(expected_row_count));
+            }
+        });
+    }
+}
+
+/// Stops a write at its first request of kind `access`, and pauses its committer while another node commits.
+#[test]
+fn former_committer_replaces_no_version_after_the_loss_of_the_head() {
+    for access in [Access::Put, Access::CopySwap, Access::Swap] {
+        for (write_count, is_deleted) in [(1, false), (10, false), (1, true)] {
+            run_scenario(create_query_topology(), async |simulation| {
+                let (key, committer) = (format_head_key(NAME), find_committer(&simulation).await);
+                let (other_node, old_head) =
+                    (choose_other_query_node(committer), simulation.get_object(&key));
+                let request = simulation.intercept(move |_, kind, key| kind == access && key.contains(NAME));
+                let lose_head = async {
+                    let request = request.await;
+                    simulation.pause_node(committer);
+                    sleep(Duration::from_secs(2)).await;
+                    for id in 1..=write_count {
+                        upsert_rows(&simulation, other_node, id..id + 1).await;
+                    }
+                    simulation.replace_object(&key, old_head.filter(|_| !is_deleted));
+                    request.resume();
+                    simulation.resume_node(committer);
+                };
+                // These deletes change no count, whatever their outcomes.
+                let delete_absent_row =
+                    || simulation.write(committer, NAME, SHAPE, Write::from_deletes([900]));
+                _ = futures::join!(delete_absent_row(), lose_head);
+                join_all((0..20).map(|_| delete_absent_row())).await;
+                simulation.recover_head(NAME, false).await.unwrap();
+                assert_eq!(simulation.count_rows(committer, NAME, None).await, Ok(1 + write_count));
+            });
+        }
+    }
+}
+
+#[test]
+fn query_includes_a_rolled_back_delete_that_no_running_node_has_seen() {
+    run_scenario(create_query_topology(), async |simulation| {
+        let (key, committer) = (format_head_key(NAME), find_committer(&simulation).await);
+        let old_head = simulation.get_object(&key);
+        simulation.assert_readable(NAME).await;
+        simulation.write(committer, NAME, SHAPE, Write::from_deletes([0])).await.unwrap();
+        simulation.kill_node(committer);
+        simulation.replace_object(&key, old_head);
+        assert_eq!(simulation.count_rows(choose_other_query_node(committer), NAME, None).await, Ok(0));
+    });
+}
+
+/// The model fails if a version commits a write that was refused.
+#[test]
+fn recovery_applies_no_write_that_was_refused_meanwhile() {
+    for delay_ms in (0..300).step_by(20) {
+        run_scenario(create_query_topology(), async |simulation| {
+            upsert_rows(&simulation, 0, 0..2).await;
             simulation.replace_object(&format_head_key(NAME), None);
-            assert_eq!(simulation.count_rows_after_recovery(NAME).await, 7);
+            let delete_row = async {
+                sleep(Duration::from_millis(delay_ms)).await;
+                simulation.write(0, NAME, SHAPE, Write::from_deletes([0])).await
+            };
+            let (result, recovery) = futures::join!(delete_row, simulation.recover_head(NAME, false));
+            recovery.unwrap();
+            assert_eq!(simulation.count_rows(1, NAME, None).await, Ok(2 - u64::from(result.is_ok())));
         });
     }
 }
 
 #[test]
-fn write_that_no_recovery_would_keep_is_not_acknowledged() {
+fn write_does_not_create_a_namespace_that_has_only_artifacts() {
     run_scenario(Topology::default(), async |simulation| {
-        upsert_rows(&simulation, 0, 0..3).await;
-        let is_copy =
-            |_, access, key: &str| access == Access::CopySwap || key.ends_with("ffffffffffffffff-0");
-        let failing_requests = Some((is_copy as _, Duration::from_millis(30)));
+        index_rows(&simulation, 0, 0..12).await;
+        sleep(Duration::from_secs(1)).await;
+        for key in [format_head_key(NAME), format_head_copy_key(NAME), format!("created/{NAME}!marker")] {
+            simulation.replace_object(&key, None).unwrap();
+        }
+        restart_all_nodes(&simulation).await;
+        assert_stopped(&simulation, ErrorCode::HeadLost).await;
+    });
+}
+
+#[test]
+fn recovery_without_a_current_copy_must_be_explicit() {
+    run_scenario(create_query_topology(), async |simulation| {
+        let (key, copy_key) = (format_head_key(NAME), format_head_copy_key(NAME));
+        upsert_rows(&simulation, 0, 0..2).await;
+        let old_copy = simulation.get_object(&copy_key);
+        delete_rows(&simulation, 0..1).await;
+        for copy in [None, Some("not an envelope".into()), old_copy] {
+            simulation.replace_object(&copy_key, copy);
+            let expected = RecoveryError::UnconfirmedVersion { source_version: 2 };
+            assert_eq!(simulation.recover_head(NAME, false).await, Err(expected));
+        }
+        simulation.replace_object(&key, None);
+        let expected = RecoveryError::DataLoss { source_version: 1, proven_version: 2 };
+        assert_eq!(simulation.recover_head(NAME, false).await, Err(expected));
+    });
+}
+
+/// The bucket then equals that after a crash between the upload of a log object and its commit.
+#[test]
+#[should_panic(expected = "began at version 2 and reported 1")]
+fn rollback_of_the_head_and_its_copy_by_one_version_is_noticed_after_a_restart() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..2).await;
+        let old_objects =
+            [format_head_key(NAME), format_head_copy_key(NAME)].map(|key| (simulation.get_object(&key), key));
+        delete_rows(&simulation, 0..1).await;
+        for (bytes, key) in old_objects {
+            simulation.replace_object(&key, bytes);
+        }
+        restart_all_nodes(&simulation).await;
+        assert_eq!(simulation.count_rows(0, NAME, None).await.unwrap_err().code, ErrorCode::HeadLost);
+    });
+}
+
+/// MinIO blocks the reads of an object while it waits for the body of a conditional PUT.
+fn check_queries_without_object(is_blocked: fn(usize, Access, &str) -> bool) {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..4).await;
+        let failing_requests = Some((is_blocked, Duration::from_secs(30)));
         simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
-        let result = simulation.write(0, NAME, SHAPE, Write::from_deletes([1])).await;
-        assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+        for index in QUERY_NODES {
+            assert_eq!(
+                simulation.count_rows(index, NAME, None).await,
+                Ok(4),
+                "a blocked object fails a query"
+            );
+        }
+    });
+}
+
+#[test]
+fn queries_succeed_while_the_store_blocks_the_head() {
+    check_queries_without_object(|_, _, key| key == format_head_key(NAME));
+}
+
+#[test]
+fn queries_succeed_while_the_store_blocks_the_copy() {
+    check_queries_without_object(|_, _, key| key == format_head_copy_key(NAME));
+}
+
+#[test]
+fn head_that_is_behind_its_blocked_copy_is_not_served() {
+    run_scenario(create_query_topology(), async |simulation| {
+        let key = format_head_key(NAME);
+        upsert_rows(&simulation, 0, 0..4).await;
+        let old_head = simulation.get_object(&key);
+        delete_rows(&simulation, 0..1).await;
+        simulation.replace_object(&key, old_head);
+        let is_copy = |_, _, key: &str| key == format_head_copy_key(NAME);
+        let failing_requests = Some((is_copy as _, Duration::from_secs(30)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        restart_all_nodes(&simulation).await;
+        assert_eq!(simulation.count_rows(0, NAME, None).await.unwrap_err().code, ErrorCode::StoreUnavailable);
     });
 }
 
@@ -141,8 +285,13 @@ fn rollback_under_concurrent_writes_loses_no_acknowledged_write() {
             for row_count in 0..100 {
                 let write = simulation.generate_upserts(SHAPE, [100 * index as u64 + row_count]);
                 if let Err(error) = simulation.write(index, NAME, SHAPE, write).await {
-                    assert_eq!(error.code, ErrorCode::HeadLost);
-                    return row_count;
+                    // The rollback can fall between the check of the head and its swap. The copy then has the write.
+                    assert!(
+                        matches!(error.code, ErrorCode::HeadLost | ErrorCode::OutcomeUnknown),
+                        "{error:?}"
+                    );
+                    assert!(error.message.contains("pagevec recover-head"), "{error:?}");
+                    return row_count + u64::from(error.code == ErrorCode::OutcomeUnknown);
                 }
             }
             panic!("node {index} has refused no write");
@@ -180,6 +329,84 @@ fn artifacts_reveal_a_lost_head_that_has_no_copy() {
     }
 }
 
+/// The writes of one term leave only artifacts with the epoch at which it began.
+#[test]
+fn marker_reveals_an_older_head_after_the_later_log_objects_are_collected() {
+    for has_older_copy in [false, true] {
+        run_scenario(Topology::default(), async |simulation| {
+            let (key, copy_key) = (format_head_key(NAME), format_head_copy_key(NAME));
+            index_rows(&simulation, 0, 0..12).await;
+            let old_copy = simulation.get_object(&copy_key).filter(|_| has_older_copy);
+            upsert_rows(&simulation, 0, 12..13).await;
+            simulation
+                .wait_until("a term begins", || simulation.get_head(NAME).find_maintenance_job().is_some())
+                .await;
+            sleep(Duration::from_millis(100)).await;
+            let (old_head, old_objects) = (simulation.get_object(&key), simulation.list_objects(NAME));
+            delete_rows(&simulation, 0..5).await;
+            simulation.wait_until_settled(NAME).await;
+            sleep(Duration::from_secs(1)).await;
+            assert!(old_objects != simulation.list_objects(NAME));
+            let head = simulation.replace_object(&key, old_head);
+            simulation.replace_object(&copy_key, old_copy);
+            restart_all_nodes(&simulation).await;
+            assert_stopped(&simulation, ErrorCode::HeadLost).await;
+            let result = simulation.recover_head(NAME, false).await;
+            assert!(matches!(result, Err(RecoveryError::DataLoss { .. })), "{result:?}");
+            simulation.replace_object(&key, head);
+            assert_working(&simulation, 8).await;
+        });
+    }
+}
+
+/// Every node takes its turn as the former committer, so that the store's conditions act as on S3 and as on MinIO.
+#[test]
+fn former_committer_notices_an_older_head_without_a_copy() {
+    for committer in QUERY_NODES {
+        run_scenario(create_query_topology(), async |simulation| {
+            let (key, copy_key) = (format_head_key(NAME), format_head_copy_key(NAME));
+            let other_nodes = || QUERY_NODES.filter(|&index| index != committer);
+            other_nodes().for_each(|index| simulation.kill_node(index));
+            upsert_rows(&simulation, committer, 0..1).await;
+            let old_head = simulation.get_object(&key);
+            sleep(Duration::from_secs(2)).await;
+            simulation.pause_node(committer);
+            let other_node = choose_other_query_node(committer);
+            simulation.restart_node(other_node);
+            sleep(Duration::from_secs(10)).await;
+            for id in 1..10 {
+                upsert_rows(&simulation, other_node, id..id + 1).await;
+            }
+            sleep(Duration::from_secs(1)).await;
+            simulation.kill_node(other_node);
+            simulation.replace_object(&key, old_head);
+            simulation.replace_object(&copy_key, None);
+            simulation.resume_node(committer);
+            let result = simulation.write(committer, NAME, SHAPE, Write::from_deletes([900])).await;
+            assert_eq!(result.unwrap_err().code, ErrorCode::HeadLost);
+        });
+    }
+}
+
+#[test]
+fn new_committer_respects_the_version_that_the_receiving_node_has_seen() {
+    run_scenario(create_query_topology(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        let receiver = choose_other_query_node(committer);
+        let old_objects =
+            [format_head_key(NAME), format_head_copy_key(NAME)].map(|key| (simulation.get_object(&key), key));
+        upsert_rows(&simulation, receiver, 1..2).await;
+        simulation.kill_node(committer);
+        for (bytes, key) in old_objects {
+            simulation.replace_object(&key, bytes);
+        }
+        simulation.restart_node(committer);
+        sleep(Duration::from_secs(10)).await;
+        let result = simulation.write(receiver, NAME, SHAPE, Write::from_deletes([900])).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::HeadLost);
+    });
+}
+
 #[test]
 fn missing_or_corrupt_copy_is_written_again_without_an_error() {
     for bytes in [None, Some("not an envelope".into())] {
@@ -212,5 +439,17 @@ fn missing_index_object_is_a_permanent_error_until_it_is_restored() {
         assert!((2..20).contains(&term_count), "{term_count} terms have begun");
         simulation.replace_object(&key, run);
         assert_working(&simulation, 12).await;
+    });
+}
+
+#[test]
+fn recovery_of_a_settled_namespace_is_followed_by_maintenance_without_a_request() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..2).await;
+        sleep(Duration::from_secs(60)).await;
+        simulation.replace_object(&format_head_key(NAME), None);
+        simulation.recover_head(NAME, false).await.unwrap();
+        let is_settled = || simulation.get_head(NAME).maintenance_due_ms != Some(0);
+        simulation.wait_until("maintenance follows the recovery", is_settled).await;
     });
 }

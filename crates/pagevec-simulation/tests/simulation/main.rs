@@ -33,6 +33,7 @@ mod write_availability;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use pagevec_catalog::format_part_key;
 use pagevec_index::Metric;
@@ -59,6 +60,21 @@ async fn delete_rows(simulation: &Simulation, ids: Range<u64>) -> u64 {
 async fn index_rows(simulation: &Simulation, index: usize, ids: Range<u64>) {
     upsert_rows(simulation, index, ids).await;
     simulation.wait_until_settled(NAME).await;
+}
+
+/// Returns a function that counts the store requests that `is_counted` has accepted since its last call.
+fn create_request_counter(
+    simulation: &Simulation,
+    is_counted: fn(Access, &str) -> bool,
+) -> impl Fn() -> u64 + use<> {
+    let count = Arc::new(AtomicU64::new(0));
+    let shared_count = count.clone();
+    drop(simulation.intercept(move |_, access, key| {
+        shared_count
+            .fetch_add((!key.starts_with("nodes") && is_counted(access, key)).into(), Ordering::SeqCst);
+        false
+    }));
+    move || count.swap(0, Ordering::SeqCst)
 }
 
 fn is_data_key(key: &str) -> bool {

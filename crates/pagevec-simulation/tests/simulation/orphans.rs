@@ -129,7 +129,8 @@ fn collection_pass_from_before_a_head_recovery_deletes_nothing() {
         let listing =
             simulation.intercept(|_, access, key| access == Access::List && key.ends_with(NAME)).await;
         // The model does not follow a recovery, so no later swap may take effect.
-        let _swaps = [(); 200].map(|()| simulation.intercept(|_, access, _| access == Access::Swap));
+        let _swaps = [(); 200]
+            .map(|()| simulation.intercept(|_, access, _| matches!(access, Access::Swap | Access::CopySwap)));
         (head.version, head.maintenance_due_ms) = (head.version + 1_000_000, Some(0));
         let key = format_head_key(NAME);
         simulation.replace_object(&key, Some(seal(&key, &(head, Receipts::default()))));

@@ -32,11 +32,15 @@ fn inject_panic(
 
 #[test]
 fn committer_panic_fails_only_the_waiting_writes() {
-    for panicking_access in [Access::Put, Access::Swap] {
+    for (panicking_access, expected_ids) in
+        [(Access::Put, vec![0, 4]), (Access::CopySwap, vec![0, 4]), (Access::Swap, vec![0, 1, 2, 3, 4])]
+    {
         run_scenario(Topology::default(), async |simulation| {
             index_rows(&simulation, 0, 0..1).await;
             let committer = find_committer(&simulation).await;
             simulation.wait_until_settled(NAME).await;
+            // The swap of the head follows the commit of that version.
+            tokio::time::sleep(Duration::from_secs(1)).await;
             inject_panic(&simulation, move |access, key| access == panicking_access && key.contains(NAME));
             let writes = (1..4).map(|id| simulation.generate_upserts(SHAPE, [id]));
             for result in join_all(writes.map(|write| simulation.write(committer, NAME, SHAPE, write))).await
@@ -46,7 +50,7 @@ fn committer_panic_fails_only_the_waiting_writes() {
                 assert!(error.message.contains("the committer panicked"), "{error}");
             }
             index_rows(&simulation, committer, 4..5).await;
-            assert_eq!(simulation.look_up(committer, NAME, None, 10).await.unwrap(), [0, 4]);
+            assert_eq!(simulation.look_up(committer, NAME, None, 10).await.unwrap(), expected_ids);
         });
     }
 }

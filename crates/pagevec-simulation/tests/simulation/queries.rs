@@ -239,11 +239,13 @@ fn throttling_gives_explicit_errors_and_bounded_retries() {
         index_rows(&simulation, 0, 0..40).await;
         simulation.assert_readable(NAME).await;
         simulation.set_store_faults(StoreFaults { throttle_rate: 1.0, ..StoreFaults::default() });
-        let request_count = simulation.count_data_requests();
+        let count_copy_reads = create_request_counter(&simulation, |_, key| key.starts_with("head-copies/"));
+        let count_other_requests =
+            create_request_counter(&simulation, |_, key| !key.starts_with("head-copies/"));
         let error = simulation.query(0, NAME, Query::exact(10)).await.unwrap_err();
         assert_eq!(error.code, pagevec_node::ErrorCode::StoreThrottled);
         sleep(Duration::from_secs(10)).await;
-        assert!(simulation.count_data_requests() - request_count < 50);
+        assert!(count_copy_reads() < 50 && count_other_requests() < 50);
         simulation.set_store_faults(StoreFaults::default());
         simulation.assert_readable(NAME).await;
     });

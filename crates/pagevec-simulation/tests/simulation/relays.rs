@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{Either, join_all, select};
-use pagevec_catalog::format_head_key;
+use pagevec_catalog::{format_head_copy_key, format_head_key};
 use pagevec_node::Role;
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::sleep;
@@ -24,6 +24,7 @@ fn create_fleet_topology() -> Topology {
 
 /// The work of one second of load.
 struct Work {
+    /// The reads of the head or of its copy, whichever has more. A store limits the rate of each key.
     head_read_count: usize,
     data_read_count: usize,
     /// The bytes that each node exchanged with the others.
@@ -33,11 +34,12 @@ struct Work {
 /// Sends 50 counts to each node but `paused_nodes`, and `write_count` writes, in one second. The simulation
 /// checks that each count includes every earlier write, and is no older than any earlier count.
 async fn run_load(simulation: &Simulation, paused_nodes: &[usize], write_count: u64) -> Work {
-    let read_counts = Arc::new([0, 0].map(AtomicUsize::new));
+    let read_counts = Arc::new([0, 0, 0].map(AtomicUsize::new));
     let recorded_counts = read_counts.clone();
     drop(simulation.intercept(move |_, access, key| {
-        if access == Access::Get {
-            recorded_counts[usize::from(is_data_key(key))].fetch_add(1, Ordering::Relaxed);
+        if access == Access::Get && !key.starts_with("nodes") {
+            let index = if key == format_head_copy_key(NAME) { 2 } else { usize::from(is_data_key(key)) };
+            recorded_counts[index].fetch_add(1, Ordering::Relaxed);
         }
         false
     }));
@@ -52,7 +54,9 @@ async fn run_load(simulation: &Simulation, paused_nodes: &[usize], write_count: 
         upsert_rows(simulation, nodes[index as usize], 20 * index..20 * (index + 1)).await;
     });
     futures::join!(join_all(counts), join_all(writes));
-    let [head_read_count, data_read_count] = [0, 1].map(|index| read_counts[index].load(Ordering::Relaxed));
+    let [head_read_count, data_read_count, copy_read_count] =
+        [0, 1, 2].map(|index| read_counts[index].load(Ordering::Relaxed));
+    let head_read_count = head_read_count.max(copy_read_count);
     let exchanged_bytes =
         (0..FLEET_SIZE).map(|node| simulation.get_exchanged_bytes(node) - initial_bytes[node]);
     Work { head_read_count, data_read_count, exchanged_bytes: exchanged_bytes.collect() }

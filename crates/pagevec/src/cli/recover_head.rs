@@ -28,6 +28,14 @@ pub async fn run_recover_head(arguments: RecoverHeadArguments) -> anyhow::Result
     let store = Store::connect(&connection.create_store_config(&store)?, Environment::system(1)).await?;
     let recovery = (recover_head(&store, &namespace, accept_data_loss).await)
         .with_context(|| format!("cannot recover the head of namespace {namespace:?}"))?;
+    for pin in &recovery.released_pins {
+        let description =
+            pin.name.as_ref().map_or("an export".to_owned(), |name| format!("snapshot {name:?}"));
+        print_line!(
+            "{namespace}: released {description} of version {}, whose objects are missing",
+            pin.version
+        );
+    }
     match recovery.source_version {
         0 => print_line!("{namespace}: deleted at version {}", recovery.version),
         source_version => {

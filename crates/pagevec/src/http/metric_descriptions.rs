@@ -6,7 +6,6 @@ const COUNTERS: &[(&str, &str)] = &[
     ("pagevec_collected_objects_total", "Objects deleted by garbage collection"),
     ("pagevec_head_calls_served_total", "Version checks answered for other nodes"),
     ("pagevec_head_check_failures_total", "Reads that found a head missing, corrupt or rolled back"),
-    ("pagevec_head_copy_timeouts_total", "Commits that could not replace the copy of their head in time"),
     ("pagevec_head_reads_total", "Heads read from the store"),
     ("pagevec_head_swaps_total", "Attempts to commit writes"),
     ("pagevec_key_index_loads_refused_total", "Loads of the key index that lacked memory"),

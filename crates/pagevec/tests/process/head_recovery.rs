@@ -129,3 +129,19 @@ async fn listings_and_the_status_show_a_corrupt_or_missing_head_beside_the_other
         assert!(String::from_utf8(output.stdout).unwrap().contains("ERROR docs: the head"));
     }
 }
+
+#[tokio::test]
+async fn listings_show_a_rolled_back_head() {
+    let store = start_store();
+    let (node, bucket) = (Node::start(&store, &["--role", "query"]).await, open_bucket(&store));
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let (old_head, _) = bucket.get(HEAD_KEY, Priority::Head).await.unwrap().unwrap();
+    for id in 2..4 {
+        node.api.upsert_row("docs", id).await.expect_success();
+    }
+    bucket.put(HEAD_KEY, old_head, Priority::Head).await.unwrap();
+    for node in [node, Node::start(&store, &["--role", "query"]).await] {
+        let page = node.api.get_path("/v1/namespaces").await.expect_success();
+        assert_eq!(page["namespaces"][0]["code"], "head_lost");
+    }
+}

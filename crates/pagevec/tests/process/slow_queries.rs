@@ -29,7 +29,7 @@ async fn successful_and_failed_queries_report_their_stages() {
     }
 
     store.configure(|settings| {
-        (settings.outage, settings.fault_key_substring) = (Outage::Error, "heads/".to_owned());
+        (settings.outage, settings.fault_key_substring) = (Outage::Error, "docs!".to_owned());
     });
     let failure = api.count_rows("docs").await;
     let request_id = failure.headers["x-request-id"].to_str().unwrap();

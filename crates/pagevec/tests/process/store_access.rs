@@ -27,12 +27,13 @@ async fn start_with_fault(key_substring: &str, inject: fn(&mut Settings)) -> (Te
     (store, node)
 }
 
+/// The refusal can be that of a gateway's repetition, whose first request arrives later.
 #[tokio::test]
-async fn a_refused_swap_has_no_effect_and_names_its_cause() {
+async fn a_refused_swap_is_undecided_and_names_its_cause() {
     let (store, node) = start_with_fault(HEAD_AND_COPY, |settings| settings.denied_write_rate = 1.0).await;
     let reply = node.api.post_body("docs", json!({"deletes": [1]})).await;
-    reply.expect_error(503, "store_unavailable", "AccessDenied");
-    assert_eq!(store.get_stats().prefixes["test/heads/"].fault_count, 1);
+    reply.expect_error(500, "outcome_unknown", "AccessDenied");
+    assert_eq!(store.get_stats().prefixes["test/head-copies/"].fault_count, 1);
     store.configure(|settings| *settings = Settings::new(settings.profile));
     node.api.upsert_row("docs", 2).await.expect_success();
     assert_eq!(node.api.count_rows("docs").await.expect_success()["aggregations"]["count"], 2);
@@ -45,10 +46,9 @@ async fn a_denied_swap_whose_copy_was_stored_is_undecided_and_not_repeated() {
     node.api.upsert_row("docs", 3).await.expect_error(503, "store_unavailable", "AccessDenied");
     assert_eq!(store.get_stats().prefixes["test/heads/"].fault_count, 2);
 
-    // Another node publishes the copy, so a definite error for row 2 would have been wrong.
+    // The copy commits, so a definite error for row 2 would have been wrong. Reads need no write to the head.
     send_signal(&node.child, Signal::TERM);
     node.child.wait().await.unwrap();
-    store.configure(|settings| settings.denied_write_rate = 0.0);
     let node = Node::start(&store, &["--role", "query"]).await;
     let response = node.api.post_body("docs/query", json!({"rank_by": ["id", "asc"], "top_k": 3})).await;
     assert_eq!(response.expect_success()["rows"], json!([{"id": 1}, {"id": 2}]));

@@ -14,7 +14,7 @@ async fn affected_ids_are_complete_when_a_receipt_proves_the_commit() {
     }
     store.configure(|settings| {
         settings.applied_error_rate = 1.0;
-        settings.fault_key_substring = "heads/".to_owned();
+        settings.fault_key_substring = "docs!".to_owned();
     });
     for (body, expected_ids) in [
         (

@@ -1,0 +1,82 @@
+//! Completing a commit of which only the head or only its copy is stored.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
+
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_storage::SwapError;
+use tokio::time::sleep;
+
+use super::reader::HeadReader;
+use super::stored::observe_stored_head;
+use crate::namespace::Namespace;
+use crate::state::{HeadPair, StoredHead};
+
+/// The time that a committer gets to complete its own commit.
+const REPAIR_DELAY: Duration = Duration::from_millis(500);
+const MAX_ATTEMPT_COUNT: u32 = 8;
+const RETRY_DELAY: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+struct RepairState {
+    is_scheduled: AtomicBool,
+    /// The newest version that this node has found in only one object.
+    incomplete_version: AtomicU64,
+}
+
+impl HeadReader {
+    /// Reads the head from the store, as the base of a swap. Both objects have held it, so it may be acknowledged.
+    pub async fn read_stored_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<StoredHead>> {
+        let message = format!("other nodes keep replacing the head of namespace {:?}", namespace.name);
+        let mut last_error = Error::new(ErrorCode::Overloaded, message);
+        for attempt_index in 0..MAX_ATTEMPT_COUNT {
+            let pair = self.read_head_pair(namespace).await?;
+            match pair.prepare_swap(&self.store, &namespace.name).await {
+                Ok(Some(pair)) => {
+                    let base = pair.get_swap_base().expect("both objects are prepared");
+                    return Ok(observe_stored_head(namespace, base));
+                }
+                Ok(None) => continue,
+                Err(SwapError { cause, may_take_effect: false }) => return Err(cause.into()),
+                Err(SwapError { cause, .. }) => last_error = cause.into(),
+            }
+            sleep(self.store.get_environment().add_jitter(RETRY_DELAY * attempt_index)).await;
+        }
+        Err(last_error)
+    }
+
+    /// Synchronizes the head and its copy in the background, unless a commit follows `version`. Reads do not
+    /// depend on that, and the next one schedules another attempt after a failure.
+    pub(super) fn schedule_repair(self: &Arc<Self>, namespace: &Arc<Namespace>, version: u64) {
+        let state = namespace.get_state::<RepairState>();
+        state.incomplete_version.fetch_max(version, Ordering::SeqCst);
+        if state.is_scheduled.swap(true, Ordering::SeqCst) {
+            return;
+        }
+        let (reader, namespace) = (self.clone(), namespace.clone());
+        self.cluster.spawn(async move {
+            let (state, mut version) = (namespace.get_state::<RepairState>(), 0);
+            while version < state.incomplete_version.load(Ordering::SeqCst) {
+                version = state.incomplete_version.load(Ordering::SeqCst);
+                sleep(REPAIR_DELAY).await;
+            }
+            if namespace.get_min_version() <= version && let Err(error) = reader.repair_pair(&namespace).await {
+                tracing::warn!(%error, namespace = %namespace.name, "cannot synchronize the head and its copy");
+            }
+            state.is_scheduled.store(false, Ordering::SeqCst);
+        });
+    }
+
+    async fn repair_pair(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<()> {
+        let pair = self.read_head_pair(namespace).await?;
+        let is_copy_ahead = pair.is_copy_ahead();
+        let repaired =
+            pair.synchronize_objects(&self.store, &namespace.name).await.map_err(|error| error.cause)?;
+        if let Some(HeadPair { stored, .. }) = repaired.filter(|_| is_copy_ahead) {
+            let version = stored.head.version;
+            tracing::warn!(namespace = %namespace.name, version, "the head was one version behind its copy, and is rolled forward");
+        }
+        Ok(())
+    }
+}
