@@ -11,7 +11,7 @@ components: []
 images:
   - name: pagevec
     newName: pagevec
-    newTag: 0.1.0
+    newTag: 0.2.0
 configMapGenerator:
   - name: pagevec
     literals:
