@@ -27,6 +27,9 @@ pub struct Pin {
     /// For the export of a copy, the name of its destination.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy_destination: Option<String>,
+    /// For an export, identifies the output of its client. A later export with the same key releases this one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub output_key: Option<u128>,
     /// Whether an export serves its patched rows as parts of their own. It is false before format 4.
     #[serde(default)]
     pub has_patch_parts: bool,
@@ -46,6 +49,7 @@ impl Pin {
             name,
             created_at_ms,
             copy_destination: None,
+            output_key: None,
             has_patch_parts: true,
         }
     }

@@ -91,7 +91,19 @@ impl ExportService {
         snapshot_name: Option<String>,
         identity: Option<WriteIdentity>,
     ) -> Result<ExportDescription> {
-        self.open_export(name, Control::BeginExport { snapshot_name, copy_destination: None }, identity).await
+        self.replace_export(name, snapshot_name, None, identity).await
+    }
+
+    /// Like [`Self::begin_export`], and releases an open export with the same `output_key`.
+    pub async fn replace_export(
+        &self,
+        name: &str,
+        snapshot_name: Option<String>,
+        output_key: Option<u128>,
+        identity: Option<WriteIdentity>,
+    ) -> Result<ExportDescription> {
+        let control = Control::BeginExport { snapshot_name, copy_destination: None, output_key };
+        self.open_export(name, control, identity).await
     }
 
     /// Commits `control`, which is a [`Control::BeginExport`], and describes its export.

@@ -185,8 +185,11 @@ impl NamespaceCopy<'_> {
             // The export has ended, for example with a deletion of the source.
             self.commit_control(Control::AbortImport { job_id }).await.ok();
         }
-        let control =
-            Control::BeginExport { snapshot_name: None, copy_destination: Some(self.name.to_owned()) };
+        let control = Control::BeginExport {
+            snapshot_name: None,
+            copy_destination: Some(self.name.to_owned()),
+            output_key: None,
+        };
         let export = match self.export_service.open_export(self.source, control, None).await {
             Err(error) if error.code == ErrorCode::JobNotFound => {
                 return Err(self.create_displacement_error());

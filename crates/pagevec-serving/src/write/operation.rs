@@ -100,6 +100,8 @@ pub enum Control {
     BeginExport {
         snapshot_name: Option<String>,
         copy_destination: Option<String>,
+        /// See [`Pin::output_key`].
+        output_key: Option<u128>,
     },
     /// Revokes an import or an export.
     EndJob {
@@ -218,7 +220,7 @@ impl Control {
                 let key = imports.iter().find(|import| import.id == *job_id).map(|import| import.resume_key);
                 imports.retain(|import| Some(import.resume_key) != key);
             }
-            Self::BeginExport { snapshot_name, copy_destination } => {
+            Self::BeginExport { snapshot_name, copy_destination, output_key } => {
                 let pin = match snapshot_name {
                     Some(snapshot_name) => Pin {
                         name: None,
@@ -228,7 +230,10 @@ impl Control {
                     None if head.schema.is_some() => Pin::new(version - 1, None, now_ms),
                     None => return Err(create_missing_namespace_error(name)),
                 };
-                let pin = Pin { copy_destination: copy_destination.clone(), ..pin };
+                let pin = Pin { copy_destination: copy_destination.clone(), output_key: *output_key, ..pin };
+                if output_key.is_some() {
+                    head.jobs.retain(|job| job.get_pin().is_none_or(|pin| pin.output_key != *output_key));
+                }
                 add_client_job(head, JobKind::Pin(pin), now_ms, limits)?;
             }
             Self::EndJob { job_id } | Self::ExpireJob { job_id } => {

@@ -59,7 +59,6 @@ async fn begin_import(
         BeginImportRequest { distance_metric, schema, resume_key, resume_published, earlier_resume_keys },
         identity,
     ) = attempt.parse_request(&state, request).await?;
-    let hash_key = |key: String| xxhash_rust::xxh3::xxh3_128(key.as_bytes());
     let request = ImportRequest {
         filterable_names: schema.as_ref().map(list_filterable_names).unwrap_or_default(),
         declaration: WireSchema { distance_metric, schema }.parse_update()?,
@@ -75,6 +74,10 @@ async fn begin_import(
     let max_part_bytes = get_max_part_bytes(&state);
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
     Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes })))
+}
+
+fn hash_key(key: String) -> u128 {
+    xxhash_rust::xxh3::xxh3_128(key.as_bytes())
 }
 
 fn get_max_part_bytes(state: &ApiState) -> usize {
@@ -268,6 +271,7 @@ fn describe_export(export: ExportDescription) -> Json<ExportResponse> {
 #[serde(deny_unknown_fields)]
 struct BeginExportRequest {
     snapshot: Option<String>,
+    output_key: Option<String>,
 }
 
 /// Needs write access, because an export delays erasure and takes one of the namespace's job slots.
@@ -278,11 +282,16 @@ async fn begin_export(
     request: Request,
 ) -> Result<Response, ApiError> {
     let audit_subject = AuditSubject::from_request(&request);
-    let (BeginExportRequest { snapshot }, identity) = attempt.parse_request(&state, request).await?;
+    let (BeginExportRequest { snapshot, output_key }, identity) =
+        attempt.parse_request(&state, request).await?;
     if let Some(snapshot_name) = &snapshot {
         audit_subject.snapshot.get_or_init(|| snapshot_name.clone());
     }
-    let export = state.node.get_export_service().begin_export(&namespace, snapshot, identity).await?;
+    let export = state
+        .node
+        .get_export_service()
+        .replace_export(&namespace, snapshot, output_key.map(hash_key), identity)
+        .await?;
     let details = AuditDetails { job_id: Some(export.job_id), ..AuditDetails::from_version(export.version) };
     Ok(details.attach_to(describe_export(export)))
 }

@@ -1,11 +1,13 @@
 //! An output directory, local or in a bucket, in which files appear whole or not at all.
 
 use std::collections::BTreeMap;
+use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use tempfile::NamedTempFile;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::bulk::bucket::{Bucket, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
@@ -17,6 +19,7 @@ pub enum OutputDirectory {
     /// The prefix is empty or ends with a slash.
     Remote {
         bucket: Bucket,
+        endpoint: Option<String>,
         prefix: String,
     },
 }
@@ -28,7 +31,19 @@ impl OutputDirectory {
             return Ok(Self::Local(location.into()));
         };
         let prefix = if key.is_empty() || key.ends_with('/') { key.to_owned() } else { format!("{key}/") };
-        Ok(Self::Remote { bucket: Bucket::open(bucket_url, connection)?, prefix })
+        Ok(Self::Remote {
+            bucket: Bucket::open(bucket_url, connection)?,
+            endpoint: connection.create_store_config(bucket_url)?.endpoint,
+            prefix,
+        })
+    }
+
+    /// Returns a text that is equal for the commands that write to this directory.
+    pub fn identify_output(&self) -> anyhow::Result<String> {
+        match self {
+            Self::Local(path) => identify_local_output(&path.canonicalize()?),
+            Self::Remote { bucket, endpoint, prefix } => Ok(format!("{endpoint:?} {}/{prefix}", bucket.url)),
+        }
     }
 
     /// Lists the files by name, except hidden ones and markers. The value is an error if the entry is not a readable file.
@@ -42,7 +57,7 @@ impl OutputDirectory {
                     files.insert(entry.file_name().to_string_lossy().into_owned(), file);
                 }
             }
-            Self::Remote { bucket, prefix } => {
+            Self::Remote { bucket, prefix, .. } => {
                 for entry in list_directory(&bucket.store, prefix).await? {
                     let file = InputFile::from_object(bucket, &entry);
                     files.insert(entry.key[prefix.len()..].to_owned(), Ok(file));
@@ -57,7 +72,7 @@ impl OutputDirectory {
 
     pub async fn write_file(&self, name: &str, content: Vec<u8>) -> anyhow::Result<()> {
         match self {
-            Self::Remote { bucket, prefix } => {
+            Self::Remote { bucket, prefix, .. } => {
                 Ok(bucket.write_object(&format!("{prefix}{name}"), content.into()).await?)
             }
             Self::Local(directory) => {
@@ -73,18 +88,56 @@ impl OutputDirectory {
     }
 }
 
-/// Creates a temporary file beside `path`, with the permissions of an ordinary new file.
+/// Includes the host name, because several machines can export to equal paths at the same time.
+pub fn identify_local_output(path: &Path) -> anyhow::Result<String> {
+    let directory = path.with_file_name(".").canonicalize()?;
+    Ok(format!("{:?}", (rustix::system::uname().nodename(), directory, path.file_name())))
+}
+
+/// Creates a temporary file beside `path`, with the permissions of an ordinary new file. Removes those that killed
+/// commands have left for `path`, which hold rows.
 pub fn create_hidden_file(path: &Path) -> anyhow::Result<NamedTempFile> {
     let directory = path.parent().context("the path has no file name")?;
-    let file = tempfile::Builder::new()
-        .prefix(".pagevec-export-")
-        .make_in(directory, |path| std::fs::File::create_new(path));
-    file.with_context(|| format!("cannot create {}", path.display()))
+    let prefix =
+        format!(".pagevec-export-{:016x}-", xxh3_64(path.file_name().unwrap_or_default().as_encoded_bytes()));
+    for entry in path.with_file_name(".").read_dir().into_iter().flatten().flatten() {
+        // A running command holds the lock from before its first write.
+        if entry.file_name().to_string_lossy().starts_with(&prefix)
+            && entry.metadata().is_ok_and(|metadata| metadata.len() > 0)
+            && File::open(entry.path()).is_ok_and(|file| file.try_lock_shared().is_ok())
+        {
+            std::fs::remove_file(entry.path()).ok();
+        }
+    }
+    let file = tempfile::Builder::new().prefix(&prefix).make_in(directory, |path| File::create_new(path));
+    let file = file.with_context(|| format!("cannot create {}", path.display()))?;
+    // On a file system without locks, no command removes the file.
+    file.as_file().lock().ok();
+    Ok(file)
 }
 
 /// Makes the file durable, and then its name.
 pub fn publish_file(file: NamedTempFile, path: &Path) -> anyhow::Result<()> {
     file.as_file().sync_all()?;
     file.persist(path).with_context(|| format!("cannot write {}", path.display()))?;
-    Ok(std::fs::File::open(path.with_file_name("."))?.sync_all()?)
+    Ok(File::open(path.with_file_name("."))?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_hidden_file_of_an_ended_command_is_removed() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("rows.parquet");
+        let [running, killed] = [(); 2].map(|()| {
+            let mut file = create_hidden_file(&path).unwrap();
+            file.write_all(b"rows").unwrap();
+            file
+        });
+        killed.as_file().unlock().unwrap();
+        create_hidden_file(&path).unwrap();
+        assert_eq!([running.path().exists(), killed.path().exists()], [true, false]);
+    }
 }

@@ -21,7 +21,7 @@ use pagevec_index::RowBatch;
 use reqwest::Method;
 use tempfile::NamedTempFile;
 
-use self::directory::{OutputDirectory, create_hidden_file, publish_file};
+use self::directory::{OutputDirectory, create_hidden_file, identify_local_output, publish_file};
 use self::encode::create_parquet_file;
 use super::bucket::split_bucket_url;
 use super::formats::read_manifest;
@@ -79,7 +79,7 @@ async fn export_to_file(
     path: PathBuf,
 ) -> anyhow::Result<(ExportJob, usize)> {
     let (file, temporary_path) = create_hidden_file(&path)?.into_parts();
-    let job = ExportJob::open(pool, transfer, snapshot, None).await?;
+    let job = ExportJob::open(pool, transfer, snapshot, identify_local_output(&path)?, None).await?;
     let outcome = run_until_stopped(listen_for_stop()?, async {
         let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;
         run_blocking(move || {
@@ -110,7 +110,7 @@ async fn export_to_directory(
     let parse_job_id = |name: &String| name.strip_prefix(&name_prefix)?.split('-').next()?.parse().ok();
     let job_id =
         existing_files.keys().next().map(|name| parse_job_id(name).context(NOT_RESUMABLE)).transpose()?;
-    let job = match ExportJob::open(pool, transfer, snapshot, job_id).await {
+    let job = match ExportJob::open(pool, transfer, snapshot, directory.identify_output()?, job_id).await {
         Err(error) if job_id.is_some() && is_not_found(&error) => return Err(error.context(NOT_RESUMABLE)),
         job => job?,
     };
@@ -163,7 +163,7 @@ async fn export_to_directory(
             return Err(error.context("the export was interrupted; repeat the command to resume it"));
         }
         Err(error) => {
-            // Without a file, no later command can find the job.
+            // Without a file, no later command can resume the job.
             job.pool.release_job(&job.path).await;
             return Err(error.context("nothing was exported"));
         }
@@ -204,11 +204,12 @@ struct ExportJob {
 }
 
 impl ExportJob {
-    /// Resumes the job `job_id`, or begins a new one.
+    /// Resumes the job `job_id`, or begins a new one. That releases the job of a killed command with `output_key`.
     async fn open(
         pool: NodePool,
         transfer: &TransferArguments,
         snapshot: Option<String>,
+        output_key: String,
         job_id: Option<u64>,
     ) -> anyhow::Result<Self> {
         let path = format!("{}/exports", transfer.format_namespace_path());
@@ -216,8 +217,10 @@ impl ExportJob {
             Some(job_id) => pool.get_json(&format!("{path}/{job_id}")).await?,
             None => {
                 // Without the key, each attempt whose response is lost would leave a job open.
-                let (key, body) =
-                    (rand::random::<u128>().to_string(), serde_json::json!({"snapshot": snapshot}));
+                let (key, body) = (
+                    rand::random::<u128>().to_string(),
+                    serde_json::json!({"snapshot": snapshot, "output_key": output_key}),
+                );
                 pool.send_request(async |client| {
                     client.with_idempotency_key(&key).send_json(Method::POST, &path, &body).await
                 })

@@ -439,7 +439,6 @@ fn format_flags(read_options: &str) -> String {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the killed export has left its job")]
 async fn a_repeated_export_releases_the_job_of_a_killed_one() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let (node, path) =
