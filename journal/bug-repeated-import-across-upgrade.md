@@ -6,10 +6,16 @@
 
 **Cause.** Those releases derived other resume keys from the same files and flags.
 
-**Fix.** The command also sends their keys, which select a committed import. An import that was published before the
-upgrade remains unprotected: formats 1 to 3 discard its key, so nothing distinguishes the repetition from a new import,
-and a refusal would hit every valid import into such a namespace.
+**Fix.** The command also sends their keys, which select a committed import.
 
-**Cost.** One more read of the head for each import.
+Formats 1 to 3 discard the key at the publication. The head therefore keeps the time of the last such publication. If all files are older,
+the command commits with `on_conflict: fail`, so a repetition is refused once one of its ids has a row. `--confirm-reimport` overrides that.
 
-**Test.** `a_repeated_command_finds_the_import_of_format_1`, and the same for formats 2 and 3.
+**Open.** If every row of that import has been deleted, the repetition restores them. The bucket then has no trace of the files or their
+ids, so the command is indistinguishable from one for new rows. Refusing all older files would fail every later batch of a migration.
+
+**Cost.** Two more reads of the head for each import. In such a namespace, older files that replace rows always need the flag.
+
+**Test.** `a_repeated_command_finds_the_import_of_format_1`, the same for formats 2 and 3, and
+`repeating_an_import_that_was_published_before_the_upgrade_needs_a_confirmation`, on a bucket that the release of format 3 wrote.
+`repeating_an_import_of_format_3_whose_rows_are_all_deleted_keeps_the_deletes` is expected to fail.

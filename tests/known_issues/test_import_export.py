@@ -1,15 +1,10 @@
 """Imports and exports."""
 
-import json
 import signal
 import subprocess
 
 import pytest
 from local_cluster import BINARY_DIRECTORY, ENVIRONMENT, wait_until
-
-
-class DeletedRowRestored(Exception):
-    pass
 
 
 class RestartedNodeIgnored(Exception):
@@ -18,21 +13,6 @@ class RestartedNodeIgnored(Exception):
 
 class SharedImportCancelled(Exception):
     pass
-
-
-@pytest.mark.xfail(raises=DeletedRowRestored, strict=True)
-def test_repeating_an_import_that_was_published_before_the_upgrade_keeps_deletes(cluster):
-    node, path, row = cluster.start_node("all"), cluster.directory / "rows.jsonl", {"id": 1, "vector": [1]}
-    path.write_text(json.dumps(row))
-    # Formats 1 to 3 discard the resume key at the publication, which leaves the state of an import without a key.
-    node.retry_request("POST", "/v1/namespaces/docs/imports", {})
-    node.retry_request("PUT", "/v1/namespaces/docs/imports/1/parts/0", {"upsert_rows": [row]})
-    node.retry_request("POST", "/v1/namespaces/docs/imports/1/commit", {"part_count": 1})
-    wait_until("the import is published", lambda: node.count_rows() == 1)
-    node.write_rows({"deletes": [1]})
-    cluster.run_command(node, "import", "--namespace=docs", path)
-    if node.count_rows() != 0:
-        raise DeletedRowRestored
 
 
 @pytest.mark.xfail(raises=RestartedNodeIgnored, strict=True)

@@ -52,6 +52,9 @@ pub struct Head<S, I> {
     /// The most recent published imports with a resume key that no client has acknowledged, oldest first.
     #[serde(default)]
     pub unacknowledged_imports: VecDeque<PublishedImport>,
+    /// See [`Self::find_unidentified_import_ms`]. `None` until the first publication in format 5.
+    #[serde(default)]
+    pub unidentified_import_ms: Option<u64>,
     /// The most recent index publications, oldest first.
     pub publications: VecDeque<Publication>,
     /// Wall-clock time from which an indexer has work to do, or `None` if the namespace is settled.
@@ -87,6 +90,9 @@ pub struct PublishedImport {
     pub id: u64,
     /// The version that published the rows.
     pub version: u64,
+    /// Whether that client acknowledges publications. If not, it may have finished.
+    #[serde(default)]
+    pub is_awaited: bool,
 }
 
 /// A request to erase all rows that were deleted or overwritten up to a version.
@@ -303,6 +309,7 @@ impl<S, I> Default for Head<S, I> {
             finished_imports: VecDeque::new(),
             refused_imports: VecDeque::new(),
             unacknowledged_imports: VecDeque::new(),
+            unidentified_import_ms: None,
             publications: VecDeque::new(),
             maintenance_due_ms: None,
             log_only_until_ms: None,
@@ -364,8 +371,8 @@ impl<S, I> Head<S, I> {
     }
 
     /// Retains the `resume_key` of the import `job_id`, which this version publishes.
-    pub fn record_resume_key(&mut self, job_id: u64, resume_key: u128) {
-        let import = PublishedImport { resume_key, id: job_id, version: self.version };
+    pub fn record_resume_key(&mut self, job_id: u64, resume_key: u128, is_awaited: bool) {
+        let import = PublishedImport { resume_key, id: job_id, version: self.version, is_awaited };
         append_to_history(&mut self.unacknowledged_imports, import, HISTORY_LENGTH);
     }
 
@@ -376,8 +383,35 @@ impl<S, I> Head<S, I> {
         imports.find(|(id, _)| *id == job_id).map(|(_, version)| version)
     }
 
+    /// Returns a wall-clock time at or after each publication of an import by formats 1 to 3, which discarded its resume
+    /// key, or 0 without one.
+    pub fn find_unidentified_import_ms(&self) -> u64 {
+        self.unidentified_import_ms.unwrap_or_else(|| {
+            let is_identified = |job_id| {
+                self.import_commits.iter().any(|(id, ..)| *id == job_id)
+                    || self.unacknowledged_imports.iter().any(|import| import.id == job_id)
+            };
+            let Some((_, version)) = self.finished_imports.iter().rfind(|(id, _)| !is_identified(*id)) else {
+                return 0;
+            };
+            let publication = self.publications.iter().find(|publication| publication.version >= *version);
+            publication.map_or(self.updated_at_ms, |publication| publication.time_ms)
+        })
+    }
+
+    /// Returns whether the client of the published import `job_id` may have finished, and the rows may have changed since.
+    pub fn is_import_ambiguous(&self, job_id: u64) -> bool {
+        let is_last_change = |version| {
+            (self.publications.iter())
+                .any(|entry| entry.version == version && entry.time_ms >= self.updated_at_ms)
+        };
+        (self.unacknowledged_imports.iter())
+            .any(|import| import.id == job_id && !import.is_awaited && !is_last_change(import.version))
+    }
+
     /// Records `publication`, which completes the import `import_id` if there is one.
     pub fn record_publication(&mut self, publication: Publication, import_id: Option<u64>) {
+        self.unidentified_import_ms = Some(self.find_unidentified_import_ms());
         append_to_history(&mut self.publications, publication, HISTORY_LENGTH);
         if let Some(import_id) = import_id {
             self.jobs.retain(|job| job.id != import_id);

@@ -45,6 +45,15 @@ pub enum ImportStatus {
     },
 }
 
+/// What a client needs to tell the repetition of an interrupted command from a new import.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct ImportHistory {
+    /// See [`Head::is_import_ambiguous`].
+    pub is_ambiguous: bool,
+    /// See [`Head::find_unidentified_import_ms`].
+    pub unidentified_import_ms: u64,
+}
+
 /// Accepts the parts of imports, and commits them.
 pub struct ImportService {
     pub(crate) cluster: Arc<Cluster>,
@@ -105,6 +114,15 @@ impl ImportService {
             let is_uploading = |id| find_import(&head, id).is_ok_and(|import| import.commit.is_none());
             request.find_resumed_import(&head).filter(|&id| !is_uploading(id))
         }))
+    }
+
+    /// Returns what the head leaves open about earlier imports of the input of `job_id`.
+    pub async fn describe_import_history(&self, name: &str, job_id: u64) -> Result<ImportHistory> {
+        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+        Ok(ImportHistory {
+            is_ambiguous: head.is_import_ambiguous(job_id),
+            unidentified_import_ms: head.find_unidentified_import_ms(),
+        })
     }
 
     /// Adds the attributes of `schema` to an uploading import, so that later parts do not have to imply their types.

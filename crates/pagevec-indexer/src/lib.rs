@@ -54,7 +54,7 @@ mod worker_pool;
 pub use capacity::{Capacity, choose_child_count, choose_copy_count};
 pub use config::IndexerConfig;
 pub use export_service::{ExportDescription, ExportService};
-pub use import_service::{ImportService, ImportStatus};
+pub use import_service::{ImportHistory, ImportService, ImportStatus};
 pub use indexer::Indexer;
 pub use namespace_copy::{CopyOutcome, NamespaceCopy};
 pub use planner::{Compaction, CompactionPolicy};

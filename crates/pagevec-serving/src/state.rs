@@ -22,6 +22,9 @@ pub type Run = pagevec_catalog::Run<RunInfo>;
 pub struct ImportState {
     /// Lets a restarted client find its import.
     pub resume_key: Option<u128>,
+    /// See [`pagevec_catalog::PublishedImport::is_awaited`].
+    #[serde(default)]
+    pub is_awaited: bool,
     /// What the client declared. It applies to every part.
     pub declaration: SchemaUpdate,
     /// The attributes and options that the stored parts need. The commit adds those of the namespace, which adopts the

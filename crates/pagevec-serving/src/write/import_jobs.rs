@@ -40,11 +40,16 @@ impl ImportRequest {
         if let Some(job_id) = self.find_resumed_import(head) {
             return Err(Error::new(ErrorCode::Conflict, format!("import {job_id} has the same resume_key")));
         }
-        let Self { declaration, filterable_names, resume_key, .. } = self.clone();
+        let Self { declaration, filterable_names, resume_key, resumes_published: is_awaited } = self.clone();
         if let Some(schema) = &head.schema {
             WriteRequest { filterable_names, ..Default::default() }.conform(Some(schema))?;
         }
-        begin_import(head, ImportState { resume_key, declaration, ..Default::default() }, now_ms, limits)
+        begin_import(
+            head,
+            ImportState { resume_key, is_awaited, declaration, ..Default::default() },
+            now_ms,
+            limits,
+        )
     }
 }
 

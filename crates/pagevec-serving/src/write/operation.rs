@@ -311,9 +311,10 @@ impl IndexChange {
             head.is_provisional = false;
         }
         if let Some(import_id) = self.import_id
-            && let Some(resume_key) = find_import(head, import_id)?.resume_key
+            && let &ImportState { resume_key: Some(resume_key), is_awaited, .. } =
+                find_import(head, import_id)?
         {
-            head.record_resume_key(import_id, resume_key);
+            head.record_resume_key(import_id, resume_key, is_awaited);
         }
         if self.discards_rows {
             head.discarded_at_ms = Some(now_ms);
@@ -446,7 +447,7 @@ mod tests {
             head.record_publication(publication, Some(version));
             head.record_refused_import(version, 1 << 21);
             head.record_import_commit(version, 1 << 20, true);
-            head.record_resume_key(version, u128::MAX);
+            head.record_resume_key(version, u128::MAX, true);
             receipts.record(receipt, usize::MAX);
         }
 

@@ -30,6 +30,8 @@ pub struct InputFile {
     pub size: u64,
     /// Changes when the content changes.
     pub revision: String,
+    /// Wall-clock time of the last change.
+    pub modified_at_ms: u64,
     content: Content,
     /// The decoders of some formats keep only the text of a read error, so its kind is recorded here.
     has_failed_read: Arc<AtomicBool>,
@@ -68,6 +70,7 @@ impl InputFile {
             name: path.into(),
             size: metadata.len(),
             revision,
+            modified_at_ms: (modified_ns / 1_000_000) as u64,
             content,
             has_failed_read: Arc::default(),
         })
@@ -82,7 +85,14 @@ impl InputFile {
             confirms_reads: true,
             runtime: Handle::current(),
         };
-        Self { name: name.into(), size: entry.size, revision, content, has_failed_read: Arc::default() }
+        Self {
+            name: name.into(),
+            size: entry.size,
+            revision,
+            modified_at_ms: entry.last_modified_ms,
+            content,
+            has_failed_read: Arc::default(),
+        }
     }
 
     pub fn from_bytes(name: &str, bytes: Bytes) -> Self {
@@ -90,6 +100,7 @@ impl InputFile {
             name: name.into(),
             size: bytes.len() as u64,
             revision: name.to_owned(),
+            modified_at_ms: 0,
             content: Content::Memory(bytes),
             has_failed_read: Arc::default(),
         }

@@ -1,7 +1,7 @@
 //! The JSON bodies of the import and export routes, shared by the server and the commands.
 
 use pagevec_index::{InvalidInput, Schema, SchemaUpdate, WriteRequest, format_metric, parse_metric};
-use pagevec_node::{BuildProgress, ConflictPolicy};
+use pagevec_node::{BuildProgress, ConflictPolicy, ImportHistory};
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
@@ -78,6 +78,9 @@ pub struct BeginImportResponse {
     pub import_id: u64,
     /// The answering node accepts a binary part if neither it nor its decoded rows exceed this size.
     pub max_part_bytes: usize,
+    /// Present if the request has `resume_published`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub history: Option<ImportHistory>,
 }
 
 /// A stored part of an import.

@@ -7,7 +7,7 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use pagevec_index::RowBatch;
-use pagevec_node::{ExportDescription, ImportRequest, ImportStatus, MemoryReservation};
+use pagevec_node::{Error, ErrorCode, ExportDescription, ImportRequest, ImportStatus, MemoryReservation};
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
@@ -72,8 +72,18 @@ async fn begin_import(
         None => service.begin_import(&namespace, request, identity).await?,
     };
     let max_part_bytes = get_max_part_bytes(&state);
+    let history = match resume_published {
+        // The import is open, so no error may deny that effect.
+        true => Some(service.describe_import_history(&namespace, import_id).await.map_err(|error| {
+            Error::new(
+                ErrorCode::OutcomeUnknown,
+                format!("import {import_id} is open, but describing it failed: {error}"),
+            )
+        })?),
+        false => None,
+    };
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
-    Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes })))
+    Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes, history })))
 }
 
 fn hash_key(key: String) -> u128 {

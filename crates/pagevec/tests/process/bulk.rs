@@ -4,6 +4,7 @@ mod faults;
 mod listings;
 mod multiple_nodes;
 mod proxy;
+mod upgrades;
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;

@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use pagevec_index::{RowBatch, Schema};
-use pagevec_node::ConflictPolicy;
+use pagevec_node::{ConflictPolicy, ImportHistory};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -30,6 +30,9 @@ const MAX_UPLOAD_BYTES: usize = 36 << 20;
 /// Covers the header and the checksum of an encoded part.
 const ENCODING_OVERHEAD_BYTES: usize = 64;
 
+const IMPLICIT_IDS_ADVICE: &str = "The files have no id column, so their ids are row numbers from 0. Pass a \
+    --first-id above the namespace's ids to add the rows, --first-id 0 to replace rows, or --id-column";
+
 /// The job has a part with other rows than this command has read, and was therefore cancelled.
 #[derive(Debug, thiserror::Error)]
 #[error("the uploaded part {0} has other rows than the files give now")]
@@ -41,6 +44,9 @@ pub struct ImportJob {
     /// The schema that this command began the job with.
     initial_schema: Schema,
     max_part_bytes: usize,
+    pub history: ImportHistory,
+    /// Why the import may replace no row, and the remedy. `None` if it may.
+    pub conflict_advice: Option<&'static str>,
 }
 
 impl ImportJob {
@@ -61,7 +67,8 @@ impl ImportJob {
             earlier_resume_keys,
         };
         let path = format!("{namespace_path}/imports");
-        let BeginImportResponse { import_id, max_part_bytes } = pool.post_json(&path, &request).await?;
+        let BeginImportResponse { import_id, max_part_bytes, history } =
+            pool.post_json(&path, &request).await?;
         let path = format!("{path}/{import_id}");
         // Any node can get any part.
         let states = pool.get_json_from_each_node(&path).await;
@@ -71,7 +78,14 @@ impl ImportJob {
         });
         let max_part_bytes = limits.fold(max_part_bytes, usize::min);
         let max_part_bytes = max_part_bytes.saturating_sub(ENCODING_OVERHEAD_BYTES).min(MAX_UPLOAD_BYTES);
-        Ok(Self { pool, path, initial_schema, max_part_bytes })
+        Ok(Self {
+            pool,
+            path,
+            initial_schema,
+            max_part_bytes,
+            history: history.unwrap_or_default(),
+            conflict_advice: None,
+        })
     }
 
     pub async fn get_state(&self) -> anyhow::Result<ImportState> {
@@ -121,8 +135,8 @@ impl ImportJob {
         concurrency: usize,
     ) -> anyhow::Result<(CommitImportRequest, usize)> {
         let progress = &start_progress_bar("uploading", BYTES_TEMPLATE, total_bytes);
-        let (mut schema, mut row_count, mut on_conflict) =
-            (self.initial_schema.clone(), 0, ConflictPolicy::Replace);
+        let (mut schema, mut row_count) = (self.initial_schema.clone(), 0);
+        let mut on_conflict = self.conflict_advice.map_or(ConflictPolicy::Replace, |_| ConflictPolicy::Fail);
         let batches = parts.and_then(|part| {
             if part.has_implicit_ids {
                 on_conflict = ConflictPolicy::Fail;
@@ -217,11 +231,10 @@ impl ImportJob {
         let mut display = BuildDisplay::start_display();
         loop {
             let state = match self.get_state().await {
-                // Only an import with implicit ids can be refused after its commit.
-                Err(error) if has_status(&error, 400) => bail!(
-                    "{error:#}\nThe files have no id column, so their ids are row numbers from 0. Pass a --first-id \
-                     above the namespace's ids to add the rows, --first-id 0 to replace rows, or --id-column"
-                ),
+                // Only an import that may replace no row can be refused after its commit.
+                Err(error) if has_status(&error, 400) => {
+                    bail!("{error:#}\n{}", self.conflict_advice.unwrap_or(IMPLICIT_IDS_ADVICE))
+                }
                 state => state.context("cannot follow the committed import")?,
             };
             match state {

@@ -23,7 +23,7 @@ mod types;
 
 use std::time::Instant;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
 
 use self::files::resolve_files;
@@ -41,6 +41,10 @@ use super::run_until_stopped;
 use crate::cli::{ConnectionArguments, listen_for_stop};
 use crate::output::{eprint_line, print_line};
 
+const REIMPORT_ADVICE: &str = "An earlier release may have imported these files, and has not recorded whether \
+    its command finished. If this command repeats an interrupted one, that import is complete. To import the files \
+    again, which undoes later writes and deletes of their rows, pass --confirm-reimport";
+
 #[derive(Debug, clap::Args)]
 pub struct ImportArguments {
     /// Paths, or URLs such as s3://BUCKET/KEY. A directory means every file below it
@@ -54,6 +58,9 @@ pub struct ImportArguments {
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT_CHUNK_BYTES as u64,
         value_parser = clap::value_parser!(u64).range(1..=MAX_PART_BYTES as u64))]
     part_size: u64,
+    /// Import the files even if an earlier release may have imported them, which undoes later writes to their rows
+    #[arg(long)]
+    confirm_reimport: bool,
     #[command(flatten)]
     read_options: ReadOptions,
     #[command(flatten, next_help_heading = "Files in a bucket")]
@@ -113,9 +120,25 @@ async fn upload_files(
     // The first part supplies the dimension and the id type, and most mistakes show before a job exists.
     let first_part = parts.try_next().await?.context("the files have no rows")?;
     let (resume_key, earlier_keys) = compute_resume_keys(arguments, files, &partition_values);
-    let job =
-        ImportJob::begin(pool.clone(), namespace_path, first_part.schema.clone(), resume_key, earlier_keys)
-            .await?;
+    let begin_job = || {
+        let schema = first_part.schema.clone();
+        ImportJob::begin(pool.clone(), namespace_path, schema, resume_key.clone(), earlier_keys.clone())
+    };
+    let mut job = begin_job().await?;
+    // Each of the keys can have such an import.
+    while job.history.is_ambiguous {
+        ensure!(
+            arguments.confirm_reimport,
+            "nothing was imported: the namespace has changed since an equal import\n{REIMPORT_ADVICE}"
+        );
+        job.acknowledge_publication().await?;
+        job = begin_job().await?;
+    }
+    // Formats 1 to 3 have discarded the key of a published import. A repetition of one would replace its rows.
+    let is_older = |file: &InputFile| file.modified_at_ms < job.history.unidentified_import_ms;
+    if files.iter().all(is_older) && !arguments.confirm_reimport && !first_part.has_implicit_ids {
+        job.conflict_advice = Some(REIMPORT_ADVICE);
+    }
     match job.get_state().await? {
         ImportState::Uploading { parts: stored_parts, .. } => {
             let parts = futures::stream::iter([Ok(first_part)]).chain(parts);

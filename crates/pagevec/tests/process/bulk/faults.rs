@@ -336,8 +336,13 @@ async fn repeat_import_with_path(flags: &str, is_relative: bool) {
     wait_until("the import is published", async || count_rows(&node.api).await == 1).await;
     node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
     let location = if is_relative { Path::new("rows.jsonl") } else { path.as_path() };
-    expect_success(create_import(&node.api, location).current_dir(path.parent().unwrap())).await;
+    let mut command = create_import(&node.api, location);
+    // The earlier command may have finished, so a success without an import could be wrong too.
+    let message = expect_failure(command.current_dir(path.parent().unwrap())).await;
+    assert!(message.contains("--confirm-reimport"), "{message}");
     assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
+    expect_success(command.arg("--confirm-reimport")).await;
+    assert_eq!(count_rows(&node.api).await, 1);
 }
 
 #[tokio::test]

@@ -1,0 +1,71 @@
+//! Imports into the bucket in `tests/imported_bucket/`. The commit `fb4cb34`, of format 3, has imported the rows 1 and 2
+//! into its namespace `docs`.
+
+use std::fs::File;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use super::faults::put_object;
+use super::*;
+
+struct UpgradedCluster {
+    node: Node,
+    directory: tempfile::TempDir,
+    _store: TestStore,
+}
+
+impl UpgradedCluster {
+    async fn start_with_deletes(deleted_ids: &[u64]) -> Self {
+        let (store, root) = (start_store(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/imported_bucket"));
+        for entry in walkdir::WalkDir::new(root).into_iter().map(Result::unwrap) {
+            if entry.file_type().is_file() {
+                let key = entry.path().strip_prefix(root).unwrap().to_str().unwrap();
+                put_object(
+                    &store.get_endpoint(),
+                    &format!("test/{key}"),
+                    std::fs::read(entry.path()).unwrap(),
+                )
+                .await;
+            }
+        }
+        let node = Node::start(&store, &[]).await;
+        node.api.post_body("docs", json!({"deletes": deleted_ids})).await.expect_success();
+        Self { node, directory: tempfile::tempdir().unwrap(), _store: store }
+    }
+
+    fn create_import(&self, ids: &[u64], modification_time: SystemTime) -> Command {
+        let path = self.directory.path().join("rows.json");
+        let rows: Json = ids.iter().map(|id| json!({"id": id, "vector": [1, 2]})).collect();
+        std::fs::write(&path, rows.to_string()).unwrap();
+        File::open(&path).unwrap().set_modified(modification_time).unwrap();
+        create_bulk_command("import", &self.node.api, "docs", path)
+    }
+
+    async fn list_ids(&self) -> Vec<u64> {
+        let rows = list_rows(&self.node.api, "docs").await;
+        rows.as_array().unwrap().iter().map(|row| row["id"].as_u64().unwrap()).collect()
+    }
+}
+
+#[tokio::test]
+async fn repeating_an_import_that_was_published_before_the_upgrade_needs_a_confirmation() {
+    let cluster = UpgradedCluster::start_with_deletes(&[1]).await;
+    // Neither an older file with other rows nor a newer file can repeat that import.
+    expect_success(&mut cluster.create_import(&[3], UNIX_EPOCH)).await;
+    expect_success(&mut cluster.create_import(&[3, 4], UNIX_EPOCH + std::time::Duration::from_secs(1 << 32)))
+        .await;
+
+    let mut command = cluster.create_import(&[1, 2], UNIX_EPOCH);
+    let message = expect_failure(&mut command).await;
+    assert!(message.contains("--confirm-reimport"), "{message}");
+    assert_eq!(cluster.list_ids().await, [2, 3, 4]);
+    expect_success(command.arg("--confirm-reimport")).await;
+    assert_eq!(cluster.list_ids().await, [1, 2, 3, 4]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted rows are back")]
+async fn repeating_an_import_of_format_3_whose_rows_are_all_deleted_keeps_the_deletes() {
+    let cluster = UpgradedCluster::start_with_deletes(&[1, 2]).await;
+    cluster.create_import(&[1, 2], UNIX_EPOCH).output().await.unwrap();
+    assert!(cluster.list_ids().await.is_empty(), "the deleted rows are back");
+}
