@@ -14,9 +14,23 @@ That shortens the time, and does not close the gap. The store can apply a PUT th
 object with which a purge could fence it.
 Reading the head before the upload only moves the pause. An `If-Match` on a placeholder object would add a round to each write, and MinIO accepts it
 for a deleted key.
-A node that dies, or that resumes between the listing and the proof, still leaves its upload to the deadline or the next purge. So do the uploads of indexers.
+A node that dies, or that resumes between the listing and the proof, still leaves its upload to the deadline or the next purge. So does an indexer that only ran a step.
+A leader whose term was revoked, and that finds a newer proof, commits a version, which leads to another listing.
 A node that has stored an import part reads the head once more, and deletes the part if the import has ended.
+
+## Why no protocol closes the gap
+
+A PUT of plaintext can be delayed for any time after its sender has died, and the nodes cannot observe it. So a proof is safe only if the store refuses
+that PUT, or if its bytes are useless.
+
+- The store evaluates conditions only on the same key. `If-None-Match` would need a permanent tombstone under every key that any node may have
+  chosen, and `If-Match` on a placeholder does not hold on MinIO, where it accepts a deleted key.
+- A signature expires for the start of a request, not for its body.
+- Waiting for all senders would let one dead node block every purge.
+- Encrypting each artifact with a key that only the conditional swap stores would work. It changes the format of every object, and adds a
+  decryption to every range read. It was not built.
 
 ## Tests
 
-`committer_that_was_paused_through_a_purge_deletes_its_upload`, `part_that_is_stored_after_the_cancellation_of_its_import_is_deleted`. `upload_that_takes_effect_after_a_purge_stores_no_row` is expected to fail.
+`committer_that_was_paused_through_a_purge_deletes_its_upload`, `leader_that_was_paused_through_a_purge_has_its_uploads_collected`,
+`part_that_is_stored_after_the_cancellation_of_its_import_is_deleted`. `upload_that_takes_effect_after_a_purge_stores_no_row` is expected to fail.

@@ -54,11 +54,23 @@ pub async fn backfill_creation_markers(store: &Store) -> Result<(), StoreError> 
     if store.get(BACKFILL_KEY, Priority::Head).await?.is_some() {
         return Ok(());
     }
-    let (mut marker_keys, mut cursor) = (BTreeSet::new(), None::<String>);
+    let names = list_names_with_artifacts(store, Priority::Warming).await?;
+    store
+        .put_empty_objects(names.iter().map(|name| format_marker_key(name)).collect(), Priority::Warming)
+        .await?;
+    store.put_empty_objects(vec![BACKFILL_KEY.to_owned()], Priority::Head).await
+}
+
+/// Returns the namespaces that have an artifact. It lists at most two pages of each of their directories.
+pub async fn list_names_with_artifacts(
+    store: &Store,
+    priority: Priority,
+) -> Result<BTreeSet<String>, StoreError> {
+    let (mut names, mut cursor) = (BTreeSet::new(), None::<String>);
     loop {
-        let page = store.list("", cursor.as_deref(), Some(BACKFILL_PAGE_SIZE), Priority::Warming).await?;
+        let page = store.list("", cursor.as_deref(), Some(BACKFILL_PAGE_SIZE), priority).await?;
         for entry in &page {
-            marker_keys.extend(parse_artifact_directory(&entry.key).map(|(_, name)| format_marker_key(name)));
+            names.extend(parse_artifact_directory(&entry.key).map(|(_, name)| name.to_owned()));
         }
         let last_key = page.get(BACKFILL_PAGE_SIZE - 1).map(|entry| entry.key.as_str());
         let Some(last_key) = last_key.filter(|&key| key < ARTIFACT_KEY_END) else { break };
@@ -68,6 +80,5 @@ pub async fn backfill_creation_markers(store: &Store) -> Result<(), StoreError> 
             None => last_key.to_owned(),
         });
     }
-    store.put_empty_objects(marker_keys.into_iter().collect(), Priority::Warming).await?;
-    store.put_empty_objects(vec![BACKFILL_KEY.to_owned()], Priority::Head).await
+    Ok(names)
 }

@@ -24,7 +24,9 @@ mod retention;
 mod tombstones;
 pub mod version_1;
 
-pub use creation_markers::{backfill_creation_markers, read_creation_marker, write_creation_marker};
+pub use creation_markers::{
+    backfill_creation_markers, list_names_with_artifacts, read_creation_marker, write_creation_marker,
+};
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use garbage::{GarbageCollector, ListingStatistics, find_proven_version, list_artifacts};

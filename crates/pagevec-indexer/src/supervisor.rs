@@ -13,14 +13,15 @@ use std::time::Duration;
 use futures::future::select;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_catalog::{
-    ArtifactId, PlacementSummary, find_proven_version, get_epoch, list_artifacts, list_namespace_names,
-    read_creation_marker, read_manifest,
+    ArtifactId, PlacementSummary, find_proven_version, get_epoch, list_artifacts, list_names_with_artifacts,
+    list_namespace_names, read_creation_marker, read_manifest,
 };
 use pagevec_cluster::{Cluster, Member, Role};
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
 use pagevec_serving::state::{Head, HeadPair, Manifest, list_committed_imports};
 use pagevec_serving::{
-    LATE_SWAP_DELAY, Namespace, NamespaceRegistry, WAKE_TIMEOUT, Wake, check_namespace_name, find_job_holder,
+    Control, LATE_SWAP_DELAY, Namespace, NamespaceRegistry, WAKE_TIMEOUT, Wake, check_namespace_name,
+    find_job_holder,
 };
 use pagevec_storage::{Environment, Priority};
 use parking_lot::Mutex;
@@ -276,7 +277,7 @@ impl Supervisor {
         let term =
             Term::begin_term(self.catalog.clone(), namespace.clone(), self.cluster.get_local_member().id)
                 .await?;
-        let first_head = term.confirm_head().await?;
+        let (term_id, first_head) = (term.id, term.confirm_head().await?);
         let is_write = |version| first_head.log.iter().rev().any(|entry| get_epoch(entry.id) == version);
         let cause = match head.find_maintenance_job() {
             Some(_) => TermCause::Takeover,
@@ -286,7 +287,17 @@ impl Supervisor {
         let scheduler =
             Scheduler::new(self.services.clone(), term, &first_head, cause, state.flush.clone(), admission)
                 .await?;
-        scheduler.run_until_idle(&state.changed).await?;
+        if let Err(error) = scheduler.run_until_idle(&state.changed).await {
+            // If another leader has completed a purge meanwhile, uploads of this term may have followed its listing.
+            // Any control operation leads to another one.
+            let head = self.catalog.head_reader.confirm_head(namespace).await;
+            if head.is_ok_and(|head| {
+                head.find_job(term_id).is_none() && head.purge.proof != first_head.purge.proof
+            }) {
+                self.catalog.commit_client.commit_control(namespace, Control::Advance).await?;
+            }
+            return Err(error);
+        }
         state.is_head_verified.store(true, Ordering::SeqCst);
         Ok(())
     }
@@ -328,6 +339,8 @@ impl Supervisor {
     /// that were in flight.
     pub(crate) async fn watch_for_orphaned_namespaces(self: Arc<Self>) {
         let mut rescans = self.cluster.subscribe_to_rescans();
+        // A predecessor in this node's slot has not left either.
+        let mut has_departure = self.cluster.get_local_member().generation > 0;
         loop {
             let known = self.cluster.get_members();
             let (departure, rescan) = (pin!(self.wait_for_departure(known)), pin!(rescans.changed()));
@@ -335,8 +348,20 @@ impl Supervisor {
             self.scan_heads_until_success().await;
             if timeout(LATE_SWAP_DELAY, &mut trigger).await.is_err() {
                 self.scan_heads_until_success().await;
-                trigger.await;
+                let scan_first_writes = async {
+                    while has_departure && let Err(error) = self.scan_failed_first_writes().await {
+                        tracing::warn!(%error, "cannot scan the bucket for the objects of failed first writes");
+                        sleep(self.environment.add_jitter(LATE_SWAP_DELAY)).await;
+                    }
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    biased;
+                    _ = trigger => {}
+                    () = scan_first_writes => {}
+                }
             }
+            has_departure = true;
         }
     }
 
@@ -376,6 +401,23 @@ impl Supervisor {
             }
             known = members;
         }
+    }
+
+    /// Wakes the namespaces whose committer has ended between their first upload and their first swap.
+    async fn scan_failed_first_writes(self: &Arc<Self>) -> Result<()> {
+        if !self.cluster.rank("", Role::Indexer).iter().take(2).any(|member| self.cluster.is_local(member)) {
+            return Ok(());
+        }
+        let mut names = list_names_with_artifacts(&self.catalog.store, Priority::Background).await?;
+        for name in list_namespace_names(&self.catalog.store).await? {
+            names.remove(&name);
+        }
+        for name in names.into_iter().filter(|name| check_namespace_name(name).is_ok()) {
+            if self.has_failed_first_write(&name).await? {
+                self.wake_namespace(Wake { namespace: name.into(), flush_version: 0 })?;
+            }
+        }
+        Ok(())
     }
 
     async fn scan_heads_until_success(self: &Arc<Self>) {

@@ -238,6 +238,28 @@ fn committer_that_was_paused_through_a_purge_deletes_its_upload() {
 }
 
 #[test]
+fn leader_that_was_paused_through_a_purge_has_its_uploads_collected() {
+    run_scenario(Topology::default(), async |simulation| {
+        let upload = simulation.intercept(|node, access, key| {
+            INDEXERS.contains(&node) && access == Access::Put && is_data_key(key)
+        });
+        simulation.write(0, NAME, SHAPE, generate_marker_rows(&simulation, 0..40, 7..8)).await.unwrap();
+        let upload = upload.await;
+        let leader = upload.node;
+        simulation.pause_node(leader);
+        delete_rows(&simulation, 7..8).await;
+        wait_for_erasure(&simulation, simulation.purge_namespace(0, NAME).await.unwrap()).await;
+        simulation.wait_until_settled(NAME).await;
+        upload.resume();
+        sleep(Duration::from_secs(1)).await;
+        assert!(contains_marker(&simulation));
+        simulation.resume_node(leader);
+        sleep(Duration::from_secs(60)).await;
+        assert!(!contains_marker(&simulation), "the late upload is still stored");
+    });
+}
+
+#[test]
 fn part_that_is_stored_after_the_cancellation_of_its_import_is_deleted() {
     run_scenario(Topology::default(), async |simulation| {
         let job_id = simulation.begin_import(0, NAME, SHAPE).await.unwrap();
@@ -256,7 +278,6 @@ fn part_that_is_stored_after_the_cancellation_of_its_import_is_deleted() {
 }
 
 #[test]
-#[should_panic(expected = "the log object of the first write was not collected")]
 fn log_object_of_a_first_write_whose_committer_dies_is_collected() {
     let mut topology = Topology::default();
     topology.roles.drain(..2);
