@@ -239,3 +239,37 @@ async fn a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write() {
     keyed_result.unwrap();
     assert!(result.is_ok(), "an unrelated write must not need the archive: {result:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_forwarded_copy_of_a_refused_first_attempt_is_never_executed() {
+    const ADDRESSES: [&str; 2] = ["node-0:1", "node-1:1"];
+    // One of the two nodes forwards to the other.
+    for sender in 0..2 {
+        let (environment, network) =
+            (Environment::simulated(5), MemoryNetwork::new(Duration::from_millis(1)));
+        let (bucket, mut nodes) = (Arc::new(InMemory::new()), Vec::new());
+        for address in ADDRESSES {
+            let config = NodeConfig::new(Role::Query, 64 << 20, address.into());
+            let store = Store::new(bucket.clone(), environment.clone());
+            nodes.push(Node::start(config, store, environment.clone(), network.bind(address)).await.unwrap());
+        }
+        sleep(Duration::from_secs(10)).await;
+        let send_upsert = |is_retry| {
+            let arrival_time_ms = environment.get_unix_time_ms();
+            let identity = WriteIdentity { key_hash: None, fingerprint: 1, is_retry, arrival_time_ms };
+            nodes[sender].write_with_identity(NAME, create_upsert(7..8, 1.0), Some(identity))
+        };
+        send_upsert(true).await.unwrap();
+        nodes[sender].write(NAME, create_delete(7)).await.unwrap();
+        network.block_link(ADDRESSES[sender], ADDRESSES[1 - sender]);
+        assert_eq!(send_upsert(false).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+        let store = Store::new(bucket, environment.clone());
+        let read_log =
+            async || StoredHead::read(&store, NAME, Priority::Query).await.unwrap().head.log.clone();
+        // The former committer learns of the recording before the request reaches it.
+        nodes[1 - sender].describe_namespace(NAME).await.unwrap();
+        network.heal();
+        sleep(Duration::from_secs(10)).await;
+        assert_eq!(read_log().await.len(), 2, "the deleted row is back");
+    }
+}

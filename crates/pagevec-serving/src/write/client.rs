@@ -138,26 +138,30 @@ impl CommitClient {
         let (namespace, operation) = (self.namespaces.open(name)?, Arc::new(operation));
         let start_time = Instant::now();
         let deadline = start_time + self.timeout;
+        // A recording shares the id, so that its receipt keeps a delayed copy of the operation from being executed.
+        let request_id = self.environment.draw_u64();
         'attempt: loop {
-            let mut repetition = match self.commit(&namespace, operation.clone(), identity, deadline).await {
-                Ok(Ok(committed)) => return Ok(committed),
-                Ok(Err(repetition)) => repetition,
-                Err(error)
-                    if error.code == ErrorCode::WriteBacklog
-                        && start_time.elapsed() + BACKLOG_RETRY_DELAY <= backlog_timeout =>
-                {
-                    sleep(BACKLOG_RETRY_DELAY).await;
-                    continue;
-                }
-                Err(error) => return Err(error),
-            };
+            let mut repetition =
+                match self.commit(&namespace, request_id, operation.clone(), identity, deadline).await {
+                    Ok(Ok(committed)) => return Ok(committed),
+                    Ok(Err(repetition)) => repetition,
+                    Err(error)
+                        if error.code == ErrorCode::WriteBacklog
+                            && start_time.elapsed() + BACKLOG_RETRY_DELAY <= backlog_timeout =>
+                    {
+                        sleep(BACKLOG_RETRY_DELAY).await;
+                        continue;
+                    }
+                    Err(error) => return Err(error),
+                };
             let attempt = identity.expect("an operation without an identity is never a repetition");
             loop {
                 let Resolution { response, recording } = (self.repetition_resolver)
                     .resolve_repetition(&namespace, &operation, attempt, repetition, deadline)
                     .await;
                 let Some(recording) = recording else { return response };
-                let outcome = self.commit(&namespace, Arc::new(recording), identity, deadline).await;
+                let outcome =
+                    self.commit(&namespace, request_id, Arc::new(recording), identity, deadline).await;
                 // Concurrent attempts have been matched with all recorded retries, so this one follows them as a new call.
                 if outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Conflict) {
                     continue 'attempt;
@@ -175,7 +179,13 @@ impl CommitClient {
     /// Commits `control` in a swap of its own.
     pub async fn commit_control(&self, namespace: &Arc<Namespace>, control: Control) -> Result<Committed> {
         let outcome = self
-            .commit(namespace, Arc::new(Operation::Control(control)), None, Instant::now() + self.timeout)
+            .commit(
+                namespace,
+                self.environment.draw_u64(),
+                Arc::new(Operation::Control(control)),
+                None,
+                Instant::now() + self.timeout,
+            )
             .await?;
         Ok(outcome.expect("an operation without an identity is never a repetition"))
     }
@@ -184,11 +194,11 @@ impl CommitClient {
     async fn commit(
         &self,
         namespace: &Arc<Namespace>,
+        request_id: u64,
         operation: Arc<Operation>,
         identity: Option<WriteIdentity>,
         deadline: Instant,
     ) -> Result<Result<Committed, Repetition>> {
-        let request_id = self.environment.draw_u64();
         let mut base_version = namespace.get_newest_head().version;
         // Once an attempt has ended without an outcome, it can still be committed at any time. From then
         // on the base must not advance, and a refusal of a later attempt proves nothing.
