@@ -16,7 +16,7 @@ A keyed resumption commits a record with the import's id, for one more swap. A r
 copy the result of that publication, while the head lists it.
 
 The export is not fixed. Its response has a schema, which no record can hold, and a stored description would need a retention of
-its own. The repetition opens no second export.
+its own. The repetition opens no second export. Describing the current version instead would be a wrong answer.
 
 ## Test
 
