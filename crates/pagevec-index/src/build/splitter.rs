@@ -109,6 +109,18 @@ impl Splitter {
         Some(Self { frame, model, children: self.children.clone(), ..*self })
     }
 
+    /// Removes each center that is the mean of too few rows of the training `sample`, such as that of one outlier.
+    pub fn remove_isolated_centers(self, sample: &[f32]) -> Self {
+        let sizes = count_labels(&self.assign(sample), self.child_count);
+        // In a smaller sample, ordinary children have as few rows.
+        if sizes.iter().sum::<usize>() < self.child_count * MIN_CENTER_ROW_COUNT.pow(2) {
+            return self;
+        }
+        let small_children = (0..).zip(sizes).filter(|(_, size)| (1..MIN_CENTER_ROW_COUNT).contains(size));
+        let centers = BTreeMap::from_iter(small_children.map(|(child, _)| (child, None)));
+        if centers.is_empty() { self } else { self.replace_centers(&centers).unwrap_or(self) }
+    }
+
     /// Returns the number of children.
     pub fn get_child_count(&self) -> usize {
         self.child_count

@@ -332,6 +332,19 @@ fn refitted_splitter_keeps_the_children_of_most_rows() {
 }
 
 #[test]
+fn no_center_of_a_splitter_is_an_outlier() {
+    let mut rows = generate_rows(4_000, 16, 9);
+    rows[..16].iter_mut().for_each(|value| *value *= 1e4);
+    let count_companions = |splitter: &Splitter| {
+        let children = splitter.assign(&rows);
+        children[1..].iter().filter(|&&child| child == children[0]).count()
+    };
+    let splitter = Splitter::train(&rows, 16, Metric::EuclideanSquared, 20, 0);
+    assert_eq!(count_companions(&splitter), 0);
+    assert!(count_companions(&splitter.remove_isolated_centers(&rows)) > 3);
+}
+
+#[test]
 fn splitter_spreads_identical_rows_over_children() {
     for distinct_count in [0, 1_000, 4_000, 6_000] {
         let rows = [generate_rows(distinct_count, 8, 10), vec![0.5; (8_000 - distinct_count) * 8]].concat();

@@ -90,7 +90,8 @@ pub async fn train_partitioner(worker: Arc<Worker>, request: TrainPartitioner) -
             return None;
         }
         let distinct_vectors = select_distinct_vectors(&mut sample, dimension, child_count.into())?;
-        let partitioner = Splitter::train(distinct_vectors, dimension, metric, child_count.into(), 0);
+        let partitioner = Splitter::train(distinct_vectors, dimension, metric, child_count.into(), 0)
+            .remove_isolated_centers(distinct_vectors);
         let mut row_counts = vec![0; partitioner.get_child_count()];
         partitioner.assign(&sample).into_iter().for_each(|child| row_counts[child as usize] += 1);
         let is_balanced =
