@@ -18,8 +18,8 @@ deletions that were sent to the copy deleted the original's namespace.
 The node id is a hash of the certificate, so TLS authenticates the id that is looked up.
 
 A rejection is no proof of a copy: a paused node's heartbeat is deleted too. So the client only drops the server from its view, and
-tries again after each of its heartbeats. The check would be defeated by copying `nodes/` in both directions between two running
-clusters before the heartbeats expire, which takes about 20 s.
+tries again after each of its heartbeats. Copying `nodes/` in both directions defeated this check, so the heartbeat must now
+[have a new key](bug-copied-heartbeats-merge-clusters.md).
 
 ## Cost per call
 

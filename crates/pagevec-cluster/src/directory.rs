@@ -22,8 +22,9 @@ pub const EXPIRY_LISTING_COUNT: u32 = 4;
 
 /// The key holds the whole record, with a format version and a checksum, so that one LIST describes
 /// every node.
-pub fn format_heartbeat_key(member: &Member) -> String {
-    format_record_key(&postcard::to_allocvec(&(FORMAT_VERSION, member)).expect("a member is serializable"))
+fn format_heartbeat_key(member: &Member, key_number: u64) -> String {
+    let record = (FORMAT_VERSION, member, key_number);
+    format_record_key(&postcard::to_allocvec(&record).expect("a member is serializable"))
 }
 
 pub fn format_record_key(record: &[u8]) -> String {
@@ -31,16 +32,19 @@ pub fn format_record_key(record: &[u8]) -> String {
 }
 
 /// Ignores the bytes after the known fields, so that a later release can append fields.
-fn parse_heartbeat_key(key: &str) -> Option<Member> {
+fn parse_heartbeat_key(key: &str) -> Option<(Member, u64)> {
     let record = BASE64_URL_SAFE_NO_PAD.decode(key.rsplit_once('.')?.1).ok()?;
-    let ((format_version, member), _) = postcard::take_from_bytes::<(u8, Member)>(&record).ok()?;
-    (format_version == FORMAT_VERSION && format_record_key(&record) == key).then_some(member)
+    let ((format_version, member), suffix) = postcard::take_from_bytes::<(u8, Member)>(&record).ok()?;
+    let key_number = postcard::from_bytes(suffix).unwrap_or(0);
+    (format_version == FORMAT_VERSION && format_record_key(&record) == key).then_some((member, key_number))
 }
 
 struct Entry {
     member: Member,
-    /// The node's objects in the last listing. There are two while it changes state.
+    /// The node's objects in the last listing. There are several while it changes its key.
     heartbeats: Vec<(String, ObjectVersion)>,
+    /// The highest [`Directory::local_key_number`] of the node in any listing.
+    key_number: u64,
     unchanged_listing_count: u32,
     /// Whether its address has refused a connection since its last sign of life.
     is_stopped: bool,
@@ -48,8 +52,8 @@ struct Entry {
     has_just_stopped: bool,
     /// Whether it has reported since its last sign of life that it cannot reach the store.
     is_disconnected: bool,
-    /// Whether it has rejected a connection since its last announcement. A heartbeat does not clear this, because
-    /// it may be replicated from another bucket.
+    /// Whether it has rejected a connection since its last announcement or authorization. A heartbeat does not clear
+    /// this, because it may be replicated from another bucket.
     has_rejected: bool,
 }
 
@@ -66,6 +70,8 @@ impl Entry {
 
 pub struct Directory {
     pub local: Member,
+    /// Part of the heartbeat's key. A node raises it to store a key that no copy of the bucket has yet.
+    pub local_key_number: u64,
     peers: BTreeMap<NodeId, Entry>,
     is_local_disconnected: bool,
     /// The reports of unreachable peers in the last listing.
@@ -80,6 +86,7 @@ impl Directory {
     pub fn new(local: Member) -> Self {
         Self {
             local,
+            local_key_number: 0,
             peers: BTreeMap::new(),
             is_local_disconnected: false,
             reports: Vec::new(),
@@ -109,6 +116,11 @@ impl Directory {
         self.peers.get_mut(&id).is_some_and(|entry| !std::mem::replace(&mut entry.has_rejected, true))
     }
 
+    /// Records that a peer's own connection has shown it to use this bucket.
+    pub fn clear_rejection(&mut self, id: NodeId) {
+        self.peers.entry(id).and_modify(|entry| entry.has_rejected = false);
+    }
+
     /// The peers that have rejected a connection, and whose heartbeats changed in the last listing.
     pub fn list_rejecting_peers(&self) -> Vec<Member> {
         let entries =
@@ -116,8 +128,12 @@ impl Directory {
         entries.map(|entry| entry.member.clone()).collect()
     }
 
-    pub fn contains_peer(&self, id: NodeId) -> bool {
-        self.peers.contains_key(&id)
+    pub fn format_local_key(&self) -> String {
+        format_heartbeat_key(&self.local, self.local_key_number)
+    }
+
+    pub fn has_heartbeat(&self, id: NodeId, min_key_number: u64) -> bool {
+        self.peers.get(&id).is_some_and(|entry| entry.key_number >= min_key_number)
     }
 
     /// Records whether a node, which may be the local one, is cut off from the store.
@@ -140,10 +156,12 @@ impl Directory {
         let mut listed = FxHashMap::<NodeId, Vec<_>>::default();
         self.reports = objects.iter().filter_map(|object| Report::parse_key(&object.key)).collect();
         for object in objects {
-            if let Some(member) = parse_heartbeat_key(&object.key).filter(|member| member.id != self.local.id)
+            if let Some((member, key_number)) = parse_heartbeat_key(&object.key)
+                && member.id != self.local.id
             {
                 listed.entry(member.id).or_default().push((object.key, object.version));
-                self.merge_record(member);
+                let entry = self.merge_record(member);
+                entry.key_number = entry.key_number.max(key_number);
             }
         }
         self.peers.retain(|id, entry| {
@@ -212,6 +230,7 @@ impl Directory {
         let new_entry = Entry {
             member,
             heartbeats: Vec::new(),
+            key_number: 0,
             unchanged_listing_count: 0,
             is_stopped: false,
             has_just_stopped: false,

@@ -2,20 +2,25 @@
 //!
 //! TLS shows that both nodes know the secret, but so does a node on a copy of the bucket. No name distinguishes a
 //! copy: it can have the same bucket name and prefix, and one bucket can have several endpoints. So a server
-//! authorizes a client only if the client's heartbeat is in the server's bucket. Every node writes its heartbeat
-//! before its first call, and a node on a copy writes it only to the copy.
+//! authorizes a client only if the client's heartbeat is in the server's bucket. Heartbeats can be copied too, so
+//! the client stores its heartbeat under a new key during their first handshake, and the server looks for that key.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::timeout;
 
 use crate::member::{Member, NodeId};
 use crate::tls::{Session, TlsEndpoint};
 use crate::transport::{Stream, StreamReader, Transport};
 use crate::view::MembershipView;
+
+/// How long a server waits for the client. The server's own listing has the store's timeout.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Opens and accepts authorized connections.
 pub struct Connector {
@@ -25,6 +30,9 @@ pub struct Connector {
     tls: TlsEndpoint,
     /// The nodes that a connection has shown to use this bucket. They stay authorized after their heartbeats expire.
     authorized_ids: Mutex<FxHashSet<NodeId>>,
+    /// Per client, the missing keys less the found ones. Most of a client's keys must have been found, because a
+    /// continuous replication would at some time be faster than one handshake.
+    missing_key_counts: Mutex<FxHashMap<NodeId, u32>>,
     /// Held while the heartbeats are listed for an unknown client.
     authorization_lock: tokio::sync::Mutex<()>,
 }
@@ -37,6 +45,7 @@ impl Connector {
             transport,
             tls,
             authorized_ids: Mutex::default(),
+            missing_key_counts: Mutex::default(),
             authorization_lock: tokio::sync::Mutex::default(),
         }
     }
@@ -44,11 +53,18 @@ impl Connector {
     /// The client side. [`io::ErrorKind::ConnectionRefused`] means that the process of `member` has ended, and
     /// [`io::ErrorKind::PermissionDenied`] that the process at its address is not in this cluster.
     pub async fn open_session(&self, member: &Member) -> io::Result<Session> {
-        let session = self.tls.connect(self.transport.connect(&member.rpc_address).await?).await?;
+        let mut session = self.tls.connect(self.transport.connect(&member.rpc_address).await?).await?;
         if session.peer_id != member.id {
             let message = format!("expected node {}, but node {} answered", member.id, session.peer_id);
             return Err(io::Error::new(io::ErrorKind::ConnectionRefused, message));
         }
+        let min_key_number = if self.is_authorized(member) {
+            0
+        } else {
+            self.view.write_new_heartbeat_key().await.map_err(io::Error::other)?
+        };
+        session.stream.writer.write_u64(min_key_number).await?;
+        session.stream.writer.flush().await?;
         Ok(session)
     }
 
@@ -71,31 +87,49 @@ impl Connector {
         Ok(())
     }
 
-    /// The server side. After the TLS handshake it sends one byte: 1 if the client is authorized, otherwise 0.
+    /// The server side. After the TLS handshake it reads the lowest number that the client's heartbeat key must
+    /// have, and sends one byte: 1 if the client is authorized, otherwise 0.
     pub async fn accept_session(&self, stream: Stream) -> io::Result<Stream> {
-        let Session { mut stream, peer_id, .. } = self.tls.accept(stream).await?;
-        let is_authorized = self.authorize_client(peer_id).await?;
+        let handshake = async {
+            let mut session = self.tls.accept(stream).await?;
+            io::Result::Ok((session.stream.reader.read_u64().await?, session))
+        };
+        let (min_key_number, Session { mut stream, peer_id, .. }) =
+            timeout(HANDSHAKE_TIMEOUT, handshake).await??;
+        let is_authorized = self.authorize_client(peer_id, min_key_number).await?;
         stream.writer.write_u8(is_authorized.into()).await?;
         stream.writer.flush().await?;
         if !is_authorized {
             tracing::warn!(node = %peer_id, "rejected a node without a heartbeat in this bucket; it may use a copy");
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        self.authorized_ids.lock().insert(peer_id);
         Ok(stream)
     }
 
-    async fn authorize_client(&self, id: NodeId) -> io::Result<bool> {
-        let is_known =
-            || self.authorized_ids.lock().contains(&id) || self.view.directory.lock().contains_peer(id);
-        if is_known() {
+    /// The result outlasts the connection, so a listing that is slower than the client's timeout serves its retry.
+    async fn authorize_client(&self, id: NodeId, min_key_number: u64) -> io::Result<bool> {
+        let is_authorized = || self.authorized_ids.lock().contains(&id);
+        let has_heartbeat = || self.view.directory.lock().has_heartbeat(id, min_key_number);
+        if !is_authorized() && !has_heartbeat() {
+            // One listing serves all the keys that were stored before it.
+            let _guard = self.authorization_lock.lock().await;
+            if !is_authorized() && !has_heartbeat() {
+                self.view.list_heartbeats(false).await.map_err(io::Error::other)?;
+            }
+        }
+        if is_authorized() {
             return Ok(true);
         }
-        // One listing authorizes all the nodes that started before it.
-        let _guard = self.authorization_lock.lock().await;
-        if !is_known() {
-            self.view.list_heartbeats(false).await.map_err(io::Error::other)?;
+        let mut missing_key_counts = self.missing_key_counts.lock();
+        let missing_key_count = missing_key_counts.remove(&id).unwrap_or(0);
+        if !has_heartbeat() {
+            missing_key_counts.insert(id, missing_key_count + 1);
+        } else if missing_key_count > 0 {
+            missing_key_counts.insert(id, missing_key_count - 1);
+        } else {
+            self.authorized_ids.lock().insert(id);
+            self.view.update_directory(|directory| directory.clear_rejection(id));
         }
-        Ok(is_known())
+        Ok(is_authorized())
     }
 }

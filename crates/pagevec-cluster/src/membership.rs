@@ -127,7 +127,7 @@ impl Cluster {
         }
     }
 
-    /// A peer on the same bucket also rejects this node if the local heartbeat has expired, as after a pause.
+    /// A peer on the same bucket also rejects this node if the local heartbeat was deleted during the handshake.
     fn retry_rejected_announcements(self: &Arc<Self>) {
         let (cluster, peers) = (self.clone(), self.view.directory.lock().list_rejecting_peers());
         if !peers.is_empty() {

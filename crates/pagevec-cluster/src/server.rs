@@ -9,7 +9,7 @@ use pagevec_error::{Error, ErrorCode, catch_panic};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::frames::{Message, MessageKind, MessageReceiver, MessageSender};
 use crate::handshake::Connector;
@@ -17,7 +17,6 @@ use crate::rpc::{HandlerTable, encode_error};
 use crate::tasks::TaskScope;
 use crate::transport::Stream;
 
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// The pause after a failed accept, which usually means that no file descriptor is free.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_CALLS_PER_CONNECTION: usize = 16_384;
@@ -53,10 +52,9 @@ struct Connection {
 
 /// Returns the reason why the connection ended.
 async fn serve_connection(server: Arc<Server>, stream: Stream) -> io::Error {
-    let stream = match timeout(HANDSHAKE_TIMEOUT, server.connector.accept_session(stream)).await {
-        Ok(Ok(stream)) => stream,
-        Ok(Err(error)) => return error,
-        Err(elapsed) => return elapsed.into(),
+    let stream = match server.connector.accept_session(stream).await {
+        Ok(stream) => stream,
+        Err(error) => return error,
     };
     let connection = scopeguard::guard(Arc::new(Connection::default()), |connection| {
         let running_calls = std::mem::take(&mut *connection.running_calls.lock());

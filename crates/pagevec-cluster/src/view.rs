@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use pagevec_error::Error;
+use pagevec_error::{Error, ErrorCode};
 use pagevec_storage::{Priority, Store, seal};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 
-use crate::directory::{Directory, HEARTBEAT_DIRECTORY, format_heartbeat_key};
+use crate::directory::{Directory, HEARTBEAT_DIRECTORY};
 use crate::member::{Member, MemberState, NodeId};
 use crate::rescan::RescanSignal;
 
@@ -18,6 +18,8 @@ struct HeartbeatWriter {
     keys: Vec<String>,
     /// Makes each body unique, because an ETag may be a hash of the body.
     sequence_number: u64,
+    /// The [`Directory::local_key_number`] of the last successful PUT.
+    stored_key_number: Option<u64>,
 }
 
 pub struct MembershipView {
@@ -72,30 +74,51 @@ impl MembershipView {
 
     /// Reads the heartbeat before it writes it, so that a node that cannot read expires like one that cannot write.
     pub async fn renew_heartbeat(&self) -> Result<(), Error> {
-        self.store.get(&format_heartbeat_key(&self.get_local_member()), Priority::Head).await?;
+        let key = self.directory.lock().format_local_key();
+        self.store.get(&key, Priority::Head).await?;
         self.write_heartbeat().await
     }
 
     /// Stores the current record of the local node.
     pub async fn write_heartbeat(&self) -> Result<(), Error> {
+        self.put_heartbeat(&mut *self.heartbeat_writer.lock().await).await
+    }
+
+    /// Returns the number of a heartbeat key that was first stored during this call. Concurrent calls share a PUT.
+    pub async fn write_new_heartbeat_key(&self) -> Result<u64, Error> {
+        let min_key_number = Some(self.directory.lock().local_key_number + 1);
         let mut writer = self.heartbeat_writer.lock().await;
-        let local = self.get_local_member();
-        let key = format_heartbeat_key(&local);
-        if local.state != MemberState::Left {
+        if writer.stored_key_number.is_some() && writer.stored_key_number < min_key_number {
+            self.directory.lock().local_key_number += 1;
+            self.put_heartbeat(&mut writer).await?;
+        }
+        (writer.stored_key_number.filter(|&key_number| Some(key_number) >= min_key_number))
+            .ok_or_else(|| Error::new(ErrorCode::NodeUnreachable, "the local node is not a member"))
+    }
+
+    async fn put_heartbeat(&self, writer: &mut HeartbeatWriter) -> Result<(), Error> {
+        let (key, key_number, state) = {
+            let directory = self.directory.lock();
+            (directory.format_local_key(), directory.local_key_number, directory.local.state)
+        };
+        if state != MemberState::Left {
             if !writer.keys.contains(&key) {
                 writer.keys.push(key.clone());
             }
             writer.sequence_number += 1;
             self.store.put(&key, seal(&key, &writer.sequence_number), Priority::Head).await?;
+            writer.stored_key_number = Some(key_number);
         }
         Ok(())
     }
 
-    /// Deletes the records of the local node's earlier states. A slow delete delays no heartbeat.
+    /// Deletes the earlier keys of the local node. A slow delete delays no heartbeat.
     pub async fn delete_earlier_heartbeats(&self) -> Result<(), Error> {
-        let mut keys = self.heartbeat_writer.lock().await.keys.clone();
-        let current_key = format_heartbeat_key(&self.get_local_member());
-        keys.retain(|key| *key != current_key);
+        let keys: Vec<_> = {
+            let writer = self.heartbeat_writer.lock().await;
+            let current_key = self.directory.lock().format_local_key();
+            writer.keys.iter().filter(|key| **key != current_key).cloned().collect()
+        };
         self.delete_keys(keys.clone()).await?;
         self.heartbeat_writer.lock().await.keys.retain(|key| !keys.contains(key));
         Ok(())
