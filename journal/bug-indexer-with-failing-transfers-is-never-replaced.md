@@ -1,13 +1,16 @@
-# A leading indexer whose large transfers fail is never replaced
+# A leading indexer whose large transfers failed was never replaced
 
-Not fixed. Found by a model tester of membership. A proxy closed the leader's store connections above 8 KB. The leader stayed ready, the healthy
-indexer published nothing in 100 s, and writes got `write_backlog`.
+**Found by** a model tester of membership.
 
-## Cause
+**Symptom.** A proxy closed the leader's store connections above 8 KB. The leader stayed ready, the healthy indexer published nothing in 100 s, and writes got `write_backlog`.
 
-`find_job_holder` and `WorkerPool::acquire_slot` use `is_disconnected`, which only the small heartbeat sets. Failing jobs never pass the term on.
-No fix was attempted. Stopping that indexer lets another take over.
+**Cause.** Elections considered only the small heartbeat. The check of failed reads fetched one byte, ignored uploads, and changed only `/readyz`. Committers and replicas had the same gap.
 
-## Test
+**Fix.** The store client records each failed read and upload. The node probes that key and that size, and counts as disconnected in all elections while only a peer succeeds.
+The other indexers then [look for its namespaces](bug-silent-leader-is-replaced-late.md).
 
-`leading_indexer_whose_data_transfers_fail_is_replaced`, expected to fail. It fails all data objects of the leader, whatever their size.
+**Cost.** While the fault lasts, the node and three peers transfer up to 8 MiB each way every 5 s.
+
+**Not covered.** A fault that begins above 8 MiB, and a policy that denies one node only the uploads under the data prefixes.
+
+**Tests.** `leading_indexer_whose_data_transfers_fail_is_replaced`, `leading_indexer_whose_large_uploads_fail_is_replaced_and_unready_until_they_succeed`.

@@ -5,7 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from local_cluster import build_upserts, generate_vectors, poll_condition, wait_until
+from local_cluster import build_upserts, generate_vectors, poll_condition
 
 
 class ThroughputCollapsed(Exception):
@@ -13,10 +13,6 @@ class ThroughputCollapsed(Exception):
 
 
 class HealthyNodeExcluded(Exception):
-    pass
-
-
-class LeaderReplacedLate(Exception):
     pass
 
 
@@ -61,25 +57,6 @@ def test_fleet_keeps_half_of_its_throughput_on_a_saturated_store_link(cluster):
         raise ThroughputCollapsed(
             f"{success_rate:.0f} of {rate} queries/s succeed on a link with 80% of the demand"
         )
-
-
-@pytest.mark.xfail(raises=LeaderReplacedLate, strict=False)
-def test_silent_leader_is_replaced_without_further_writes(cluster):
-    vectors = generate_vectors(2000, 32)
-    cluster.configure_store(profile="brief")
-    node, indexers = cluster.start_node("query"), cluster.start_nodes(2, "indexer")
-    # Each indexer scans all heads 30 s after its start, which would also find the import.
-    time.sleep(32)
-    node.import_vectors(vectors)
-    leader, *_ = wait_until(
-        "an indexer logs its publication",
-        lambda: [indexer for indexer in indexers if "published an index" in indexer.read_log()],
-    )
-    path = node.commit_import([build_upserts(range(len(vectors)), vectors)])
-    time.sleep(0.7)
-    leader.process.send_signal(signal.SIGSTOP)
-    if not poll_condition(lambda: node.send_request("GET", path).body.get("state") == "done", 16):
-        raise LeaderReplacedLate("the import is unpublished 16 s after the pause; expected about 10 s")
 
 
 @pytest.mark.xfail(raises=RequestWaitedForSilentReplicas, strict=False)

@@ -25,7 +25,6 @@ mod view;
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -33,6 +32,7 @@ use pagevec_storage::{Environment, Store};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -98,7 +98,8 @@ pub struct Cluster {
     call_counter: metrics::Counter,
     view: Arc<MembershipView>,
     peers: RwLock<FxHashMap<NodeId, Arc<Peer>>>,
-    has_unreachable_object: AtomicBool,
+    /// The nodes that have reported failing transfers, and the time of each one's last report.
+    transfer_faults: RwLock<FxHashMap<NodeId, Instant>>,
     /// Notified after each successful heartbeat round.
     round_finished: Notify,
     /// The nodes that peers have asked this node to probe.
@@ -142,7 +143,7 @@ impl Cluster {
             call_counter: metrics::counter!("pagevec_rpc_calls_total", "direction" => "sent"),
             view,
             peers: RwLock::default(),
-            has_unreachable_object: AtomicBool::new(false),
+            transfer_faults: RwLock::default(),
             round_finished: Notify::new(),
             requested_probe_ids: Mutex::default(),
         });

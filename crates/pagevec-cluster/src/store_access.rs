@@ -4,20 +4,25 @@
 //! *disconnected* instead, and ranks last until its next heartbeat succeeds. In an outage of the whole store no
 //! peer's probe succeeds, so nobody reports and no election changes.
 //!
-//! Heartbeats use only one of the links to a store with several addresses, so failed range reads are checked too.
+//! Heartbeats are small, and use only one of the links to a store with several addresses. So a node is also
+//! disconnected while a transfer with the key or the size of a failed one succeeds only on its peers.
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use pagevec_storage::FailedTransfer;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::directory::EXPIRY_LISTING_COUNT;
 use crate::{Cluster, Member, NodeId, Role, Rpc};
 
 const PROBED_PEER_COUNT: usize = 3;
 const PEER_PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// Longer than [`PEER_PROBE_TIMEOUT`], so that a store that is equally slow for all nodes causes no report.
 const LOCAL_PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const PEER_TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Asks a peer to read and write its heartbeat. The reply says whether both succeeded.
@@ -38,6 +43,27 @@ impl Rpc for ProbeObject {
     type Reply = bool;
 }
 
+/// Asks a peer whether it can write and read an object of this many bytes.
+#[derive(Clone, Serialize, Deserialize)]
+struct ProbeTransfer(u64);
+
+impl Rpc for ProbeTransfer {
+    const METHOD: &'static str = "cluster.probe_transfer";
+    type Reply = bool;
+}
+
+/// Tells a node whether the transfers of the sender fail. Unless repeated, it expires like a heartbeat.
+#[derive(Clone, Serialize, Deserialize)]
+struct ReportTransferFault {
+    id: NodeId,
+    is_failing: bool,
+}
+
+impl Rpc for ReportTransferFault {
+    const METHOD: &'static str = "cluster.report_transfer_fault";
+    type Reply = ();
+}
+
 /// Tells a node that the sender, which may be that node, is disconnected.
 #[derive(Clone, Serialize, Deserialize)]
 struct ReportDisconnection(NodeId);
@@ -50,17 +76,32 @@ impl Rpc for ReportDisconnection {
 impl Cluster {
     /// Whether `member` has reported that it cannot read or write the store while its peers can.
     pub fn is_disconnected(&self, member: &Member) -> bool {
-        self.view.is_disconnected(member.id)
+        self.is_node_disconnected(member.id)
     }
 
-    /// Returns false while the local node is disconnected, or cannot read an object that a peer can.
+    fn is_node_disconnected(&self, id: NodeId) -> bool {
+        let is_valid = |time: &Instant| time.elapsed() < self.heartbeat_interval * EXPIRY_LISTING_COUNT;
+        self.view.is_disconnected(id) || self.transfer_faults.read().get(&id).is_some_and(is_valid)
+    }
+
+    /// Returns false while the local node is disconnected.
     pub fn has_store_access(&self) -> bool {
-        !self.view.is_disconnected(self.local_id) && !self.has_unreachable_object.load(Ordering::Relaxed)
+        !self.is_node_disconnected(self.local_id)
     }
 
     pub(crate) fn register_store_access_handlers(self: &Arc<Self>) {
         self.register_method(self, async |cluster, ProbeObject(key)| {
             Ok(cluster.store.probe_object(&key).await)
+        });
+        self.register_method(self, async |cluster, ProbeTransfer(byte_count)| {
+            Ok(cluster.probe_transfer(byte_count).await)
+        });
+        self.register_method(self, async |cluster, ReportTransferFault { id, is_failing }| {
+            match is_failing {
+                true => cluster.transfer_faults.write().insert(id, Instant::now()),
+                false => cluster.transfer_faults.write().remove(&id),
+            };
+            Ok(())
         });
         let cluster = self.clone();
         self.register(move |ProbeStore| {
@@ -77,7 +118,9 @@ impl Cluster {
     /// Reports the local node as disconnected if a peer's probe succeeds and a later local probe fails. That order
     /// keeps the end of a store outage from causing a report.
     pub(crate) async fn check_store_access(self: &Arc<Self>) {
-        if self.probe_peers(ProbeStore).await && !self.probe_store(LOCAL_PROBE_TIMEOUT).await {
+        if self.probe_peers(ProbeStore, PEER_PROBE_TIMEOUT).await
+            && !self.probe_store(LOCAL_PROBE_TIMEOUT).await
+        {
             tracing::warn!(
                 "this node cannot read or write the store, but its peers can; it withdraws from elections"
             );
@@ -86,30 +129,75 @@ impl Cluster {
         }
     }
 
-    /// Once per heartbeat interval, repeats the last failed range read on peers and then locally. It keeps to one
-    /// key for as long as only the local read fails.
+    /// Checks the last failed transfer once per heartbeat interval. It keeps to one transfer, and keeps reporting it,
+    /// for as long as that fails only locally.
     pub(crate) async fn check_failed_reads(self: Arc<Self>) {
-        let mut unreachable_key = None;
+        let mut local_fault = None;
         loop {
-            tokio::time::sleep(self.heartbeat_interval).await;
-            if let Some(key) = unreachable_key.take().or_else(|| self.store.take_failed_read_key())
-                && self.probe_peers(ProbeObject(key.clone())).await
-                && !tokio::time::timeout(LOCAL_PROBE_TIMEOUT, self.store.probe_object(&key))
-                    .await
-                    .unwrap_or(false)
-            {
-                tracing::warn!(key, "this node cannot read an object that its peers can; it is not ready");
-                unreachable_key = Some(key);
+            sleep(self.heartbeat_interval).await;
+            let was_failing = local_fault.is_some();
+            let Some(transfer) = local_fault.take().or_else(|| self.store.take_failed_transfer()) else {
+                continue;
+            };
+            let is_failing = {
+                let mut check = pin!(self.is_local_fault(&transfer));
+                loop {
+                    match timeout(self.heartbeat_interval, &mut check).await {
+                        Ok(is_failing) => break is_failing,
+                        Err(_) if was_failing => self.report_transfer_fault(true).await,
+                        Err(_) => {}
+                    }
+                }
+            };
+            if is_failing || was_failing {
+                self.report_transfer_fault(is_failing).await;
             }
-            self.has_unreachable_object.store(unreachable_key.is_some(), Ordering::Relaxed);
+            if is_failing {
+                tracing::warn!(
+                    transfer.key,
+                    transfer.byte_count,
+                    "a store transfer fails on this node but not on its peers; it withdraws from elections"
+                );
+                local_fault = Some(transfer);
+            }
         }
     }
 
+    /// Returns whether a probe with the key or the size of `transfer` succeeds on a peer and then fails locally.
+    async fn is_local_fault(self: &Arc<Self>, transfer: &FailedTransfer) -> bool {
+        let (key, byte_count) = (&transfer.key, transfer.byte_count);
+        if self.probe_peers(ProbeObject(key.clone()), PEER_PROBE_TIMEOUT).await
+            && timeout(LOCAL_PROBE_TIMEOUT, self.store.probe_object(key)).await != Ok(true)
+        {
+            return true;
+        }
+        // The first local probe saves the peers their transfers if the fault has ended.
+        !self.probe_transfer(byte_count).await
+            && self.probe_peers(ProbeTransfer(byte_count), PEER_TRANSFER_TIMEOUT).await
+            && !self.probe_transfer(byte_count).await
+    }
+
+    async fn probe_transfer(&self, byte_count: u64) -> bool {
+        let key = format!("cluster/probe-{:016x}", self.get_local_member().slot);
+        let has_succeeded = self.store.probe_transfer(&key, byte_count).await;
+        timeout(LOCAL_PROBE_TIMEOUT, self.store.delete(vec![key])).await.ok();
+        has_succeeded
+    }
+
+    async fn report_transfer_fault(self: &Arc<Self>, is_failing: bool) {
+        let report = ReportTransferFault { id: self.local_id, is_failing };
+        self.broadcast(self.get_members().to_vec(), report, REPORT_TIMEOUT).await;
+    }
+
     /// Returns whether `probe` succeeds on any of [`PROBED_PEER_COUNT`] peers.
-    async fn probe_peers(self: &Arc<Self>, probe: impl Rpc<Reply = bool> + Clone + Sync) -> bool {
+    async fn probe_peers(
+        self: &Arc<Self>,
+        probe: impl Rpc<Reply = bool> + Clone + Sync,
+        timeout: Duration,
+    ) -> bool {
         let ranked_members = self.rank(&self.local_id.to_string(), Role::Query).into_iter();
         let peers = ranked_members.filter(|member| !self.is_local(member)).take(PROBED_PEER_COUNT).collect();
-        self.broadcast(peers, probe, PEER_PROBE_TIMEOUT).await.contains(&true)
+        self.broadcast(peers, probe, timeout).await.contains(&true)
     }
 
     async fn probe_store(&self, timeout: Duration) -> bool {

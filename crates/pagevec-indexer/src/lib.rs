@@ -22,6 +22,7 @@ mod garbage_collector;
 mod graph_updater;
 mod import_service;
 mod indexer;
+mod indexer_monitor;
 mod jobs;
 mod memory_budget;
 mod namespace_copy;

@@ -32,6 +32,7 @@ use crate::admission::{FlushAdmission, run_admitted};
 use crate::fleet_monitor::SETTLING_DELAY_DIVISOR;
 use crate::flush_policy::{FlushState, LogSize};
 use crate::garbage_collector::{TermCause, find_listing_time};
+use crate::indexer_monitor::spawn_indexer_monitor;
 use crate::jobs::JobServices;
 use crate::planner::CompactionPolicy;
 use crate::purge::is_proof_due;
@@ -40,7 +41,7 @@ use crate::scheduler::Scheduler;
 use crate::term::{CatalogClient, Term};
 
 /// How often an indexer checks on another node that leads an unsettled namespace.
-const STANDBY_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const STANDBY_INTERVAL: Duration = Duration::from_secs(2);
 /// A takeover abandons the builds in progress, so the leader has to fail this many checks in a row.
 const TAKEOVER_FAILURE_COUNT: u32 = 3;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -335,16 +336,18 @@ impl Supervisor {
         Ok([first_erasure_ms, listing_ms, stored_ms].into_iter().flatten().min())
     }
 
-    /// Scans the heads at startup and whenever a member disappears or a head is recovered, and again for the swaps
-    /// that were in flight.
+    /// Scans the heads at startup and whenever a member disappears, an indexer fails or a head is recovered, and again
+    /// for the swaps that were in flight.
     pub(crate) async fn watch_for_orphaned_namespaces(self: Arc<Self>) {
         let mut rescans = self.cluster.subscribe_to_rescans();
+        let indexer_failed = spawn_indexer_monitor(&self.cluster);
         // A predecessor in this node's slot has not left either.
         let mut has_departure = self.cluster.get_local_member().generation > 0;
         loop {
             let known = self.cluster.get_members();
             let (departure, rescan) = (pin!(self.wait_for_departure(known)), pin!(rescans.changed()));
-            let mut trigger = select(departure, rescan);
+            let failure = pin!(indexer_failed.notified());
+            let mut trigger = select(departure, select(rescan, failure));
             self.scan_heads_until_success().await;
             if timeout(LATE_SWAP_DELAY, &mut trigger).await.is_err() {
                 self.scan_heads_until_success().await;

@@ -59,6 +59,8 @@ pub struct StoreFaults {
     pub read_only_nodes: Vec<usize>,
     /// The node whose reads of objects fail. Its listings succeed.
     pub write_only_node: Option<usize>,
+    /// A node, and the size in bytes above which its uploads fail.
+    pub upload_limit: Option<(usize, usize)>,
 }
 
 /// A request that a scenario has stopped before it takes effect. Dropping it lets the request continue.
@@ -126,7 +128,7 @@ pub struct Bucket {
     start: Instant,
 }
 
-fn create_server_error() -> StoreError {
+pub fn create_server_error() -> StoreError {
     StoreError::Unavailable { message: "injected 500".to_owned() }
 }
 

@@ -16,7 +16,7 @@ use object_store::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::bucket::{Access, Bucket, Content};
+use crate::bucket::{Access, Bucket, Content, create_server_error};
 
 #[derive(Clone)]
 pub struct BucketClient {
@@ -60,6 +60,10 @@ impl BucketClient {
 impl ObjectStore for BucketClient {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let (path, bytes) = (location.to_string(), Bytes::from(payload));
+        let upload_limit = self.bucket.faults.lock().upload_limit;
+        if upload_limit.is_some_and(|(node, max_bytes)| node == self.node && bytes.len() > max_bytes) {
+            return Err(wrap_error(create_server_error()));
+        }
         let access = match options.mode {
             PutMode::Overwrite => Access::Put,
             _ if path.starts_with("head-copies/") => Access::CopySwap,

@@ -46,7 +46,7 @@ pub use s3_settings::S3Settings;
 pub use scheduler::Priority;
 pub use shared_load::SharedLoad;
 pub use single_flight::SingleFlight;
-pub use store::{RequestSizes, Store};
+pub use store::{FailedTransfer, RequestSizes, Store};
 pub use swap::{SwapError, SwapOutcome};
 pub use wake_filter::WakeFilter;
 pub use warming_window::WindowSuspension;

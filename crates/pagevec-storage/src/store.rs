@@ -18,6 +18,15 @@ use crate::warming_window::{WarmingWindow, WindowSuspension};
 use crate::{Environment, ObjectEntry, ObjectVersion, Priority, StoreConfig, StoreError, SwapOutcome};
 
 const PARALLEL_CHUNK_COUNT: usize = 8;
+/// The [`FailedTransfer::byte_count`] of a [`Store::get`], whose size is unknown.
+const ASSUMED_OBJECT_BYTES: u64 = 64 << 10;
+
+/// A read or an unconditional write that was denied, or was still unavailable after its retries.
+pub struct FailedTransfer {
+    pub key: String,
+    /// At most [`RequestSizes::range_chunk_bytes`].
+    pub byte_count: u64,
+}
 
 /// The sizes at which a [`Store`] divides an operation among requests.
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +53,7 @@ struct StoreState {
     range_cache: RangeCache,
     sizes: RequestSizes,
     environment: Environment,
-    failed_read_key: Mutex<Option<String>>,
+    failed_transfer: Mutex<Option<FailedTransfer>>,
     warming_window: WarmingWindow,
     removes_trailing_dots: AtomicBool,
 }
@@ -102,7 +111,7 @@ impl Store {
             range_cache,
             sizes,
             environment,
-            failed_read_key: Mutex::default(),
+            failed_transfer: Mutex::default(),
             warming_window: WarmingWindow::new(),
             removes_trailing_dots: AtomicBool::new(false),
         }))
@@ -128,18 +137,38 @@ impl Store {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
+        let byte_count = range.end - range.start;
         let request = RangeRequest { key: key.into(), range, priority };
         let result =
             self.0.range_cache.get_or_read(request, |request| self.clone().read_chunks(request)).await;
-        if let Err(StoreError::Unavailable { .. }) = result {
-            *self.0.failed_read_key.lock() = Some(key.to_owned());
-        }
-        result
+        result.inspect_err(|error| self.record_failure(key, byte_count, error))
     }
 
-    /// Returns the key of the last range read that has failed as unavailable since the previous call.
-    pub fn take_failed_read_key(&self) -> Option<String> {
-        self.0.failed_read_key.lock().take()
+    fn record_failure(&self, key: &str, byte_count: u64, error: &StoreError) {
+        let byte_count = byte_count.min(self.0.sizes.range_chunk_bytes);
+        if let StoreError::Unavailable { .. } | StoreError::Configuration { .. } = error {
+            let mut last = self.0.failed_transfer.lock();
+            let byte_count = last.as_ref().map_or(byte_count, |last| last.byte_count.max(byte_count));
+            *last = Some(FailedTransfer { key: key.to_owned(), byte_count });
+        }
+    }
+
+    /// Returns the last key and the largest size of the transfers that have failed since the previous call.
+    pub fn take_failed_transfer(&self) -> Option<FailedTransfer> {
+        self.0.failed_transfer.lock().take()
+    }
+
+    /// Returns whether `byte_count` bytes can be written to `key` and read again. Throttling is no failure.
+    pub async fn probe_transfer(&self, key: &str, byte_count: u64) -> bool {
+        let StoreState { backend, scheduler, sizes, .. } = &*self.0;
+        let byte_count = byte_count.min(sizes.range_chunk_bytes);
+        let bytes = Bytes::from(vec![0; byte_count as usize]);
+        let create_request = |operation| Request { operation, key, byte_count, priority: Priority::Head };
+        let transfer = async {
+            scheduler.execute(create_request(Operation::Put), || backend.put(key, bytes.clone())).await?;
+            scheduler.execute(create_request(Operation::Get), || backend.get(key)).await
+        };
+        matches!(transfer.await, Ok(_) | Err(StoreError::Throttled { .. }))
     }
 
     /// Returns whether an uncached range read of `key` gets a definite response, which can be that it is absent.
@@ -195,13 +224,15 @@ impl Store {
         priority: Priority,
     ) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
         let request = Request { operation: Operation::Get, key, byte_count: 0, priority };
-        self.0.scheduler.execute(request, || self.0.backend.get(key)).await
+        let result = self.0.scheduler.execute(request, || self.0.backend.get(key)).await;
+        result.inspect_err(|error| self.record_failure(key, ASSUMED_OBJECT_BYTES, error))
     }
 
     /// Writes an object unconditionally. A retried or hedged attempt can be applied after this call returns.
     pub async fn put(&self, key: &str, bytes: Bytes, priority: Priority) -> Result<(), StoreError> {
         let request = Request { operation: Operation::Put, key, byte_count: bytes.len() as u64, priority };
-        self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await
+        let result = self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await;
+        result.inspect_err(|error| self.record_failure(key, bytes.len() as u64, error))
     }
 
     /// Like [`Store::put`] in the background, with the timeouts and the in-flight bytes of an object that is
@@ -214,7 +245,8 @@ impl Store {
     ) -> Result<(), StoreError> {
         let byte_count = bytes.len() as u64 * slowdown_factor;
         let request = Request { operation: Operation::Put, key, byte_count, priority: Priority::Background };
-        self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await
+        let result = self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await;
+        result.inspect_err(|error| self.record_failure(key, bytes.len() as u64, error))
     }
 
     /// Writes an empty object under each of `keys`.

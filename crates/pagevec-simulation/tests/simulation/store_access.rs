@@ -170,6 +170,30 @@ fn joining_node_is_unready_until_its_reads_of_the_index_succeed() {
     });
 }
 
+/// Returns the indexer that uploads the next flush.
+async fn find_leader(simulation: &Simulation) -> usize {
+    simulation
+        .intercept(|node, access, key| INDEXERS.contains(&node) && access == Access::Put && is_data_key(key))
+        .await
+        .node
+}
+
+#[test]
+fn silent_leader_is_replaced_without_further_writes() {
+    run_scenario(Topology::default(), async |simulation| {
+        // The scans of all heads that follow the start of an indexer have ended.
+        sleep(Duration::from_secs(60)).await;
+        let (leader, _upload) = futures::join!(find_leader(&simulation), start_compaction(&simulation));
+        sleep(Duration::from_secs(3)).await;
+        let get_term = || simulation.get_head(NAME).find_maintenance_job().map(|(_, leader_id)| leader_id);
+        let (start, term) = (Instant::now(), get_term());
+        simulation.pause_node(leader);
+        simulation.wait_until("another indexer leads", || get_term() != term).await;
+        assert!(start.elapsed() < Duration::from_secs(13), "{:?}", start.elapsed());
+        simulation.resume_node(leader);
+    });
+}
+
 #[test]
 fn stalled_deletes_expire_no_node() {
     run_scenario(Topology::default(), async |simulation| {
@@ -187,7 +211,6 @@ fn stalled_deletes_expire_no_node() {
 }
 
 #[test]
-#[should_panic(expected = "no other indexer has flushed the log")]
 fn leading_indexer_whose_data_transfers_fail_is_replaced() {
     run_scenario(Topology::default(), async |simulation| {
         let log_read = simulation.intercept(|node, access, key| {
@@ -203,6 +226,27 @@ fn leading_indexer_whose_data_transfers_fail_is_replaced() {
         upsert_rows(&simulation, 0, 40..60).await;
         sleep(Duration::from_secs(100)).await;
         assert!(simulation.get_head(NAME).log.is_empty(), "no other indexer has flushed the log");
+    });
+}
+
+#[test]
+fn leading_indexer_whose_large_uploads_fail_is_replaced_and_unready_until_they_succeed() {
+    run_scenario(Topology::default(), async |simulation| {
+        let (leader, ()) = futures::join!(find_leader(&simulation), index_rows(&simulation, 0, 0..20));
+        let is_ready = async || simulation.call_node(leader, async |node| Ok(node.is_ready())).await.unwrap();
+        // The scans of all heads that follow the start of an indexer have ended.
+        sleep(Duration::from_secs(60)).await;
+        simulation
+            .set_store_faults(StoreFaults { upload_limit: Some((leader, 100)), ..StoreFaults::default() });
+        for start in [40, 60, 80] {
+            upsert_rows(&simulation, 0, start..start + 20).await;
+            sleep(Duration::from_secs(60)).await;
+            assert!(simulation.get_head(NAME).log.is_empty(), "the rows from {start} are not indexed");
+            assert!(!is_ready().await);
+        }
+        simulation.set_store_faults(StoreFaults::default());
+        sleep(DETECTION_DELAY).await;
+        assert!(is_ready().await);
     });
 }
 
