@@ -92,3 +92,15 @@ fn a_datetime_with_text_that_could_change_its_meaning_is_refused() {
         assert!(convert_datetime(&json!(text)).is_err(), "{text}");
     }
 }
+
+#[test]
+#[should_panic(expected = "an int has no fraction")]
+fn a_fraction_that_a_float_cannot_hold_is_no_integer() {
+    let schema = SchemaUpdate::from_json(&json!({"id": "uint", "vector": "[1]f32", "size": "int"})).unwrap();
+    let mut request = WriteRequest { schema, ..Default::default() };
+    let outcome = Value::parse_float("4503599627370497.5").and_then(|value| {
+        request.upserts.try_push(1.into(), &[1.0], [("size", value)].into_iter().collect())?;
+        request.conform(None)
+    });
+    outcome.expect_err("an int has no fraction");
+}

@@ -2,7 +2,7 @@
 
 use pagevec_index::{AttributeSchema, Metric, ScalarType, SchemaUpdate, Value};
 use pagevec_node::{ImportRequest, ImportStatus};
-use pagevec_serving::state::ConflictPolicy;
+use pagevec_serving::state::{ConflictPolicy, Head, JobKind};
 
 use super::*;
 
@@ -318,4 +318,83 @@ async fn the_key_of_a_released_export_repeats_its_result() {
     service.finish_export(NAME, job_id, None).await.unwrap();
     let result = service.begin_export(NAME, None, identity).await.map(|export| export.job_id);
     assert_eq!(result, Ok(job_id), "the key of a released export must repeat its result");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_declaration_of_its_own_import_lets_a_part_disable_a_filter() {
+    let deployment = start_without_indexer().await;
+    let node = &deployment.node;
+    let create_text_rows = |length| create_rows(0..1, "text", "x".repeat(length).as_str().into());
+    node.write(NAME, WriteRequest { upserts: create_text_rows(5), ..WriteRequest::default() }).await.unwrap();
+    let unfilterable = AttributeSchema { filterable: false, ..ScalarType::Text.into() };
+    let declaration =
+        SchemaUpdate { attributes: [("text".into(), unfilterable)].into(), ..SchemaUpdate::default() };
+    let job_id = upload_import(node, declaration.clone(), &[]).await;
+    node.commit_import(NAME, job_id, 0, ConflictPolicy::Replace).await.unwrap();
+    for (declaration, expected) in
+        [(SchemaUpdate::default(), Err(ErrorCode::WriteBacklog)), (declaration, Ok(()))]
+    {
+        let job_id = upload_import(node, declaration, &[]).await;
+        let result = node.put_import_part(NAME, job_id, 0, create_text_rows(5000)).await;
+        assert_eq!(result.map(drop).map_err(|error| error.code), expected);
+    }
+}
+
+/// Returns the status of an import of id 1 with `on_conflict: fail`. Before its commit, each of `years` is imported
+/// for that id, and a filter deletes the last one. `later_write` follows the commit.
+async fn import_filtered_id(years: &[i64], later_write: WriteRequest) -> Result<ImportStatus, ErrorCode> {
+    let mut deployment = start_without_indexer().await;
+    let (node, create_row) = (&deployment.node, |year| create_rows(1..2, "year", Value::Int(year)));
+    node.write(NAME, WriteRequest { upserts: create_row(0), ..WriteRequest::default() }).await.unwrap();
+    for &year in years {
+        let job_id = upload_import(node, SchemaUpdate::default(), &[create_row(year)]).await;
+        node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+    }
+    let filter = Filter::compare("year", Operator::Eq, Value::Int(years[years.len() - 1]));
+    delete_by_filter(node, filter).await.unwrap();
+    let job_id = upload_import(node, SchemaUpdate::default(), &[create_row(9)]).await;
+    node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await.unwrap();
+    node.write(NAME, later_write).await.unwrap();
+    start_indexer(&mut deployment).await;
+    deployment.node.get_import(NAME, job_id).await.map_err(|error| error.code)
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_that_a_filter_deletes_from_one_pending_import_is_no_conflict() {
+    assert!(matches!(import_filtered_id(&[1], create_delete(5)).await, Ok(ImportStatus::Done { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "id 1 had no row at the commit")]
+async fn an_id_that_a_filter_deletes_from_the_last_of_two_pending_imports_is_no_conflict() {
+    import_filtered_id(&[1, 2], create_delete(5)).await.expect("id 1 had no row at the commit");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "id 1 had no row at the commit")]
+async fn an_id_that_a_filter_deletes_from_a_pending_import_is_no_conflict_despite_a_later_write() {
+    import_filtered_id(&[1], create_delete(1)).await.expect("id 1 had no row at the commit");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "id 0 had a row at the commit")]
+async fn a_conflict_is_found_although_format_3_has_flushed_a_later_write_of_its_id() {
+    let mut deployment = start_without_indexer().await;
+    let node = &deployment.node;
+    node.write(NAME, create_upsert(0..1, 3.0)).await.unwrap();
+    let job_id = upload_import(node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
+    node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await.unwrap();
+    node.write(NAME, create_delete(0)).await.unwrap();
+    // With `is_additive`, the write sets lack `preexisting_ids`, like all of format 3.
+    let mark_additive = |head: &mut Head| {
+        let JobKind::Import(import) = &mut head.jobs[0].kind else { panic!("the job is no import") };
+        import.commit.as_mut().unwrap().is_additive = true;
+    };
+    deployment.edit_head(mark_additive).await;
+    start_indexer(&mut deployment).await;
+    let count = deployment.node.count(NAME, Some(Filter::id_in(vec![0.into()]))).await.unwrap().count;
+    assert_eq!(count, 0, "the import has undone the later delete");
+    let status = deployment.node.get_import(NAME, job_id).await;
+    assert!(matches!(status, Ok(ImportStatus::Done { .. }) | Err(_)), "the import is still pending");
+    status.expect_err("id 0 had a row at the commit");
 }

@@ -48,3 +48,39 @@ fn the_default_capacity_covers_1000_keys_per_second() {
     let capacity = (limits.max_keyed_archive_count - 1) * limits.max_archive_record_count;
     assert!(capacity as u64 >= 1000 * limits.retention.as_secs());
 }
+
+#[tokio::test(start_paused = true)]
+async fn control_operations_have_a_bounded_reserve_of_keys() {
+    let deployment = Deployment::start().await;
+    let mut id = 0;
+    while send_keyed_upsert(&deployment, id).await.is_ok() {
+        id += 1;
+    }
+    let (service, mut results) = (deployment.node.get_export_service(), Vec::new());
+    for key_hash in 0..2 * LIMITS.max_archive_record_count as u64 {
+        let identity = Some(deployment.create_identity(Some(key_hash), key_hash, false));
+        let result = service.begin_export(NAME, None, identity).await;
+        if let Ok(export) = &result {
+            service.finish_export(NAME, export.job_id, None).await.unwrap();
+        }
+        results.push(result.map(drop).map_err(|error| error.code));
+    }
+    assert_eq!((results[0], results.pop()), (Ok(()), Some(Err(ErrorCode::Overloaded))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn archives_of_format_3_leave_a_small_committer_its_capacity() {
+    let mut deployment = Deployment::start().await;
+    deployment.send_unrelated_writes(1000..1100).await;
+    // With archives of this size, the memory limits the capacity to `max_archive_count`.
+    deployment.configure = |config| config.limits.idempotency.max_archive_record_count = 1 << 20;
+    deployment
+        .edit_head(|head| {
+            assert_eq!(head.idempotency_archives.len(), LIMITS.max_archive_count);
+            head.idempotency_archives.iter_mut().for_each(|archive| archive.has_keys = None);
+        })
+        .await;
+    for id in 0..3 * LIMITS.max_inline_record_count as u64 {
+        send_keyed_upsert(&deployment, id).await.unwrap();
+    }
+}

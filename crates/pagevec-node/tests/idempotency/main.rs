@@ -117,6 +117,18 @@ impl Deployment {
         stored.head.idempotency_archives.iter().map(|archive| format_part_key(NAME, archive.id, 0)).collect()
     }
 
+    /// Applies `edit` to the stored head and its copy while no node runs.
+    async fn edit_head(&mut self, edit: impl FnOnce(&mut pagevec_serving::state::Head)) {
+        self.node.drain().await;
+        self.node.stop();
+        let mut content = StoredHead::read(&self.store, NAME, Priority::Head).await.unwrap().get_content();
+        edit(Arc::make_mut(&mut content.0));
+        for key in [pagevec_catalog::format_head_key(NAME), pagevec_catalog::format_head_copy_key(NAME)] {
+            self.store.put(&key, pagevec_storage::seal(&key, &content), Priority::Head).await.unwrap();
+        }
+        self.node = start_node(&self.store, &self.environment, self.configure).await;
+    }
+
     async fn replace_node(&mut self) {
         self.node.drain().await;
         self.node.stop();

@@ -493,7 +493,8 @@ impl Committer {
             return Err(Error::new(ErrorCode::Conflict, "no recorded retry lacks its first attempt"));
         }
         if let Some(WriteIdentity { key_hash: Some(_), .. }) = request.identity {
-            self.idempotency_store.check_key_capacity(namespace, &base.head)?;
+            let is_control = matches!(*request.operation, Operation::Control(_));
+            self.idempotency_store.check_key_capacity(namespace, &base.head, is_control)?;
         }
         self.copy_checker.check_destination(namespace, &base.head, &request.operation).await
     }

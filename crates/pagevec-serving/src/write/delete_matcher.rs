@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Filter, IdList, SelectMode, WriteRequest};
+use pagevec_index::{Filter, IdList, SelectMode};
 
 use super::operation::Operation;
-use super::pending_schema::merge_pending_schemas;
+use super::pending_schema::conform_write;
 use crate::namespace::Namespace;
 use crate::query::QueryService;
 use crate::snapshot::{Snapshot, SnapshotCache};
@@ -35,20 +35,21 @@ impl DeleteMatcher {
         head: &Arc<Head>,
         operation: &Operation,
     ) -> Result<DeleteMatches> {
-        let (filter, allows_partial_delete) =
-            match operation {
-                Operation::Write(WriteRequest {
-                    delete_filter: Some(filter), allows_partial_delete, ..
-                }) if head.schema.is_some() => (filter, *allows_partial_delete),
-                _ => return Ok(DeleteMatches::default()),
-            };
+        let (mut request, base) = match operation {
+            Operation::Write(request) if request.delete_filter.is_some() && head.schema.is_some() => {
+                (request.clone(), head.clone())
+            }
+            _ => return Ok(DeleteMatches::default()),
+        };
+        let allows_partial_delete = request.allows_partial_delete;
+        // The filter may name attributes that only the request or a committed import has.
+        let conform = move || conform_write(&base, &mut request).map(|_| request.delete_filter);
+        let filter =
+            self.query_service.environment.compute(conform).await?.expect("the request has a filter");
         let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
         if allows_partial_delete {
             self.check_delete_backlog(&snapshot)?;
         }
-        let mut filter = filter.clone();
-        // The filter also applies to committed imports, so it may name attributes that only they have.
-        merge_pending_schemas(head)?.as_ref().unwrap_or(snapshot.get_schema()).conform_filter(&mut filter)?;
         self.check_range_delete(namespace, &snapshot, filter.clone()).await?;
         let max_count = self.max_row_count;
         let allows_digests = operation.omits_matched_ids();

@@ -134,7 +134,13 @@ impl IdempotencyStore {
     }
 
     /// Fails if the successor of `base` has no capacity for a new key. No key is dropped before its retention ends.
-    pub(super) fn check_key_capacity(&self, namespace: &Namespace, base: &Head) -> Result<()> {
+    /// Control operations may fill one more archive, so that keyed writes cannot prevent an export or a purge.
+    pub(super) fn check_key_capacity(
+        &self,
+        namespace: &Namespace,
+        base: &Head,
+        is_control: bool,
+    ) -> Result<()> {
         let limits = &self.limits;
         let archive_bytes = limits.max_archive_record_count * size_of::<IdempotencyRecord>();
         let memory_bytes = self.page_loader.cache.get_usage().capacity_bytes / KEYED_MEMORY_DIVISOR;
@@ -146,7 +152,7 @@ impl IdempotencyStore {
         let mut remaining_times =
             Vec::from_iter(keyed_archives.map(|archive| self.get_remaining_retention(namespace, archive.id)));
         remaining_times.retain(|time| !time.is_zero());
-        if remaining_times.len() <= max_count {
+        if remaining_times.len() <= max_count + usize::from(is_control) {
             return Ok(());
         }
         let message = format!(

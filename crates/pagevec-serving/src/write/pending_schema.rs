@@ -37,6 +37,29 @@ fn reserve_types(current: &Schema, future: &Schema, request: &WriteRequest) -> S
     reserved
 }
 
+/// Fails if `conformed` disables a filter of `current` only because of a committed import, which can still be
+/// cancelled. That takes a declaration in `request`, or in the `import_schema` of a part's own import.
+fn check_disabled_filters(
+    current: &Schema,
+    conformed: &Schema,
+    request: &WriteRequest,
+    import_schema: Option<&Schema>,
+) -> Result<()> {
+    for (name, attribute) in &current.attributes {
+        let stored = import_schema.and_then(|schema| schema.attributes.get(name));
+        let mut declarations = stored.into_iter().chain(request.schema.attributes.get(name));
+        let is_declared = declarations.any(|declared| !declared.filterable);
+        if attribute.filterable && !conformed.attributes[name].filterable && !is_declared {
+            let message = format!(
+                "attribute {name:?} accepts strings of more than {MAX_FILTERABLE_STRING_BYTES} bytes once a committed \
+                 import is published, or if the write declares it with filterable: false"
+            );
+            return Err(Error::new(ErrorCode::WriteBacklog, message));
+        }
+    }
+    Ok(())
+}
+
 /// Validates the rows and the declaration in `request` against `head` and its uploading `import`, and returns the
 /// schema of that import after them. That has nothing else of the namespace's schema, which a restore can replace.
 pub fn conform_import_part(head: &Head, import: &ImportState, request: &mut WriteRequest) -> Result<Schema> {
@@ -49,6 +72,9 @@ pub fn conform_import_part(head: &Head, import: &ImportState, request: &mut Writ
         (namespace_schema, own_schema) => namespace_schema.or(own_schema.clone()),
     };
     let mut schema = request.conform(known_schema.as_ref())?;
+    if let Some(current) = &head.schema {
+        check_disabled_filters(current, &schema, request, import.schema.as_ref())?;
+    }
     schema.attributes.retain(|name, attribute| {
         let stored = import.schema.as_ref().and_then(|schema| schema.attributes.get(name));
         let mut definitions = stored.into_iter().chain(request.schema.attributes.get(name));
@@ -65,23 +91,16 @@ pub fn conform_write(head: &Head, request: &mut WriteRequest) -> Result<Schema> 
         return Ok(request.conform(head.schema.as_ref())?);
     };
     let mut schema = request.conform(Some(&reserve_types(current, &future, request)))?;
-    // The import can still be cancelled, so only the request's own declaration disables the filters of visible rows.
-    for (name, attribute) in &current.attributes {
-        let is_declared = request.schema.attributes.get(name).is_some_and(|declared| !declared.filterable);
-        if attribute.filterable && !schema.attributes[name].filterable && !is_declared {
-            let message = format!(
-                "attribute {name:?} accepts strings of more than {MAX_FILTERABLE_STRING_BYTES} bytes once a committed \
-                 import is published, or if the write declares it with filterable: false"
-            );
-            return Err(Error::new(ErrorCode::WriteBacklog, message));
-        }
-    }
+    check_disabled_filters(current, &schema, request, None)?;
     schema
         .attributes
         .retain(|name, _| current.attributes.contains_key(name) || request.writes_attribute(name));
     // The filter also applies to imported rows, which have no column for an unfilterable attribute.
     if let Some(filter) = &mut request.delete_filter {
-        future.conform_filter(filter).map_err(|error| error.with_context("in a committed import"))?;
+        future
+            .merge(&schema)?
+            .conform_filter(filter)
+            .map_err(|error| error.with_context("in a committed import"))?;
     }
     Ok(schema)
 }

@@ -176,16 +176,18 @@ impl StoredRows<'_> {
         let (WriteRequest { upserts, patches, deletes, conditions, .. }, no_values) =
             (request, Attributes::default());
         // An upsert also applies to an absent row, so the select finds the rows that prevent one.
-        let prevention = conditions.upsert.clone().map(|condition| Condition::Not(condition.into()));
-        let upserted_rows = upserts.ids.iter().zip(&upserts.attributes).filter(|_| prevention.is_some());
+        let upserted_rows =
+            upserts.ids.iter().zip(&upserts.attributes).filter(|_| conditions.upsert.is_some());
         let (kept_rows, named_rows, deleted_rows) = try_join!(
-            self.find_rows(prevention.as_ref(), upserted_rows.collect()),
+            self.find_rows(conditions.upsert.as_ref(), false, upserted_rows.collect()),
             self.find_rows(
                 conditions.patch.as_ref(),
+                true,
                 patches.iter().map(|(id, patch)| (id, &patch.values)).collect()
             ),
             self.find_rows(
                 conditions.delete.as_ref(),
+                true,
                 deletes.iter().filter(|_| conditions.delete.is_some()).map(|id| (id, &no_values)).collect()
             ),
         )?;
@@ -245,10 +247,11 @@ impl StoredRows<'_> {
         Ok((IdSet::new(reply.ids.iter().collect()).into(), reply.count > max_count as u64))
     }
 
-    /// Returns those of the written `rows` that exist and satisfy `condition`.
+    /// Returns those of the written `rows` that exist, and for which `condition`, if any, is `expected_value`.
     async fn find_rows(
         &self,
         condition: Option<&Condition>,
+        expected_value: bool,
         rows: Vec<(&RowId, &Attributes)>,
     ) -> Result<Vec<SelectMatch>> {
         if rows.is_empty() {
@@ -281,6 +284,8 @@ impl StoredRows<'_> {
             for (ids, new_values) in groups {
                 let mut filter = condition.bind_values(&new_values);
                 self.schema.conform_filter(&mut filter).map_err(|error| error.with_context("$ref_new"))?;
+                // The negation does not count toward the limits on the client's condition.
+                let filter = if expected_value { filter } else { !filter };
                 alternatives.push(if is_single {
                     filter
                 } else {

@@ -76,7 +76,7 @@ async fn authorize_namespace(
         .map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
     let namespace = parameters.iter().find(|(name, _)| *name == "namespace").map_or("", |(_, value)| value);
     let namespace = unescape_namespace(namespace);
-    pagevec_node::check_namespace_name(namespace)?;
+    pagevec_node::check_namespace_name(namespace).map_err(|error| ApiError::invalid(error.message))?;
     principal.require_access(namespace, access)?;
     Ok(namespace.to_owned())
 }

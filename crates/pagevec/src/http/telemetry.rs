@@ -16,7 +16,7 @@ use super::{ApiError, Code};
 const REQUEST_ID: HeaderName = HeaderName::from_static("x-request-id");
 /// The status in logs and metrics of a request whose client has left before the response, as in nginx.
 pub const CLIENT_CLOSED_STATUS: u16 = 499;
-const MAX_REQUEST_ID_LENGTH: usize = 128;
+const MAX_LOGGED_REQUEST_ID_BYTES: usize = 128;
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(5);
 const DURATION_BUCKETS: [f64; 17] =
     [0.001, 0.005, 0.01, 0.025, 0.05, 0.075, 0.1, 0.125, 0.15, 0.2, 0.3, 0.5, 1.0, 2.5, 10.0, 60.0, 600.0];
@@ -42,10 +42,13 @@ pub fn install_metrics_recorder() -> anyhow::Result<PrometheusHandle> {
 /// Middleware that gives each request an id and a log span, and records its outcome.
 pub async fn observe_request(request: Request, next: Next) -> Response {
     let start_time = Instant::now();
-    let request_id = match request.headers().get(REQUEST_ID).map(HeaderValue::to_str) {
-        Some(Ok(id)) if (1..=MAX_REQUEST_ID_LENGTH).contains(&id.len()) => id.to_owned(),
-        _ => format!("{:016x}", rand::random::<u64>()),
-    };
+    let client_id = request.headers().get(REQUEST_ID).filter(|id| !id.is_empty()).cloned();
+    let header_value = client_id.unwrap_or_else(|| {
+        HeaderValue::try_from(format!("{:016x}", rand::random::<u64>()))
+            .expect("hexadecimal digits are valid")
+    });
+    let logged_bytes = &header_value.as_bytes()[..header_value.len().min(MAX_LOGGED_REQUEST_ID_BYTES)];
+    let request_id = &*String::from_utf8_lossy(logged_bytes);
     // Labels come from fixed sets, never from the client's text.
     let method = get_method_label(request.method());
     let matched_path = request.extensions().get::<MatchedPath>();
@@ -81,9 +84,7 @@ pub async fn observe_request(request: Request, next: Next) -> Response {
         }
     }
     record_request(method, route, status, code, duration);
-    if let Ok(value) = HeaderValue::try_from(request_id) {
-        response.headers_mut().insert(REQUEST_ID, value);
-    }
+    response.headers_mut().insert(REQUEST_ID, header_value);
     response
 }
 

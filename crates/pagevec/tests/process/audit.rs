@@ -129,3 +129,13 @@ async fn the_lines_of_a_copy_whose_client_disconnects_name_its_source() {
         assert!(line["operation"] == operation && line["source"] == "privileged", "{line}");
     }
 }
+
+#[tokio::test]
+async fn a_retry_with_an_invalid_namespace_name_has_no_line() {
+    let (store, log_file) = (start_store(), NamedTempFile::new().unwrap());
+    let node = Node::spawn(create_serve_command(&store, &FLAGS).stderr(log_file.reopen().unwrap())).await;
+    let request = node.api.with_key(ADMIN_KEY).create_request(Method::POST, "/v1/namespaces/other%20/purge");
+    let reply = Reply::receive(request.header("x-stainless-retry-count", "1").body("{}")).await;
+    reply.expect_error(400, "invalid_input", "namespace");
+    assert_eq!(read_lines(&log_file), Vec::<Json>::new());
+}

@@ -186,3 +186,57 @@ async fn the_log_has_no_row_value_or_filter_operand() {
     assert_eq!(log.matches("request refused").count(), invalid_requests.len());
     assert_eq!(log.lines().find(|line| line.contains("CONFIDENTIAL")), None);
 }
+
+#[tokio::test]
+async fn a_delete_filter_accepts_an_attribute_that_its_write_adds() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    let api = &node.api;
+    write_documents(api).await;
+    for (id, name) in [(5, "source"), (6, "origin")] {
+        let body = json!({
+            "schema": {name: "string"}, "delete_by_filter": [name, "Eq", "a.txt"],
+            "upsert_rows": [{"id": id, "vector": [1, 5], name: "a.txt"}],
+        });
+        assert_eq!(api.post_body("docs", body).await.expect_success()["rows_deleted"], 0);
+        assert_eq!(get_row_count(api).await, id);
+        // The next write follows a committed import.
+        let post = |path: String, body: Json| {
+            Reply::receive(api.create_request(Method::POST, &path).body(body.to_string()))
+        };
+        let imports = "/v1/namespaces/docs/imports";
+        let job_id = post(imports.into(), json!({})).await.expect_success()["import_id"].take();
+        post(format!("{imports}/{job_id}/commit"), json!({"part_count": 0})).await.expect_success();
+    }
+    let reply = delete_by_filter(api, json!(["misspelled", "NotEq", "a"])).await;
+    reply.expect_error(400, "invalid_input", "not found in the schema");
+}
+
+#[tokio::test]
+async fn an_upsert_condition_has_the_limits_of_a_filter() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    write_documents(&node.api).await;
+    let leaf = json!(["matter", "Eq", "a"]);
+    let create_deep = |depth| (1..depth).fold(leaf.clone(), |child, _| json!(["And", [child]]));
+    let create_wide = |node_count: usize| json!(["Or", vec![&leaf; node_count - 1]]);
+    let send_upsert = |condition: Json| {
+        let rows = [1, 3].map(|id| json!({"id": id, "vector": [1, 9], "matter": "a"}));
+        node.api.post_body("docs", json!({"upsert_rows": rows, "upsert_condition": condition}))
+    };
+    for condition in [create_deep(32), create_wide(1024)] {
+        assert_eq!(send_upsert(condition).await.expect_success()["rows_upserted"], 1);
+    }
+    for condition in [create_deep(33), create_wide(1025)] {
+        send_upsert(condition).await.expect_error(400, "invalid_input", "");
+    }
+}
+
+#[tokio::test]
+async fn a_response_repeats_a_long_request_id() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    let request_id = "r".repeat(500);
+    let request = node.api.create_request(Method::GET, "/v3").header("x-request-id", &request_id);
+    assert_eq!(Reply::receive(request).await.headers["x-request-id"], request_id);
+}
