@@ -11,4 +11,4 @@ A smaller maximum buffer was rejected, because it also limits the size of header
 
 **Cost.** Beyond that number, such a request needs a new connection.
 
-**Test.** `limits::only_some_connections_stay_open_after_a_large_body`.
+**Test.** `limits::only_some_connections_stay_open_after_a_large_request`.

@@ -1,6 +1,6 @@
 # Large headers grow read buffers that are not counted
 
-Open; no fix was tried. A model tester found it while checking the limit on grown read buffers.
+A model tester found it while checking the limit on grown read buffers.
 
 ## Symptom
 
@@ -8,13 +8,13 @@ Open; no fix was tried. A model tester found it while checking the limit on grow
 
 ## Cause
 
-A connection keeps its grown read buffer. `BufferAccount::allows_keep_alive` in `http/server.rs` counts it toward `MAX_GROWN_BUFFER_COUNT` only by the size of the body.
+A connection keeps its grown read buffer. `BufferAccount::allows_keep_alive` in `http/server.rs` counted it toward `MAX_GROWN_BUFFER_COUNT` only by the size of the body.
 
-## Likely fix
+## Fix
 
-Add the sizes of the request's URI and headers to that of the body before the comparison with `MAX_UNCOUNTED_BODY_BYTES`.
+A request whose target and headers exceed 8 KiB counts too. Beyond 1,024 such connections, each of these requests needs a new one.
+Whitespace around header values is not visible after parsing, so it is not counted.
 
 ## Test
 
-`test_idle_connections_release_the_buffers_of_large_headers` in `tests/known_issues/test_connection_memory.py` is expected to fail.
-It has a tenth of the connections and of the headroom: 800 connections retain 180 MiB against a limit of 102.
+`limits::only_some_connections_stay_open_after_a_large_request`.

@@ -29,8 +29,10 @@ use tokio_rustls::rustls::{ServerConfig, crypto};
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_CONNECTION_COUNT: usize = 32_768;
 const MAX_BUFFER_BYTES: usize = 256 << 10;
-/// A body grows hyper's read buffer, which then stays as long as its connection. This size covers a query vector.
+/// A request grows hyper's read buffer, which then stays as long as its connection. This size covers a query vector.
 const MAX_UNCOUNTED_BODY_BYTES: u64 = 16 << 10;
+/// The initial size of that buffer.
+const MAX_UNCOUNTED_HEADER_BYTES: usize = 8 << 10;
 /// Further connections with a grown buffer are closed after their response.
 const MAX_GROWN_BUFFER_COUNT: usize = 1024;
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
@@ -125,9 +127,13 @@ struct BufferAccount {
 }
 
 impl BufferAccount {
-    /// Returns whether the connection may stay open after a request with `body`.
-    fn allows_keep_alive(&self, body: &Incoming) -> bool {
-        body.size_hint().upper().is_some_and(|byte_count| byte_count <= MAX_UNCOUNTED_BODY_BYTES)
+    /// Returns whether the connection may stay open after `request`.
+    fn allows_keep_alive(&self, request: &hyper::Request<Incoming>) -> bool {
+        let fields = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
+        let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+        let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX);
+        (target_bytes + fields.sum::<usize>() <= MAX_UNCOUNTED_HEADER_BYTES
+            && body_bytes <= MAX_UNCOUNTED_BODY_BYTES)
             || self.permit.get_or_init(|| self.permits.clone().try_acquire_owned().ok()).is_some()
     }
 }
@@ -140,7 +146,7 @@ async fn serve_connection(
 ) {
     let router = TowerToHyperService::new(router);
     let service = hyper::service::service_fn(move |request: hyper::Request<Incoming>| {
-        let should_close = !buffer.allows_keep_alive(request.body());
+        let should_close = !buffer.allows_keep_alive(&request);
         router.call(request.map(|body| DiscardOnDrop(Some(body)))).map_ok(move |mut response| {
             if should_close {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

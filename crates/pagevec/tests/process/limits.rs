@@ -204,7 +204,7 @@ async fn overload_and_store_outages_are_explicit() {
 }
 
 #[tokio::test]
-async fn only_some_connections_stay_open_after_a_large_body() {
+async fn only_some_connections_stay_open_after_a_large_request() {
     let store = start_store();
     let node = Node::start(&store, &["--role", "query"]).await;
     let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).maximum;
@@ -218,4 +218,13 @@ async fn only_some_connections_stay_open_after_a_large_body() {
         assert_eq!(is_closed(api, 20_000).await, index >= 1024, "connection {index}");
     }
     assert!(!is_closed(&clients[0], 20_000).await && !is_closed(&clients[1025], 100).await);
+
+    let padding = "x".repeat(20_000);
+    let create_request = |path: &str| clients[1025].create_request(reqwest::Method::GET, path);
+    for request in [
+        create_request("/healthz").header("cookie", &padding),
+        create_request(&format!("/healthz?{padding}")),
+    ] {
+        assert!(request.send().await.unwrap().headers().contains_key("connection"));
+    }
 }
