@@ -11,10 +11,12 @@ Only the archive tells whether the write is the delayed first attempt of that re
 
 ## Fix
 
-None. Executing the write regardless could restore a deleted row. A filter of the fingerprints in the head would narrow the
-outage, but is a change of the format. Writes with a key are not affected unless the archive predates format 4, and the archive
-expires after an hour.
+From format 5 on, the head has a Bloom filter of 256 bits for the retries in each archive. An unmarked write reads the archives only from the first
+whose filter has its fingerprint. If that one is unreadable, the write still fails: executing it could restore a deleted row.
+
+The cost is up to 37 bytes per archive in the head. By calculation, a lost archive still fails 0.6% of unrelated writes if it has 10 retries, and 29%
+with 100. One of an earlier format fails all of them, until it expires after an hour.
 
 ## Test
 
-`a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write` is expected to fail.
+`a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write` also checks that the delayed first attempt is not applied.

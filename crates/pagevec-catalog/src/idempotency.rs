@@ -126,13 +126,29 @@ pub struct IdempotencyArchive {
     /// A lower bound on its age: the sum of the times for which committers have known it, by their monotonic clocks.
     #[serde(default)]
     pub age_seconds: u64,
+    /// A Bloom filter of the fingerprints of its retries without a key. `None` if it has none, and before format 5.
+    #[serde(default)]
+    pub retry_filter: Option<RetryFilter>,
 }
 
-type ArchiveTuple = (ArtifactId, u64, u64, Option<bool>, u64);
+type RetryFilter = [u64; 4];
+type ArchiveTuple = (ArtifactId, u64, u64, Option<bool>, u64, Option<RetryFilter>);
+
+/// Returns the word index and the mask of each bit that `fingerprint` sets in a [`RetryFilter`].
+fn list_filter_bits(fingerprint: u64) -> [(usize, u64); 2] {
+    [fingerprint as u8, (fingerprint >> 8) as u8].map(|bit| (usize::from(bit / 64), 1 << (bit % 64)))
+}
 
 impl From<IdempotencyArchive> for ArchiveTuple {
     fn from(archive: IdempotencyArchive) -> Self {
-        (archive.id, archive.time_ms, archive.retry_version, archive.has_keys, archive.age_seconds)
+        (
+            archive.id,
+            archive.time_ms,
+            archive.retry_version,
+            archive.has_keys,
+            archive.age_seconds,
+            archive.retry_filter,
+        )
     }
 }
 
@@ -140,13 +156,26 @@ impl IdempotencyArchive {
     /// Describes the artifact `id`, which holds `records`. Either all of them have a key, or none has.
     pub fn new(id: ArtifactId, records: &[IdempotencyRecord]) -> Self {
         let retries = records.iter().filter(|record| record.is_retry && !record.has_key());
+        let mut retry_filter = None::<RetryFilter>;
+        for (index, mask) in retries.clone().flat_map(|record| list_filter_bits(record.fingerprint)) {
+            retry_filter.get_or_insert_default()[index] |= mask;
+        }
         Self {
             id,
             time_ms: records.iter().map(|record| record.time_ms).fold(0, u64::max),
             retry_version: retries.map(|record| record.version).fold(0, u64::max),
             has_keys: records.first().map(IdempotencyRecord::has_key),
             age_seconds: 0,
+            retry_filter,
         }
+    }
+
+    /// Returns whether the archive can hold a retry without a key that has `fingerprint`.
+    pub fn may_hold_retry(&self, fingerprint: u64) -> bool {
+        let has_bits = |filter: RetryFilter| {
+            list_filter_bits(fingerprint).iter().all(|&(index, mask)| filter[index] & mask != 0)
+        };
+        self.retry_version > 0 && self.retry_filter.is_none_or(has_bits)
     }
 
     /// Returns whether the archive can hold records whose [`IdempotencyRecord::has_key`] is `has_key`.

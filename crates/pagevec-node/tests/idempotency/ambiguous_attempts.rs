@@ -225,7 +225,6 @@ async fn one_retry_fails_exactly_one_of_several_concurrent_equal_calls() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "an unrelated write must not need the archive")]
 async fn a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write() {
     let mut deployment = Deployment::start().await;
     deployment.send_write(create_upsert(0..1, 1.0), deployment.create_identity(None, 1, true)).await.unwrap();
@@ -238,6 +237,15 @@ async fn a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write() {
     let (result, keyed_result) = futures::join!(send_write(2, None), send_write(3, Some(6)));
     keyed_result.unwrap();
     assert!(result.is_ok(), "an unrelated write must not need the archive: {result:?}");
+
+    // Only the archive tells whether this is the delayed first attempt of the retry.
+    deployment.node.write(NAME, create_delete(0)).await.unwrap();
+    let row_count = deployment.count_rows().await;
+    deployment
+        .send_write(create_upsert(0..1, 1.0), deployment.create_identity(None, 1, false))
+        .await
+        .unwrap_err();
+    assert_eq!(deployment.count_rows().await, row_count);
 }
 
 #[tokio::test(start_paused = true)]

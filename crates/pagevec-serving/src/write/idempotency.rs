@@ -122,8 +122,10 @@ impl IdempotencyStore {
         let (limits, inline) = (&self.limits, &stored.receipts.idempotency);
         let archives = (stored.head.idempotency_archives.iter())
             .filter(|archive| archive.may_hold_records(identity.key_hash.is_some()))
-            // The records before the first retry do not affect an unmarked attempt.
-            .skip_while(|archive| !identity.may_be_repetition() && archive.retry_version == 0);
+            // The records before its first retry do not affect an unmarked attempt.
+            .skip_while(|archive| {
+                !identity.may_be_repetition() && !archive.may_hold_retry(identity.fingerprint)
+            });
         let loads = Vec::from_iter(archives.map(|archive| self.load_archive(namespace, archive.id)));
         let archives: Vec<_> = stream::iter(loads).buffered(LOAD_CONCURRENCY).try_collect().await?;
         let lookup_hash = identity.get_lookup_hash();

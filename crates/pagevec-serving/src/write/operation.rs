@@ -480,7 +480,14 @@ mod tests {
             vec![identity.create_record(receipt, time_ms); 2 * limits.idempotency.max_inline_record_count];
         head.idempotency_archives =
             vec![
-                IdempotencyArchive { id, time_ms, retry_version: 0, has_keys: Some(true), age_seconds: 3600 };
+                IdempotencyArchive {
+                    id,
+                    time_ms,
+                    retry_version: 0,
+                    has_keys: Some(true),
+                    age_seconds: 3600,
+                    retry_filter: None
+                };
                 limits.idempotency.max_archive_count + limits.idempotency.max_keyed_archive_count + 2
             ];
         for archive in &mut head.idempotency_archives[..limits.idempotency.max_archive_count] {
