@@ -17,9 +17,9 @@ writes.
 admitted orders and lists, but by its formula still refused hundreds of conditions on thousands of patches.
 
 **Cost.** A filter of 1,000 conditions on 44,000 distinct patches now runs, with 44 million tests per subquery on the heavy pool. A filter
-whose copies exceed 256 MiB still gets 429, on a snapshot permanently. That takes, for example, a full list of values in one `Or` with
-hundreds of patched conditions that leave it open.
+whose copies exceed 256 MiB, such as a full list of values in one `Or` with hundreds of patched conditions, is bisected, and each part is rewritten
+alone. It gets 429 only if the copies and the sets of ids of all parts exceed 256 MiB too.
 
 **Tests.** `review_queries::reads_by_an_attribute_succeed_with_thousands_of_distinct_patches` and
 `many_conditions_are_accepted_with_thousands_of_distinct_patches`.
-`snapshot_accepts_a_full_list_that_hundreds_of_patched_conditions_leave_open` shows the remaining refusal, and is expected to fail.
+`snapshot_accepts_a_full_list_that_hundreds_of_patched_conditions_leave_open` and `rewritten_filters_match_the_patched_rows` cover the bisection.

@@ -48,4 +48,4 @@ read plan, not from this change, which leaves the records as they were. The p99 
 - A lookup by id takes two sequential reads instead of one unless its page is cached. A search takes one more stage, and perhaps
   a page read, if an unindexed write masks one of its candidates. Neither latency was measured with a cold cache.
 - A condition on ids scans all hashes of the segment, and does not use the key index's blocks.
-- `In` with hundreds of texts still loads most of a dictionary, and a log object's text column is loaded whole.
+- `In` with hundreds of texts still loads most of a dictionary.

@@ -33,6 +33,8 @@ pub enum SelectMode {
     Ids { limit: usize, uses_digests: bool },
     /// A result that has values of their attributes.
     Attributes(Arc<AttributeSelect>),
+    /// Only their positions. It loads no id, and takes at most one bit per row of a run with a match.
+    Bitmaps,
 }
 
 /// A query over the live rows of some segments.
@@ -44,6 +46,9 @@ pub struct SelectQuery {
 }
 
 impl SelectQuery {
+    /// How often [`Self::list_id_pages`] can return pages for one segment.
+    pub const PAGE_ROUND_COUNT: usize = 2;
+
     /// Returns the pages that must be added to the `columns` of `data`, which has those of the filter, for the ids
     /// and the values in the reply. Values take up to two calls.
     pub fn list_id_pages(&self, data: &SegmentData) -> Result<Vec<Extent>, FormatError> {
@@ -81,7 +86,9 @@ impl SelectQuery {
 
     fn get_id_limit(&self) -> IdLimit {
         match self.mode {
-            SelectMode::Count | SelectMode::Attributes(_) => IdLimit { limit: 0, descending: false },
+            SelectMode::Count | SelectMode::Attributes(_) | SelectMode::Bitmaps => {
+                IdLimit { limit: 0, descending: false }
+            }
             SelectMode::Positions => IdLimit::UNLIMITED,
             SelectMode::FirstById { limit, descending } => IdLimit { limit, descending },
             SelectMode::Ids { limit, .. } => IdLimit { limit, descending: false },
@@ -129,6 +136,8 @@ pub struct SelectReply {
     pub attributes: AttributeReply,
     /// Replaces `matches` in [`SelectMode::Ids`].
     pub ids: IdList,
+    /// Replaces `matches` in [`SelectMode::Bitmaps`], by run id.
+    pub positions: BTreeMap<u128, RoaringBitmap>,
 }
 
 impl SelectReply {
@@ -139,6 +148,9 @@ impl SelectReply {
             merged.count += reply.count;
             for (run_id, count) in reply.counts_by_run {
                 *merged.counts_by_run.entry(run_id).or_default() += count;
+            }
+            for (run_id, positions) in reply.positions {
+                *merged.positions.entry(run_id).or_default() |= positions;
             }
             if merged.matches.len() < reply.matches.len() {
                 std::mem::swap(&mut merged.matches, &mut reply.matches);
@@ -186,6 +198,7 @@ pub fn execute_probed_select(
 ) -> Result<SelectReply, FormatError> {
     let (mut counts_by_run, mut mask) = (BTreeMap::new(), RowMask::default());
     let (mut candidates, mut attributes) = (Vec::<Candidate>::new(), AttributeReply::default());
+    let mut positions = BTreeMap::<u128, RoaringBitmap>::new();
     // Once `limit` candidates are known, no id beyond the last of them can be in the answer.
     let (mut cutoff, IdLimit { limit, descending }) = (None, query.get_id_limit());
     for (segment_index, data) in segments.iter().enumerate() {
@@ -195,6 +208,14 @@ pub fn execute_probed_select(
             *counts_by_run.entry(data.segment.get_run_id()).or_default() += count;
             if let SelectMode::Attributes(select) = &query.mode {
                 select.add_segment(&mut attributes, data, &mask)?;
+            }
+            if query.mode == SelectMode::Bitmaps {
+                let run_positions = positions.entry(data.segment.get_run_id()).or_default();
+                for (&word, word_position) in
+                    mask.words.iter().zip((data.segment.get_first_position()..).step_by(64))
+                {
+                    run_positions.extend(iterate_set_bits(word).map(|offset| word_position + offset as u32));
+                }
             }
         }
         if limit == 0 {
@@ -224,6 +245,7 @@ pub fn execute_probed_select(
         count: counts_by_run.values().sum(),
         counts_by_run,
         attributes,
+        positions,
         ..SelectReply::default()
     };
     for (key, segment_index, row) in candidates {

@@ -270,7 +270,13 @@ proptest! {
         for _ in 0..100 {
             let filter = sampler.draw_filter(3, &current);
             let rewritten = filter.clone().rewrite_for_patches(&patches, &cache);
+            // The copies of the long list exceed the limit, unless the filter is rewritten in parts.
+            let long_list = Filter::compare("absent", Operator::In, Value::Array((0..4096).map(Value::Int).collect()));
+            let max_added_bytes = long_list.get_memory_bytes();
+            let in_parts = Filter::Or(vec![filter.clone(), long_list]).try_rewrite_for_patches(&patches, &cache, max_added_bytes);
+            let in_parts = RowMatcher::new(in_parts.expect("the parts copy no long list"));
             for ((id, stored), (_, current)) in stored.iter().zip(&current) {
+                prop_assert_eq!(in_parts.matches(id, stored), filter.matches(id, current), "{:?}", filter);
                 prop_assert_eq!(rewritten.matches(id, stored), filter.matches(id, current), "{:?}", filter);
             }
         }

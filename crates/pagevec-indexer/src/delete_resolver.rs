@@ -186,24 +186,18 @@ impl DeleteResolver {
         Ok(())
     }
 
-    /// Bisects the runs from `first_run_index` on until a reply has one run or `max_select_id_count` matches.
-    pub async fn visit_filter_matches(
+    /// Adds to `positions` the live rows that `filter` matches in the runs from `first_run_index` on.
+    pub async fn insert_filter_matches(
         &self,
         runs: &RunSet,
         first_run_index: usize,
         filter: Filter,
-        visit: MatchVisitor<'_>,
+        positions: &mut RunPositions,
     ) -> Result<()> {
-        let create_query = |mode| SelectQuery { filter: Some(filter.clone()), mode };
-        let mut ranges = vec![(first_run_index, runs.get_runs().len())];
-        while let Some((start, end)) = ranges.pop() {
-            let select = |mode| self.segments.select_in_runs(runs, start..end, create_query(mode));
-            let match_count = select(SelectMode::Count).await?.count;
-            if match_count > self.config.max_select_id_count as u64 && end - start > 1 {
-                ranges.extend([(start, start.midpoint(end)), (start.midpoint(end), end)]);
-            } else if match_count > 0 {
-                visit(select(SelectMode::Positions).await?.matches);
-            }
+        let query = SelectQuery { filter: Some(filter), mode: SelectMode::Bitmaps };
+        for (run_id, matches) in self.segments.select_from_run(runs, first_run_index, query).await?.positions
+        {
+            *positions.entry(run_id).or_default() |= matches;
         }
         Ok(())
     }

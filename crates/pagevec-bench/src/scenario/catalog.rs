@@ -94,7 +94,7 @@ pub const SCENARIOS: &[Scenario] = &[
         .with_arguments("--rate 200 --seconds 10", ""),
     Scenario::new("deleted-neighborhood", "the nearest 1,000 rows of queries are deleted", |run| Box::pin(workloads::delete_neighborhoods(run))),
     Scenario::new("row-memory", "rows have 42-byte ids, six attributes and 1.5 KB of text, which a filter names", |run| Box::pin(row_memory::measure_row_memory(run)))
-        .with_arguments("--archive-rows --query-nodes 1 --rate 200 --warm-up-seconds 0", "--query-nodes 1 --warm-up-seconds 0"),
+        .with_arguments("--archive-rows --query-nodes 1 --rate 200", "--query-nodes 1"),
     Scenario::new("small-indexer", "an indexer builds and compacts ten times its memory", |run| Box::pin(workloads::compact_with_small_indexer(run)))
         .with_arguments(
             "--indexer-memory-mib 290 --rate 200 --serve-arg=--erasure-deadline=40s --serve-arg=--gc-grace=10s",

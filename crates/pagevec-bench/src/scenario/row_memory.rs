@@ -17,9 +17,6 @@ const MAX_TEXT_FILTER_BYTES_PER_ROW: f64 = 16.0;
 
 /// Measures the memory before and after a filter on the text, and then holds the load for two phases.
 pub async fn measure_row_memory(run: &mut Run) -> Result<()> {
-    // A filter loads all text of the log, which would add 1.5 KB for each row that happened to arrive first.
-    run.control_load(|control| control.write_request_rate = 0.0);
-    run.run_phases(0.25).await;
     let (initial_bytes, transient_bytes) = read_bytes_per_row(run).await?;
     run.require_cost_at_most(
         "bytes of memory per row and replica",
@@ -39,8 +36,6 @@ pub async fn measure_row_memory(run: &mut Run) -> Result<()> {
         MAX_TEXT_FILTER_BYTES_PER_ROW,
     );
 
-    let write_request_rate = run.options.load.write_request_rate.min(run.options.load.write_rate);
-    run.control_load(|control| control.write_request_rate = write_request_rate);
     run.run_phases(2.0).await;
     let whole = run.stop_load().await?;
     run.add_measurement("record reads per query", run.measure(&whole).reported_reads_per_query);

@@ -10,6 +10,8 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::Extent;
+use super::frame::{FrameKind, encode_page};
+use crate::AttributeColumn;
 use crate::rows::{IdHash, Key, KeyArray, PackedIntegers};
 
 /// A page index takes one byte per row.
@@ -56,6 +58,11 @@ pub struct SortedKeyPage {
 }
 
 impl SortedKeyPage {
+    /// Returns the frame of this page, which is not sealed yet.
+    pub(super) fn encode_frame(&self) -> Vec<u8> {
+        encode_page(FrameKind::SortedKeys, self, self.get_memory_bytes())
+    }
+
     pub(super) fn is_well_formed(&self) -> bool {
         self.keys.is_well_formed() && (self.field != crate::ID_FIELD || self.rows.len() == self.keys.len())
     }
@@ -171,6 +178,29 @@ impl PageDirectory {
             + self.separators.get_memory_bytes()
             + size_of_val(self.extents.as_slice())
     }
+}
+
+/// Moves the large dictionaries of `columns` into pages.
+pub(super) fn write_dictionary_pages(
+    columns: &mut [AttributeColumn],
+    options: &KeyPageOptions,
+    sink: PageSink<'_>,
+) -> Vec<PageDirectory> {
+    let mut directories = Vec::new();
+    for column in columns {
+        let max_bytes = options.max_dictionary_bytes_per_row.saturating_mul(column.len());
+        if let Some(keys) = column.take_large_dictionary(max_bytes.saturating_add(options.page_bytes)) {
+            let keys: Vec<_> = (0..keys.len()).map(|index| keys.get(index)).collect();
+            directories.push(PageDirectory::write_pages(
+                column.get_name(),
+                &keys,
+                &[],
+                options.page_bytes,
+                sink,
+            ));
+        }
+    }
+    directories
 }
 
 /// Returns the shortest prefix of `next` that is above `previous`.

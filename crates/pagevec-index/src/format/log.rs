@@ -9,6 +9,7 @@ use pagevec_vector::{CodeWidth, Metric, Projection};
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameKind, decode_versioned_page, encode_page, seal_frame};
+use super::key_pages::{KeyPageOptions, write_dictionary_pages};
 use super::locations::RecordLocations;
 use super::log_blocks::cluster_log_rows;
 use super::record::RecordContent;
@@ -21,10 +22,12 @@ use crate::{IdColumn, IdList, PatchGroup, RowBatch, RowId};
 /// Each log row that a query cannot rule out costs a read of its own, so its code has all planes.
 const CODE_WIDTH: CodeWidth = CodeWidth::Full;
 const UNIT_SHIFT: u8 = 2;
+/// Smaller than in a run, because a filter loads a page of each object of the log.
+const KEY_PAGE_BYTES: usize = 8 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct LogPage {
-    /// The extents of its large columns count from the end of the index section.
+    /// The extents of its large columns and key pages count from the end of the index section.
     pub segment: Segment,
     pub deletes: IdList,
     pub record_bytes: u64,
@@ -95,14 +98,22 @@ pub fn write_log(
         group_offsets,
         locations,
     };
-    let EncodedSegment { mut segment, large_columns, .. } = content.encode();
+    let EncodedSegment { mut segment, mut large_columns, .. } = content.encode();
     let (mut column_frames, mut body_bytes) = (Vec::new(), record_bytes);
-    for column in large_columns {
-        let frame = encode_page(FrameKind::Column, &column, column.get_memory_bytes());
+    let mut append_frame = |frame: Vec<u8>| {
         let extent = Extent { artifact_id: id, part: 0, offset: body_bytes, length: frame.len() as u64 };
-        segment.large_columns.push((column.get_name().to_owned(), extent));
         body_bytes = extent.get_end();
         column_frames.push(frame);
+        extent
+    };
+    // The key pages precede the columns, so the last column ends the output.
+    let options = KeyPageOptions { page_bytes: KEY_PAGE_BYTES, ..KeyPageOptions::default() };
+    segment.paged_dictionaries = write_dictionary_pages(&mut large_columns, &options, &mut |pages| {
+        pages.iter().map(|page| append_frame(page.encode_frame())).collect()
+    });
+    for column in large_columns {
+        let extent = append_frame(encode_page(FrameKind::Column, &column, column.get_memory_bytes()));
+        segment.large_columns.push((column.get_name().to_owned(), extent));
     }
 
     let capacity = segment.get_memory_bytes() + quantized_rows.get_memory_bytes() + body_bytes as usize;
@@ -158,8 +169,9 @@ impl LogIndex {
             "matched_delete_count exceeds the deletes",
         )?;
         segment.space.base_offset = extent.get_end();
-        for (_, column) in &mut segment.large_columns {
-            column.offset = column.offset.saturating_add(extent.get_end());
+        let key_pages = segment.paged_dictionaries.iter_mut().flat_map(|directory| &mut directory.extents);
+        for page in segment.large_columns.iter_mut().map(|(_, column)| column).chain(key_pages) {
+            page.offset = page.offset.saturating_add(extent.get_end());
         }
         let records = Extent { offset: extent.get_end(), length: record_bytes, ..*extent };
         Ok(Self {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::frame::{FORMAT_VERSION, FrameKind, encode_page, hash_page, seal_frame};
-use super::key_pages::{KeyPageOptions, PageDirectory, SortedKeyPage};
+use super::key_pages::{KeyPageOptions, SortedKeyPage, write_dictionary_pages};
 use super::locations::RecordLocations;
 use super::paged_ids::PagedIds;
 use super::record::RecordContent;
@@ -307,20 +307,13 @@ impl PageWriter {
     /// Moves the long ids and the large dictionaries of `encoded` into pages.
     fn append_key_pages(&mut self, encoded: &mut EncodedSegment, options: &KeyPageOptions) {
         let EncodedSegment { segment, large_columns, .. } = encoded;
-        let encode = |page: &SortedKeyPage| encode_page(FrameKind::SortedKeys, page, page.get_memory_bytes());
-        let mut sink = |pages: &[SortedKeyPage]| self.append_frames(pages.iter().map(encode).collect());
+        let mut sink = |pages: &[SortedKeyPage]| {
+            self.append_frames(pages.iter().map(SortedKeyPage::encode_frame).collect())
+        };
         if let Some(ids) = PagedIds::write_pages(&segment.ids, options, &mut sink) {
             (segment.ids, segment.paged_ids) = (IdColumn::build([]), Some(Box::new(ids)));
         }
-        for column in large_columns {
-            let max_bytes = options.max_dictionary_bytes_per_row.saturating_mul(column.len());
-            if let Some(keys) = column.take_large_dictionary(max_bytes.saturating_add(options.page_bytes)) {
-                let keys: Vec<_> = (0..keys.len()).map(|index| keys.get(index)).collect();
-                let directory =
-                    PageDirectory::write_pages(column.get_name(), &keys, &[], options.page_bytes, &mut sink);
-                segment.paged_dictionaries.push(directory);
-            }
-        }
+        segment.paged_dictionaries = write_dictionary_pages(large_columns, options, &mut sink);
     }
 
     fn append_segment(

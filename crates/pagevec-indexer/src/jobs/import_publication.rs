@@ -125,7 +125,9 @@ impl<'a> PreparedImport<'a> {
                 .await?;
             if !writes.delete_filters.is_empty() {
                 let filter = Filter::Or(writes.delete_filters);
-                resolver.visit_filter_matches(runs, first_run_index, filter, &mut delete_rows).await?;
+                resolver
+                    .insert_filter_matches(runs, first_run_index, filter, &mut self.superseded_positions)
+                    .await?;
             }
         }
         self.write_set_version = find_import_commit(&snapshot.head, import_id)?.write_set_version;

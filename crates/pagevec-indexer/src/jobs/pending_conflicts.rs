@@ -12,7 +12,7 @@ use pagevec_serving::{RunSet, Snapshot};
 use rustc_hash::FxHashMap;
 
 use super::context::Job;
-use crate::delete_resolver::{WriteStream, contains_position, insert_positions};
+use crate::delete_resolver::{WriteStream, contains_position};
 
 pub struct PendingConflictCheck<'a> {
     pub job: &'a Job,
@@ -76,13 +76,12 @@ impl PendingConflictCheck<'_> {
             let mut filters = writes.delete_filters;
             newer_filter_count -= filters.drain(filters.len().saturating_sub(newer_filter_count)..).len();
             if !filters.is_empty() {
-                let mut insert_matches = |matches: Vec<_>| insert_positions(&mut positions, &matches);
                 (self.job.resolver)
-                    .visit_filter_matches(
+                    .insert_filter_matches(
                         self.runs,
                         self.first_run_index,
                         Filter::Or(filters),
-                        &mut insert_matches,
+                        &mut positions,
                     )
                     .await?;
             }

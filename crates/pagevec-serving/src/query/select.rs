@@ -169,9 +169,14 @@ impl QueryService {
                 .load_segment_data(&namespace.name, segment, log_query.filter.as_ref())
                 .await?;
             data.deleted.push(entry.superseded.clone());
-            let value_columns =
-                self.segment_client.load_columns(&namespace.name, log_query.list_id_pages(&data)?);
-            data.columns.extend(value_columns.await?);
+            // A column tells which pages of its dictionary are needed.
+            for _ in 0..SelectQuery::PAGE_ROUND_COUNT {
+                let extents = log_query.list_id_pages(&data)?;
+                if extents.is_empty() {
+                    break;
+                }
+                data.columns.extend(self.segment_client.load_columns(&namespace.name, extents).await?);
+            }
             Ok::<_, Error>(data)
         }))
         .await?;

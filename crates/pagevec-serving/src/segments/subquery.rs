@@ -142,7 +142,7 @@ impl MaskedSelect {
 impl Operation for MaskedSelect {
     const METHOD: &'static str = "segments.select";
     /// The pages of the mask decide which rows are live, and the columns which of them are returned. Their pages follow.
-    const ID_PAGE_ROUND_COUNT: usize = 3;
+    const ID_PAGE_ROUND_COUNT: usize = 1 + SelectQuery::PAGE_ROUND_COUNT;
     /// Empty for a whole segment.
     type Task = Vec<IdProbe>;
     type Output = SelectReply;

@@ -23,7 +23,7 @@ use crate::state::{Head, create_missing_namespace_error, list_committed_imports}
 /// The 8-bit vector of a near-duplicate is padded to at least this length.
 const MIN_QUANTIZED_ROW_BYTES: usize = 128;
 /// A log object with more deletes has digests in place of long ids. The flush finds a whole id with fewer key pages.
-const MAX_PLAIN_DELETE_COUNT: usize = 1024;
+pub(super) const MAX_PLAIN_DELETE_COUNT: usize = 1024;
 
 /// Decides which operations share a swap. Filters and conditions are evaluated at its base, so no earlier operation
 /// of the swap may change a row that they test.

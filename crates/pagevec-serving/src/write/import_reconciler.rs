@@ -9,6 +9,7 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Filter, SelectMode, SelectQuery, WriteRequest};
 use pagevec_storage::{Priority, Store};
 
+use super::group::MAX_PLAIN_DELETE_COUNT;
 use super::operation::{Control, Operation};
 use crate::artifacts::Artifacts;
 use crate::later_writes::{WriteSet, read_logged_writes};
@@ -18,6 +19,9 @@ use crate::query::{ReadSet, read_matches};
 use crate::segments::SegmentClient;
 use crate::snapshot::SnapshotCache;
 use crate::state::{Head, find_import_commit};
+
+/// The ids of this many rows take at most 32 MiB.
+const MAX_HIDDEN_ROW_COUNT: usize = 65_536;
 
 pub struct ImportReconciler {
     pub store: Store,
@@ -53,31 +57,43 @@ impl ImportReconciler {
         let (schema, manifest_id) = (snapshot.get_schema(), Some(change.index.manifest_id));
         let index = self.snapshot_cache.load_index(namespace, schema, manifest_id, None).await?;
         let (is_unnamed, max_count) = (!Filter::id_in(ids), self.limits.max_filter_delete_count);
-        let select_imported_rows = |filter| {
-            let filter = Some(Filter::And(vec![filter, is_unnamed.clone()]));
-            let query =
-                SelectQuery { filter, mode: SelectMode::FirstById { limit: max_count, descending: false } };
-            self.segment_client.select_from_run(&index.run_set, change.first_added_run_index, query)
+        let select_imported_rows = |filter: &Filter, mode| {
+            let filter = Some(Filter::And(vec![filter.clone(), is_unnamed.clone()]));
+            self.segment_client.select_from_run(
+                &index.run_set,
+                change.first_added_run_index,
+                SelectQuery { filter, mode },
+            )
         };
+        // Each select that returns ids follows a count, which bounds its size.
+        let is_deleted = Filter::Or(delete_filters.clone());
         if !delete_filters.is_empty() {
-            let reply = select_imported_rows(Filter::Or(delete_filters.clone())).await?;
-            if reply.count > max_count as u64 {
-                let message = format!(
-                    "delete filters match {} imported rows, and the limit is {max_count}",
-                    reply.count
-                );
+            let match_count = select_imported_rows(&is_deleted, SelectMode::Count).await?.count;
+            if match_count > max_count as u64 {
+                let message =
+                    format!("delete filters match {match_count} imported rows, and the limit is {max_count}");
                 return Err(Error::new(ErrorCode::InvalidInput, message));
             }
-            write.deletes = reply.matches.into_iter().map(|found| found.id).collect();
+            let limit = match_count as usize;
+            let mode = SelectMode::Ids { limit, uses_digests: limit > MAX_PLAIN_DELETE_COUNT };
+            write.deletes = select_imported_rows(&is_deleted, mode).await?.ids.iter().collect();
         }
         if !matched_ids.is_empty() {
-            let is_hidden = Filter::And(vec![Filter::id_in(matched_ids), !Filter::Or(delete_filters)]);
-            let reply = select_imported_rows(is_hidden).await?;
-            let byte_count: u64 = reply.matches.iter().map(|found| found.record.length).sum();
-            if reply.count > reply.matches.len() as u64 || byte_count > self.limits.max_group_bytes as u64 {
+            let is_hidden = Filter::And(vec![Filter::id_in(matched_ids), !is_deleted]);
+            let match_count = select_imported_rows(&is_hidden, SelectMode::Count).await?.count;
+            let create_backlog_error = || {
                 let message =
-                    format!("the unindexed matches of delete filters hide {} imported rows", reply.count);
-                return Err(Error::new(ErrorCode::WriteBacklog, message));
+                    format!("the unindexed matches of delete filters hide {match_count} imported rows");
+                Error::new(ErrorCode::WriteBacklog, message)
+            };
+            if match_count > max_count.min(MAX_HIDDEN_ROW_COUNT) as u64 {
+                return Err(create_backlog_error());
+            }
+            let reply = select_imported_rows(&is_hidden, SelectMode::Positions).await?;
+            if reply.matches.iter().map(|found| found.record.length).sum::<u64>()
+                > self.limits.max_group_bytes as u64
+            {
+                return Err(create_backlog_error());
             }
             let reads = ReadSet::new(open_artifacts(Priority::Warming));
             write.upserts = read_matches(&reads, &reply.matches, schema.dimension).await?;

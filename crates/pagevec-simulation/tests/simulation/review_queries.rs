@@ -397,9 +397,8 @@ async fn many_conditions_are_accepted_with_thousands_of_distinct_patches() {
     assert_eq!((count_scores(Operator::Lt, 1500).await, count_scores(Operator::Eq, 2999).await), (0, 2));
 }
 
-/// No flush ends this refusal in a snapshot. See `journal/bug-order-by-patched-attribute.md`.
+/// No flush would end a refusal in a snapshot.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is too large for the 300 distinct unindexed patches")]
 async fn snapshot_accepts_a_full_list_that_hundreds_of_patched_conditions_leave_open() {
     let mut rows = create_scored_rows(300);
     rows[0].attributes.as_mut().unwrap().insert("size", Value::Int(0));
@@ -413,5 +412,28 @@ async fn snapshot_accepts_a_full_list_that_hundreds_of_patched_conditions_leave_
     let node = &archive.nodes[0];
     node.get_retention_service().create_snapshot(NAME, "hold", None).await.unwrap();
     let reader = node.open_snapshot(NAME, "hold").await.unwrap();
-    reader.read_batch(&[count], &ReadQuota::default()).await.unwrap();
+    let requests = [count];
+    let outcome = reader.read_batch(&requests, &ReadQuota::default()).await.unwrap();
+    assert_eq!(outcome.results, archive.read_checked(&requests).await.results);
+}
+
+#[tokio::test(start_paused = true)]
+async fn text_filter_loads_one_page_of_the_text_of_a_log_object() {
+    const ROW_COUNT: usize = 1000;
+    const TEXT_BYTES: usize = 1500;
+    let mut rows = create_scored_rows(ROW_COUNT as _);
+    let mut archive = Archive::start(rows[..10].to_vec(), |_| {}).await;
+    let create_text = |index: usize| Value::Text(format!("{:x<TEXT_BYTES$}", index * 7919 % ROW_COUNT));
+    for (index, row) in rows.iter_mut().enumerate() {
+        row.attributes.as_mut().unwrap().insert("text", create_text(index));
+    }
+    archive.write_rows(rows, Vec::new(), Vec::new()).await;
+    archive.read_checked(&[ReadRequest::Count(None)]).await;
+    let initial_bytes = archive.nodes[0].get_index_memory_bytes();
+    let filter = Some(Filter::compare("text", Operator::Lt, create_text(3)));
+    let request = SearchRequest { filter: filter.clone(), ..create_search(&[0.0; SHAPE.dimension], 10) };
+    let search = ReadRequest::Search { request, offset: 0, group_limit: None };
+    archive.read_checked(&[ReadRequest::Count(filter), search]).await;
+    let added_bytes = archive.nodes[0].get_index_memory_bytes() - initial_bytes;
+    assert!(added_bytes < 16 * ROW_COUNT as u64, "the filter adds {added_bytes} bytes");
 }

@@ -10,6 +10,9 @@ use super::matcher::search_sorted_list;
 use super::{Filter, IdSet, compare_values};
 use crate::rows::Patch;
 
+/// A part of a filter that is rewritten separately may add this fraction of the bytes that the whole may.
+const PART_LIMIT_DIVISOR: usize = 32;
+
 impl Filter {
     /// Returns the filter that matches every row, or none.
     pub fn from_constant(is_match: bool) -> Self {
@@ -23,24 +26,68 @@ impl Filter {
     }
 
     /// Like [`Self::rewrite_for_patches`], which copies the conditions that remain open once for each combination of
-    /// results of the others. Returns `None` if those copies exceed `max_added_bytes`.
-    pub(crate) fn try_rewrite_for_patches(
+    /// results of the others. If those copies exceed `max_added_bytes`, it rewrites parts of the filter separately,
+    /// each with its own sets of ids. Returns `None` if these exceed `max_added_bytes` too.
+    pub fn try_rewrite_for_patches(
         self,
         patches: &[(Arc<IdSet>, Arc<Patch>)],
         cache: &RewriteCache,
         max_added_bytes: usize,
     ) -> Option<Self> {
-        let is_affected = |filter: &Self| {
-            let names = filter.list_attribute_names();
-            names.iter().any(|name| patches.iter().any(|(_, patch)| patch.get_change(name).is_some()))
-        };
         // The other conjuncts stay at the top, where key indexes and summaries can use them.
         let (affected, mut conjuncts): (Vec<_>, Vec<_>) =
-            self.into_conjuncts().into_iter().partition(is_affected);
+            self.into_conjuncts().into_iter().partition(|filter| filter.is_affected_by(patches));
         if !affected.is_empty() {
-            conjuncts.push(cache.split_filter(Self::And(affected), patches, max_added_bytes)?);
+            let (filter, mut remaining_bytes) = (Self::And(affected), max_added_bytes);
+            conjuncts.push(cache.split_filter(&filter, patches, max_added_bytes).or_else(|| {
+                filter.rewrite_parts(
+                    patches,
+                    cache,
+                    max_added_bytes / PART_LIMIT_DIVISOR,
+                    &mut remaining_bytes,
+                )
+            })?);
         }
         Some(Self::And(conjuncts))
+    }
+
+    fn is_affected_by(&self, patches: &[(Arc<IdSet>, Arc<Patch>)]) -> bool {
+        let names = self.list_attribute_names();
+        names.iter().any(|name| patches.iter().any(|(_, patch)| patch.get_change(name).is_some()))
+    }
+
+    /// Rewrites the operands of this node in two halves, and divides each further while its copies exceed
+    /// `max_part_bytes`. A single condition has at most one copy. Subtracts the added bytes from `remaining_bytes`.
+    fn rewrite_parts(
+        self,
+        patches: &[(Arc<IdSet>, Arc<Patch>)],
+        cache: &RewriteCache,
+        max_part_bytes: usize,
+        remaining_bytes: &mut usize,
+    ) -> Option<Self> {
+        let mut rewrite_part = |part: Self| {
+            if !part.is_affected_by(patches) {
+                return Some(part);
+            }
+            let max_bytes = if matches!(part, Self::Compare { .. }) { usize::MAX } else { max_part_bytes };
+            let Some(result) = part.clone().split_by_patch(patches, cache, max_bytes) else {
+                return part.rewrite_parts(patches, cache, max_part_bytes, remaining_bytes);
+            };
+            let added_bytes = result.get_memory_bytes().saturating_sub(part.get_memory_bytes());
+            *remaining_bytes = remaining_bytes.checked_sub(added_bytes)?;
+            Some(result)
+        };
+        let (combine, mut children): (fn(_) -> Self, _) = match self {
+            Self::And(children) => (Self::And, children),
+            Self::Or(children) => (Self::Or, children),
+            Self::Not(child) => return Some(!rewrite_part(*child)?),
+            condition => return rewrite_part(condition),
+        };
+        if children.len() > 2 {
+            let second_half = children.split_off(children.len() / 2);
+            children = vec![combine(children), combine(second_half)];
+        }
+        children.into_iter().map(rewrite_part).collect::<Option<_>>().map(combine)
     }
 
     /// Returns a set that has the id of every matching row, if the filter requires one.
@@ -156,19 +203,19 @@ impl RewriteCache {
 
     fn split_filter(
         &self,
-        filter: Filter,
+        filter: &Filter,
         patches: &[(Arc<IdSet>, Arc<Patch>)],
         max_added_bytes: usize,
     ) -> Option<Filter> {
         let lock_filters = || self.filters.lock().expect("a comparison does not panic");
-        if let Some((_, result)) = lock_filters().iter().find(|(known, _)| *known == filter) {
+        if let Some((_, result)) = lock_filters().iter().find(|(known, _)| known == filter) {
             return Some(result.clone());
         }
         let result = filter.clone().split_by_patch(patches, self, max_added_bytes)?;
         if filter.get_memory_bytes() <= Self::MAX_FILTER_BYTES {
             let mut filters = lock_filters();
             filters.truncate(Self::CAPACITY - 1);
-            filters.push_front((filter, result.clone()));
+            filters.push_front((filter.clone(), result.clone()));
         }
         Some(result)
     }

@@ -138,3 +138,25 @@ async fn a_small_indexer_flushes_named_deletes_of_long_ids() {
     enforce_memory_limit(&[&indexer], 2 * MEMORY_MIB, wait_for_flush(api, &reply["index_version"])).await;
     assert_eq!(get_row_count(api).await, 1000);
 }
+
+#[tokio::test]
+async fn a_filter_delete_during_an_import_transfers_no_id() {
+    const ROW_COUNT: u64 = 240_000;
+    const PART_ROW_COUNT: u64 = 6_000;
+    const MEMORY_MIB: u64 = 64;
+    let store = start_store();
+    let node = start_node(&store, "query", MEMORY_MIB, &["--copies", "0"]).await;
+    let format_row = |index| {
+        format!(r#"{{"id":"{index:x<480}","vector":{},"matter":{}}}"#, format_vector(index, 4), index.min(1))
+    };
+    let format_part = |first_index| {
+        format!(r#""upsert_rows":[{}]"#, join_items(PART_ROW_COUNT, |index| format_row(first_index + index)))
+    };
+    let path =
+        commit_import(&node.api, (0..ROW_COUNT).step_by(PART_ROW_COUNT as usize).map(format_part)).await;
+    node.api.post_body("docs", json!({"delete_by_filter": ["matter", "Eq", 1]})).await.expect_success();
+    let indexer = start_node(&store, "indexer", MEMORY_MIB, &["--copies", "0"]).await;
+    // A quarter of the ids that one filter may delete, and a quarter of the documented headroom.
+    enforce_memory_limit(&[&node, &indexer], MEMORY_MIB + 256, wait_for_import(&node.api, &path)).await;
+    assert_eq!(get_row_count(&node.api).await, 1);
+}

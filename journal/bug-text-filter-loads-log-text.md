@@ -1,0 +1,13 @@
+# A text filter loaded all text of the log
+
+**Found by** the `row-memory` scenario, which then paused its writes during the measurement.
+
+**Symptom.** A filter on an attribute of 1.5 KB loaded that much for each unindexed row.
+
+**Cause.** Only runs stored large dictionaries in pages.
+
+**Fix.** From format 5 on, log objects do too, in pages of 8 KiB. The scenario no longer pauses its writes.
+
+**Cost.** A filter with another value can need another read of each such log object. The page directory is part of the index section.
+
+**Test.** `review_queries::text_filter_loads_one_page_of_the_text_of_a_log_object`.
