@@ -14,6 +14,6 @@ version, which had cost one read per subquery of such a snapshot.
 
 **Test.** `version_loads::log_of_a_snapshot_evicts_no_replica` in the simulation.
 
-**Still open.** An export on a query node reserves the log and the top layers of its version, which can evict replicas until it ends. It
-keeps them between its requests, so without the reservation they would be unaccounted memory. An export through an indexer avoids that.
-`version_loads::log_of_an_exported_snapshot_evicts_no_replica` shows it, and is expected to fail.
+**Exports** had the same bug. An export keeps its version between requests, so its log and its own top layers now take a reservation in the memory pool,
+of at most half of the largest one. An export that is idle for 2 s releases it when another request waits, and then loads its version again.
+The test is `version_loads::log_of_an_exported_snapshot_evicts_no_replica`.

@@ -16,10 +16,14 @@ use pagevec_serving::{
 };
 use pagevec_storage::Priority;
 use parking_lot::Mutex;
+use tokio::time::{Instant, timeout};
 
 use crate::patched_rows::PatchedRows;
 use crate::source::{Source, SourceReader};
 use crate::term::CatalogClient;
+
+/// An export that is unused for this time yields its memory to other requests, before those time out.
+const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
 
 /// A pinned version, divided into parts. Clients resume by part index, so the division of a job must not change with
 /// the release.
@@ -31,6 +35,8 @@ struct Export {
     /// The remaining parts. Patches can make the rows of one extent thousands of times larger. A job of format 3
     /// has none, and its patched rows stay in the parts of `sources`.
     patched_rows: Vec<PatchedRows>,
+    last_use: Mutex<Instant>,
+    _memory: MemoryReservation,
 }
 
 /// The export of a namespace that this node served last, while its job is live.
@@ -39,15 +45,16 @@ type CachedExport = Mutex<Option<Arc<Export>>>;
 /// The exports of a namespace that are cached or in use, by job id. A load holds the lock.
 type LoadedExports = tokio::sync::Mutex<BTreeMap<u64, Weak<Export>>>;
 
-/// Drops `export` from the cache of `namespace` once this node has seen its job end.
-async fn evict_ended_export(namespace: Weak<Namespace>, export: Weak<Export>) {
+/// Drops `export` from the cache of `namespace` once this node has seen its job end, or if it is idle while
+/// `memory_pool` is full.
+async fn evict_ended_export(namespace: Weak<Namespace>, export: Weak<Export>, memory_pool: Arc<MemoryPool>) {
     while export.strong_count() > 0 {
-        tokio::time::sleep(Duration::from_secs(1)).await;
+        let is_contended = timeout(Duration::from_secs(1), memory_pool.wait_for_contention()).await.is_ok();
         let Some(namespace) = namespace.upgrade() else { return };
-        namespace
-            .get_state::<CachedExport>()
-            .lock()
-            .take_if(|export| export.has_ended(&namespace.get_newest_head()));
+        namespace.get_state::<CachedExport>().lock().take_if(|export| {
+            export.has_ended(&namespace.get_newest_head())
+                || is_contended && export.last_use.lock().elapsed() >= MIN_IDLE_TIME
+        });
     }
 }
 
@@ -81,6 +88,7 @@ pub struct ExportService {
     pub(crate) catalog: CatalogClient,
     pub(crate) query_service: Arc<QueryService>,
     pub(crate) reader: SourceReader,
+    pub(crate) memory_pool: Arc<MemoryPool>,
 }
 
 impl ExportService {
@@ -152,7 +160,6 @@ impl ExportService {
         name: &str,
         job_id: u64,
         part_index: u32,
-        memory_pool: &Arc<MemoryPool>,
     ) -> Result<(RowBatch, MemoryReservation)> {
         let namespace = self.namespaces.open(name)?;
         let export = self.load_export(&namespace, job_id).await?;
@@ -168,11 +175,11 @@ impl ExportService {
                     Error::new(ErrorCode::InvalidInput, format!("export {job_id} has no part {part_index}"))
                 })?;
             let byte_count = rows.estimate_memory_bytes(&export.snapshot);
-            let memory = memory_pool.reserve_bytes(MemoryClass::Result, byte_count as usize).await?;
+            let memory = self.memory_pool.reserve_bytes(MemoryClass::Result, byte_count as usize).await?;
             return Ok((rows.read_rows(&artifacts, &export.snapshot).await?, memory));
         };
         let byte_count = source.size.byte_count + source.extents[0].length;
-        let memory = memory_pool.reserve_bytes(MemoryClass::Result, byte_count as usize).await?;
+        let memory = self.memory_pool.reserve_bytes(MemoryClass::Result, byte_count as usize).await?;
         let mut rows =
             self.reader.read_rows(&artifacts, vec![source], export.snapshot.get_schema().dimension).await?;
         let (log, is_run) = (&export.snapshot.log, source_index < export.snapshot.index.manifest.runs.len());
@@ -223,6 +230,7 @@ impl ExportService {
         if let Some(export) =
             namespace.get_state::<CachedExport>().lock().clone().filter(|export| export.job_id == job_id)
         {
+            *export.last_use.lock() = Instant::now();
             return Ok(export);
         }
         let mut loaded_exports = namespace.get_state::<LoadedExports>().lock().await;
@@ -231,7 +239,7 @@ impl ExportService {
             return Ok(export);
         }
         let head = Arc::new(pin.read_head(&self.catalog.store, &namespace.name).await?);
-        let snapshot = self.catalog.snapshot_cache.load_snapshot(namespace, head).await?;
+        let (snapshot, _memory) = self.catalog.snapshot_cache.load_retained_version(namespace, head).await?;
         // Only formats 1 and 2 pin the version of the job itself. They served each log entry as one part.
         if pin.version == job_id && Source::list_log(&snapshot).any(|source| source.extents.len() > 1) {
             let message = format!(
@@ -249,10 +257,15 @@ impl ExportService {
         } else {
             Vec::new()
         };
-        let export = Arc::new(Export { job_id, snapshot, sources, patched_rows });
+        let last_use = Mutex::new(Instant::now());
+        let export = Arc::new(Export { job_id, snapshot, sources, patched_rows, last_use, _memory });
         loaded_exports.insert(job_id, Arc::downgrade(&export));
         *namespace.get_state::<CachedExport>().lock() = Some(export.clone());
-        self.cluster.spawn(evict_ended_export(Arc::downgrade(namespace), Arc::downgrade(&export)));
+        self.cluster.spawn(evict_ended_export(
+            Arc::downgrade(namespace),
+            Arc::downgrade(&export),
+            self.memory_pool.clone(),
+        ));
         Ok(export)
     }
 }

@@ -73,6 +73,7 @@ impl Indexer {
                 catalog: catalog.clone(),
                 query_service: serving.query_service.clone(),
                 reader: reader.clone(),
+                memory_pool: serving.memory_pool.clone(),
             },
             recall_service: RecallService {
                 store: store.clone(),

@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::WriteIdentity;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_serving::state::{CopyCall, CopyState, Head, find_import_commit, list_copies};
-use pagevec_serving::{Artifacts, Control, CopyChange, MemoryPool};
+use pagevec_serving::{Artifacts, Control, CopyChange};
 use pagevec_storage::{Priority, seal};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -35,7 +35,6 @@ pub struct CopyOutcome {
 pub struct NamespaceCopy<'a> {
     pub import_service: &'a ImportService,
     pub export_service: &'a ExportService,
-    pub memory_pool: &'a Arc<MemoryPool>,
     pub name: &'a str,
     pub source: &'a str,
     pub identity: WriteIdentity,
@@ -254,8 +253,7 @@ impl NamespaceCopy<'_> {
             if part_indexes.binary_search(&index).is_ok() {
                 return Ok(read_summary(artifacts, import_id, index).await?.ids.len() as u64);
             }
-            let (rows, _memory) =
-                export_service.get_export_part(source, export_id, index, self.memory_pool).await?;
+            let (rows, _memory) = export_service.get_export_part(source, export_id, index).await?;
             let row_count = rows.len() as u64;
             import_service.put_import_part(name, import_id, index, rows).await.map(|()| row_count)
         };

@@ -312,10 +312,7 @@ impl Node {
         identity: WriteIdentity,
     ) -> Result<CopyOutcome> {
         let Indexer { import_service, export_service, .. } = &self.indexer;
-        let memory_pool = &self.serving.memory_pool;
-        NamespaceCopy { import_service, export_service, memory_pool, name, source, identity }
-            .copy_rows()
-            .await
+        NamespaceCopy { import_service, export_service, name, source, identity }.copy_rows().await
     }
 
     /// Returns the service with all steps of an export.
@@ -354,7 +351,7 @@ impl Node {
         job_id: u64,
         part_index: u32,
     ) -> Result<(RowBatch, MemoryReservation)> {
-        self.indexer.export_service.get_export_part(name, job_id, part_index, self.get_memory_pool()).await
+        self.indexer.export_service.get_export_part(name, job_id, part_index).await
     }
 
     /// Releases an export. Fails for any other job.

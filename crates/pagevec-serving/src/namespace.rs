@@ -101,6 +101,13 @@ impl NamespaceRegistry {
         self.0.lock().values().map(|(namespace, _)| namespace.clone()).collect()
     }
 
+    /// Like [`Self::list_open_namespaces`], least recently used first, and with the time of that use.
+    pub(crate) fn list_by_last_use(&self) -> Vec<OpenNamespace> {
+        let mut namespaces = Vec::from_iter(self.0.lock().values().cloned());
+        namespaces.sort_by_key(|(_, last_use)| *last_use);
+        namespaces
+    }
+
     /// Closes idle namespaces, least recently used first, while there are too many or while
     /// `is_over_budget` holds. `on_close` is called with each name.
     pub fn close_idle(&self, is_over_budget: impl Fn() -> bool, on_close: impl Fn(&str)) {

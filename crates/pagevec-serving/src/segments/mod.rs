@@ -33,7 +33,9 @@ pub use self::handover::Handover;
 pub use self::locator::SegmentLocator;
 pub(crate) use self::pages::NamespaceKey;
 pub use self::pages::{PageKey, PageLoader};
-pub use self::placement::{BROADCAST_MEMORY_RATIO, MEMORY_FILL_RATIO, ShardNode, compute_shard_capacity};
+pub use self::placement::{
+    BROADCAST_MEMORY_RATIO, MAX_MEMORY_FILL_RATIO, MEMORY_FILL_RATIO, ShardNode, compute_shard_capacity,
+};
 pub use self::run_set::{RunSet, RunState};
 pub use self::server::SegmentServer;
 pub use self::source::{RunSetChange, RunSetSource};

@@ -96,6 +96,8 @@ type RecentIndex = (Instant, Arc<LoadedIndex>);
 struct CacheEntry {
     /// The newest version that is loaded for queries.
     snapshot: Mutex<Option<Arc<Snapshot>>>,
+    /// The index of a `snapshot` that was dropped for the memory of its log.
+    index_without_log: Mutex<Option<Arc<LoadedIndex>>>,
     /// The one load that may replace `snapshot`. It yields its version and its result.
     version_load: SingleFlight<(), (u64, Result<Arc<Snapshot>>)>,
     candidates: Mutex<Candidates<Arc<LoadedIndex>, (ArtifactId, pagevec_index::CodeWidth)>>,
@@ -120,6 +122,19 @@ impl SnapshotCache {
     /// Returns the newest loaded version, which may be stale.
     pub fn get_snapshot(&self, namespace: &Namespace) -> Option<Arc<Snapshot>> {
         namespace.get_state::<CacheEntry>().snapshot.lock().clone()
+    }
+
+    /// Drops the loaded version, but not its index, if its log has over `min_bytes`. Returns the released bytes.
+    pub(super) fn release_log(&self, namespace: &Namespace, min_bytes: u64) -> u64 {
+        let entry = namespace.get_state::<CacheEntry>();
+        let mut loaded = entry.snapshot.lock();
+        let Some(snapshot) = loaded.take_if(|snapshot| snapshot.get_log_memory_bytes() > min_bytes) else {
+            return 0;
+        };
+        // Only its manifest id tells an index from that of a deleted predecessor.
+        *entry.index_without_log.lock() = snapshot.index.manifest_id.map(|_| snapshot.index.clone());
+        drop(loaded);
+        snapshot.get_log_memory_bytes()
     }
 
     /// Keeps `index` loaded until it is published or replaced.
@@ -184,6 +199,7 @@ impl SnapshotCache {
     pub async fn close_idle_namespaces(self: Arc<Self>) {
         loop {
             tokio::time::sleep(CLOSE_IDLE_INTERVAL).await;
+            self.release_idle_logs();
             let is_over_budget = || self.is_over_budget();
             self.namespaces
                 .close_idle(is_over_budget, |name| _ = self.changes.send(RunSetChange::Removed(name.into())));
@@ -252,15 +268,22 @@ impl SnapshotCache {
         let entry = namespace.get_state::<CacheEntry>();
         if head.schema.is_none() {
             *entry.snapshot.lock() = None;
+            *entry.index_without_log.lock() = None;
             entry.candidates.lock().remove_indexes(|_| true);
             entry.recent_indexes.lock().clear();
             _ = self.changes.send(RunSetChange::Removed(namespace.name.clone()));
         }
-        let result = self.build_snapshot(namespace, head.clone()).await;
+        let admission = self.admit_log_load(namespace, &head).await;
+        let result = self.build_snapshot(namespace, head.clone(), self.get_snapshot(namespace)).await;
         let snapshot = Arc::new(self.check_for_lost_object(namespace, &head, result).await?);
-        let previous = entry.snapshot.lock().replace(snapshot.clone());
-        if previous.as_ref().is_none_or(|previous| !Arc::ptr_eq(&previous.index, &snapshot.index)) {
-            previous.inspect(|previous| self.retain_recent_index(namespace, previous.index.clone()));
+        let (previous, index_without_log) = {
+            let mut loaded = entry.snapshot.lock();
+            (loaded.replace(snapshot.clone()), entry.index_without_log.lock().take())
+        };
+        drop(admission);
+        let previous_index = previous.map(|previous| previous.index.clone()).or(index_without_log);
+        if previous_index.as_ref().is_none_or(|previous| !Arc::ptr_eq(previous, &snapshot.index)) {
+            previous_index.inspect(|previous| self.retain_recent_index(namespace, previous.clone()));
             entry.candidates.lock().remove_indexes(|candidate| Arc::ptr_eq(candidate, &snapshot.index));
             self.release_retired_tops(entry, &snapshot.index);
             _ = self.changes.send(RunSetChange::Replaced(snapshot.index.run_set.clone()));
@@ -294,15 +317,21 @@ impl SnapshotCache {
     /// Loads exactly the version `head`, reusing what the node holds of other versions.
     pub async fn load_snapshot(&self, namespace: &Namespace, head: Arc<Head>) -> Result<Snapshot> {
         if head.version == namespace.get_newest_head().version {
-            self.wait_for_version(&self.namespaces.open(&namespace.name)?, head.version).await?;
+            let current =
+                self.wait_for_version(&self.namespaces.open(&namespace.name)?, head.version).await?;
+            return self.build_snapshot(namespace, head, Some(current)).await;
         }
-        self.build_snapshot(namespace, head).await
+        self.build_snapshot(namespace, head, self.get_snapshot(namespace)).await
     }
 
-    /// Like [`Self::load_snapshot`], but all reads belong to the caller.
-    async fn build_snapshot(&self, namespace: &Namespace, head: Arc<Head>) -> Result<Snapshot> {
+    /// Like [`Self::load_snapshot`], but all reads belong to the caller. It reuses the log of `previous`.
+    pub(super) async fn build_snapshot(
+        &self,
+        namespace: &Namespace,
+        head: Arc<Head>,
+        previous: Option<Arc<Snapshot>>,
+    ) -> Result<Snapshot> {
         let schema = head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(&namespace.name))?;
-        let previous = self.get_snapshot(namespace);
         let (index, (log, log_indexes)) = futures::try_join!(
             self.load_index(namespace, schema, head.get_manifest_id(), None),
             self.load_log(namespace, &head.log, previous.as_deref())
@@ -357,7 +386,9 @@ impl SnapshotCache {
         let entry = namespace.get_state::<CacheEntry>();
         let mut candidates = entry.candidates.lock().list_indexes();
         candidates.extend(entry.recent_indexes.lock().iter().rev().map(|(_, index)| index.clone()));
-        current.map(|snapshot| snapshot.index.clone()).into_iter().chain(candidates).chain(known).collect()
+        let current =
+            current.map(|snapshot| snapshot.index.clone()).or_else(|| entry.index_without_log.lock().clone());
+        current.into_iter().chain(candidates).chain(known).collect()
     }
 
     /// Returns `manifest` with its top layers. Only those that `loaded` lacks are read.

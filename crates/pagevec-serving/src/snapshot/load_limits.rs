@@ -1,5 +1,6 @@
 //! Bounds on the version loads of all namespaces of one node.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
@@ -56,6 +57,8 @@ pub struct LoadLimits {
     /// The pinned versions that are being loaded, or read by the queries that have waited for that load. The page cache
     /// may have no room for them.
     pub(super) pinned_versions: ByteSemaphore,
+    /// The memory of the logs of current versions that are being loaded.
+    pub(super) loading_log_bytes: Arc<AtomicU64>,
 }
 
 impl LoadLimits {
@@ -65,6 +68,7 @@ impl LoadLimits {
             log_reads: ByteSemaphore::new(MAX_LOG_READ_BYTES, MAX_LOG_READ_BYTES / 2),
             // With a share above half, at most one admitted version exceeds its permit.
             pinned_versions: ByteSemaphore::new(pinned_bytes, pinned_bytes / 4 * 3),
+            loading_log_bytes: Arc::default(),
         }
     }
 }

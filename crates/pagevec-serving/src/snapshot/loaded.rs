@@ -41,13 +41,17 @@ pub struct Snapshot {
     pub head: Arc<Head>,
     pub index: Arc<LoadedIndex>,
     pub log: LogView,
-    /// One per entry of `head.log`.
+    /// One per entry of `head.log`, unless the memory pool accounts for the log.
     pub(super) log_indexes: Vec<Arc<ReservedLog>>,
 }
 
 impl Snapshot {
     pub fn get_schema(&self) -> &Schema {
         self.head.schema.as_ref().expect("a snapshot is loaded only for a head with a schema")
+    }
+
+    pub(super) fn get_log_memory_bytes(&self) -> u64 {
+        self.log.get_entries().iter().map(|entry| entry.index.get_memory_bytes() as u64).sum()
     }
 
     pub fn get_effort(&self) -> u8 {

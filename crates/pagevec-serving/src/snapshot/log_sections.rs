@@ -20,7 +20,7 @@ pub(super) const LOAD_CONCURRENCY: usize = 256;
 /// Time without the committer's copy of a log index after which a node also reads it from the store.
 const LOG_READ_DELAY: Duration = Duration::from_millis(40);
 /// More bytes at once could exceed the timeout of [`Priority::Head`], which is that of a lone read.
-const MAX_URGENT_BYTES: u64 = 1 << 20;
+pub(super) const MAX_URGENT_BYTES: u64 = 1 << 20;
 
 /// Returns whether the sections at `extents` are too large to be read at once, and to be decoded on an I/O thread.
 pub(super) fn is_bulk_load(extents: &[Extent]) -> bool {

@@ -6,6 +6,7 @@ mod detached_load;
 mod load_limits;
 mod loaded;
 mod log_prefix;
+mod log_residency;
 mod log_sections;
 mod pinned;
 mod recent_logs;

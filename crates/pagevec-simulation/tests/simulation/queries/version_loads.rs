@@ -160,9 +160,7 @@ fn readers_of_large_snapshots_block_no_small_snapshot_of_another_namespace() {
     });
 }
 
-/// See `journal/bug-snapshot-evicts-replicas.md`.
 #[test]
-#[should_panic(expected = "the export has evicted replicas")]
 fn log_of_an_exported_snapshot_evicts_no_replica() {
     run_with_large_snapshots(async |simulation| {
         let count_missing_segments = simulation.call_node(0, async |node| {
