@@ -34,6 +34,8 @@ pub struct Limits {
     pub max_log_index_bytes: u64,
     /// Bytes of writes at which a swap takes no further request.
     pub max_group_bytes: usize,
+    /// Bytes of writes that a node has in its calls to other committers at once. Those fetch any further write.
+    pub max_inline_write_bytes: usize,
     /// Rows that one write deletes by filter. Every query node holds their ids until they are indexed. A receipt
     /// with a larger `matched_count` denotes a partial delete, so all nodes must use the same value.
     pub max_filter_delete_count: usize,
@@ -70,6 +72,7 @@ impl Default for Limits {
             min_excess_group_row_count: 16,
             max_log_index_bytes: 128 << 20,
             max_group_bytes: 32 << 20,
+            max_inline_write_bytes: 1 << 20,
             max_filter_delete_count: 1_000_000,
             max_filter_patch_count: pagevec_index::limits::MAX_PATCH_COUNT,
             max_log_patch_bytes: 4 << 20,

@@ -21,7 +21,7 @@ use crate::segments::{
 };
 use crate::snapshot::{LogFetcher, Prepare, Refresh, SnapshotCache};
 use crate::write::{
-    CommitClient, Committer, CopyChecker, DeleteMatcher, IdempotencyStore, ImportReconciler,
+    CommitClient, CommitSender, Committer, CopyChecker, DeleteMatcher, IdempotencyStore, ImportReconciler,
     RepetitionResolver, TargetResolver,
 };
 
@@ -166,7 +166,7 @@ impl Serving {
             retry_window: limits.idempotency.retry_window,
         };
         let commit_client = Arc::new(CommitClient {
-            cluster: cluster.clone(),
+            sender: CommitSender::new(cluster.clone(), limits.max_inline_write_bytes),
             environment: environment.clone(),
             namespaces: namespaces.clone(),
             election,

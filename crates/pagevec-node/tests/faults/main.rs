@@ -1,6 +1,8 @@
 //! The latencies and the refusals of whole fleets under overload and faults, in simulated time.
 
 mod fleet;
+mod forwarded_writes;
+mod full_logs;
 mod lost_nodes;
 mod outcomes;
 mod overload;

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_catalog::{AppliedCounts, WriteIdentity};
-use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::WriteRequest;
 use pagevec_storage::Environment;
@@ -14,6 +13,7 @@ use super::idempotency::Repetition;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
 use super::repetition::{RepetitionResolver, Resolution};
+use super::transfer::CommitSender;
 use crate::election::Election;
 use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::request::WriteOutcome;
@@ -24,7 +24,7 @@ const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// Commits writes and control operations, each at most once.
 pub struct CommitClient {
-    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) sender: Arc<CommitSender>,
     pub(crate) environment: Environment,
     pub(crate) namespaces: Arc<NamespaceRegistry>,
     pub(crate) election: Arc<Election>,
@@ -215,32 +215,34 @@ impl CommitClient {
                 identity,
             };
             let timeout = deadline.saturating_duration_since(Instant::now());
-            let (error, can_retry) =
-                match self.cluster.call(&self.election.elect_committer(namespace), request, timeout).await {
-                    Ok(CommitReply::Committed(committed)) => {
-                        namespace.observe_published_version(committed.version);
-                        return Ok(Ok(committed));
-                    }
-                    Ok(CommitReply::Repeated(repetition)) => return Ok(Err(repetition)),
-                    Ok(CommitReply::Aborted(cause)) => return Err(create_unknown_outcome_error(&cause)),
-                    Ok(CommitReply::StaleBase { version }) => {
-                        let message = format!(
-                            "version {version} no longer has all receipts since version {base_version}"
-                        );
-                        base_version = version;
-                        (Error::new(ErrorCode::Overloaded, message), !is_undecided)
-                    }
-                    Err(error)
-                        if matches!(error.code, ErrorCode::NodeUnreachable | ErrorCode::OutcomeUnknown) =>
-                    {
-                        is_undecided = true;
-                        (error, true)
-                    }
-                    Err(error) => {
-                        let can_retry = is_undecided && error.is_transient();
-                        (error, can_retry)
-                    }
-                };
+            let (error, can_retry) = match self
+                .sender
+                .send_commit(&self.election.elect_committer(namespace), request, timeout)
+                .await
+            {
+                Ok(CommitReply::Committed(committed)) => {
+                    namespace.observe_published_version(committed.version);
+                    return Ok(Ok(committed));
+                }
+                Ok(CommitReply::Repeated(repetition)) => return Ok(Err(repetition)),
+                Ok(CommitReply::Aborted(cause)) => return Err(create_unknown_outcome_error(&cause)),
+                Ok(CommitReply::StaleBase { version }) => {
+                    let message =
+                        format!("version {version} no longer has all receipts since version {base_version}");
+                    base_version = version;
+                    (Error::new(ErrorCode::Overloaded, message), !is_undecided)
+                }
+                Err(error)
+                    if matches!(error.code, ErrorCode::NodeUnreachable | ErrorCode::OutcomeUnknown) =>
+                {
+                    is_undecided = true;
+                    (error, true)
+                }
+                Err(error) => {
+                    let can_retry = is_undecided && error.is_transient();
+                    (error, can_retry)
+                }
+            };
             if error.code != ErrorCode::NodeUnreachable {
                 reported_error = Some(error.clone());
             }

@@ -25,6 +25,7 @@ use super::import_reconciler::ImportReconciler;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
 use super::target_resolver::{TargetResolver, WriteTargets};
+use super::transfer::advance_tracked_bases;
 use crate::artifacts::Artifacts;
 use crate::head::{HeadReader, observe_stored_head};
 use crate::indexer_notifier::IndexerNotifier;
@@ -171,9 +172,10 @@ pub struct Committer {
 impl Committer {
     pub fn register_handler(self: &Arc<Self>) {
         self.cluster.register_method(self, Self::handle_commit);
+        self.cluster.register_method(self, Self::handle_announcement);
     }
 
-    async fn handle_commit(self: Arc<Self>, request: Commit) -> Result<CommitReply> {
+    async fn handle_commit(self: Arc<Self>, mut request: Commit) -> Result<CommitReply> {
         let namespace = self.namespaces.open(&request.namespace)?;
         namespace.observe_published_version(request.min_version);
         if let (Operation::FindRepetition, Some(identity)) = (&*request.operation, request.identity) {
@@ -184,13 +186,32 @@ impl Committer {
         }
         let memory = match &*request.operation {
             Operation::Write(write) => {
-                let byte_count = REQUEST_OVERHEAD_BYTES + WRITE_COPY_COUNT * write.get_memory_bytes();
-                self.memory_pool.check_size(byte_count)?;
-                self.memory_pool.reserve_bytes(MemoryClass::Commit, byte_count).await?
+                let base = match self.track_base(&namespace, request.request_id, request.base_version) {
+                    Ok(base) => base,
+                    Err(reply) => return Ok(*reply),
+                };
+                let memory = self.reserve_write_memory(write.get_memory_bytes()).await?;
+                request.base_version = base.get_version();
+                memory
             }
             // Indexing must be able to publish while writes fill the pool.
             _ => self.memory_pool.create_reservation(MemoryClass::Commit),
         };
+        self.queue_request(namespace, request, memory).await
+    }
+
+    pub(super) async fn reserve_write_memory(&self, write_bytes: usize) -> Result<MemoryReservation> {
+        let byte_count = REQUEST_OVERHEAD_BYTES + WRITE_COPY_COUNT * write_bytes;
+        self.memory_pool.check_size(byte_count)?;
+        self.memory_pool.reserve_bytes(MemoryClass::Commit, byte_count).await
+    }
+
+    pub(super) async fn queue_request(
+        self: &Arc<Self>,
+        namespace: Arc<Namespace>,
+        request: Commit,
+        memory: MemoryReservation,
+    ) -> Result<CommitReply> {
         let (reply, receiver) = oneshot::channel();
         let pending = Pending {
             request,
@@ -261,6 +282,7 @@ impl Committer {
                     continue;
                 }
             };
+            advance_tracked_bases(namespace, &stored);
             *waiting = waiting.drain(..).filter_map(|pending| pending.resolve(&stored)).collect();
             if self.remove_repetitions(namespace, &stored, is_cached, waiting).await.is_err() {
                 continue;

@@ -15,6 +15,7 @@ mod protocol;
 mod repetition;
 mod retention;
 mod target_resolver;
+mod transfer;
 
 pub use self::client::CommitClient;
 pub use self::committer::Committer;
@@ -30,3 +31,4 @@ pub use self::protocol::Committed;
 pub use self::repetition::RepetitionResolver;
 pub use self::retention::{DELETION_SNAPSHOT_PREFIX, MAX_SNAPSHOT_NAME_LENGTH, RetentionChange};
 pub use self::target_resolver::{TargetResolver, WriteTargets};
+pub use self::transfer::CommitSender;
