@@ -23,6 +23,4 @@ Six other seeds have 0.993 to 1.000. The original seed stays, as an expected fai
 
 ## The text of the log
 
-A text filter loads 1,502 bytes for each unindexed row with 1,500 bytes of text. Paging a log's dictionaries as in runs would not help small writes, whose text fits in
-one page. A fix needs hashes of the values in the log's index section, and was not built. So `row-memory` still pauses its writes for that measurement, and
-[It is fixed](bug-text-filter-loads-log-text.md).
+A text filter loaded 1,502 bytes for each unindexed row with 1,500 bytes of text. [Log objects now have pages](bug-text-filter-loads-log-text.md).
