@@ -317,6 +317,19 @@ impl ImportService {
         self.catalog.commit_client.commit_job_control(name, Ok(Control::EndJob { job_id }), identity).await
     }
 
+    /// Like [`Self::cancel_job`], but fails if the job is an export.
+    pub async fn cancel_import(
+        &self,
+        name: &str,
+        job_id: u64,
+        identity: Option<WriteIdentity>,
+    ) -> Result<()> {
+        self.catalog
+            .commit_client
+            .commit_job_control(name, Ok(Control::CancelImport { job_id }), identity)
+            .await
+    }
+
     /// Cancels an import, and fails if it is committed.
     pub async fn abort_import(&self, name: &str, job_id: u64, identity: Option<WriteIdentity>) -> Result<()> {
         self.catalog

@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::WriteIdentity;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_serving::state::{CopyCall, CopyState, Head, find_import_commit, list_copies};
+use pagevec_serving::state::{CopyCall, CopyState, Head, find_import, find_import_commit, list_copies};
 use pagevec_serving::{Artifacts, Control, CopyChange};
 use pagevec_storage::{Priority, seal};
 use xxhash_rust::xxh3::xxh3_64;
@@ -47,6 +47,10 @@ fn find_copy(head: &Head, call: CopyCall) -> Option<(u64, &CopyState)> {
 
 fn is_uploading(head: &Head, import_id: u64) -> bool {
     head.find_job(import_id).is_some() && find_import_commit(head, import_id).is_err()
+}
+
+fn is_committed(head: &Head, import_id: u64) -> bool {
+    head.find_import_version(import_id).is_some() || find_import_commit(head, import_id).is_ok()
 }
 
 /// Releases the export of the committed `copy` into `destination`, and the earlier ones of interrupted attempts, which
@@ -133,7 +137,8 @@ impl NamespaceCopy<'_> {
             }
             // Before format 4, the record had the id of the import, and only the publication had the row count.
             let import_id = committed.version;
-            if head.find_import_version(import_id).is_some() || find_import_commit(&head, import_id).is_ok() {
+            let head = self.continue_copy_of_format_3(call, import_id).await?;
+            if is_committed(&head, import_id) {
                 let version = self.wait_for_publication(import_id, 0).await?.version;
                 let head = self.confirm_head(self.name).await.map_err(create_unpublished_copy_error)?;
                 if let Some(publication) = head.publications.iter().find(|found| found.version == version) {
@@ -146,9 +151,42 @@ impl NamespaceCopy<'_> {
         Err(Error::new(ErrorCode::OutcomeUnknown, message))
     }
 
+    /// Format 3 recorded a key when the upload began. Commits the import `import_id` of such a copy if it is still
+    /// uploading, releases its export, and returns the head after that.
+    async fn continue_copy_of_format_3(&self, call: CopyCall, import_id: u64) -> Result<Arc<Head>> {
+        let head = self.confirm_head(self.name).await?;
+        let Some(resume_key) = find_import(&head, import_id).ok().and_then(|import| import.resume_key) else {
+            return Ok(head);
+        };
+        // The lower 64 bits of the resume key are the id of the export.
+        let copy =
+            CopyState { call, source: self.source.to_owned(), export_id: resume_key as u64, row_count: 0 };
+        if is_uploading(&head, import_id)
+            && let Err(error) = self.complete_upload(import_id, &copy, None).await
+        {
+            // A concurrent attempt can have committed it.
+            let head = self.confirm_head(self.name).await.map_err(|_| error.clone())?;
+            if !is_committed(&head, import_id) {
+                return Err(error);
+            }
+        }
+        self.release_export(&copy).await;
+        self.confirm_head(self.name).await.map_err(create_unpublished_copy_error)
+    }
+
     /// Returns the import id and the row count of the committed copy.
     async fn upload_and_commit(&self, call: CopyCall) -> Result<(u64, u64)> {
         let (import_id, copy) = self.open_jobs(call).await?;
+        self.complete_upload(import_id, &copy, Some(self.identity)).await
+    }
+
+    /// Stores the missing parts of `import_id` and commits it, which records `identity`.
+    async fn complete_upload(
+        &self,
+        import_id: u64,
+        copy: &CopyState,
+        identity: Option<WriteIdentity>,
+    ) -> Result<(u64, u64)> {
         let commit = async {
             let (part_count, row_count) = self.transfer_parts(import_id, copy.export_id).await?;
             let (change, head) = (
@@ -156,7 +194,7 @@ impl NamespaceCopy<'_> {
                 self.confirm_head(self.name).await?,
             );
             let client = &self.import_service.catalog.commit_client;
-            client.commit_keyed_control(self.name, change, Some(self.identity)).await?;
+            client.commit_keyed_control(self.name, change, identity).await?;
             self.release_unused_exports(&head).await;
             Ok::<_, Error>((import_id, row_count))
         };
@@ -167,7 +205,7 @@ impl NamespaceCopy<'_> {
                 if !is_displaced {
                     self.commit_control(Control::AbortImport { job_id: import_id }).await.ok();
                 }
-                self.release_export(&copy).await;
+                self.release_export(copy).await;
                 Err(if is_displaced { self.create_displacement_error() } else { error })
             }
             result => result,

@@ -259,6 +259,24 @@ async fn a_key_that_format_3_recorded_with_the_import_id_repeats_the_result_of_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn its_key_continues_the_upload_of_a_copy_of_format_3() {
+    let deployment = start_with_sources().await;
+    let (node, identity) = (&deployment.node, deployment.create_identity(Some(6), 1, false));
+    let export = node.get_export_service().begin_export("first", None, None).await.unwrap();
+    let request = pagevec_node::ImportRequest {
+        declaration: export.schema.into(),
+        resume_key: Some(6 << u64::BITS | u128::from(export.job_id)),
+        ..Default::default()
+    };
+    node.get_import_service().begin_import(NAME, request, Some(identity)).await.unwrap();
+    let send_attempt = || node.copy_namespace(NAME, "first", identity);
+    let (outcome, concurrent_outcome) = futures::try_join!(send_attempt(), send_attempt()).unwrap();
+    assert_eq!((outcome.row_count, deployment.count_rows().await), (30, 30));
+    assert_eq!((concurrent_outcome, send_attempt().await.unwrap()), (outcome, outcome));
+    assert_no_open_jobs(&deployment).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_update_time_rises_with_each_write_within_one_millisecond() {
     let (deployment, mut previous_time_ms) = (Deployment::start().await, 0);
     for id in 0..5 {

@@ -58,7 +58,7 @@ async fn control_operations_have_a_bounded_reserve_of_keys() {
     }
     let (service, mut results) = (deployment.node.get_export_service(), Vec::new());
     for key_hash in 0..2 * LIMITS.max_archive_record_count as u64 {
-        let identity = Some(deployment.create_identity(Some(key_hash), key_hash, false));
+        let identity = Some(deployment.create_identity(Some(key_hash), 1000, false));
         let result = service.begin_export(NAME, None, identity).await;
         if let Ok(export) = &result {
             service.finish_export(NAME, export.job_id, None).await.unwrap();
@@ -71,6 +71,7 @@ async fn control_operations_have_a_bounded_reserve_of_keys() {
 #[tokio::test(start_paused = true)]
 async fn archives_of_format_3_leave_a_small_committer_its_capacity() {
     let mut deployment = Deployment::start().await;
+    deployment.node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
     deployment.send_unrelated_writes(1000..1100).await;
     // With archives of this size, the memory limits the capacity to `max_archive_count`.
     deployment.configure = |config| config.limits.idempotency.max_archive_record_count = 1 << 20;

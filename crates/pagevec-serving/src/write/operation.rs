@@ -92,6 +92,10 @@ pub enum Control {
     AbortImport {
         job_id: u64,
     },
+    /// Like `EndJob`, but only for an import.
+    CancelImport {
+        job_id: u64,
+    },
     /// Releases the resume key of a published import.
     AcknowledgeImport {
         job_id: u64,
@@ -212,6 +216,10 @@ impl Control {
             }
             Self::AbortImport { job_id } => {
                 find_uploading_import(head, *job_id)?;
+                Self::EndJob { job_id: *job_id }.apply(name, head, now_ms, limits)?;
+            }
+            Self::CancelImport { job_id } => {
+                find_import(head, *job_id)?;
                 Self::EndJob { job_id: *job_id }.apply(name, head, now_ms, limits)?;
             }
             Self::AcknowledgeImport { job_id } => {

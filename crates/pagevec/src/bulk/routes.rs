@@ -231,7 +231,7 @@ async fn cancel_import(
     path: JobPath,
 ) -> Result<Json<JsonValue>, ApiError> {
     let (job_id, identity) = (parse_job_path(path)?.job_id, Some(attempt.identify_write(&[])));
-    state.node.get_import_service().cancel_job(&namespace, job_id, identity).await?;
+    state.node.get_import_service().cancel_import(&namespace, job_id, identity).await?;
     Ok(Json(json!({"status": "OK"})))
 }
 

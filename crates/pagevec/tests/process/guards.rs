@@ -240,3 +240,29 @@ async fn a_response_repeats_a_long_request_id() {
     let request = node.api.create_request(Method::GET, "/v3").header("x-request-id", &request_id);
     assert_eq!(Reply::receive(request).await.headers["x-request-id"], request_id);
 }
+
+#[tokio::test]
+async fn the_route_of_an_import_releases_no_export() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    write_documents(&node.api).await;
+    let create_request =
+        |method, path: &str| node.api.create_request(method, &format!("/v1/namespaces/docs/{path}"));
+    let job_id = Reply::receive(create_request(Method::POST, "exports").body("{}")).await.expect_success()["export_id"].take();
+    let delete_job = |kind| Reply::receive(create_request(Method::DELETE, &format!("{kind}/{job_id}")));
+    delete_job("imports").await.expect_error(404, "job_not_found", "");
+    delete_job("exports").await.expect_success();
+}
+
+#[tokio::test]
+#[should_panic(expected = "rows_deleted counts id 1 twice")]
+async fn a_row_that_both_a_filter_and_its_id_delete_counts_once() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    write_documents(&node.api).await;
+    let body =
+        json!({"delete_by_filter": ["matter", "Eq", "a"], "deletes": [1], "return_affected_ids": true});
+    let response = node.api.post_body("docs", body).await.expect_success();
+    assert_eq!(response["deleted_ids"], json!([1, 2]));
+    assert_eq!(response["rows_deleted"], 2, "rows_deleted counts id 1 twice");
+}
