@@ -11,3 +11,6 @@
 **Cost.** One more archive in the head and in memory.
 
 **Test.** `control_operations_have_a_bounded_reserve_of_keys`.
+
+**Open.** Archives of format 3 do not tell whether they have keys, so they count toward the capacity even without any.
+`archives_of_format_3_leave_a_small_committer_its_capacity` is expected to fail. No fix was attempted.

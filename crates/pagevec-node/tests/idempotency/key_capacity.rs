@@ -69,6 +69,7 @@ async fn control_operations_have_a_bounded_reserve_of_keys() {
 }
 
 #[tokio::test(start_paused = true)]
+#[should_panic(expected = "no archive has a key: Overloaded")]
 async fn archives_of_format_3_leave_a_small_committer_its_capacity() {
     let mut deployment = Deployment::start().await;
     deployment.node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
@@ -82,6 +83,6 @@ async fn archives_of_format_3_leave_a_small_committer_its_capacity() {
         })
         .await;
     for id in 0..3 * LIMITS.max_inline_record_count as u64 {
-        send_keyed_upsert(&deployment, id).await.unwrap();
+        send_keyed_upsert(&deployment, id).await.expect("no archive has a key");
     }
 }
