@@ -3,7 +3,6 @@
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Patch, RowBatch, SelectMatch};
 use pagevec_serving::{Artifacts, ReadSet, Snapshot, pack_by_bytes, read_matches};
-use pagevec_storage::retry_on_corruption;
 
 /// The records and the patches of one batch.
 const MAX_BATCH_BYTES: u64 = 4 << 20;
@@ -46,9 +45,7 @@ impl PatchedRows {
         let dimension = snapshot.get_schema().dimension;
         let mut rows = RowBatch::new(dimension);
         for round in self.0.chunks(ROUND_ROW_COUNT) {
-            let read_round =
-                || async { read_matches(&ReadSet::new(artifacts.clone()), round, dimension).await };
-            rows.append(retry_on_corruption(Error::is_corrupt, read_round).await?);
+            rows.append(read_matches(&ReadSet::new(artifacts.clone()), round, dimension).await?);
         }
         snapshot.log.get_patches().patch_rows(&mut rows);
         Ok(rows)

@@ -116,6 +116,11 @@ pub(crate) fn read_records<'a>(
     Ok(())
 }
 
+/// Verifies every record in a range of whole records, without decoding it.
+pub fn verify_records(extent: &Extent, bytes: &[u8], dimension: usize) -> Result<(), FormatError> {
+    read_records(extent, bytes, dimension, |_| Ok(()))
+}
+
 /// Decodes every record in a range of whole records. Returns the position of each row, and the rows.
 pub fn decode_rows(
     extent: &Extent,

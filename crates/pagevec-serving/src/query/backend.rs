@@ -106,8 +106,20 @@ impl ReadSet {
 
     /// Reads `extents` in parallel.
     pub async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
+        self.read_verified(extents, |_, _| Ok(())).await
+    }
+
+    /// Like [`Self::read`], but repeats the read of each extent whose bytes `verify` finds corrupt.
+    pub(super) async fn read_verified(
+        &self,
+        extents: Vec<Extent>,
+        verify: impl Fn(&Extent, &[u8]) -> Result<()> + Clone + Send + Sync + 'static,
+    ) -> Result<Vec<Bytes>> {
         let quota = self.quota.clone();
-        let retain = move |_: &Extent, bytes: Bytes| quota.charge_bytes(bytes.len()).map(|()| bytes);
+        let retain = move |extent: &Extent, bytes: Bytes| {
+            verify(extent, &bytes)?;
+            quota.charge_bytes(bytes.len()).map(|()| bytes)
+        };
         self.read_round(&self.plain_reads, extents, |&extent| extent, false, retain).await
     }
 

@@ -1,13 +1,15 @@
 //! Reads without a query vector: lookups and counts.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use futures::future::try_join_all;
 use pagevec_error::{Error, Result};
 use pagevec_index::{
-    Filter, LogMask, RowBatch, RowId, SelectMatch, SelectMode, SelectQuery, SelectReply, decode_rows,
-    execute_select,
+    Extent, Filter, LogMask, RowBatch, RowId, SelectMatch, SelectMode, SelectQuery, SelectReply, decode_rows,
+    execute_select, verify_records,
 };
+use rustc_hash::FxHashMap;
 
 use super::backend::ReadSet;
 use super::service::{QueryService, collect_statistics};
@@ -206,15 +208,29 @@ impl QueryService {
     }
 }
 
+fn get_record_bytes<'a>(record: &Extent, range: &Extent, range_bytes: &'a [u8]) -> &'a [u8] {
+    &range_bytes[(record.offset - range.offset) as usize..][..record.length as usize]
+}
+
 /// Reads the rows of `matches`, in the same order, in one round.
 pub async fn read_matches(reads: &ReadSet, matches: &[SelectMatch], dimension: usize) -> Result<RowBatch> {
     let (ranges, range_indexes) = merge_extents(&Vec::from_iter(matches.iter().map(|found| found.record)));
-    let buffers = reads.read(ranges.clone()).await?;
+    let mut records_by_range = FxHashMap::<Extent, Vec<Extent>>::default();
+    for (found, &range_index) in matches.iter().zip(&range_indexes) {
+        records_by_range.entry(ranges[range_index]).or_default().push(found.record);
+    }
+    let records_by_range = Arc::new(records_by_range);
+    let verify_range = move |range: &Extent, bytes: &[u8]| {
+        for record in &records_by_range[range] {
+            verify_records(record, get_record_bytes(record, range, bytes), dimension)?;
+        }
+        Ok(())
+    };
+    let buffers = reads.read_verified(ranges.clone(), verify_range).await?;
     let mut rows = RowBatch::new(dimension);
     for (SelectMatch { record, .. }, range_index) in matches.iter().zip(range_indexes) {
-        let start = (record.offset - ranges[range_index].offset) as usize;
-        let (_, row) =
-            decode_rows(record, &buffers[range_index][start..][..record.length as usize], dimension)?;
+        let bytes = get_record_bytes(record, &ranges[range_index], &buffers[range_index]);
+        let (_, row) = decode_rows(record, bytes, dimension)?;
         reads.quota.charge_bytes(row.get_memory_bytes())?;
         rows.append(row);
     }

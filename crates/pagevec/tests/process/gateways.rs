@@ -198,6 +198,15 @@ async fn a_credential_that_the_store_calls_expired_is_renewed() {
 
 #[tokio::test]
 async fn a_search_repeats_only_its_damaged_reads() {
+    check_damaged_reads(json!({"rank_by": ["vector", "ANN", [1, 2]], "top_k": 30})).await;
+}
+
+#[tokio::test]
+async fn a_lookup_repeats_only_its_damaged_reads() {
+    check_damaged_reads(json!({"rank_by": ["id", "asc"], "top_k": 30, "include_attributes": true})).await;
+}
+
+async fn check_damaged_reads(query: serde_json::Value) {
     let (store, damaged_ranges) = (start_store(), Arc::new(parking_lot::Mutex::new(BTreeSet::new())));
     let damage_alternate_reads = move |request: Request| async move {
         let response = request.forward_to_store().await;
@@ -219,7 +228,6 @@ async fn a_search_repeats_only_its_damaged_reads() {
     for id in 0..30 {
         node.api.upsert_row("docs", id).await.expect_success();
     }
-    let query = json!({"rank_by": ["vector", "ANN", [1, 2]], "top_k": 30});
     assert_eq!(
         node.api.post_body("docs/query", query).await.expect_success()["rows"].as_array().unwrap().len(),
         30
