@@ -19,8 +19,8 @@ use crate::rows::{Fixture, LONG_IDS};
 const MEMORY_BYTES: u64 = 64 << 20;
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 
-fn format_fixture_directory(version: u8) -> String {
-    format!("{}/tests/stored_format/version_{version}", env!("CARGO_MANIFEST_DIR"))
+fn format_fixture_directory(name: &str) -> String {
+    format!("{}/tests/stored_format/{name}", env!("CARGO_MANIFEST_DIR"))
 }
 
 pub struct Deployment {
@@ -29,6 +29,8 @@ pub struct Deployment {
     network: Arc<MemoryNetwork>,
     /// Draws the seeds of the nodes.
     environment: Environment,
+    /// The offset of the wall clock of the nodes that start later.
+    pub clock_offset_ms: i64,
     /// In the order in which the nodes started.
     pub node_environments: Mutex<Vec<Environment>>,
 }
@@ -43,6 +45,7 @@ impl Deployment {
             bucket,
             network: MemoryNetwork::new(Duration::from_millis(1)),
             environment,
+            clock_offset_ms: 0,
             node_environments: Mutex::default(),
         }
     }
@@ -54,7 +57,12 @@ impl Deployment {
 
     /// Like [`Self::load`], for the keys that contain `name`.
     pub async fn load_namespace(version: u8, name: &str) -> Self {
-        let directory = &format_fixture_directory(version);
+        Self::load_directory(&format!("version_{version}"), name).await
+    }
+
+    /// Like [`Self::load_namespace`], for the fixture `directory_name`.
+    pub async fn load_directory(directory_name: &str, name: &str) -> Self {
+        let directory = &format_fixture_directory(directory_name);
         let deployment = Self::new(2);
         let entries = WalkDir::new(directory).into_iter().map(Result::unwrap);
         for entry in entries.filter(|entry| entry.file_type().is_file()) {
@@ -69,7 +77,7 @@ impl Deployment {
 
     /// Writes every object but the heartbeats as the fixture of the format `version`, which must not exist.
     pub async fn save(&self, version: u8) {
-        let directory = &format_fixture_directory(version);
+        let directory = &format_fixture_directory(&format!("version_{version}"));
         std::fs::create_dir(directory).unwrap_or_else(|error| panic!("cannot create {directory}: {error}"));
         let objects: Vec<_> = self.bucket.list(None).try_collect().await.unwrap();
         for key in objects.iter().map(|object| object.location.as_ref()) {
@@ -116,6 +124,7 @@ impl Deployment {
         config.segments.max_unindexed_task_count = 0;
         // Even a filter delete of two rows then logs digests of long ids.
         config.limits.max_filter_delete_count = 100;
+        environment.set_clock_offset_ms(self.clock_offset_ms);
         self.node_environments.lock().push(environment.clone());
         let store = Store::new(self.bucket.clone(), environment.clone());
         Node::start(config, store, environment, self.network.bind(&address)).await.unwrap()

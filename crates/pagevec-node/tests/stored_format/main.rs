@@ -10,6 +10,7 @@ mod deployment;
 mod format_3;
 mod generator;
 mod head_copies;
+mod interrupted_work;
 mod open_jobs;
 mod rows;
 

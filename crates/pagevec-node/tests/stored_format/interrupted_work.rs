@@ -1,0 +1,112 @@
+//! Committed imports, copies and idempotency keys, in the buckets `jobs_1/` to `jobs_4/`.
+//!
+//! The release binaries of `8e299ad`, `905d9da`, `fb4cb34` and `d333b7b` wrote them through HTTP. Their indexer was stopped
+//! before the imports and copies began, and their query node was killed. A row is `{id, vector: [id, revision], revision,
+//! number: id}`. Each test describes its namespaces.
+
+use pagevec_index::WriteRequest;
+use pagevec_node::WriteIdentity;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::*;
+
+/// Within a minute after the last write of each bucket.
+const UPGRADE_TIME_MS: i64 = 1_799_447_040_000;
+
+async fn load_deployment(version: u8) -> Deployment {
+    let mut deployment = Deployment::load_directory(&format!("jobs_{version}"), "").await;
+    deployment.clock_offset_ms =
+        UPGRADE_TIME_MS - deployment.store.get_environment().get_unix_time_ms() as i64;
+    deployment
+}
+
+/// Returns the identity that the releases computed for a write to `name`.
+fn create_identity(deployment: &Deployment, name: &str, key: &str, body: &str) -> WriteIdentity {
+    let route_hash = xxh3_64(format!("POST /v2/namespaces/{name}").as_bytes());
+    WriteIdentity {
+        key_hash: Some(xxh3_64(key.as_bytes())),
+        fingerprint: xxh3_64_with_seed(body.as_bytes(), route_hash),
+        is_retry: false,
+        arrival_time_ms: deployment.node_environments.lock()[0].get_unix_time_ms(),
+    }
+}
+
+/// Checks that `name` has exactly the rows `expected`, given by id and revision.
+async fn check_revisions(node: &Arc<Node>, name: &str, version: u8, expected: &[(u64, i64)]) {
+    let request =
+        LookupRequest { limit: 100, include_vector: true, include_attributes: true, ..Default::default() };
+    let rows = node.lookup(name, request).await.unwrap().rows.into_iter();
+    let actual =
+        rows.map(|row| (row.id, row.vector.unwrap(), row.attributes.unwrap().get("revision").cloned()));
+    let expected = expected.iter().map(|&(id, revision)| {
+        (RowId::Integer(id), vec![id as f32, revision as f32], Some(Value::Int(revision)))
+    });
+    assert_eq!(Vec::from_iter(actual), Vec::from_iter(expected), "{name} in format {version}");
+}
+
+/// `imported` had the rows 1 to 4, and `created` did not exist. After the commit of an import of the rows 3 to 8, row 5 was
+/// deleted by id, row 6 upserted, and row 7 deleted by a filter.
+#[tokio::test(start_paused = true)]
+async fn a_committed_import_of_each_version_is_published_and_later_writes_win() {
+    for version in 1..=4 {
+        let deployment = load_deployment(version).await;
+        let node = deployment.start_query_node().await;
+        check_revisions(&node, "imported", version, &[(1, 1), (2, 1), (3, 1), (4, 1), (6, 3)]).await;
+        deployment.start_indexer(&FIXTURES[0]).await;
+        let imported_rows = [(1, 1), (2, 1), (3, 2), (4, 2), (6, 3), (8, 2)];
+        for (name, expected) in [("imported", &imported_rows[..]), ("created", &imported_rows[2..])] {
+            wait_until_settled(&node, name).await;
+            check_revisions(&node, name, version, expected).await;
+        }
+    }
+}
+
+/// In `keyed`, the rows 1 and 2 were upserted with a key and then deleted. 300 keyed writes have followed the first.
+#[tokio::test(start_paused = true)]
+async fn archived_and_inline_keys_of_each_version_are_recognized() {
+    for version in 2..=4 {
+        let deployment = load_deployment(version).await;
+        let node = deployment.start_query_node().await;
+        let stored_version = node.describe_namespace("keyed").await.unwrap().version;
+        for (key, id) in [("archived", 1), ("inline", 2)] {
+            let mut upserts = RowBatch::new(2);
+            upserts.push(RowId::Integer(id), &[1.0, 1.0], Attributes::default());
+            let body = format!(r#"{{"upsert_rows":[{{"id":{id},"vector":[1,1]}}]}}"#);
+            let identity = create_identity(&deployment, "keyed", key, &body);
+            let request = WriteRequest { upserts, ..WriteRequest::default() };
+            let outcome = node.write_with_identity("keyed", request, Some(identity)).await.unwrap();
+            assert!(outcome.version < stored_version, "the key {key} of format {version} is not recognized");
+        }
+        check_revisions(&node, "keyed", version, &[]).await;
+    }
+}
+
+/// Repeats the keyed copy of the rows 1 to 4 from `source` to `name`.
+async fn check_repeated_copy(version: u8, name: &str, source: &str) {
+    let deployment = load_deployment(version).await;
+    let node = deployment.start_query_node().await;
+    deployment.start_indexer(&FIXTURES[0]).await;
+    let identity =
+        create_identity(&deployment, name, "copy", &format!(r#"{{"copy_from_namespace":"{source}"}}"#));
+    assert_eq!(node.copy_namespace(name, source, identity).await.unwrap().row_count, 4);
+    check_revisions(&node, name, version, &[(1, 1), (2, 1), (3, 1), (4, 1)]).await;
+    for name in [name, source] {
+        let description = node.describe_namespace(name).await.unwrap();
+        let job_ids = (description.open_import_ids, description.open_export_ids);
+        assert_eq!(job_ids, (vec![], vec![]), "{name} in format {version}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_building_copy_of_each_version_is_continued_by_its_key() {
+    for version in 3..=4 {
+        check_repeated_copy(version, "building", "source-a").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transferring_copy_of_each_version_is_continued_by_its_key() {
+    for version in [4, 3] {
+        check_repeated_copy(version, "transferring", "source-b").await;
+    }
+}
