@@ -1,11 +1,12 @@
-//! The state of nodes and namespaces that metrics and `pagevec status` report. Nothing here reads the store.
+//! The state of nodes and namespaces that metrics and `pagevec status` report.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_cluster::{Member, Rpc};
 use pagevec_error::Result;
-use pagevec_serving::Namespace;
+use pagevec_serving::state::Head;
+use pagevec_serving::{Namespace, RunDeletions};
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, ProcessUsage};
@@ -59,8 +60,11 @@ pub struct NamespaceHealth {
     pub target_replica_count: usize,
     /// Deleted or overwritten rows in the runs, and deleted ids in the log.
     pub pending_erasure_row_count: u64,
-    /// Time since the oldest of those deletions, or 0.
+    /// Time since the oldest of those deletions or of the log entries that may overwrite a row, or 0.
     pub pending_erasure_age_seconds: u64,
+    /// Whether the last two fields lack the runs, because the node has not read the manifest yet.
+    #[serde(skip)]
+    pub is_erasure_unknown: bool,
     /// The configured limit of that age.
     pub erasure_deadline_seconds: u64,
     /// Whether a purge has been requested and has not finished.
@@ -77,9 +81,23 @@ impl Rpc for ReportHealth {
     type Reply = NodeHealth;
 }
 
+/// Requests [`NamespaceHealth::min_replica_count`].
+#[derive(Clone, Serialize, Deserialize)]
+struct CountReplicas {
+    namespace: Arc<str>,
+}
+
+impl Rpc for CountReplicas {
+    const METHOD: &'static str = "node.count_replicas";
+    type Reply = Option<usize>;
+}
+
 impl Node {
     pub(crate) fn register_health_handler(self: &Arc<Self>) {
         self.cluster.register_method(self, async |node: Arc<Self>, ReportHealth| Ok(node.get_health()));
+        self.cluster.register_method(self, async |node: Arc<Self>, CountReplicas { namespace }| {
+            Ok(node.count_min_replicas(&*node.serving.namespaces.open(&namespace)?))
+        });
     }
 
     /// Returns why [`Self::is_ready`] is false, if it is.
@@ -121,20 +139,48 @@ impl Node {
     }
 
     /// Describes the version of `name` that this node has seen last.
-    pub fn get_namespace_health(&self, name: &str) -> Result<NamespaceHealth> {
-        Ok(self.describe_health(&*self.serving.namespaces.open(name)?))
+    pub async fn get_namespace_health(&self, name: &str) -> Result<NamespaceHealth> {
+        let (serving, namespace) = (&self.serving, self.serving.namespaces.open(name)?);
+        let read_health = || async {
+            let head = namespace.get_newest_head();
+            let run_deletions = serving.snapshot_cache.read_run_deletions(&namespace, &head).await?;
+            Ok(self.describe_health(&namespace, &head, Some(run_deletions)))
+        };
+        let mut health = serving.query_service.run_read(read_health).await?;
+        let committer = serving.metadata_service.elect_committer(&namespace);
+        if serving.snapshot_cache.get_snapshot(&namespace).is_none() && !self.cluster.is_local(&committer) {
+            // A committer that does not answer has its own warning.
+            let request = CountReplicas { namespace: namespace.name.clone() };
+            health.min_replica_count =
+                self.cluster.call(&committer, request, REPORT_TIMEOUT).await.unwrap_or_default();
+        }
+        Ok(health)
+    }
+
+    /// Returns `None` if this node has not loaded `namespace`, or if that has no segment.
+    fn count_min_replicas(&self, namespace: &Namespace) -> Option<usize> {
+        let snapshot = self.serving.snapshot_cache.get_snapshot(namespace)?;
+        self.serving.segment_locator.count_min_replicas(&snapshot.index.run_set)
     }
 
     /// Describes the open namespaces whose committer this node is.
     pub fn list_namespace_health(&self) -> Vec<(Arc<str>, NamespaceHealth)> {
         let namespaces = self.serving.metadata_service.list_committed_namespaces();
-        namespaces.iter().map(|namespace| (namespace.name.clone(), self.describe_health(namespace))).collect()
+        let describe_namespace = |namespace: &Arc<Namespace>| {
+            let head = namespace.get_newest_head();
+            let run_deletions = self.serving.snapshot_cache.poll_run_deletions(namespace, &head);
+            (namespace.name.clone(), self.describe_health(namespace, &head, run_deletions))
+        };
+        namespaces.iter().map(describe_namespace).collect()
     }
 
-    fn describe_health(&self, namespace: &Namespace) -> NamespaceHealth {
+    fn describe_health(
+        &self,
+        namespace: &Namespace,
+        head: &Head,
+        run_deletions: Option<RunDeletions>,
+    ) -> NamespaceHealth {
         let Self { serving, config, .. } = self;
-        let (head, snapshot) = (namespace.get_newest_head(), serving.snapshot_cache.get_snapshot(namespace));
-        let run_set = snapshot.as_ref().map(|snapshot| &snapshot.index.run_set);
         let now_ms = self.environment.get_unix_time_ms();
         let get_age_seconds = |time_ms: u64| now_ms.saturating_sub(time_ms) / 1000;
 
@@ -146,12 +192,10 @@ impl Node {
             *index >= config.indexer.max_small_log_entry_count
                 || log_bytes > config.indexer.max_small_log_bytes
         });
-        let run_deletes = run_set
-            .into_iter()
-            .flat_map(|run_set| run_set.get_runs())
-            .filter_map(|run| Some((run.deletes.get_count(), run.deletes.get_oldest_ms()?)));
-        let log_deletes = head.log.iter().map(|entry| (u64::from(entry.delete_count), entry.time_ms));
-        let deletes = run_deletes.chain(log_deletes).filter(|&(row_count, _)| row_count > 0);
+        let RunDeletions { row_count, oldest_time_ms } = run_deletions.unwrap_or_default();
+        // Only the flush finds the rows that an entry overwrites. The first entry of an empty namespace has none.
+        let overwriting_entries = head.log.iter().skip(usize::from(head.get_manifest_id().is_none()));
+        let deletion_times_ms = overwriting_entries.map(|entry| entry.time_ms).chain(oldest_time_ms);
         let (publication, proof) = (head.publications.back(), &head.purge.proof);
         NamespaceHealth {
             recall: publication.and_then(|publication| publication.recall),
@@ -163,14 +207,12 @@ impl Node {
                 head.get_log_index_bytes() as f64 / log_byte_limit.max(1) as f64,
             ),
             backlog_age_seconds: first_due_entry.map_or(0, |(_, entry)| get_age_seconds(entry.time_ms)),
-            min_replica_count: run_set
-                .and_then(|run_set| serving.segment_locator.count_min_replicas(run_set)),
+            min_replica_count: self.count_min_replicas(namespace),
             target_replica_count: config.segments.replica_count,
-            pending_erasure_row_count: deletes.clone().map(|(row_count, _)| row_count).sum(),
-            pending_erasure_age_seconds: deletes
-                .map(|(_, time_ms)| get_age_seconds(time_ms))
-                .max()
-                .unwrap_or(0),
+            pending_erasure_row_count: row_count
+                + head.log.iter().map(|entry| u64::from(entry.delete_count)).sum::<u64>(),
+            pending_erasure_age_seconds: deletion_times_ms.min().map_or(0, get_age_seconds),
+            is_erasure_unknown: run_deletions.is_none(),
             erasure_deadline_seconds: config.indexer.erasure_deadline.as_secs(),
             is_purge_pending: head.purge.requested_version > proof.erased_through_version,
             is_purge_blocked: proof.blocking_job_ids.iter().any(|&job_id| head.find_job(job_id).is_some()),

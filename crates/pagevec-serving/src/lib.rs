@@ -17,6 +17,7 @@ mod packing;
 mod query;
 mod request;
 mod retention;
+mod run_deletions;
 mod run_queue;
 mod search_waits;
 mod segments;
@@ -39,6 +40,7 @@ pub use query::{
 };
 pub use request::*;
 pub use retention::{DeletionOutcome, PurgeStatus, RetentionService, SnapshotDescription};
+pub use run_deletions::RunDeletions;
 pub use segments::{
     BROADCAST_MEMORY_RATIO, Handover, MEMORY_FILL_RATIO, MemoryDemand, RunSet, RunState, SegmentClient,
     SegmentLocator, SegmentsConfig, TrafficSample, compute_shard_capacity,

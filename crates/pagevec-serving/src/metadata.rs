@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::Either;
 use pagevec_catalog::Pin;
-use pagevec_cluster::Cluster;
+use pagevec_cluster::{Cluster, Member};
 use pagevec_error::Result;
 use pagevec_index::{CodeWidth, LogView};
 use pagevec_storage::Store;
@@ -18,6 +18,7 @@ use crate::namespace_listing::list_existing_namespaces;
 use crate::query::QueryService;
 use crate::request::{NamespaceDescription, NamespacePage};
 use crate::retention::PurgeStatus;
+use crate::run_deletions::RunDeletions;
 use crate::snapshot::{LoadedIndex, SnapshotCache};
 use crate::state::{
     Head, HeadPair, JobKind, Manifest, Run, create_missing_namespace_error, get_log_index_extent,
@@ -111,12 +112,18 @@ impl MetadataService {
             self.snapshot_cache.load_evictable_log(namespace.clone(), LogView::default(), &extents)
         );
         let (manifest, log) = self.snapshot_cache.check_for_lost_object(namespace, &head, result).await?;
+        RunDeletions::record_manifest(namespace, &head, &manifest);
         Ok((head, Either::Right(manifest), log))
     }
 
     /// Returns the newest version of a namespace that this node has seen, without a store request.
     pub fn get_cached_head(&self, name: &str) -> Result<Arc<Head>> {
         Ok(self.namespaces.open(name)?.get_newest_head())
+    }
+
+    /// Returns the node that commits the writes of `namespace`.
+    pub fn elect_committer(&self, namespace: &Namespace) -> Member {
+        self.election.elect_committer(namespace)
     }
 
     /// Returns the open namespaces whose committer this node is. It knows their current heads without a store request.

@@ -315,7 +315,7 @@ async fn a_namespace_of_few_segments_gains_its_second_replica_when_nodes_are_add
         let count_replicas = async || {
             let node = fleet.list_query_nodes()[0];
             node.lookup(NAME, LookupRequest::default()).await.unwrap();
-            node.get_namespace_health(NAME).unwrap().min_replica_count
+            node.get_namespace_health(NAME).await.unwrap().min_replica_count
         };
         assert_eq!(count_replicas().await, Some(1));
         if has_flush {

@@ -98,7 +98,7 @@ fn list_namespace_problems(NamespaceStatus { recall, health, .. }: &NamespaceSta
         > MAX_ERASURE_DEADLINE_RATIO * health.erasure_deadline_seconds as f64
     {
         problems.push(format!(
-            "a row that was deleted {} ago is not erased yet. The deadline is {}",
+            "rows that were possibly overwritten or deleted {} ago are not erased yet. The deadline is {}",
             format_seconds(health.pending_erasure_age_seconds),
             format_seconds(health.erasure_deadline_seconds)
         ));

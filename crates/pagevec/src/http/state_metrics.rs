@@ -101,16 +101,18 @@ fn record_namespace(namespace: &str, health: &NamespaceHealth) {
         health.backlog_age_seconds as f64,
         "Time since the log became too large to stay unindexed",
     );
-    set_gauge(
-        "pagevec_pending_erasure_rows",
-        health.pending_erasure_row_count as f64,
-        "Deleted or overwritten rows that the current objects hold",
-    );
-    set_gauge(
-        "pagevec_pending_erasure_age_seconds",
-        health.pending_erasure_age_seconds as f64,
-        "Time since the oldest deletion of a row that the current objects hold",
-    );
+    if !health.is_erasure_unknown {
+        set_gauge(
+            "pagevec_pending_erasure_rows",
+            health.pending_erasure_row_count as f64,
+            "Deleted or overwritten rows that the current objects hold",
+        );
+        set_gauge(
+            "pagevec_pending_erasure_age_seconds",
+            health.pending_erasure_age_seconds as f64,
+            "Time since the oldest deletion or possible overwrite of a row that the current objects hold",
+        );
+    }
     set_gauge(
         "pagevec_erasure_deadline_seconds",
         health.erasure_deadline_seconds as f64,

@@ -1,5 +1,6 @@
 //! Degraded states in `pagevec status` and in the metrics.
 
+use pagevec_store::TestStore;
 use reqwest::Method;
 use rustix::process::Signal;
 use serde_json::{Value as Json, json};
@@ -84,4 +85,86 @@ async fn status_and_metrics_follow_the_state_of_the_cluster() {
 
     send(Method::DELETE, "/v2/namespaces/docs", "").await;
     assert_eq!(fetch_gauge(api, "pagevec_log_fill_ratio").await, None);
+}
+
+/// Returns a store whose namespace `docs` has 40 indexed rows, one of which is deleted. No node runs.
+async fn store_unerased_row() -> TestStore {
+    let store = start_store();
+    let mut node = Node::start(&store, &["--flush-interval", "100ms"]).await;
+    let rows: Json = (0..40).map(|id| json!({"id": id, "vector": [id, 1]})).collect();
+    for body in [json!({"upsert_rows": rows}), json!({"deletes": [3]})] {
+        node.api.post_body("docs", body).await.expect_success();
+        wait_until("the log is empty", async || {
+            fetch_gauge(&node.api, "pagevec_unindexed_bytes").await == Some(0.0)
+        })
+        .await;
+    }
+    send_signal(&node.child, Signal::TERM);
+    node.child.wait().await.unwrap();
+    store
+}
+
+#[tokio::test]
+async fn a_node_that_has_not_loaded_a_namespace_reports_its_erasure_and_its_replicas() {
+    let store = store_unerased_row().await;
+    let query_node = Node::start(&store, &["--role", "query"]).await;
+    query_node.api.count_rows("docs").await.expect_success();
+    // At most one of them leads the namespace.
+    let indexers = [0; 2].map(|_| Node::start(&store, &["--role", "indexer"]));
+    for indexer in futures::future::join_all(indexers).await {
+        let status = indexer.api.get_path("/v1/status").await.expect_success();
+        assert_eq!(status["namespaces"][0]["pending_erasure_row_count"], 1, "{status}");
+        wait_for_warning(&indexer.api, Some("a segment has 1 of 2 replicas")).await;
+    }
+}
+
+#[tokio::test]
+async fn a_committer_that_has_not_loaded_a_namespace_exports_its_pending_erasure() {
+    let store = store_unerased_row().await;
+    // A node that starts loads only the eight most recently written namespaces.
+    let mut writer = Node::start(&store, &["--role", "query"]).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    for index in 0..8 {
+        writer.api.upsert_row(&format!("other-{index}"), 1).await.expect_success();
+    }
+    send_signal(&writer.child, Signal::TERM);
+    writer.child.wait().await.unwrap();
+
+    let node = Node::start(&store, &["--role", "query"]).await;
+    // This request reads only the head.
+    node.api.get_path("/v1/namespaces/docs/snapshots").await.expect_success();
+    wait_until("the gauge exists", async || {
+        let row_count = fetch_gauge(&node.api, "pagevec_pending_erasure_rows").await;
+        row_count.inspect(|&row_count| assert_eq!(row_count, 1.0)).is_some()
+    })
+    .await;
+    assert_eq!(
+        node.api.get_path("/v1/nodes").await.expect_success()["nodes"][0]["assigned_segment_count"],
+        0
+    );
+}
+
+#[tokio::test]
+async fn the_late_erasure_of_an_overwritten_or_patched_row_is_reported() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query", "--erasure-deadline", "2s"]).await;
+    node.api.upsert_row("inserted", 1).await.expect_success();
+    for (name, body) in [
+        ("upserted", json!({"upsert_rows": [{"id": 1, "vector": [3, 4]}]})),
+        ("patched", json!({"patch_rows": [{"id": 1, "title": "b"}]})),
+    ] {
+        let row = json!({"id": 1, "vector": [1, 2], "title": "a"});
+        node.api.post_body(name, json!({"upsert_rows": [row]})).await.expect_success();
+        node.api.post_body(name, body).await.expect_success();
+    }
+    wait_until("the erasure of both rows is late", async || {
+        let warnings = wait_for_warning(&node.api, Some("there is no indexer")).await["warnings"].clone();
+        let is_late = |name| {
+            let mut texts = warnings.as_array().unwrap().iter().map(Json::to_string);
+            texts.any(|text| text.contains(name) && text.contains("not erased yet"))
+        };
+        assert!(!is_late("inserted"), "{warnings}");
+        is_late("upserted") && is_late("patched")
+    })
+    .await;
 }

@@ -6,7 +6,7 @@ use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::StreamExt;
-use pagevec_node::{ErrorCode, NamespaceDescription, NamespaceHealth};
+use pagevec_node::{Error, ErrorCode, NamespaceDescription, NamespaceHealth};
 use serde_json::{Value as JsonValue, json};
 
 use super::namespaces::{PageParameters, list_covered_namespaces, widen_recall};
@@ -58,15 +58,20 @@ pub async fn get_status(
     let node = &state.node;
     let page = list_covered_namespaces(node, &principal, parameters).await?;
     let mut descriptions = futures::stream::iter(page.names)
-        .map(|name| async move { (node.describe_namespace(&name).await, name) })
+        .map(|name| async move {
+            let describe = async {
+                Ok::<_, Error>((
+                    node.describe_namespace(&name).await?,
+                    node.get_namespace_health(&name).await?,
+                ))
+            };
+            (describe.await, name)
+        })
         .buffered(DESCRIBE_CONCURRENCY);
     let (mut namespaces, mut failed_namespaces) = (Vec::new(), Vec::new());
     while let Some((result, name)) = descriptions.next().await {
         match result {
-            Ok(description) => {
-                let health = node.get_namespace_health(&name)?;
-                namespaces.push(create_namespace_status(name, description, health));
-            }
+            Ok((description, health)) => namespaces.push(create_namespace_status(name, description, health)),
             // The namespace has been deleted since it was listed.
             Err(error) if error.code == ErrorCode::NamespaceNotFound => {}
             Err(error) => failed_namespaces.push(FailedNamespace::new(name, error)),
