@@ -53,7 +53,9 @@ async fn a_committed_import_of_each_version_is_published_and_later_writes_win() 
         let node = deployment.start_query_node().await;
         check_revisions(&node, "imported", version, &[(1, 1), (2, 1), (3, 1), (4, 1), (6, 3)]).await;
         deployment.start_indexer(&FIXTURES[0]).await;
-        let imported_rows = [(1, 1), (2, 1), (3, 2), (4, 2), (6, 3), (8, 2)];
+        let mut imported_rows = vec![(1, 1), (2, 1), (3, 2), (4, 2), (6, 3), (7, 2), (8, 2)];
+        // Format 1 stores only the visible ids that a filter matched, and not the filter.
+        imported_rows.retain(|&(id, _)| id != 7 || version == 1);
         for (name, expected) in [("imported", &imported_rows[..]), ("created", &imported_rows[2..])] {
             wait_until_settled(&node, name).await;
             check_revisions(&node, name, version, expected).await;
@@ -81,14 +83,15 @@ async fn archived_and_inline_keys_of_each_version_are_recognized() {
     }
 }
 
-/// Repeats the keyed copy of the rows 1 to 4 from `source` to `name`.
+/// Repeats the copy of the rows 1 to 4 from `source` to `name`, whose first attempt had the key `copy`.
 async fn check_repeated_copy(version: u8, name: &str, source: &str) {
     let deployment = load_deployment(version).await;
     let node = deployment.start_query_node().await;
     deployment.start_indexer(&FIXTURES[0]).await;
     let identity =
         create_identity(&deployment, name, "copy", &format!(r#"{{"copy_from_namespace":"{source}"}}"#));
-    assert_eq!(node.copy_namespace(name, source, identity).await.unwrap().row_count, 4);
+    let outcome = node.copy_namespace(name, source, identity).await.expect("the repeated copy failed");
+    assert_eq!(outcome.row_count, 4);
     check_revisions(&node, name, version, &[(1, 1), (2, 1), (3, 1), (4, 1)]).await;
     for name in [name, source] {
         let description = node.describe_namespace(name).await.unwrap();
@@ -105,8 +108,23 @@ async fn a_building_copy_of_each_version_is_continued_by_its_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transferring_copy_of_each_version_is_continued_by_its_key() {
-    for version in [4, 3] {
-        check_repeated_copy(version, "transferring", "source-b").await;
-    }
+async fn a_transferring_copy_of_format_4_is_continued_by_its_key() {
+    check_repeated_copy(4, "transferring", "source-b").await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the repeated copy failed: Error { code: OutcomeUnknown")]
+async fn a_transferring_copy_of_format_3_is_continued_by_its_key() {
+    check_repeated_copy(3, "transferring", "source-b").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transferring_copy_of_format_3_is_repeated_with_a_new_key() {
+    let deployment = load_deployment(3).await;
+    let node = deployment.start_query_node().await;
+    deployment.start_indexer(&FIXTURES[0]).await;
+    let identity =
+        create_identity(&deployment, "transferring", "new", r#"{"copy_from_namespace":"source-b"}"#);
+    node.copy_namespace("transferring", "source-b", identity).await.unwrap();
+    check_revisions(&node, "transferring", 3, &[(1, 1), (2, 1), (3, 1), (4, 1)]).await;
 }

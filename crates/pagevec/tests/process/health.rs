@@ -113,7 +113,7 @@ async fn a_node_that_has_not_loaded_a_namespace_reports_its_erasure_and_its_repl
     let indexers = [0; 2].map(|_| Node::start(&store, &["--role", "indexer"]));
     for indexer in futures::future::join_all(indexers).await {
         let status = indexer.api.get_path("/v1/status").await.expect_success();
-        assert_eq!(status["namespaces"][0]["pending_erasure_row_count"], 1, "{status}");
+        assert_eq!(status["namespaces"][0]["health"]["pending_erasure_row_count"], 1, "{status}");
         wait_for_warning(&indexer.api, Some("a segment has 1 of 2 replicas")).await;
     }
 }
