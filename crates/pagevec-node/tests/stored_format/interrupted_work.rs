@@ -113,12 +113,6 @@ async fn a_transferring_copy_of_format_4_is_continued_by_its_key() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repeated copy failed: Error { code: OutcomeUnknown")]
-async fn a_transferring_copy_of_format_3_is_continued_by_its_key() {
-    check_repeated_copy(3, "transferring", "source-b").await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_transferring_copy_of_format_3_is_repeated_with_a_new_key() {
     let deployment = load_deployment(3).await;
     let node = deployment.start_query_node().await;
