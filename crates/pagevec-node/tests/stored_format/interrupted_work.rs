@@ -108,8 +108,10 @@ async fn a_building_copy_of_each_version_is_continued_by_its_key() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transferring_copy_of_format_4_is_continued_by_its_key() {
-    check_repeated_copy(4, "transferring", "source-b").await;
+async fn a_transferring_copy_of_each_version_is_continued_by_its_key() {
+    for version in 3..=4 {
+        check_repeated_copy(version, "transferring", "source-b").await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
