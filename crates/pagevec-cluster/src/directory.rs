@@ -182,6 +182,8 @@ impl Directory {
 
     fn update_exclusions(&mut self) {
         let mut nodes = self.list_live_peers();
+        // Several crashed nodes would otherwise outnumber the node that has reported them.
+        nodes.retain(|node| self.has_recent_heartbeat(node.id) || self.excluded_ids.contains(&node.id));
         nodes.push(self.local.clone());
         let nominated_ids = choose_excluded_nodes(&nodes, &self.reports);
         let excluded_ids = &nominated_ids & &self.nominated_ids;

@@ -132,7 +132,10 @@ impl Peer {
         min_response_timeout: Duration,
     ) -> Result<Bytes, Error> {
         let (reply, mut reply_receiver) = oneshot::channel();
-        let response_timeout = min_response_timeout.max(call_timeout / RESPONSE_TIMEOUT_DIVISOR);
+        let response_timeout = match min_response_timeout {
+            Duration::ZERO => call_timeout / RESPONSE_TIMEOUT_DIVISOR,
+            explicit_timeout => explicit_timeout,
+        };
         let (sender, call_id, is_first_call, is_connected, is_monitor_idle) = {
             let mut state = self.state.lock();
             if state.health == Health::Suspected && state.wait_duration >= min_response_timeout {

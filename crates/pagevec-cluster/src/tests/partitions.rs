@@ -128,3 +128,24 @@ async fn an_expired_node_is_never_called_and_its_reports_are_deleted() {
     assert_eq!(call_echo(&nodes[0], &nodes[2]).await.unwrap_err().code, ErrorCode::NodeUnreachable);
     assert_eq!((start.elapsed(), fixture.network.get_connection_count()), (Duration::ZERO, connection_count));
 }
+
+/// The start times vary the order of the listings and the reports.
+#[tokio::test(start_paused = true)]
+async fn crashed_nodes_cause_no_exclusion_of_their_successors() {
+    for delay_ms in (0..5000).step_by(250) {
+        let fixture = Fixture::new();
+        for (index, node) in fixture.start_nodes(5).await.iter().enumerate() {
+            node.stop();
+            fixture.network.unbind(&format!("peer{index}:1"));
+        }
+        let mut nodes = Vec::new();
+        for index in 0..3 {
+            nodes.push(fixture.start_node(&format!("successor{index}")).await);
+            sleep(Duration::from_millis(delay_ms / 4)).await;
+        }
+        for _ in 0..300 {
+            assert!(!nodes.iter().any(|node| node.is_excluded()), "delay_ms is {delay_ms}");
+            sleep(Duration::from_millis(100)).await;
+        }
+    }
+}

@@ -1,5 +1,6 @@
 //! Admission, the timeout and the restarts that all kinds of reads share.
 
+use std::future::ready;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -55,15 +56,38 @@ impl QueryService {
     where
         F: Future<Output = Result<T>>,
     {
+        self.run_retained_read(attempt, || ready(Ok(false))).await
+    }
+
+    /// Like [`Self::run_read`]. If the last attempt misses the same object as an earlier one, `is_retained` says whether
+    /// its version was current or pinned when it began. That object is then lost, which is a permanent error.
+    pub(crate) async fn run_retained_read<T, F, R>(
+        &self,
+        attempt: impl Fn() -> F,
+        is_retained: impl Fn() -> R,
+    ) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+        R: Future<Output = Result<bool>>,
+    {
         let read = async {
-            let mut restart_count = 0;
+            let mut errors = Vec::new();
             loop {
                 match retry_on_corruption(Error::is_corrupt, &attempt).await {
                     Err(error)
-                        if error.code == ErrorCode::VersionRetired && restart_count < MAX_RESTART_COUNT =>
+                        if error.code == ErrorCode::VersionRetired && errors.len() < MAX_RESTART_COUNT =>
                     {
                         metrics::counter!("pagevec_query_restarts_total").increment(1);
-                        restart_count += 1;
+                        errors.push(error);
+                    }
+                    Err(error)
+                        if error.code == ErrorCode::VersionRetired
+                            && errors.contains(&error)
+                            && is_retained().await? =>
+                    {
+                        let message =
+                            format!("the version of the read is retained, but {error}: restore that object");
+                        return Err(Error::new(ErrorCode::CorruptData, message));
                     }
                     result => return result,
                 }

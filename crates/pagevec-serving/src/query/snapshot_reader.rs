@@ -1,5 +1,6 @@
 //! Searches, lookups and counts in a named snapshot.
 
+use std::future::ready;
 use std::sync::Arc;
 
 use pagevec_error::Result;
@@ -18,6 +19,8 @@ use crate::state::find_snapshot;
 pub struct SnapshotReader<'a> {
     service: &'a QueryService,
     namespace: Arc<Namespace>,
+    /// The id of the job that pins `version`.
+    job_id: u64,
     version: PinnedVersion,
 }
 
@@ -29,12 +32,11 @@ impl QueryService {
             let _stage = enter_stage(Stage::VersionCheck);
             let head = self.snapshot_cache.head_reader.confirm_head(&namespace).await?;
             let _stage = enter_stage(Stage::VersionLoad);
-            self.snapshot_cache
-                .load_pinned_version(&namespace, find_snapshot(name, &head, snapshot_name)?.1.clone())
-                .await
+            let (job_id, pin) = find_snapshot(name, &head, snapshot_name)?;
+            Ok((job_id, self.snapshot_cache.load_pinned_version(&namespace, pin.clone()).await?))
         };
-        let version = self.run_read(load_version).await?;
-        Ok(SnapshotReader { service: self, namespace, version })
+        let (job_id, version) = self.run_retained_read(load_version, || ready(Ok(true))).await?;
+        Ok(SnapshotReader { service: self, namespace, job_id, version })
     }
 }
 
@@ -46,7 +48,7 @@ impl SnapshotReader<'_> {
 
     /// Like [`QueryService::read_batch`].
     pub async fn read_batch(&self, requests: &[ReadRequest], quota: &ReadQuota) -> Result<BatchOutcome> {
-        let Self { service, namespace, version: PinnedVersion { snapshot, .. } } = self;
+        let Self { service, namespace, job_id, version: PinnedVersion { snapshot, .. } } = self;
         let attempt = || async {
             quota.release_charges();
             let mut reads = BatchReads::new(service, namespace, requests, quota);
@@ -54,6 +56,9 @@ impl SnapshotReader<'_> {
             reads.lookups.stage_lock = Some(Arc::default());
             VersionReader { service, namespace, snapshot, reads: &reads }.execute_batch(requests).await
         };
-        service.run_read(attempt).await
+        let is_pinned = || async {
+            Ok(service.snapshot_cache.head_reader.confirm_head(namespace).await?.find_job(*job_id).is_some())
+        };
+        service.run_retained_read(attempt, is_pinned).await
     }
 }

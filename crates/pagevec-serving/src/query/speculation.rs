@@ -22,7 +22,7 @@ impl QueryService {
         quota: &ReadQuota,
         attempt: impl Fn(Option<Arc<Snapshot>>) -> F,
     ) -> Result<T> {
-        self.run_read(|| async {
+        let read = || async {
             let mut known = self.snapshot_cache.get_snapshot(namespace);
             loop {
                 quota.release_charges();
@@ -35,8 +35,9 @@ impl QueryService {
                     return result;
                 }
             }
-        })
-        .await
+        };
+        // Each attempt confirms its version.
+        self.run_retained_read(read, || ready(Ok(true))).await
     }
 }
 

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Poll, ready};
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
 use pagevec_catalog::{ArtifactId, get_epoch};
 use pagevec_cluster::{Cluster, Role};
 use pagevec_error::{Error, ErrorCode, Result};
@@ -484,12 +484,20 @@ impl SegmentCache {
             .map(|(_, entry)| *entry)
             .collect();
         missing_pages.sort_by_key(|(_, retention)| std::cmp::Reverse(*retention));
-        let loads = futures::stream::iter(missing_pages).map(Ok);
-        loads
-            .try_for_each_concurrent(concurrency, |(page, retention)| {
-                self.load_page(namespace, page, retention, cause)
-            })
-            .await
+        let mut loads = futures::stream::iter(missing_pages)
+            .map(|(page, retention)| self.load_page(namespace, page, retention, cause))
+            .buffer_unordered(concurrency);
+        let mut result = Ok(());
+        while let Some(load) = loads.next().await {
+            match load {
+                // A missing or damaged object must not keep the pages of other objects from loading.
+                Err(error) if error.code == ErrorCode::VersionRetired || error.is_corrupt() => {
+                    result = result.and(Err(error))
+                }
+                load => load?,
+            }
+        }
+        result
     }
 
     async fn load_page(

@@ -36,7 +36,7 @@ use crate::search_waits::mark_search_sheddable;
 const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(600);
 /// How long a further replica may stay silent after one has failed. A single silent node is probably lost, but several
-/// at once more often share a short stall.
+/// at once more often share a short stall. A long operation also waits this long for its first replica.
 const FAILOVER_RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The nodes that may fail for one segment before the operation fails.
 const MAX_FAILED_NODE_COUNT: usize = 6;
@@ -418,7 +418,8 @@ impl<O: Operation> Scatter<'_, O> {
             mark_search_sheddable();
         }
         let timeout = if self.operation.is_long() { LONG_CALL_TIMEOUT } else { SHORT_CALL_TIMEOUT };
-        let response_timeout = if is_failover { FAILOVER_RESPONSE_TIMEOUT } else { Duration::ZERO };
+        let response_timeout =
+            if is_failover || self.operation.is_long() { FAILOVER_RESPONSE_TIMEOUT } else { Duration::ZERO };
         cluster.call_with_response_timeout(member, subquery, timeout, response_timeout).await
     }
 

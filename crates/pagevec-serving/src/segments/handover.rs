@@ -107,13 +107,20 @@ impl Handover {
         if peers.is_empty() {
             self.cluster.set_state(MemberState::Warming).await;
         }
-        while let Err(error) = self.load_share(&peers).await {
+        let mut missing_object_messages = BTreeSet::new();
+        while let Err(error) = self.load_share(&peers, &mut missing_object_messages).await {
             tracing::warn!(%error, "cannot load this node's share of the index; it stays unready and tries again");
             sleep(self.store.get_environment().add_jitter(RETRY_DELAY)).await;
         }
     }
 
-    async fn load_share(self: &Arc<Self>, peers: &[Member]) -> Result<()> {
+    /// Each attempt loads the current versions, so an object that an earlier one has added to `missing_object_messages`
+    /// is lost, not retired.
+    async fn load_share(
+        self: &Arc<Self>,
+        peers: &[Member],
+        missing_object_messages: &mut BTreeSet<String>,
+    ) -> Result<()> {
         let request = ListNamespaces(self.cluster.get_local_member().id);
         let replies = self.cluster.broadcast(peers.to_vec(), request, LISTING_TIMEOUT).await;
         let mut names: BTreeSet<_> = replies.into_iter().flatten().collect();
@@ -127,6 +134,12 @@ impl Handover {
             return Ok(());
         }
         match self.clone().warm_segments(names.into_iter().collect()).await {
+            Err(error)
+                if error.code == ErrorCode::VersionRetired
+                    && !missing_object_messages.insert(error.message.clone()) =>
+            {
+                tracing::error!(%error, "an object of a current version is lost; the node joins without it");
+            }
             Err(error) if should_retry(&error) && is_served && self.has_warm_peer(peers).await => {
                 return Err(error);
             }
@@ -161,7 +174,8 @@ impl Handover {
         let warm = |run_set: Arc<_>| async move { segment_cache.load_assigned_pages(&run_set, None).await };
         let loads = futures::stream::iter(self.segment_cache.list_active_run_sets()).map(warm);
         results.extend(loads.buffer_unordered(NAMESPACE_CONCURRENCY).collect::<Vec<_>>().await);
-        results.into_iter().filter_map(Result::err).max_by_key(should_retry).map_or(Ok(()), Err)
+        let rank_error = |error: &Error| (should_retry(error), error.code != ErrorCode::VersionRetired);
+        results.into_iter().filter_map(Result::err).max_by_key(rank_error).map_or(Ok(()), Err)
     }
 }
 

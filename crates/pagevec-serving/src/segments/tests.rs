@@ -431,6 +431,30 @@ async fn a_collected_run_is_an_explicit_error() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_lost_run_that_a_peer_holds_keeps_no_joining_node_unready() {
+    let fixture = Fixture::new(2.0, 2).await;
+    let _nodes = fixture.start_warm_nodes(1).await;
+    let keys = RUNS[0].parts.keys().map(|&part| format_part_key(NAMESPACE, 1, part)).collect();
+    fixture.store.delete(keys).await.unwrap();
+    let start = Instant::now();
+    fixture.start_node(1, Role::Query).await;
+    assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exhaustive_search_fails_soon_after_all_replicas_fall_silent() {
+    let fixture = Fixture::new(2.0, 2).await;
+    let _nodes = fixture.start_warm_nodes(3).await;
+    let indexer = fixture.start_node(9, Role::Indexer).await;
+    indexer.search(0, Strategy::Exhaustive).await.unwrap();
+    (0..3).for_each(|index| fixture.network.isolate(&format!("peer{index}:1")));
+    let start = Instant::now();
+    let error = indexer.search(0, Strategy::Exhaustive).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::NodeUnreachable, "{error}");
+    assert!(start.elapsed() < Duration::from_secs(3), "{:?}", start.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn congestion_adds_no_replica() {
     for congested_count in [4, 1] {
         let nodes = Fixture::new(1.0, 1).await.start_warm_nodes(4).await;

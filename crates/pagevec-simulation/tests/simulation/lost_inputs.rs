@@ -1,10 +1,10 @@
-//! Jobs whose input objects are lost, damaged or retired.
+//! Jobs and queries whose input objects are lost, damaged or retired.
 
 use std::time::Duration;
 
 use pagevec_catalog::{ArtifactId, format_part_key, make_artifact_id};
 use pagevec_node::{ErrorCode, ImportStatus, Result};
-use pagevec_simulation::{Topology, run_scenario};
+use pagevec_simulation::{Query, Topology, run_scenario};
 use tokio::time::sleep;
 
 use super::*;
@@ -64,6 +64,29 @@ fn import_with_a_lost_part_reports_it_until_the_part_is_restored() {
             assert!(matches!(get_status(&simulation, job_ids[1]).await, Ok(ImportStatus::Done { .. })));
         });
     }
+}
+
+#[test]
+fn lost_records_of_the_loaded_version_are_a_permanent_error() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..11).await;
+        simulation.query(0, NAME, Query::exact(5)).await.unwrap();
+        let metadata_keys: Vec<_> =
+            simulation.get_head(NAME).list_artifact_ids().map(|id| format_part_key(NAME, id, 0)).collect();
+        let key = simulation.list_objects(NAME).into_keys().find(|key| !metadata_keys.contains(key)).unwrap();
+        simulation.create_snapshot(0, NAME, "hold").await.unwrap();
+        simulation.query_snapshot(0, NAME, "hold", Query::exact(5)).await.unwrap();
+        let run = simulation.replace_object(&key, None);
+        for error in [
+            simulation.query(0, NAME, Query::exact(5)).await.unwrap_err(),
+            simulation.query_snapshot(0, NAME, "hold", Query::exact(5)).await.unwrap_err(),
+            simulation.query_snapshot(1, NAME, "hold", Query::exact(5)).await.unwrap_err(),
+        ] {
+            assert!(error.code == ErrorCode::CorruptData && error.message.contains(&key), "{error:?}");
+        }
+        simulation.replace_object(&key, run);
+        simulation.query(0, NAME, Query::exact(5)).await.unwrap();
+    });
 }
 
 #[test]
