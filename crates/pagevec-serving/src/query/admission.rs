@@ -29,11 +29,13 @@ const DOUBLING_DURATION: Duration = Duration::from_secs(4);
 /// The limit is also lifted after this long without evidence of a queue. Using over half of the limit counts as
 /// evidence, because random arrivals can leave a second without a refusal even at 1.5 times the capacity.
 const RELEASE_DELAY: Duration = Duration::from_secs(1);
-/// The nodes share their queues, so each one's minimum limit is its fraction of this, within the two bounds.
+/// Only queries reveal a remote queue, so its limit also stays for this many of them.
+const RELEASE_ARRIVAL_COUNT: u32 = 16;
+/// The nodes share their queues, so each one's minimum limit is its fraction of this, from 1 to the next constant.
 const MIN_CLUSTER_LIMIT: usize = 64;
-/// Random arrivals exceed a lower limit even at 10 queries/s.
-const LARGE_CLUSTER_MIN_LIMIT: usize = 6;
 const SMALL_CLUSTER_MIN_LIMIT: usize = 32;
+/// Random arrivals cause this many running queries even at 10 queries/s, so fewer do not explain a local queue.
+const MIN_QUEUED_QUERY_COUNT: usize = 6;
 /// The tasks per worker thread in the runtime's global queue that count as a backlog.
 const BACKLOG_TASKS_PER_THREAD: usize = 128;
 /// A search of this age is cancelled under overload.
@@ -62,6 +64,9 @@ struct State {
     latency_trend: LatencyTrend,
     /// Since when most searches have been slow while the limit was in force.
     slow_since: Option<Instant>,
+    last_success: Option<Instant>,
+    /// The queries that have arrived since `last_evidence`.
+    arrival_count: u32,
 }
 
 /// The right to run one query. It is taken before the request is parsed, so that a refusal is cheap.
@@ -87,6 +92,8 @@ impl Admission {
             updated_at: Instant::now(),
             latency_trend: LatencyTrend::default(),
             slow_since: None,
+            last_success: None,
+            arrival_count: 0,
         });
         let limit_gauge = metrics::gauge!("pagevec_query_limit");
         limit_gauge.set(max_limit as f64);
@@ -96,16 +103,17 @@ impl Admission {
     pub fn admit_query(self: &Arc<Self>, cluster: &Cluster) -> Result<QueryPermit> {
         let has_run_queue = self.run_queue.measure_standing_queue(cluster, tokio::task::yield_now).is_some();
         let (mut state, now) = (self.state.lock(), Instant::now());
-        state.min_limit = (MIN_CLUSTER_LIMIT / cluster.get_members().len().max(1))
-            .clamp(LARGE_CLUSTER_MIN_LIMIT, SMALL_CLUSTER_MIN_LIMIT);
+        state.min_limit =
+            (MIN_CLUSTER_LIMIT / cluster.get_members().len().max(1)).clamp(1, SMALL_CLUSTER_MIN_LIMIT);
         // Until a node is active, its queries queue for the segments that it is loading.
-        let has_local_queue = state.running_count >= state.min_limit
+        let has_local_queue = state.running_count
+            >= state.min_limit.max(MIN_QUEUED_QUERY_COUNT.min(state.limit as usize))
             && (has_run_queue || has_backlog() || cluster.get_local_member().state < MemberState::Active);
         state.update_limit(has_local_queue, now);
         let limit = self.max_limit.min(state.limit as usize);
         self.limit_gauge.set(limit as f64);
         if state.running_count >= limit {
-            state.last_evidence = Some(now);
+            state.record_evidence(now);
             let message = format!("the node is running its current limit of {limit} queries");
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
@@ -154,7 +162,13 @@ fn has_backlog() -> bool {
 
 impl State {
     fn has_evidence(&self, now: Instant) -> bool {
-        self.last_evidence.is_some_and(|time| now - time < RELEASE_DELAY)
+        let lacks_samples = self.has_remote_evidence && self.arrival_count < RELEASE_ARRIVAL_COUNT;
+        self.last_evidence.is_some_and(|time| now - time < RELEASE_DELAY || lacks_samples)
+    }
+
+    fn record_evidence(&mut self, now: Instant) {
+        self.last_evidence = Some(now);
+        self.arrival_count = 0;
     }
 
     /// Up to `min_limit` queries are spared, so that some finish even if all are slow.
@@ -165,28 +179,40 @@ impl State {
     fn record_search(&mut self, latency: Duration, read_latency: Duration, has_failed: bool) {
         // Otherwise the quick refusals of overloaded replicas would raise the limit.
         self.finished_count -= f64::from(has_failed);
-        let Some((interval, is_evidence)) =
-            self.latency_trend.record_search(latency, read_latency, has_failed)
-        else {
-            return;
-        };
         let now = Instant::now();
-        self.has_remote_evidence = is_evidence || self.has_remote_evidence && self.has_evidence(now);
-        if is_evidence {
-            self.last_evidence = Some(now);
+        if let Some((interval, is_evidence)) =
+            self.latency_trend.record_search(latency, read_latency, has_failed)
+        {
+            self.has_remote_evidence = is_evidence || self.has_remote_evidence && self.has_evidence(now);
+            if is_evidence {
+                self.record_evidence(now);
+            }
+            let is_slow = self.has_remote_evidence && 2 * interval.slow_count > interval.search_count;
+            self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
         }
-        let is_slow = self.has_remote_evidence && 2 * interval.slow_count > interval.search_count;
-        self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
-        if self.slow_since.take_if(|start| now - *start >= DRAIN_TIMEOUT).is_some() {
-            (self.last_evidence, self.latency_trend) = (None, LatencyTrend::default());
+        if !has_failed {
+            self.last_success = Some(now);
+            if latency < TARGET_LATENCY {
+                // Doubling alone would leave a small limit within the variation of random arrivals for seconds.
+                self.limit += 1.0 / self.limit;
+            }
+        } else if read_latency >= SHEDDING_AGE && self.last_success < Some(now - read_latency) {
+            // While all reads time out, lifting the limit gains no success. The next search may take as long to fail.
+            self.record_evidence(now);
+            self.has_remote_evidence = true;
+            self.slow_since = Some(now + latency);
         }
     }
 
     fn update_limit(&mut self, has_local_queue: bool, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.updated_at, now);
+        self.arrival_count = self.arrival_count.saturating_add(1);
         self.finished_count *= (-elapsed.div_duration_f64(TARGET_LATENCY)).exp();
+        if self.slow_since.take_if(|start| now - *start >= DRAIN_TIMEOUT).is_some() {
+            (self.last_evidence, self.latency_trend) = (None, LatencyTrend::default());
+        }
         if has_local_queue || self.has_evidence(now) && 2.0 * self.running_count as f64 > self.limit {
-            self.last_evidence = Some(now);
+            self.record_evidence(now);
         }
         let limit = if !self.has_evidence(now) {
             f64::INFINITY

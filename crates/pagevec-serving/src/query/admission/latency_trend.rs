@@ -72,6 +72,12 @@ impl LatencyTrend {
         let steps =
             latencies().zip(latencies().skip(1)).map(|(earlier, later)| later.saturating_sub(earlier));
         let unqueued_latency = latencies().min().unwrap_or_default() + steps.max().unwrap_or_default();
+        // A growing queue has no falling latency, so the largest fall since the rise measures the store's own variation.
+        let raised_latencies = || latencies().rev().take_while(|&latency| latency > unqueued_latency);
+        let falls = raised_latencies()
+            .zip(raised_latencies().skip(1))
+            .map(|(later, earlier)| earlier.saturating_sub(later));
+        let unqueued_latency = unqueued_latency + falls.max().unwrap_or_default();
         latencies().next_back() > Some(unqueued_latency + unqueued_latency / 4 + MAX_UNQUEUED_GROWTH)
     }
 }

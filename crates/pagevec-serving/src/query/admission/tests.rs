@@ -92,7 +92,7 @@ async fn offer_load(
 impl Model {
     async fn start(node_count: usize) -> Arc<Self> {
         // A larger cluster has the same minimum limit, and takes long to connect.
-        let clusters = start_clusters(node_count.min(MIN_CLUSTER_LIMIT / LARGE_CLUSTER_MIN_LIMIT)).await;
+        let clusters = start_clusters(node_count.min(MIN_CLUSTER_LIMIT / 2 + 1)).await;
         let clusters = clusters.into_iter().cycle().take(node_count);
         let coordinators = clusters.map(|cluster| (cluster, Admission::new(1024))).collect();
         Arc::new(Self {
@@ -104,9 +104,12 @@ impl Model {
         })
     }
 
+    fn draw_coordinator(&self) -> &(Arc<Cluster>, Arc<Admission>) {
+        &self.coordinators[self.environment.draw_u64() as usize % self.coordinators.len()]
+    }
+
     async fn run_query(self: Arc<Self>) -> Result<()> {
-        let index = self.environment.draw_u64() as usize % self.coordinators.len();
-        let (cluster, admission) = &self.coordinators[index];
+        let (cluster, admission) = self.draw_coordinator();
         let _permit = admission.admit_query(cluster)?;
         let search = async {
             let draw_latency = |latency_ms: &Mutex<Range<u64>>| {
@@ -149,6 +152,38 @@ async fn three_times_the_capacity_of_a_remote_queue_keeps_throughput_and_latency
             assert!(get_percentile(&period.successful, 99) < Duration::from_millis(100), "{case}");
         }
         model.coordinators.iter().for_each(|(cluster, _)| cluster.stop());
+    }
+}
+
+/// Each node gets under four queries per second, and a read that times out still occupies the link.
+#[tokio::test(start_paused = true)]
+async fn many_nodes_keep_half_of_their_throughput_on_a_saturated_link() {
+    const READ_TIMEOUT: Duration = Duration::from_millis(1500);
+    for (node_count, rate) in [(16, 60), (52, 200)] {
+        let model = Model::start(node_count).await;
+        let transfer_duration = Duration::from_secs(1) / (rate * 8 / 10);
+        let link_idle_at = Arc::new(Mutex::new(Instant::now()));
+        let run_query = || {
+            let (model, link_idle_at) = (model.clone(), link_idle_at.clone());
+            let search = async move {
+                let _round = time_read_round();
+                let end = Instant::now().max(*link_idle_at.lock()) + transfer_duration;
+                *link_idle_at.lock() = end;
+                let result = tokio::time::timeout(READ_TIMEOUT, sleep_until(end)).await;
+                result.map_err(|_| Error::new(ErrorCode::StoreUnavailable, "the read has timed out"))
+            };
+            let query = async move {
+                let (cluster, admission) = model.draw_coordinator();
+                let _permit = admission.admit_query(cluster)?;
+                admission.run_search(search.boxed()).await
+            };
+            query.boxed()
+        };
+        let (onset, overload) =
+            (offer_load(rate, 10, run_query).await, offer_load(rate, 60, run_query).await);
+        let (_, overload) = tokio::join!(onset, overload);
+        println!("{node_count} nodes: {overload}");
+        assert!(overload.successful.len() >= overload.refused.len(), "{node_count} nodes: {overload}");
     }
 }
 
@@ -219,6 +254,16 @@ async fn replicas_that_are_slow_at_any_load_cause_no_refusal() {
             }
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_limit_is_lifted_although_no_further_search_ends() {
+    let (admission, start) = (Admission::new(1024), Instant::now());
+    let mut state = admission.state.lock();
+    (state.limit, state.running_count) = (32.0, 32);
+    (state.last_evidence, state.slow_since) = (Some(start), Some(start));
+    (1..=40).for_each(|step| state.update_limit(false, start + Duration::from_millis(100) * step));
+    assert!(state.limit.is_infinite(), "{}", state.limit);
 }
 
 #[tokio::test(start_paused = true)]
