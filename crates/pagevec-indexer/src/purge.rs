@@ -10,16 +10,20 @@ use crate::garbage_collector::GcSchedule;
 
 /// The progress of one term toward an [`ErasureProof`].
 #[derive(Default)]
-pub struct PurgeVerifier(Option<Attempt>);
+pub struct PurgeVerifier {
+    /// The version through which runs are being rewritten. Later requests do not raise it, because they could keep
+    /// every rewrite from ending.
+    rewrite_version: Option<u64>,
+    /// The attempt whose rewrites have ended. Those for later requests overlap it.
+    attempt: Option<Attempt>,
+}
 
 struct Attempt {
-    /// Later requests do not raise it, because they could keep every attempt from ending.
     purged_version: u64,
     phase: Phase,
 }
 
 enum Phase {
-    Rewriting,
     /// The jobs with lower numbers began on a version that may hold purged rows.
     WaitingForJobs {
         first_clean_job_number: u32,
@@ -67,12 +71,14 @@ pub fn find_next_delete_version(head: &Head) -> u64 {
 }
 
 impl PurgeVerifier {
-    /// Begins an attempt if one is due, and returns the version through which the current attempt erases.
+    /// Begins a rewrite if one is due, and returns the version through which deleted rows must be rewritten.
     pub fn select_purged_version(&mut self, head: &Head) -> Option<u64> {
-        if self.0.is_none() && is_proof_due(head) {
-            self.0 = Some(Attempt { purged_version: head.purge.requested_version, phase: Phase::Rewriting });
+        let requested_version = head.purge.requested_version;
+        let attempt_version = self.attempt.as_ref().map(|attempt| attempt.purged_version);
+        if attempt_version.map_or_else(|| is_proof_due(head), |version| version < requested_version) {
+            self.rewrite_version.get_or_insert(requested_version);
         }
-        self.0.as_ref().map(|attempt| attempt.purged_version)
+        self.rewrite_version.or(attempt_version)
     }
 
     /// Takes the next step of the current attempt, and returns the proof to commit after the last one.
@@ -84,15 +90,19 @@ impl PurgeVerifier {
         next_job_number: u32,
         gc_schedule: &mut GcSchedule,
     ) -> Option<ErasureProof> {
-        let &mut Attempt { purged_version, ref mut phase } = self.0.as_mut()?;
         // The publication of such an import adds runs with the rows that later writes have deleted.
-        if matches!(phase, Phase::Rewriting)
-            && list_committed_imports(head).all(|(_, commit)| commit.version > purged_version)
-            && find_erased_version(head, manifest) >= purged_version
+        let is_rewritten = |&mut version: &mut u64| {
+            list_committed_imports(head).all(|(_, commit)| commit.version > version)
+                && find_erased_version(head, manifest) >= version
+        };
+        if self.attempt.is_none()
+            && let Some(purged_version) = self.rewrite_version.take_if(is_rewritten)
         {
             tracing::debug!(purged_version, "no artifact of the current version holds a purged row");
-            *phase = Phase::WaitingForJobs { first_clean_job_number: next_job_number };
+            let phase = Phase::WaitingForJobs { first_clean_job_number: next_job_number };
+            self.attempt = Some(Attempt { purged_version, phase });
         }
+        let &mut Attempt { purged_version, ref mut phase } = self.attempt.as_mut()?;
         if let Phase::WaitingForJobs { first_clean_job_number } = *phase
             && oldest_running_job_number.is_none_or(|number| number >= first_clean_job_number)
         {
@@ -103,7 +113,7 @@ impl PurgeVerifier {
         let job_versions =
             gc_schedule.get_collected_job_versions().filter(|_| matches!(phase, Phase::Collecting))?;
         tracing::debug!(purged_version, "the artifacts with purged rows are collected");
-        self.0 = None;
+        self.attempt = None;
         let (blocking_job_ids, versions): (_, Vec<_>) =
             job_versions.iter().copied().filter(|&(_, version)| version < purged_version).unzip();
         let erased_through_version = versions.into_iter().fold(purged_version, u64::min);
@@ -121,6 +131,16 @@ mod tests {
     use pagevec_storage::{Environment, Priority, Store, seal, seal_body};
 
     use super::*;
+
+    #[test]
+    fn rewrites_for_later_purges_overlap_the_collection_for_an_earlier_one() {
+        let attempt = Some(Attempt { purged_version: 5, phase: Phase::Collecting });
+        let (mut verifier, mut head) = (PurgeVerifier { rewrite_version: None, attempt }, Head::default());
+        for (requested_version, expected_version) in [(5, 5), (8, 8), (9, 8)] {
+            head.purge.requested_version = requested_version;
+            assert_eq!(verifier.select_purged_version(&head), Some(expected_version));
+        }
+    }
 
     #[tokio::test]
     async fn pinned_head_of_format_3_proves_no_purge_during_an_import() {
