@@ -293,6 +293,20 @@ pub fn batch_compactions(
     batches
 }
 
+/// Moves the most urgent batch below the root to the front, unless one is in progress. Under steady writes a compaction
+/// of the root is always due, and would take every slot from the merges and the erasure of the other regions.
+pub fn prioritize_descendants(
+    batches: &mut [Vec<Compaction>],
+    manifest: &Manifest,
+    busy_ids: &FxHashSet<ArtifactId>,
+) {
+    if !manifest.runs.iter().any(|run| !run.region.is_empty() && busy_ids.contains(&run.id))
+        && let Some(index) = batches.iter().position(|batch| !batch[0].region.is_empty())
+    {
+        batches[..=index].rotate_right(1);
+    }
+}
+
 /// Returns the merge of the first region that is divided by id hash among far too many children.
 fn plan_hash_region_merge(manifest: &Manifest, capacity: &Capacity) -> Option<Compaction> {
     let mut hash_regions = manifest.regions.iter().filter(|(_, region)| region.splitter_id.is_none());

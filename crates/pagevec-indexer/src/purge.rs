@@ -90,14 +90,17 @@ impl PurgeVerifier {
         next_job_number: u32,
         gc_schedule: &mut GcSchedule,
     ) -> Option<ErasureProof> {
-        // The publication of such an import adds runs with the rows that later writes have deleted.
-        let is_rewritten = |&mut version: &mut u64| {
-            list_committed_imports(head).all(|(_, commit)| commit.version > version)
-                && find_erased_version(head, manifest) >= version
-        };
         if self.attempt.is_none()
-            && let Some(purged_version) = self.rewrite_version.take_if(is_rewritten)
+            && let Some(rewrite_version) = self.rewrite_version
+            // The publication of a committed import adds runs with the rows that later writes have deleted.
+            && let clean_version = list_committed_imports(head)
+                .map(|(_, commit)| commit.version - 1)
+                .fold(find_erased_version(head, manifest), u64::min)
+            && clean_version >= rewrite_version
         {
+            // The rewrites can have erased the rows of later requests too.
+            let purged_version = clean_version.min(head.purge.requested_version);
+            self.rewrite_version = None;
             tracing::debug!(purged_version, "no artifact of the current version holds a purged row");
             let phase = Phase::WaitingForJobs { first_clean_job_number: next_job_number };
             self.attempt = Some(Attempt { purged_version, phase });

@@ -26,7 +26,7 @@ use crate::jobs::{
     Job, JobFactory, JobKind, JobServices, is_validation_due, list_stale_regions, run_compactions, run_flush,
     run_import, run_placement, run_splitter_refit, run_validation,
 };
-use crate::planner::{CompactionPolicy, batch_compactions, list_input_runs};
+use crate::planner::{CompactionPolicy, batch_compactions, list_input_runs, prioritize_descendants};
 use crate::publisher::Publisher;
 use crate::purge::{PurgeVerifier, is_proof_due};
 use crate::rebalancer::is_placement_due;
@@ -39,6 +39,8 @@ use crate::worker_pool::SLOTS_PER_WORKER;
 
 /// Compaction jobs that may be in progress per indexer. Their inputs and outputs exist side by side.
 const COMPACTIONS_PER_INDEXER: usize = 4;
+/// Other jobs leave one slot for the root and one for its descendants. Under steady writes they always run.
+const MIN_COMPACTION_SLOT_COUNT: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Time without batches after a failed compaction, so that a corrupt run does not block other regions.
 const BATCHING_BACKOFF: Duration = Duration::from_secs(600);
@@ -348,15 +350,18 @@ impl Scheduler {
         let policy =
             CompactionPolicy { max_root_bytes, max_segment_bytes, max_conversion_count, ..self.policy };
         let compactions = policy.plan_compactions(&index.manifest, &busy_ids, &capacity, now_ms);
-        let free_count = (COMPACTIONS_PER_INDEXER * indexer_count).saturating_sub(self.running_jobs.len());
+        let running_count = self.running_jobs.values().filter(|&&kind| kind == JobKind::Compaction).count();
+        let free_count = (COMPACTIONS_PER_INDEXER * indexer_count)
+            .saturating_sub(self.running_jobs.len())
+            .max(MIN_COMPACTION_SLOT_COUNT.saturating_sub(running_count));
         let query_nodes = self.services.cluster.list_members_with_role(Role::Query);
         let max_row_count = match Instant::now() < self.batching_backoff_end {
             true => 0,
             false => compute_batch_row_count(&self.services.config, &query_nodes, capacity.dimension),
         };
-        for batch in
-            batch_compactions(compactions, &index.manifest, max_row_count).into_iter().take(free_count)
-        {
+        let mut batches = batch_compactions(compactions, &index.manifest, max_row_count);
+        prioritize_descendants(&mut batches, &index.manifest, &busy_ids);
+        for batch in batches.into_iter().take(free_count) {
             let inputs = list_input_runs(&batch, &index.manifest);
             let input_ids = inputs.clone().map(|run| run.id).collect();
             let splitter_ids = index.manifest.regions.values().filter_map(|region| region.splitter_id);

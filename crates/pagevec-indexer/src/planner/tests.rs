@@ -191,3 +191,15 @@ fn batches_compactions_outside_the_root_up_to_a_row_count() {
     assert_eq!(list_batches(700), [vec![0], vec![1, 2], vec![3], vec![4, 5]]);
     assert_eq!(list_batches(0).len(), 6);
 }
+
+#[test]
+fn compactions_of_the_root_leave_a_slot_to_its_descendants() {
+    let manifest = create_manifest(&[(&[], 900), (&[0], 500), (&[0], 500), (&[1], 500)]);
+    for (busy_ids, expected_regions) in [(vec![], [vec![0], vec![]]), (vec![3], [vec![], vec![0]])] {
+        let busy_ids = busy_ids.into_iter().collect();
+        let mut batches =
+            batch_compactions(POLICY.plan_compactions(&manifest, &busy_ids, &CAPACITY, 0), &manifest, 0);
+        prioritize_descendants(&mut batches, &manifest, &busy_ids);
+        assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch[0].region.clone())), expected_regions);
+    }
+}
