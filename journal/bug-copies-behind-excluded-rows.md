@@ -1,12 +1,16 @@
-# Copies just behind the excluded rows are missed (open)
+# Copies just behind the bound were missed
 
-**Found by.** A model tester of the fixes to search. `fb4cb34` raised the same alarm for one of three seeds.
+**Found by.** A model tester of the fixes to search.
 
-**Symptom.** With 5,000 copies among 6,000 rows, `exclusion_query_recall` is 0.82 to 0.93. The check publishes an extra effort of 16 and the alarm `low_exclusion_recall`.
+**Symptom.** With 5,000 copies among 6,000 rows, up to a tenth of the queries that exclude their 200 nearest rows missed all the copies. Recall was 0.91 to 0.94.
 
-**Cause.** The alarm is right. Up to a tenth of the queries that exclude their 200 nearest rows miss all the copies, and return rows whose cosine distance is 0.01 to 0.02 larger.
-That also happens with identical copies, and when every code is scanned. The suspected cause is that underestimates of other rows put the bound in front of the one estimate that all copies share.
+**Cause.** Underestimates of other rows set the bound, for example 1.584 where the tenth of them was at 1.623. Ordinary rows in between are candidates by their errors.
+The copies, at 1.598, have almost no error, so they were not. The filter only put them there.
 
-**Failed attempt.** Resuming the search if a whole block lies between the bound and the last exact distance changed no recall.
+**Fix.** Owners report the nearest block of copies that they have measured. If it may be within the answer, the search resumes until its bound is beyond the answer.
 
-**Test.** `copies_just_behind_the_excluded_rows_are_found` is expected to fail, with recalls of 0.91 to 0.94.
+**Failed attempts.** Resuming only behind excluded rows: the excluded rows were mostly copies beyond the bound, so the search did not count them. Scanning all blocks, or allowing five errors.
+
+**Cost.** A second round for some queries whose last neighbor is about as far as a block of copies. Four more bytes per step in replies.
+
+**Test.** `copies_just_behind_the_excluded_rows_are_found`.

@@ -24,8 +24,4 @@ Older runs keep three corrections until they are compacted.
 
 **Tests.** `a_search_near_noisy_copies_reads_few_of_them_and_finds_closer_rows`, `noisy_copies_can_be_paged_deleted_and_found_by_their_own_vectors`.
 
-## Still open
-
-After [ties were narrowed](bug-tight-clusters-count-as-ties.md), the reported case of 600,000 copies failed in one of four runs of a release build on a busy machine. All writes
-succeeded, but two of its three searches got `invalid_input`, and one `deadline_exceeded`. The cause is unknown, and no test shows it. The data was equal in all four runs,
-so the layout that the timing of flushes and compactions produces probably matters.
+The reported case then still failed in about one of four runs. That had [another cause](bug-copies-hide-their-variants.md).

@@ -6,13 +6,14 @@
 
 **Cause.** Rows that codes cannot separate were ties, even if their distances from the query differed by several percent. Both measurements took their tolerance from the search.
 
-**Fix.** Such rows are ties only if the spread of their distances is within the rounding of a distance. Otherwise the search reads them. If that exceeds `max_rescan_bytes`,
-where it used to fail, it starts again with all noisy copies as ties. `_debug/recall` allows only for rounding.
+**Fix.** Such rows are ties only if the spread of their distances is within the rounding of a distance. Otherwise the search reads them. If they exceed `max_rescan_bytes`,
+it [reads them in batches](bug-candidates-exceed-memory.md). `_debug/recall` allows only for rounding. The check before a publication takes its tolerance from the search, which a review
+found too lenient. That tolerance is now at most 33 times the rounding, whatever the radius of the copies is.
 
-**Rejected.** A smaller radius for copies: relative to their norm, these clusters are as tight as embeddings of one text. No ties for Euclidean queries: 600,000 copies would stop flushes again.
+**Rejected.** A smaller radius for copies: relative to their norm, these clusters are as tight as embeddings of one text. Only rounding in the check: true ties differ by several
+times as much, which [made every search exhaustive](bug-noisy-copies-make-search-exhaustive.md).
 
-**Cost.** A query inside a Euclidean cluster of copies reads all of it, as in `fb4cb34`. One that exceeds the limit first plans 128 MiB of candidates in vain.
-Beyond the limit, recall among copies remains low. The check before a publication accepts those ties, and its own limit is 8 MiB.
+**Cost.** A query inside or near a Euclidean cluster of copies reads all of it.
 
-**Tests.** `recall_holds_in_and_near_a_tight_cluster_far_from_the_origin` and `strict_recall_ignores_the_tolerance_of_the_search`.
-`recall_holds_in_a_tight_cluster_that_exceeds_the_memory_limit` is expected to fail.
+**Tests.** `recall_holds_in_and_near_a_tight_cluster_far_from_the_origin`, `recall_holds_in_a_tight_cluster_that_exceeds_the_memory_limit` and `strict_recall_ignores_the_tolerance_of_the_search`.
+The upper limit of the tolerance has no test of its own.

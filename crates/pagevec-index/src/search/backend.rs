@@ -66,12 +66,6 @@ pub trait SearchBackend: Sync {
         Ok(())
     }
 
-    /// Returns the error for a search that cannot finish within its limits. Override it to distinguish that
-    /// from invalid stored data.
-    fn create_limit_error(&self, message: String) -> Self::Error {
-        FormatError::new(&Extent::default(), message).into()
-    }
-
     /// Returns whether run `run_index` may have deleted positions. If it has none, a row that was read
     /// without being a candidate needs no confirmation from its owner, which saves a stage.
     fn may_have_deletes(&self, _run_index: u32) -> bool {

@@ -27,6 +27,9 @@ const PROBE_DISTANCE_FACTOR: f32 = 4.0;
 const MAX_ENCLOSED_RATIO: f32 = 1.5;
 /// The block of a row that equals the query has a sufficient score, unless its mean distance exceeds this many bounds.
 const MIN_WIDE_BLOCK_RATIO: f32 = 2.0;
+/// A query is sparse if it has this many components for each one that is not zero.
+const MIN_SPARSE_DIMENSION_RATIO: usize = 16;
+const SPARSE_EXTRA_EFFORT: u8 = 8;
 
 /// How much effort a query gains from a low alignment. The default adds none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
@@ -37,6 +40,18 @@ pub struct EffortBoost {
 }
 
 impl EffortBoost {
+    /// Returns the boost for `vector`. No validation query resembles a sparse one, such as a keyword on term counts.
+    pub(super) fn adapt_to_query(self, vector: &[f32]) -> Self {
+        let nonzero_count = vector.iter().filter(|&&value| value != 0.0).count();
+        match nonzero_count * MIN_SPARSE_DIMENSION_RATIO <= vector.len() {
+            true => Self {
+                alignment_threshold: f32::MAX,
+                max_extra_effort: self.max_extra_effort.max(SPARSE_EXTRA_EFFORT),
+            },
+            false => self,
+        }
+    }
+
     /// Returns the fraction of `max_extra_effort` that a query with `alignment` gets.
     pub fn compute_fraction(&self, alignment: f32) -> f32 {
         let ramp_width = (RAMP_FRACTION * self.alignment_threshold).max(f32::MIN_POSITIVE);
@@ -57,8 +72,14 @@ pub(super) fn compute_alignment(nearest: &NearestRows) -> Option<f32> {
 }
 
 /// Returns more than 1 if the nearest rows are excluded over twice as often as the other scanned rows.
-fn compute_exclusion_excess(statistics: ScanStatistics, width: usize) -> f32 {
+pub(super) fn compute_exclusion_excess(statistics: ScanStatistics, width: usize) -> f32 {
     statistics.estimate_rank(width) * statistics.compute_selectivity() / (2 * width) as f32
+}
+
+/// Near rows in blocks that were barely worth a scan are *late*, and show that the scores are wrong for this query.
+fn compute_lateness(nearest: &NearestRows) -> f32 {
+    let scores = nearest.rows.iter().take(nearest.width).map(|row| row.estimate.cells.excess_score.max(0.0));
+    scores.zip(1..).map(|(score, rank)| compute_exponential(-0.5 * score) / rank as f32).sum()
 }
 
 /// Returns the effort levels that the traversal for the `nearest` rows gains. See `journal/recall-regressions.md`.
@@ -67,10 +88,7 @@ pub(super) fn compute_extra_effort(
     statistics: ScanStatistics,
     nearest: &NearestRows,
 ) -> f32 {
-    // Near rows in blocks that were barely worth a scan are *late*, and show that the scores are wrong for this query.
-    let scores = nearest.rows.iter().take(nearest.width).map(|row| row.estimate.cells.excess_score.max(0.0));
-    let lateness: f32 =
-        scores.zip(1..).map(|(score, rank)| compute_exponential(-0.5 * score) / rank as f32).sum();
+    let lateness = compute_lateness(nearest);
     // That is likelier if the other rows owe their rank to their blocks alone, so that better ones may be anywhere.
     let informative_share =
         list_informative_margins(nearest).count() as f32 / nearest.rows.len().max(1) as f32;

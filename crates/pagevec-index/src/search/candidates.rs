@@ -8,7 +8,7 @@ use super::context::Context;
 use super::log_scan::LogScan;
 use super::pool::{Boundary, Pool, PoolRow, RowEstimate};
 use super::protocol::{Candidate, RowKey};
-use super::steps::find_step;
+use super::steps::{find_step, get_step_width};
 use super::{LogMask, ScanQuery, SearchBackend, SearchOutput, Traversal};
 use crate::Extent;
 
@@ -73,6 +73,8 @@ pub(super) struct CandidateStream<'a, B> {
     traversal_index: Option<usize>,
     /// Only rows that may be within this squared distance are taken.
     pub limit: f32,
+    /// For each step that was taken, the rows that the owners have returned up to it.
+    pub reply_row_counts: Vec<usize>,
     pub work: SearchOutput,
 }
 
@@ -81,8 +83,19 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
         let limit = context.request.distance_limit.unwrap_or(f32::INFINITY);
         let limit = convert_to_squared_distance(context.index.get_metric(), limit);
         let (query, pool) = (context.query.clone(), Pool::new(&context.query.parameters));
-        let (candidates, max_masked_bound, traversal_index, work) = Default::default();
-        Self { context, cache, query, pool, candidates, max_masked_bound, traversal_index, limit, work }
+        let (candidates, max_masked_bound, traversal_index, reply_row_counts, work) = Default::default();
+        Self {
+            context,
+            cache,
+            query,
+            pool,
+            candidates,
+            max_masked_bound,
+            traversal_index,
+            limit,
+            reply_row_counts,
+            work,
+        }
     }
 
     /// Returns the rows that `step` adds to those of the step before, and their boundary.
@@ -99,7 +112,9 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
             self.pool.retain_rows(|row| row.rank_distance.is_finite());
             index = self.merge_steps(0, step).await?;
         }
-        let found = &self.cache.0[index].1.steps[step];
+        let steps = &self.cache.0[index].1.steps[..=step];
+        self.reply_row_counts.push(steps.iter().map(|step| step.candidates.len()).sum());
+        let found = &steps[step];
         let (rows, mut boundary) =
             self.pool.take_candidates(step, width, found.boundary.bound.min(self.limit));
         if boundary.bound == self.limit {
@@ -114,9 +129,17 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
         Ok((rows, boundary))
     }
 
+    /// Also drops the cached traversals.
+    pub fn release_candidates(self) {
+        self.cache.0.clear();
+    }
+
     /// Returns whether the log leaves too few of the candidates within `boundary`.
     fn needs_complete_mask(&mut self, boundary: Boundary, width: usize) -> bool {
-        let Some(masked_bound) = self.max_masked_bound.filter(|_| boundary != Boundary::default()) else {
+        let Some(masked_bound) = self
+            .max_masked_bound
+            .filter(|_| Boundary { tight_bound: f32::INFINITY, ..boundary } != Boundary::default())
+        else {
             return false;
         };
         let rows =
@@ -159,8 +182,13 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
     async fn resume_traversal(&mut self, step: usize) -> Result<usize, B::Error> {
         let last_step = match self.traversal_index {
             Some(index) if step < self.cache.0[index].1.steps.len() => return Ok(index),
-            // A plan that reads all current candidates is about as wide as they are many.
-            Some(_) => find_step(2 * self.candidates.len()),
+            Some(_) => {
+                // A plan that reads all current candidates is about as wide as they are many. But the replies can grow
+                // in proportion to the width.
+                let row_count = self.candidates.len();
+                let max_growth = (self.query.parameters.get_max_rescan_row_count() / row_count.max(1)).max(2);
+                find_step((2 * row_count).min(get_step_width(step).saturating_mul(max_growth)))
+            }
             None => self.context.last_step,
         };
         let index = self.cache.traverse_runs(self.context, &self.query, last_step.max(step) + 1).await?;

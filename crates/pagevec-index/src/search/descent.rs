@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
+use pagevec_vector::TILE_ROW_COUNT;
+
 use super::math::{list_smallest, remove_indexes};
-use super::model::compute_routing_distance;
+use super::model::{compute_routing_distance, is_tight};
 use super::nearest_runs::NearestRuns;
 use super::rotated_queries::{RotatedQueries, TopQueries};
 use super::view::{IndexView, SegmentKey};
@@ -132,13 +134,15 @@ impl<'a> Descent<'a> {
             &self.nearest_runs.query.queries.center_query(run),
             groups.clone(),
             #[inline(always)]
-            |cell| (compute_routing_distance(cell), cell.squared_distance - cell.error),
-            |_, (distance, centroid_distance)| {
+            |cell| (compute_routing_distance(cell), cell.squared_distance - cell.error, is_tight(cell)),
+            |group, (distance, centroid_distance, is_tight)| {
+                // Otherwise thousands of copies would outrank the groups behind them.
+                let max_row_count = if is_tight { TILE_ROW_COUNT as u32 } else { u32::MAX };
+                self.group_row_counts.push(run.groups.get_row_count(group).min(max_row_count) as f32);
                 self.group_distances.push(distance);
                 min_centroid_distance = min_centroid_distance.min(centroid_distance);
             },
         );
-        self.group_row_counts.extend(groups.map(|group| run.groups.get_row_count(group) as f32));
         let (groups, row_count) =
             (start..self.group_distances.len(), run.get_segments()[key.1 as usize].row_count as f32);
         self.segments.push(ExpandedSegment {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use super::batch_scan::search_in_batches;
 use super::beam::search_beam;
 use super::candidates::{CandidateStream, TraversalCache};
 use super::context::Context;
@@ -70,6 +71,7 @@ impl Search {
 
     /// Like [`Self::new`], with extra effort if the query is out of distribution.
     pub fn with_boost(index: Arc<IndexView>, request: SearchRequest, effort: u8, boost: EffortBoost) -> Self {
+        let boost = boost.adapt_to_query(&request.vector);
         let parameters = SearchParameters { boost, ..SearchParameters::new(&request, effort) };
         Self::with_parameters(index, request, parameters)
     }
@@ -160,35 +162,45 @@ impl Search {
         log: &LogView,
         backend: &B,
     ) -> Result<SearchOutput, B::Error> {
-        let Some(mut context) = self.inputs.create_context(log, backend)? else {
-            return Ok(SearchOutput::default());
+        Ok(self.find_nearest_rows(log, backend, true).await?.expect("a scan in batches has no limit"))
+    }
+
+    /// Like [`Self::run`], but returns `None` instead of continuing in batches beyond `max_rescan_bytes`.
+    pub async fn run_within_limit<B: SearchBackend>(
+        &mut self,
+        log: &LogView,
+        backend: &B,
+    ) -> Result<Option<SearchOutput>, B::Error> {
+        self.find_nearest_rows(log, backend, false).await
+    }
+
+    async fn find_nearest_rows<B: SearchBackend>(
+        &mut self,
+        log: &LogView,
+        backend: &B,
+        allows_batches: bool,
+    ) -> Result<Option<SearchOutput>, B::Error> {
+        let Some(context) = self.inputs.create_context(log, backend)? else {
+            return Ok(Some(SearchOutput::default()));
         };
-        loop {
-            let mut stream = CandidateStream::new(&context, &mut self.traversals);
-            let mut reranker = Reranker::new(&context, &mut self.reads);
-            let (parameters, mut has_exceeded_limit) = (context.query.parameters, false);
-            let result = match parameters.is_beam {
-                true => search_beam(&mut reranker, &mut stream).await,
-                false => {
-                    let look_ahead = LookAhead {
-                        reranker: &mut reranker,
-                        stream: &mut stream,
-                        plan: Default::default(),
-                        has_exceeded_limit: &mut has_exceeded_limit,
-                    };
-                    look_ahead.search().await
-                }
-            };
-            if !has_exceeded_limit
-                || parameters.max_copy_radius == 0.0
-                || parameters.max_copy_spread == f32::MAX
-            {
-                return result.and_then(|()| reranker.finish(self.offset, stream.work));
+        let mut stream = CandidateStream::new(&context, &mut self.traversals);
+        let mut reranker = Reranker::new(&context, &mut self.reads);
+        let is_complete = match context.query.parameters.is_beam {
+            true => search_beam(&mut reranker, &mut stream).await.map(|()| true)?,
+            false => {
+                LookAhead { reranker: &mut reranker, stream: &mut stream, plan: Default::default() }
+                    .search()
+                    .await?
             }
-            // The candidates are too many to read, so all noisy copies among them become ties.
-            drop((stream, reranker));
-            context.query.parameters.max_copy_spread = f32::MAX;
-            self.traversals = TraversalCache::default();
+        };
+        if !is_complete && !allows_batches {
+            return Ok(None);
         }
+        let work = std::mem::take(&mut stream.work);
+        if !is_complete {
+            stream.release_candidates();
+            search_in_batches(&mut reranker).await?;
+        }
+        reranker.finish(self.offset, work).map(Some)
     }
 }

@@ -21,6 +21,11 @@ const MAX_PRIOR_SHIFT: f32 = 0.6;
 /// than [`UNRESOLVED_ERROR_FRACTION`] of their errors. The order of the estimates is then mostly noise.
 const UNRESOLVED_ROW_RATIO: usize = 3;
 const UNRESOLVED_ERROR_FRACTION: f32 = 0.5;
+/// Tied copies have a standard deviation of up to 4 rounding tolerances, and the nearest of millions is 8 of those from
+/// the farthest that a search returns. The recall check counts any larger difference as a miss.
+const MAX_COPY_TOLERANCE_RATIO: f32 = 32.0;
+/// Below this `min_hop_share`, as with a `recall_target` of 0.99, truncated distances need a bound beyond the cutoff.
+const MAX_STRICT_HOP_SHARE: f32 = 0.15;
 
 /// Returns the probability that a row with this estimate and standard error is within the squared distance `cutoff`.
 #[inline]
@@ -96,7 +101,8 @@ impl ErrorModel {
             },
             error_factor: (variance_sum / (width + code_distances.len()) as f32).max(1.0).sqrt(),
             tie_tolerance: if last_distance.is_finite() {
-                get_tolerance(last_distance) + copy_tolerance
+                get_tolerance(last_distance)
+                    + copy_tolerance.min(MAX_COPY_TOLERANCE_RATIO * get_tolerance(last_distance))
             } else {
                 0.0
             },
@@ -129,8 +135,10 @@ impl ErrorModel {
         max_miss_share: f32,
         parameters: &SearchParameters,
     ) -> bool {
-        let PlanStep { row_count, boundary: Boundary { bound, capacity_bound, tie_bound, is_truncated, .. } } =
-            plan.steps[step];
+        let PlanStep {
+            row_count,
+            boundary: Boundary { bound, capacity_bound, tie_bound, tight_bound, is_truncated, .. },
+        } = plan.steps[step];
         let mut unread =
             plan.rows[..row_count].iter().filter(|row| row.read_step > step).map(|row| &row.estimate);
         let overflow_bound =
@@ -145,6 +153,12 @@ impl ErrorModel {
             return false;
         } else if parameters.is_exhaustive {
             return unread.all(|row| row.lower_bound > self.cutoff);
+        } else if bound < self.cutoff
+            && (tight_bound <= self.cutoff
+                || (is_truncated && parameters.min_hop_share < MAX_STRICT_HOP_SHARE))
+        {
+            // Underestimates have set the bound, so rows with smaller errors may lie between it and the cutoff.
+            return false;
         }
         // A neighbor is no candidate if its estimate is too far beyond the bound.
         let compute_risk = |&(distance, error): &(f32, f32)| {

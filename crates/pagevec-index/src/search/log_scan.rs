@@ -18,6 +18,29 @@ pub(super) struct LogScan {
     pub scanned_code_count: u64,
 }
 
+/// Returns the segments of `entries`, with their superseded rows and the large columns that the filter needs.
+pub(super) async fn load_log_segments<B: SearchBackend>(
+    context: &Context<'_, B>,
+    entries: &[&LogEntry],
+) -> Result<Vec<SegmentData>, B::Error> {
+    let filter = context.query.get_filter();
+    let list_columns = |entry: &&LogEntry| {
+        filter.map_or(Vec::new(), |filter| entry.index.get_segment().list_large_columns(filter))
+    };
+    let column_extents: Vec<_> = entries.iter().map(list_columns).collect();
+    let mut columns = match column_extents.concat() {
+        extents if extents.is_empty() => Default::default(),
+        extents => context.backend.load_columns(extents).await?.into_iter(),
+    };
+    let create_data = |(entry, extents): (&&LogEntry, Vec<Extent>)| {
+        let mut data = SegmentData::new(entry.index.get_segment().clone());
+        data.columns.extend(columns.by_ref().take(extents.len()));
+        data.deleted.extend((!entry.superseded.is_empty()).then(|| entry.superseded.clone()));
+        data
+    };
+    Ok(entries.iter().zip(column_extents).map(create_data).collect())
+}
+
 impl LogScan {
     /// Prepares a scan for the rows within `initial_bound`.
     pub fn new(query: &ScanQuery, initial_bound: f32) -> Self {
@@ -37,23 +60,8 @@ impl LogScan {
             *self = Self::new(&self.query, self.initial_bound);
         }
         let (query, entries) = (&self.query, &context.log.get_entries()[self.extents.len()..]);
-        let list_columns = |entry: &LogEntry| {
-            query
-                .get_filter()
-                .map_or(Vec::new(), |filter| entry.index.get_segment().list_large_columns(filter))
-        };
-        let column_extents: Vec<_> = entries.iter().map(list_columns).collect();
-        let mut columns = match column_extents.concat() {
-            extents if extents.is_empty() => Default::default(),
-            extents => context.backend.load_columns(extents).await?.into_iter(),
-        };
-        let create_input = |(entry, extents): (&LogEntry, Vec<Extent>)| {
-            let mut data = SegmentData::new(entry.index.get_segment().clone());
-            data.columns.extend(columns.by_ref().take(extents.len()));
-            data.deleted.extend((!entry.superseded.is_empty()).then(|| entry.superseded.clone()));
-            (entry.index.clone(), data)
-        };
-        let inputs = Vec::from_iter(entries.iter().zip(column_extents).map(create_input));
+        let segments = load_log_segments(context, &Vec::from_iter(entries)).await?;
+        let inputs = Vec::from_iter(entries.iter().map(|entry| entry.index.clone()).zip(segments));
         let run_count = context.index.get_runs().len();
         if inputs.is_empty() || !query.get_filter().is_some_and(Filter::is_costly) {
             return Ok(self.scan_objects(&inputs, run_count)?);

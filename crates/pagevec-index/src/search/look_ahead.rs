@@ -20,13 +20,11 @@ pub(super) struct LookAhead<'a, 'b, B> {
     pub reranker: &'a mut Reranker<'b, B>,
     pub stream: &'a mut CandidateStream<'b, B>,
     pub plan: ReadPlan,
-    /// Whether the search has failed because the plan exceeds `max_rescan_bytes`.
-    pub has_exceeded_limit: &'a mut bool,
 }
 
 impl<B: SearchBackend> LookAhead<'_, '_, B> {
-    /// Fills the answer of the reranker.
-    pub async fn search(mut self) -> Result<(), B::Error> {
+    /// Fills the answer of the reranker. Returns `false` if its remaining positions need more than `max_rescan_bytes`.
+    pub async fn search(mut self) -> Result<bool, B::Error> {
         let context = self.reranker.context;
         let (last_step, parameters) = (context.last_step, &context.query.parameters);
         let mut first_steps = Vec::new();
@@ -37,7 +35,7 @@ impl<B: SearchBackend> LookAhead<'_, '_, B> {
         }
         self.read_round().await?;
         self.reranker.add_incidental_rows().await?;
-        let (first_row_count, mut step) = (self.plan.rows.len(), 0);
+        let mut step = 0;
         for (answer_step, first_step) in first_steps.into_iter().enumerate() {
             step = step.max(first_step);
             loop {
@@ -50,16 +48,26 @@ impl<B: SearchBackend> LookAhead<'_, '_, B> {
                 if parameters.is_exhaustive {
                     self.stream.limit = model.cutoff;
                 }
-                step = self.find_sufficient_step(&model, step + 1, first_row_count).await?;
+                // The limit does not depend on `top_k`, so that all pages reach it at the same position.
+                let max_row_count = self.count_rows(first_step) + parameters.get_max_rescan_row_count();
+                step = self.find_sufficient_step(&model, step + 1, max_row_count).await?;
+                if self.count_rows(step) > max_row_count {
+                    return Ok(false);
+                }
                 if step >= self.plan.read_step_count {
                     // The same round serves the later positions.
                     let last_model = self.fit_model(last_step, self.plan.read_step_count - 1);
-                    self.find_sufficient_step(&last_model, step, first_row_count).await?;
+                    self.find_sufficient_step(&last_model, step, max_row_count).await?;
                     self.read_round().await?;
                 }
             }
         }
-        Ok(())
+        Ok(true)
+    }
+
+    /// Returns the number of candidates that the planned `step` holds.
+    fn count_rows(&self, step: usize) -> usize {
+        self.plan.steps[step].row_count.max(self.stream.reply_row_counts[step])
     }
 
     /// Appends steps to the plan until it has `last_step`.
@@ -99,33 +107,23 @@ impl<B: SearchBackend> LookAhead<'_, '_, B> {
         ErrorModel::fit(samples, width, max_distance, self.stream.limit, metric, &context.query.parameters)
     }
 
-    /// Returns the first step from `step` on that `model` expects to suffice, and plans it. Fails if that takes too
-    /// many candidates beyond the `first_row_count` of the first round.
+    /// Returns the first step from `step` on that `model` expects to suffice or that has over `max_row_count`
+    /// candidates, and plans it.
     async fn find_sufficient_step(
         &mut self,
         model: &ErrorModel,
         mut step: usize,
-        first_row_count: usize,
+        max_row_count: usize,
     ) -> Result<usize, B::Error> {
         let context = self.reranker.context;
         let parameters = &context.query.parameters;
         loop {
             self.extend_plan(step).await?;
-            if size_of_val(&self.plan.rows[first_row_count..]) as u64 > parameters.max_rescan_bytes {
-                *self.has_exceeded_limit = true;
-                return Err(context.backend.create_limit_error(format!(
-                    "the {} nearest rows are undetermined within the limit of {} bytes of memory: too many rows are \
-                     almost equally far from the query vector; add a filter, {}or rescale vector components that \
-                     are far larger than the others",
-                    context.request.top_k,
-                    parameters.max_rescan_bytes,
-                    if parameters.is_exhaustive { "use ANN instead of kNN, " } else { "" },
-                )));
-            }
             // Once the plan replaces the whole answer, the model's cutoff is far too large to plan with.
             let is_outdated =
                 model.cutoff.is_finite() && self.plan.count_certain_rows(step, model.cutoff) >= model.width;
             if is_outdated
+                || self.count_rows(step) > max_row_count
                 || model.is_sufficient(&self.plan, step, parameters.max_miss_share / 2.0, parameters)
             {
                 return Ok(step);

@@ -5,6 +5,7 @@
 //! uses only correctly rounded operations.
 
 mod backend;
+mod batch_scan;
 mod beam;
 mod boost;
 mod candidates;

@@ -17,6 +17,12 @@ use super::steps::get_step_width;
 const PRIOR_MARGIN: f32 = 0.4;
 /// A cell with a smaller margin lies within the bound as a whole, which says nothing about other cells.
 const MIN_INFORMATIVE_MARGIN: f32 = 0.12;
+/// If over this share of the nearest rows has less than [`MIN_SELECTIVE_MARGIN`], those are ordinary rows of the nearest
+/// cluster. Their margins then say nothing about nearer rows in other clusters either.
+const MAX_LOW_MARGIN_SHARE: f32 = 0.75;
+const MIN_SELECTIVE_MARGIN: f32 = 0.2;
+/// A cell is tight if its squared radius is below this fraction of its squared distance.
+const MAX_TIGHT_RADIUS_FRACTION: f32 = 1e-4;
 /// The fall of the score per unit of margin.
 const MARGIN_SLOPE: f32 = 17.0;
 /// The density of neighbors falls with this power of the rows that were scanned before. That shifts work from queries
@@ -69,10 +75,22 @@ pub(super) fn compute_routing_distance(cell: CellDistance) -> f32 {
     ((cell.squared_distance - cell.error).max(0.0) + RADIUS_WEIGHT * cell.radius * cell.radius).min(f32::MAX)
 }
 
+/// Returns whether the rows of `cell` are copies of one vector, as seen from the query.
+#[inline(always)]
+pub(super) fn is_tight(cell: CellDistance) -> bool {
+    cell.radius * cell.radius < MAX_TIGHT_RADIUS_FRACTION * cell.squared_distance
+}
+
 /// Returns the margins of the blocks of the `nearest` rows, except for blocks that are about within the bound as a whole.
 pub(super) fn list_informative_margins(nearest: &NearestRows) -> impl Iterator<Item = f32> {
     let margins = nearest.rows.iter().map(|row| row.estimate.cells.block.compute_margin(nearest.bound));
-    margins.filter(|&margin| margin > MIN_INFORMATIVE_MARGIN).map(|margin| margin.min(1.0))
+    let low_count = margins.clone().filter(|&margin| margin < MIN_SELECTIVE_MARGIN).count();
+    let min_margin = if low_count as f32 > MAX_LOW_MARGIN_SHARE * nearest.rows.len() as f32 {
+        MIN_SELECTIVE_MARGIN
+    } else {
+        MIN_INFORMATIVE_MARGIN
+    };
+    margins.filter(move |&margin| margin > min_margin).map(|margin| margin.min(1.0))
 }
 
 /// Returns what `row_count` scanned rows of a segment take off the scores of its other blocks.

@@ -4,6 +4,7 @@ use std::f32::consts::LN_2;
 
 use serde::{Deserialize, Serialize};
 
+use super::candidates::StepRow;
 use super::math::{compute_exponential, compute_logarithm};
 use super::{EffortBoost, IndexView, SearchRequest, Strategy};
 
@@ -34,7 +35,7 @@ pub struct SearchParameters {
     pub is_exhaustive: bool,
     /// No client waits for the search. This affects only how owners schedule it.
     pub is_background: bool,
-    /// A search fails if the records that it reads after its first round occupy more memory.
+    /// If the candidates after the first round would occupy more memory, the search continues in batches of this size.
     pub max_rescan_bytes: u64,
     /// A step adds at most this many candidates, plus twice its width.
     pub base_candidate_count: usize,
@@ -86,7 +87,7 @@ impl SearchParameters {
         let parameters = Self {
             is_exhaustive: false,
             is_background: false,
-            max_rescan_bytes: 128 << 20,
+            max_rescan_bytes: 32 << 20,
             base_candidate_count: 1_024,
             is_beam: request.strategy == Strategy::Beam,
             boost: EffortBoost::default(),
@@ -96,7 +97,7 @@ impl SearchParameters {
             edge_weight: 1.2,
             task_cost: 15_000.0,
             call_cost: 120_000.0,
-            min_block_yield: 0.07,
+            min_block_yield: 0.07 * tolerance.min(1.0),
             max_correction_effort: 6.0,
             read_cost: (0.3 * tolerance).min(0.4),
             bytes_per_read: 2e6,
@@ -132,6 +133,10 @@ impl SearchParameters {
     pub(super) fn widen_reads(self, level_count: f32) -> Self {
         let max_miss_share = self.max_miss_share * compute_exponential(-level_count / LEVELS_PER_LOG_MISS);
         Self { max_miss_share, ..self }
+    }
+
+    pub(super) fn get_max_rescan_row_count(&self) -> usize {
+        (self.max_rescan_bytes as usize / size_of::<StepRow>()).max(1)
     }
 
     pub(super) fn make_exhaustive(self) -> Self {

@@ -77,6 +77,8 @@ pub(super) struct Boundary {
     pub tie_bound: f32,
     /// The same for noisy copies, which are known to be interchangeable.
     pub copy_bound: f32,
+    /// About the distance of the nearest [tight](super::model::is_tight) block, whose rows have almost no error.
+    pub tight_bound: f32,
     /// See [`is_truncated`](super::boost::is_truncated).
     pub is_truncated: bool,
     /// See [`compute_extra_effort`](super::boost::compute_extra_effort).
@@ -90,6 +92,7 @@ impl Default for Boundary {
             capacity_bound: f32::INFINITY,
             tie_bound: f32::INFINITY,
             copy_bound: f32::INFINITY,
+            tight_bound: f32::INFINITY,
             is_truncated: false,
             extra_effort: 0.0,
         }
@@ -102,6 +105,7 @@ impl Boundary {
         self.capacity_bound = self.capacity_bound.min(other.capacity_bound);
         self.tie_bound = self.tie_bound.min(other.tie_bound);
         self.copy_bound = self.copy_bound.min(other.copy_bound);
+        self.tight_bound = self.tight_bound.min(other.tight_bound);
         self.is_truncated |= other.is_truncated;
         self.extra_effort = self.extra_effort.max(other.extra_effort);
     }
@@ -162,6 +166,12 @@ impl Pool {
             self.sorted_count = self.rows.len();
         }
         &mut self.rows
+    }
+
+    /// Removes and returns all rows, in any order.
+    pub fn drain_rows(&mut self) -> Vec<PoolRow> {
+        self.sorted_count = 0;
+        std::mem::take(&mut self.rows)
     }
 
     pub fn retain_rows(&mut self, is_retained: impl Fn(&RowEstimate) -> bool) {

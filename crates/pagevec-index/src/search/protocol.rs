@@ -83,6 +83,8 @@ pub(super) enum Work {
     ScanAll,
     /// Estimates the distances of these positions, in ascending order.
     Estimate(Vec<u32>),
+    /// Returns the first rows from this position on that may be within the bound of the first step, up to its width.
+    ScanFrom(u32),
 }
 
 /// What one segment does in one step.
@@ -143,7 +145,7 @@ pub(super) struct StepReply {
     /// The rows that no earlier step has.
     pub candidates: Vec<Candidate>,
     pub boundary: Boundary,
-    /// Only entry segments report them.
+    /// Only traversals report them.
     pub statistics: Option<ScanStatistics>,
 }
 

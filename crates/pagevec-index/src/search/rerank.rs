@@ -34,11 +34,22 @@ pub(super) struct Reranker<'a, B> {
     rows: Vec<(Arc<ScoredRecord>, RowKey, usize)>,
     /// The rows that have their position in the order of the results.
     answer: Vec<RowKey>,
-    work: SearchOutput,
+    pub work: SearchOutput,
 }
 
-fn compare_hits(left: &Hit, right: &Hit) -> Ordering {
+pub(super) fn compare_hits(left: &Hit, right: &Hit) -> Ordering {
     left.distance.total_cmp(&right.distance).then_with(|| left.id.cmp(&right.id))
+}
+
+/// Returns the read of `rows`, which have ascending keys and are in one part.
+pub(super) fn create_range_read(
+    rows: impl Iterator<Item = (RowKey, Extent)>,
+    max_distance_key: i32,
+) -> RangeRead {
+    let (positions, mut parts): (_, Vec<_>) = rows.map(|(key, part)| (key.1, part)).unzip();
+    remove_nested_ranges(&mut parts);
+    let extent = Extent { length: parts[parts.len() - 1].get_end() - parts[0].offset, ..parts[0] };
+    RangeRead { extent, parts, positions, max_distance_key }
 }
 
 impl<'a, B: SearchBackend> Reranker<'a, B> {
@@ -71,17 +82,19 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
             get_sort_key(self.find_distance(self.context.get_width(*last_step), usize::MAX));
         let create_read = |rows: &mut Vec<(RowKey, Extent)>| {
             rows.sort_unstable();
-            let (positions, mut parts): (_, Vec<_>) = rows.iter().map(|(key, part)| (key.1, *part)).unzip();
-            remove_nested_ranges(&mut parts);
-            let extent = Extent { length: parts[parts.len() - 1].get_end() - parts[0].offset, ..parts[0] };
-            RangeRead { extent, parts, positions, max_distance_key }
+            create_range_read(rows.iter().copied(), max_distance_key)
         };
         let (reads, ranges) =
             (Vec::from_iter(range_rows.iter_mut().map(create_read)), &mut self.cache.ranges);
         let new_reads: Vec<_> = reads.iter().filter(|read| !ranges.contains_key(read)).cloned().collect();
         if !new_reads.is_empty() {
             let scorer = ExactScorer::new(index.get_metric(), &request.vector);
-            let scorer = RangeScorer { scorer, request: (*request).clone(), filter: query.filter.clone() };
+            let scorer = RangeScorer {
+                scorer,
+                request: (*request).clone(),
+                filter: query.filter.clone(),
+                is_transient: false,
+            };
             ranges.extend(
                 new_reads.clone().into_iter().zip(backend.read_scored(new_reads, scorer.into()).await?),
             );
@@ -167,6 +180,8 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         let mut hits: Vec<Hit> = page.cloned().collect();
         hits.sort_by(compare_hits);
         scan_work.scan_stages += self.work.scan_stages;
+        scan_work.segment_task_count += self.work.segment_task_count;
+        scan_work.scanned_code_count += self.work.scanned_code_count;
         let SearchOutput { read_rounds, read_count, read_bytes, .. } = self.work;
         Ok(SearchOutput { hits, read_rounds, read_count, read_bytes, ..scan_work })
     }

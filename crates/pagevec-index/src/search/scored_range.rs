@@ -42,12 +42,14 @@ pub struct RangeScorer {
     pub(super) scorer: ExactScorer,
     pub(super) request: SearchRequest,
     pub(super) filter: Option<Arc<ScanFilter>>,
+    /// The search drops the results after their round, so the backend must not retain them either.
+    pub is_transient: bool,
 }
 
 impl RangeScorer {
     /// Returns whether `other` gives the same result for each read. The extent of a read determines its metric.
     pub fn has_same_inputs(&self, other: &Self) -> bool {
-        let Self { scorer: _, request, filter } = self;
+        let Self { scorer: _, request, filter, is_transient: _ } = self;
         *request == other.request
             && match (filter, &other.filter) {
                 (Some(left), Some(right)) => {
@@ -64,7 +66,7 @@ impl RangeScorer {
 
     /// Verifies and scores the records of `read`, which has returned `bytes`.
     pub fn score_range(&self, read: &RangeRead, bytes: &[u8]) -> Result<ScoredRange, FormatError> {
-        let (Self { scorer, request, filter }, mut records, mut range) = (self, Vec::new(), Vec::new());
+        let (Self { scorer, request, filter, .. }, mut records, mut range) = (self, Vec::new(), Vec::new());
         FormatError::ensure(bytes.len() as u64 == read.extent.length, &read.extent, "have another length")?;
         for part in &read.parts {
             let bytes = &bytes[(part.offset - read.extent.offset) as usize..][..part.length as usize];

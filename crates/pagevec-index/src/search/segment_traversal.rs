@@ -5,7 +5,8 @@ use pagevec_vector::{CellDistance, CentroidTable, Cpu, prefetch};
 use super::boost::{compute_alignment, compute_extra_effort, find_probe_distance, list_enclosing_cells};
 use super::math::{compute_exponential, list_smallest, remove_indexes};
 use super::model::{
-    CellShape, RowCells, compute_edge_weight, compute_rank_penalty, compute_routing_distance, score_blocks,
+    CellShape, RowCells, compute_edge_weight, compute_rank_penalty, compute_routing_distance, is_tight,
+    score_blocks,
 };
 use super::parameters::BLOCK_SCORE_PER_LEVEL;
 use super::pool::NearestRows;
@@ -24,6 +25,10 @@ const MAX_ENCLOSING_BLOCK_COUNT: f32 = 32.0;
 /// centroid, which gives this margin at a bound of 0.
 const MIN_MIXED_GROUP_RATIO: f32 = 4.0;
 const MAX_MIXED_GROUP_MARGIN: f32 = 1.25;
+/// Such a group is also mixed if its distances spread this many times as widely as those of an expanded group.
+const MIN_MIXED_SPREAD_RATIO: f32 = 2.0;
+/// A filtered traversal scans all blocks with a match if they hold at most one in this many rows of the segment.
+const MIN_ROWS_PER_FULLY_SCANNED_ROW: usize = 4;
 
 /// The state of a traversal. A block is *reached* when its group is expanded or when an edge leads to it.
 pub(super) struct SegmentTraversal<'a, 'b> {
@@ -39,6 +44,11 @@ pub(super) struct SegmentTraversal<'a, 'b> {
     /// The shape of each block of `frontier`, in a column for vector instructions.
     shapes: Vec<CellShape>,
     scanned_blocks: Vec<u32>,
+    /// The rows of those of `scanned_blocks` that hold copies of one vector.
+    copy_row_count: u64,
+    /// See [`Boundary::tight_bound`](super::pool::Boundary::tight_bound). It covers the reached blocks.
+    pub tight_bound: f32,
+    has_listed_matches: bool,
     alignment: Option<f32>,
 }
 
@@ -62,32 +72,36 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
             frontier: Vec::with_capacity(block_count),
             shapes: Vec::with_capacity(block_count),
             scanned_blocks: Vec::new(),
+            copy_row_count: 0,
+            tight_bound: f32::INFINITY,
+            has_listed_matches: false,
             alignment: None,
         }
     }
 
-    /// Scans the blocks that are likely enough to hold one of the nearest rows of `step`. Returns statistics if the
-    /// segment is an entry segment, which has to find the bound and the effort itself.
-    pub fn run_step(&mut self, step: &TraversalStep) -> Option<ScanStatistics> {
+    /// Scans the blocks that are likely enough to hold one of the nearest rows of `step`. An entry segment has to
+    /// find the bound and the effort itself.
+    pub fn run_step(&mut self, step: &TraversalStep) -> ScanStatistics {
         let (query, mut effort) = (self.scan.query, 0.0);
         let (is_entry, mut nearest) =
             (query.steps[step.index].bound.is_infinite(), self.run_rounds(step, effort));
         if is_entry && step.index == 0 {
             self.alignment = compute_alignment(&nearest);
         }
-        let statistics = is_entry.then(|| {
-            loop {
-                let statistics = ScanStatistics {
-                    alignment: self.alignment,
-                    ..self.scan.selection.compute_statistics(nearest.bound)
-                };
-                let required_effort = compute_extra_effort(&query.parameters, statistics, &nearest);
-                if required_effort < effort + 1.0 {
-                    break statistics;
-                }
-                (effort, nearest) = (required_effort, self.run_rounds(step, required_effort));
+        let statistics = loop {
+            let statistics = ScanStatistics {
+                alignment: self.alignment,
+                ..self.scan.selection.compute_statistics(nearest.bound)
+            };
+            let required_effort = compute_extra_effort(&query.parameters, statistics, &nearest);
+            if !is_entry || required_effort < effort + 1.0 {
+                break statistics;
             }
-        });
+            (effort, nearest) = (required_effort, self.run_rounds(step, required_effort));
+        };
+        if self.scan.selection.filter.is_some() && !std::mem::replace(&mut self.has_listed_matches, true) {
+            self.scan_few_matching_blocks();
+        }
         if let Some(max_distance) = find_probe_distance(query, step.index, &nearest) {
             self.scan_nearest_centroids(max_distance);
         }
@@ -113,7 +127,10 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
             );
             self.follow_edges(&nearest);
             let measured_count = self.measure_blocks();
-            let penalty = compute_rank_penalty(self.scan.selection.count_live_rows(nearest.bound), width);
+            // Copies count as one row, so thousands of them do not make the other blocks less promising.
+            let row_count =
+                self.scan.selection.count_live_rows(nearest.bound).saturating_sub(self.copy_row_count);
+            let penalty = compute_rank_penalty(row_count, width);
             let min_score = parameters.min_block_score + penalty - step.score_offset;
             let min_excess = match std::mem::take(&mut is_forced) || nearest.bound.is_infinite() {
                 true => f32::NEG_INFINITY,
@@ -150,13 +167,16 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
     }
 
     /// Reaches the blocks of those of the nearest `group_count` groups that are so wide that their rank says nothing about
-    /// their blocks, as with rows of widely varying norms.
+    /// their blocks, as with rows of widely varying norms, or behind the groups of a tight cluster.
     fn expand_mixed_groups(&mut self, group_count: usize, bound: f32) {
+        let expanded_groups = self.groups[..self.expanded_group_count].iter();
+        let max_inverse_spread =
+            expanded_groups.map(|&group| self.group_shapes[group].inverse_spread).fold(0.0, f32::max);
         for rank in self.expanded_group_count..group_count {
             let (group, shape) = (self.groups[rank], self.group_shapes[self.groups[rank]]);
-            if shape.mean_distance > MIN_MIXED_GROUP_RATIO * bound
-                && shape.compute_margin(0.0) <= MAX_MIXED_GROUP_MARGIN
-            {
+            let is_wide = shape.mean_distance > MIN_MIXED_GROUP_RATIO * bound
+                || MIN_MIXED_SPREAD_RATIO * shape.inverse_spread < max_inverse_spread;
+            if is_wide && shape.compute_margin(0.0) <= MAX_MIXED_GROUP_MARGIN {
                 get_offset_range(&self.scan.segment.group_offsets, group)
                     .for_each(|block| self.reach_block(block as u32, 0.0));
             }
@@ -197,9 +217,19 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
         let blocks = self.frontier[self.shapes.len()..].iter().map(|&block| block as usize);
         let (count, centroids) = (blocks.len(), self.scan.segment.codes.get_centroids());
         if count > 0 {
-            centroids.measure_cells(self.scan.scanner.query(), blocks, CellShape::new, |_, shape| {
-                self.shapes.push(shape)
-            });
+            centroids.measure_cells(
+                self.scan.scanner.query(),
+                blocks,
+                #[inline(always)]
+                |cell| {
+                    let min_distance = cell.squared_distance - cell.error;
+                    (CellShape::new(cell), if is_tight(cell) { min_distance } else { f32::INFINITY })
+                },
+                |_, (shape, tight_bound)| {
+                    self.shapes.push(shape);
+                    self.tight_bound = self.tight_bound.min(tight_bound);
+                },
+            );
         }
         count
     }
@@ -240,8 +270,34 @@ impl<'a, 'b> SegmentTraversal<'a, 'b> {
         remove_indexes(shapes, &best);
         let blocks = remove_indexes(frontier, &best);
         scan.scan_blocks(&blocks, &cells);
+        let (centroids, max_radius) =
+            (scan.segment.codes.get_centroids(), scan.query.parameters.max_copy_radius);
+        let copy_blocks = blocks.iter().filter(|&&block| centroids.get_radius(block as usize) <= max_radius);
+        self.copy_row_count +=
+            copy_blocks.map(|&block| u64::from(centroids.get_row_count(block as usize) - 1)).sum::<u64>();
         self.scanned_blocks.extend(blocks);
         best.len()
+    }
+
+    /// Scans the remaining blocks with a match if the filter leaves few blocks. Such rows, as those with the largest
+    /// norms, can lie unlike the rows that the scores were fitted to.
+    fn scan_few_matching_blocks(&mut self) {
+        let (codes, selection) = (&self.scan.segment.codes, &self.scan.selection);
+        let (mut blocks, mut row_count) = (self.frontier.clone(), 0);
+        for block in
+            (0..codes.get_block_count()).filter(|&block| selection.has_match(|| codes.get_block_rows(block)))
+        {
+            row_count += codes.get_block_rows(block).len();
+            if row_count > codes.get_row_count() as usize / MIN_ROWS_PER_FULLY_SCANNED_ROW {
+                return;
+            }
+            blocks.extend(self.edge_weights[block].is_nan().then_some(block as u32));
+        }
+        self.scan.scan_blocks(&blocks, &[]);
+        blocks.iter().for_each(|&block| self.edge_weights[block as usize] = 0.0);
+        self.scanned_blocks.extend(blocks);
+        self.frontier.clear();
+        self.shapes.clear();
     }
 
     /// Scans the blocks to which the build would have assigned a row equal to the query.

@@ -23,6 +23,7 @@ pub fn execute_scan(
                 scan.scan_all_blocks();
                 (0..query.steps.len()).map(|step| collect_step(&mut scan, step)).collect()
             }
+            Work::ScanFrom(position) => vec![scan_from_position(&mut scan, *position)?],
             Work::Estimate(positions) => {
                 scan.scan_positions(positions).map(|()| vec![collect_step(&mut scan, 0)])?
             }
@@ -46,10 +47,34 @@ fn traverse_segment(scan: &mut SegmentScan, steps: &[TraversalStep]) -> Result<V
             traversal.scan.pool.insert_row((u32::MAX, number), RowEstimate { lower_bound: f32::NAN, ..row });
         }
         step_count = step.index + 1;
-        let statistics = traversal.run_step(step);
-        StepReply { statistics, ..collect_step(traversal.scan, step.index) }
+        let statistics = Some(traversal.run_step(step));
+        let mut reply = StepReply { statistics, ..collect_step(traversal.scan, step.index) };
+        reply.boundary.tight_bound = traversal.tight_bound;
+        reply
     };
     Ok(steps.iter().map(run_step).collect())
+}
+
+fn scan_from_position(scan: &mut SegmentScan, position: u32) -> Result<StepReply, FormatError> {
+    const CHUNK_BLOCK_COUNT: usize = 16;
+    let (query, segment, mut candidates) = (scan.query, scan.segment, Vec::new());
+    let step = query.steps.first().ok_or_else(|| FormatError::new(&segment.page, "a query has no step"))?;
+    let first_block = segment.codes.find_block(position.saturating_sub(segment.get_first_position()));
+    scan.pool.max_bound = step.bound;
+    for blocks in
+        Vec::from_iter(first_block as u32..segment.codes.get_block_count() as u32).chunks(CHUNK_BLOCK_COUNT)
+    {
+        scan.scan_blocks(blocks, &[]);
+        let mut rows = scan.pool.drain_rows();
+        rows.retain(|row| row.key.1 >= position && row.estimate.lower_bound <= step.bound);
+        rows.sort_unstable_by_key(|row| row.key);
+        rows.truncate(step.width - candidates.len());
+        candidates.extend(rows.iter().map(|row| Candidate::new(segment, row, &query.parameters)));
+        if candidates.len() == step.width {
+            break;
+        }
+    }
+    Ok(StepReply { candidates, ..Default::default() })
 }
 
 fn collect_step(SegmentScan { query, segment, pool, .. }: &mut SegmentScan, index: usize) -> StepReply {

@@ -2,7 +2,7 @@
 //!
 //! *Noisy copies* are the rows of a block that differ only by rounding, as embeddings of one text do. No code can
 //! separate them, so the search gives them equal estimates and treats them like identical rows, provided that their
-//! distances from the query also differ only by rounding, or that they are too many to read.
+//! distances from the query also differ only by rounding.
 
 use bytemuck::{Pod, Zeroable};
 use pagevec_vector::{Estimate, Scanner};

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use rustc_hash::FxHashSet;
 
-use super::boost::{compute_extra_effort, find_probe_distance, is_truncated};
+use super::boost::{compute_exclusion_excess, compute_extra_effort, find_probe_distance, is_truncated};
 use super::context::Context;
 use super::pool::Pool;
 use super::protocol::{StepReply, TraversalStep, Work};
@@ -93,6 +93,13 @@ impl Traversal {
                 visits = router.choose_entries(step..self.steps.len());
             }
             if visits.is_empty() {
+                // The entry segments may have few of the excluded rows.
+                for (found, step) in
+                    self.steps.iter_mut().zip(&query.steps).filter(|(_, step)| step.bound.is_finite())
+                {
+                    found.boundary.is_truncated |=
+                        compute_exclusion_excess(found.statistics.unwrap_or_default(), step.width) > 1.0;
+                }
                 return Ok(());
             }
             let mut tasks = BTreeMap::<SegmentKey, Vec<TraversalStep>>::new();

@@ -85,9 +85,7 @@ fn recall_holds_when_the_earlier_results_are_deleted() {
     check_recall_after_deleting_results(model, 90_000);
 }
 
-/// A known issue: the default recall holds, but a `recall_target` of 0.99 finds only 296 of 300 neighbors.
 #[test]
-#[should_panic(expected = "with recall_target Some(0.99)")]
 fn recall_holds_when_the_earlier_results_are_deleted_from_small_segments() {
     check_recall_after_deleting_results(Model::new(Metric::Cosine, 300), 50_000);
 }
@@ -188,6 +186,59 @@ fn recall_holds_for_inner_products_with_widely_varying_norms() {
     let mut model = Model { layout: Default::default(), ..Model::new(Metric::EuclideanSquared, 101) };
     model.add_run(0, &vectors[40..].concat());
     check_recall(&model, vectors[..40].iter().map(|query| create_request(&[query, &[0.0][..]].concat(), 10)));
+}
+
+#[test]
+fn neighbors_that_share_only_a_name_with_the_query_are_found_without_extra_effort() {
+    let mut random = StdRng::seed_from_u64(19);
+    let [topics, names] =
+        [100, 3_001].map(|count| Vec::from_iter((0..count).map(|_| draw_direction(&mut random, 128))));
+    let mut draw_vector = |index: usize, topic_weight: f32, name_weight: f32| {
+        let noise = draw_direction(&mut random, 128);
+        mix_vectors(&[
+            (topic_weight, &topics[index % 100]),
+            (0.5 * topic_weight, &noise),
+            (name_weight, &names[index % 3_001]),
+        ])
+    };
+    let rows: Vec<_> = (0..30_000).map(|index| draw_vector(index, 1.0, 0.55)).collect();
+    let queries: Vec<_> = (30_000..30_040).flat_map(|index| draw_vector(index, 0.35, 1.0)).collect();
+    let (recall, _) = create_model(Metric::Cosine, &rows).measure_queries(&queries, &Default::default());
+    assert!(recall >= 0.95, "scattered neighbors have a recall of {recall}");
+}
+
+#[test]
+fn a_sparse_query_gets_extra_effort() {
+    let mut random = StdRng::seed_from_u64(21);
+    let draw_row = |index: usize| {
+        let mut row = draw_direction(&mut random, 32);
+        row[index % 32] += 0.7;
+        row
+    };
+    let model = create_model(Metric::Cosine, &Vec::from_iter((0..30_000).map(draw_row)));
+    let count_codes = |other_value: f32| -> u64 {
+        let search_axis = |axis| {
+            let query = Vec::from_iter((0..32).map(|index| if index == axis { 1.0 } else { other_value }));
+            model.index.search(create_request(&query, 10), DEFAULT_EFFORT).unwrap().scanned_code_count
+        };
+        (0..32).map(search_axis).sum()
+    };
+    let (sparse_count, dense_count) = (count_codes(0.0), count_codes(1e-20));
+    assert!(sparse_count > dense_count * 5 / 4, "{sparse_count} codes, and {dense_count} for a dense query");
+}
+
+#[test]
+fn a_filter_that_leaves_few_blocks_has_all_of_them_scanned() {
+    let mut random = StdRng::seed_from_u64(20);
+    let centers: Vec<_> = (0..40).map(|_| draw_direction(&mut random, 32)).collect();
+    let draw_row =
+        |index: usize| mix_vectors(&[(1.0, &centers[index / 500]), (0.3, &draw_direction(&mut random, 32))]);
+    let rows: Vec<_> = (0..20_000).map(draw_row).collect();
+    let mut model = Model { layout: Default::default(), ..Model::new(Metric::Cosine, 32) };
+    model.add_run(0, &rows.concat());
+    let filter = Some(Filter::compare("id", Operator::Lt, pagevec_index::RowId::from(2_000)));
+    let (output, _) = model.check_search(&SearchRequest { filter, ..create_request(&rows[0], 10) });
+    assert!(output.scanned_code_count >= 2_000, "{} codes", output.scanned_code_count);
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Search against exact search, on an in-memory namespace.
 
+mod batch_scan;
 mod distributions;
 mod hard_queries;
 mod known_issues;

@@ -46,7 +46,15 @@ fn a_search_near_noisy_copies_reads_few_of_them_and_finds_closer_rows() {
             // The candidates for all copies take 4 MB.
             let mut search = Search::new(model.index.get_view().clone(), request.clone(), DEFAULT_EFFORT)
                 .with_max_rescan_bytes(1 << 20);
-            let output = block_on(search.run(model.index.get_log(), &model.index)).unwrap();
+            let output = match metric {
+                Metric::Cosine => {
+                    block_on(search.run_within_limit(model.index.get_log(), &model.index)).unwrap().unwrap()
+                }
+                // Euclidean distances from a nearby query differ by more than their rounding.
+                Metric::EuclideanSquared => {
+                    block_on(search.run(model.index.get_log(), &model.index)).unwrap()
+                }
+            };
             recall_sum += pagevec_dataset::compute_recall(
                 &model.search_exactly(&request),
                 output.hits.iter().map(|hit| hit.distance.into()),
@@ -80,7 +88,7 @@ fn an_unindexed_row_among_thousands_of_noisy_copies_is_found_by_its_own_vector()
 }
 
 /// Returns the recall of queries at `query_noise` from the center of a Euclidean cluster whose radius is 2e-6 of its norm.
-pub(super) fn measure_tight_cluster_recall(query_noise: f32, max_rescan_bytes: u64) -> f64 {
+fn measure_tight_cluster_recall(query_noise: f32, max_rescan_bytes: u64) -> f64 {
     let mut generator = CopyGenerator::new(128);
     let mut draw_vectors = |count, noise| {
         let mut vectors = generator.draw_copies(count, noise);
@@ -108,6 +116,13 @@ fn recall_holds_in_and_near_a_tight_cluster_far_from_the_origin() {
     assert!(recalls.iter().all(|&recall| recall >= 0.95), "recalls {recalls:?}");
 }
 
+/// The limit is scaled down with the rows.
+#[test]
+fn recall_holds_in_a_tight_cluster_that_exceeds_the_memory_limit() {
+    let recall = measure_tight_cluster_recall(2e-6, 400_000);
+    assert!(recall >= 0.95, "the cluster has a recall of {recall}");
+}
+
 #[test]
 fn noisy_copies_can_be_paged_deleted_and_found_by_their_own_vectors() {
     let mut generator = CopyGenerator::new(64);
@@ -133,9 +148,19 @@ fn noisy_copies_can_be_paged_deleted_and_found_by_their_own_vectors() {
     assert_eq!((0..25).flat_map(delete_page).collect::<BTreeSet<_>>(), expected_ids);
 }
 
-/// An open bug. See `journal/bug-copies-behind-excluded-rows.md`.
+/// The groups of the copies are nearer to a variant than the groups of the other variants.
 #[test]
-#[should_panic(expected = "recalls behind excluded rows")]
+fn variants_of_a_text_with_many_copies_find_each_other() {
+    let mut generator = CopyGenerator::new(32);
+    let rows = [(120_000, 1e-6), (12_000, 0.3), (4_000, 9.0)]
+        .map(|(count, noise)| generator.draw_copies(count, noise));
+    let mut model = Model { layout: Default::default(), ..Model::new(Metric::Cosine, 32) };
+    model.add_run(0, &rows.concat().concat());
+    let (recall, _) = model.measure_queries(&rows[1][..60].concat(), &Default::default());
+    assert!(recall >= 0.95, "recall {recall}");
+}
+
+#[test]
 fn copies_just_behind_the_excluded_rows_are_found() {
     let measure_recall = |noise| {
         let mut generator = CopyGenerator::new(128);

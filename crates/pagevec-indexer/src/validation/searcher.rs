@@ -100,25 +100,26 @@ impl<'a> CandidateSearcher<'a> {
         self.searched_lists.into_inner()
     }
 
-    /// Returns `None` if the search exceeds the limit of a client's query.
+    /// Returns `None` if a client's query would be refused as invalid.
     async fn run_search(
         &self,
         permit_count: u32,
         create_search: impl Fn(Arc<IndexView>) -> Search,
     ) -> Result<Option<SearchOutput>> {
         let create_small_search = |view| create_search(view).with_max_rescan_bytes(INITIAL_RESCAN_BYTES);
-        if let Some(output) = self.attempt_search(permit_count, create_small_search).await? {
+        if let Some(output) = self.attempt_search(permit_count, false, create_small_search).await? {
             return Ok(Some(output));
         }
         let rescan_bytes = SearchParameters::new(&SearchRequest::default(), DEFAULT_EFFORT).max_rescan_bytes;
         let _memory =
             self.validator.scanner.budget.reserve_memory(MEMORY_PER_RESCAN_BYTE * rescan_bytes, true).await;
-        self.attempt_search(permit_count, create_search).await
+        self.attempt_search(permit_count, true, create_search).await
     }
 
     async fn attempt_search(
         &self,
         permit_count: u32,
+        allows_batches: bool,
         create_search: impl Fn(Arc<IndexView>) -> Search,
     ) -> Result<Option<SearchOutput>> {
         retry_transient(&self.validator.environment, RETRY_DELAY, || async {
@@ -137,8 +138,13 @@ impl<'a> CandidateSearcher<'a> {
                 first_run_index: 0,
                 reads,
             };
-            match create_search(self.index.view.clone()).run(&LogView::default(), &backend).await {
-                Ok(output) => Ok(Some(output)),
+            let (mut search, log) = (create_search(self.index.view.clone()), LogView::default());
+            let result = match allows_batches {
+                true => search.run(&log, &backend).await.map(Some),
+                false => search.run_within_limit(&log, &backend).await,
+            };
+            match result {
+                Ok(output) => Ok(output),
                 Err(error) if error.code == ErrorCode::InvalidInput => Ok(None),
                 Err(error) => {
                     self.is_overloaded.fetch_or(error.code == ErrorCode::Overloaded, Ordering::Relaxed);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, join, join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
-use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_error::{Error, Result};
 use pagevec_index::{
     ColumnPage, Extent, RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
 };
@@ -214,7 +214,10 @@ impl SearchBackend for Backend<'_> {
     async fn read_scored(&self, reads: Vec<RangeRead>, scorer: Arc<RangeScorer>) -> Result<Vec<ScoredRange>> {
         // The reads hold the timer, because they outlast a search that is repeated on a newer version.
         let round_timer = Arc::new(time_read_round());
-        let (scored_reads, quota) = (self.reads.open_scored_reads(&scorer), self.reads.quota.clone());
+        let (scored_reads, quota) = match scorer.is_transient {
+            true => Default::default(),
+            false => (self.reads.open_scored_reads(&scorer), self.reads.quota.clone()),
+        };
         let is_costly = scorer.is_costly();
         let score = move |read: &RangeRead, bytes: Bytes| {
             drop(round_timer);
@@ -244,10 +247,6 @@ impl SearchBackend for Backend<'_> {
 
     fn charge_memory(&self, byte_count: usize) -> Result<()> {
         self.reads.quota.charge_bytes(byte_count)
-    }
-
-    fn create_limit_error(&self, message: String) -> Error {
-        Error::new(ErrorCode::InvalidInput, message)
     }
 
     fn may_have_deletes(&self, run_index: u32) -> bool {
