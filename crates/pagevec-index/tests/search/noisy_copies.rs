@@ -27,42 +27,51 @@ impl CopyGenerator {
 
 #[test]
 fn a_search_near_noisy_copies_reads_few_of_them_and_finds_closer_rows() {
-    for (metric, dimension, noise) in [
-        (Metric::Cosine, 32, 1e-6),
-        (Metric::Cosine, 64, 3e-5),
-        (Metric::Cosine, 200, 3e-6),
-        (Metric::EuclideanSquared, 96, 3e-7),
-    ] {
-        let mut generator = CopyGenerator::new(dimension);
-        let rows = [(12_000, noise), (1_000, 0.3), (15_000, 9.0)]
-            .map(|(count, noise)| generator.draw_copies(count, noise));
-        let mut model = create_model(metric, &rows.concat());
-        model.add_log(50_000, &generator.draw_copies(3_000, noise).concat(), &[]);
-        let mut queries = [noise, 0.1, 0.4].map(|noise| generator.draw_copies(10, noise)).concat();
-        queries.extend_from_slice(&rows[1][..10]);
-        let mut recall_sum = 0.0;
-        for query in &queries {
-            let request = create_request(query, 10);
-            // The candidates for all copies take 4 MB.
-            let mut search = Search::new(model.index.get_view().clone(), request.clone(), DEFAULT_EFFORT)
-                .with_max_rescan_bytes(1 << 20);
-            let output = match metric {
-                Metric::Cosine => {
-                    block_on(search.run_within_limit(model.index.get_log(), &model.index)).unwrap().unwrap()
-                }
-                // Euclidean distances from a nearby query differ by more than their rounding.
-                Metric::EuclideanSquared => {
-                    block_on(search.run(model.index.get_log(), &model.index)).unwrap()
-                }
-            };
-            recall_sum += pagevec_dataset::compute_recall(
-                &model.search_exactly(&request),
-                output.hits.iter().map(|hit| hit.distance.into()),
-            );
-        }
-        let recall = recall_sum / queries.len() as f64;
-        assert!(recall >= 0.95, "recall {recall} for {metric:?} with noise {noise}");
+    for (dimension, noise) in [(32, 1e-6), (64, 3e-5), (200, 3e-6)] {
+        check_search_near_copies(Metric::Cosine, dimension, noise, false);
     }
+}
+
+#[test]
+fn a_euclidean_search_near_noisy_copies_finds_closer_rows() {
+    check_search_near_copies(Metric::EuclideanSquared, 96, 3e-7, true);
+}
+
+/// A known issue: Euclidean distances from a nearby query differ by more than their rounding, so the copies are no ties.
+#[test]
+#[should_panic(expected = "the candidates exceed max_rescan_bytes")]
+fn a_euclidean_search_near_noisy_copies_reads_few_of_them() {
+    check_search_near_copies(Metric::EuclideanSquared, 96, 3e-7, false);
+}
+
+fn check_search_near_copies(metric: Metric, dimension: usize, noise: f32, allows_batches: bool) {
+    let mut generator = CopyGenerator::new(dimension);
+    let rows = [(12_000, noise), (1_000, 0.3), (15_000, 9.0)]
+        .map(|(count, noise)| generator.draw_copies(count, noise));
+    let mut model = create_model(metric, &rows.concat());
+    model.add_log(50_000, &generator.draw_copies(3_000, noise).concat(), &[]);
+    let mut queries = [noise, 0.1, 0.4].map(|noise| generator.draw_copies(10, noise)).concat();
+    queries.extend_from_slice(&rows[1][..10]);
+    let mut recall_sum = 0.0;
+    for query in &queries {
+        let request = create_request(query, 10);
+        // The candidates for all copies take 4 MB.
+        let mut search = Search::new(model.index.get_view().clone(), request.clone(), DEFAULT_EFFORT)
+            .with_max_rescan_bytes(1 << 20);
+        let log = model.index.get_log();
+        let output = match allows_batches {
+            true => block_on(search.run(log, &model.index)).unwrap(),
+            false => block_on(search.run_within_limit(log, &model.index))
+                .unwrap()
+                .expect("the candidates exceed max_rescan_bytes"),
+        };
+        recall_sum += pagevec_dataset::compute_recall(
+            &model.search_exactly(&request),
+            output.hits.iter().map(|hit| hit.distance.into()),
+        );
+    }
+    let recall = recall_sum / queries.len() as f64;
+    assert!(recall >= 0.95, "recall {recall} for {metric:?} with noise {noise}");
 }
 
 #[test]
