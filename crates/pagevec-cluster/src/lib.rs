@@ -41,6 +41,7 @@ use self::credentials::{Credentials, compute_node_id};
 pub use self::frames::MessageReceiver;
 use self::handshake::Connector;
 pub use self::member::{Member, MemberState, NodeId, Role, compute_rendezvous_score};
+pub use self::membership::BROADCAST_CONCURRENCY;
 #[cfg(feature = "test-support")]
 pub use self::memory_network::MemoryNetwork;
 pub use self::peer::Health;

@@ -17,7 +17,8 @@ use crate::{Cluster, Member, MemberState, Rpc};
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The duration of a heartbeat round after which the node checks whether it alone has lost the store.
 const SLOW_ROUND_THRESHOLD: Duration = Duration::from_secs(1);
-const BROADCAST_CONCURRENCY: usize = 64;
+/// The calls of one broadcast that are in progress at once.
+pub const BROADCAST_CONCURRENCY: usize = 64;
 
 /// Tells a peer the sender's record. The reply is the peer's record.
 #[derive(Clone, Serialize, Deserialize)]
@@ -45,7 +46,7 @@ impl Cluster {
         self.announce().await;
         self.spawn(self.clone().send_heartbeats());
         self.spawn(self.clone().delete_stale_heartbeats());
-        self.spawn(self.clone().check_failed_reads());
+        self.spawn(self.clone().check_failed_transfers());
         self.spawn(self.clone().monitor_links());
         self.spawn(self.clone().connect_to_members());
         Ok(())
@@ -119,7 +120,7 @@ impl Cluster {
             };
             if let (Err(error), ()) = tokio::join!(biased; round.clone(), check) {
                 tracing::warn!(%error, "heartbeat failed; the membership is kept as it is");
-            } else if self.is_disconnected(&self.get_local_member()) {
+            } else if self.view.is_disconnected(self.local_id) {
                 self.view.update_directory(|directory| directory.set_disconnected(self.local_id, false));
                 self.announce().await;
             }

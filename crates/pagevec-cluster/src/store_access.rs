@@ -131,7 +131,7 @@ impl Cluster {
 
     /// Checks the last failed transfer once per heartbeat interval. It keeps to one transfer, and keeps reporting it,
     /// for as long as that fails only locally.
-    pub(crate) async fn check_failed_reads(self: Arc<Self>) {
+    pub(crate) async fn check_failed_transfers(self: Arc<Self>) {
         let mut local_fault = None;
         loop {
             sleep(self.heartbeat_interval).await;

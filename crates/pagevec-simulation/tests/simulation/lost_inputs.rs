@@ -13,7 +13,7 @@ fn get_root_splitter_id(simulation: &Simulation) -> Option<ArtifactId> {
     read_manifest(simulation).regions[&Vec::new()].splitter_id
 }
 
-async fn upload_import(simulation: &Simulation, ids: Range<u64>) -> u64 {
+pub async fn upload_import(simulation: &Simulation, ids: Range<u64>) -> u64 {
     let job_id = simulation.begin_import(0, NAME, SHAPE).await.unwrap();
     let rows = simulation.generate_upserts(SHAPE, ids).upserts;
     simulation.put_import_part(1, NAME, (job_id, 0), SHAPE, &rows).await.unwrap();

@@ -5,6 +5,7 @@ use std::time::Duration;
 use pagevec_simulation::{Query, StoreFaults, Topology, run_scenario};
 use tokio::time::{Instant, sleep};
 
+use super::lost_inputs::upload_import;
 use super::*;
 
 /// One heartbeat interval with its jitter, and the probes. The node's heartbeat expires after 15 s at the earliest.
@@ -44,6 +45,23 @@ fn publication_does_not_wait_for_a_query_node_without_the_store() {
         upsert_rows(&simulation, committer, 20..40).await;
         simulation.wait_until("the log is indexed", || simulation.get_head(NAME).log.is_empty()).await;
         assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
+    });
+}
+
+#[test]
+fn publication_stops_waiting_for_a_query_node_that_loses_the_store() {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        index_rows(&simulation, committer, 0..20).await;
+        let job_id = upload_import(&simulation, 20..200).await;
+        let disconnected_node = choose_other_query_node(committer);
+        let _interceptions: Vec<_> =
+            (0..1000).map(|_| simulation.intercept(move |node, _, _| node == disconnected_node)).collect();
+        let start = Instant::now();
+        simulation.commit_import(committer, NAME, job_id, 1).await.unwrap();
+        let is_published = || simulation.get_head(NAME).find_import_version(job_id).is_some();
+        simulation.wait_until("the import is published", is_published).await;
+        assert!(start.elapsed() < DETECTION_DELAY + Duration::from_secs(5), "{:?}", start.elapsed());
     });
 }
 
