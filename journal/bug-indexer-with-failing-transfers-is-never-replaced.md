@@ -9,6 +9,8 @@
 **Fix.** The store client records each failed read and upload. The node probes that key and that size, and counts as disconnected in all elections while only a peer succeeds.
 The other indexers then [look for its namespaces](bug-silent-leader-is-replaced-late.md).
 
+**Measured.** With real processes behind that proxy, the other indexer published 26 s after the write, and 100 s after it if the transfers stalled instead of failing. One run each.
+
 **Cost.** While the fault lasts, the node and three peers transfer up to 8 MiB each way every 5 s.
 
 **Not covered.** A fault that begins above 8 MiB, and a policy that denies one node only the uploads under the data prefixes.
