@@ -26,6 +26,9 @@ pub struct Head<S, I> {
     /// The `swap_id` of the previous version.
     #[serde(default)]
     pub base_swap_id: u64,
+    /// Set only in a version that a recovery has published: the version whose content it repeats.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recovered_version: Option<u64>,
     /// `None` while the namespace does not exist.
     pub schema: Option<S>,
     /// Whether the namespace exists only for its committed imports. It ends with them, unless one is published.
@@ -298,6 +301,7 @@ impl<S, I> Default for Head<S, I> {
             commits_in_copy: false,
             swap_id: 0,
             base_swap_id: 0,
+            recovered_version: None,
             schema: None,
             is_provisional: false,
             created_at_ms: 0,

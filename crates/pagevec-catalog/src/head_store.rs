@@ -64,7 +64,10 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
         // An ETag may be a hash of the body. The version makes every body unique, which rules out ABA.
         assert_eq!(head.version, self.head.version + 1, "a swap must advance the version by one");
         let (swap_id, base_swap_id) = (store.get_environment().draw_u64(), self.head.swap_id);
-        (Arc::new(Head { swap_id, base_swap_id, commits_in_copy: true, ..head }), receipts)
+        (
+            Arc::new(Head { swap_id, base_swap_id, commits_in_copy: true, recovered_version: None, ..head }),
+            receipts,
+        )
     }
 
     /// Returns the body of the object.

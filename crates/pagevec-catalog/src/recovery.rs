@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, seal, unseal_upgrading};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
@@ -82,6 +83,16 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadObjec
                 .await?;
         Ok(Self { key, content: content.unwrap_or_default(), object_version })
     }
+
+    /// Returns whether `body` has replaced the object as it was read.
+    async fn swap_body(&self, store: &Store, body: Bytes) -> Result<bool, StoreError> {
+        Ok(store.swap(&self.key, body, self.object_version.as_ref()).await.into_result()?.is_some())
+    }
+}
+
+/// Returns the last version whose writes `head` includes.
+fn get_content_version<S, I>(head: &Head<S, I>) -> u64 {
+    head.recovered_version.unwrap_or(head.version)
 }
 
 /// What the bucket holds of one namespace.
@@ -124,7 +135,8 @@ async fn inspect_namespace<S: Serialize + DeserializeOwned, I: Serialize + Deser
     if head.content.0.version == 1 {
         contents.reverse();
     }
-    let source = contents.into_iter().max_by_key(|(head, _)| head.version).cloned().unwrap_or_default();
+    let source = contents.into_iter().max_by_key(|(head, _)| (get_content_version(head), head.version));
+    let source = source.cloned().unwrap_or_default();
     let (source_version, proven_version) = (source.0.version, max_epoch.max(1));
     let is_confirmed = [&copy.content.0, &artifact.0].iter().any(|copy| {
         copy.is_same_swap(&source.0) || (copy.version == source_version && !copy.commits_in_copy)
@@ -161,19 +173,21 @@ where
             Some(_) => tokio::time::sleep(INSPECTION_INTERVAL).await,
         }
     };
-    let (source_version, mut head) = (source.version, Arc::unwrap_or_clone(source));
+    let (source_version, mut head) = (source.version, Head::clone(&source));
     let commits_in_copy = head.commits_in_copy || current.content.0.commits_in_copy;
     let released_pins = verify_references::<S, I, R>(store, namespace, &mut head, accepts_data_loss).await?;
     // The leader's plans may derive from a discarded version.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
     // The clock keeps a second recovery above the first, even if no object proves the version of the first.
     let time_ms = store.get_environment().get_unix_time_ms();
-    let version = time_ms.max(source_version.max(max_epoch) + SKIPPED_VERSION_COUNT);
+    let max_version = source_version.max(current.content.0.version).max(copy.content.0.version);
+    let version = time_ms.max(max_version.max(max_epoch) + SKIPPED_VERSION_COUNT);
     let head = Head {
         version,
         commits_in_copy: true,
         swap_id: store.get_environment().draw_u64(),
         base_swap_id: head.swap_id,
+        recovered_version: Some(get_content_version(&source)),
         maintenance_due_ms: Some(0),
         log_only_until_ms: None,
         ..head
@@ -182,24 +196,50 @@ where
     if copy.content.0.version == 0 {
         write_creation_marker(store, namespace, marker_version).await?;
     }
-    // The first swap competes with those of the committers. The second one competes only with their delayed requests.
-    let (first, mut second) = if commits_in_copy { (copy, current) } else { (current, copy) };
-    let outcome = store.swap(&first.key, seal(&first.key, &content), first.object_version.as_ref()).await;
+    let objects = if commits_in_copy { [copy, current] } else { [current, copy] };
+    replace_objects(store, namespace, objects, &source, &content).await?;
+    Ok(Recovery { source_version, version, released_pins })
+}
+
+/// Stores `content`, which derives from `source`, in both objects. The swap of `first` competes with those of the
+/// committers. That of `second` competes only with their delayed requests.
+async fn replace_objects<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned>(
+    store: &Store,
+    namespace: &str,
+    [first, mut second]: [HeadObject<S, I>; 2],
+    source: &Head<S, I>,
+    content: &HeadContent<S, I>,
+) -> Result<(), RecoveryError> {
     // A gateway can have repeated the applied request.
-    if outcome.into_result().map_err(StoreError::from)?.is_none()
-        && !HeadObject::read_key(store, first.key).await?.content.0.is_same_swap(&content.0)
+    if !first.swap_body(store, seal(&first.key, content)).await?
+        && !HeadObject::read_key(store, first.key.clone()).await?.content.0.is_same_swap(&content.0)
     {
         return Err(RecoveryError::Conflict);
     }
-    while second.content.0.version < version {
-        let outcome =
-            store.swap(&second.key, seal(&second.key, &content), second.object_version.as_ref()).await;
-        if outcome.into_result().map_err(StoreError::from)?.is_some() {
+    while !second.swap_body(store, seal(&second.key, content)).await? {
+        second = HeadObject::read_key(store, second.key).await?;
+        let current = &second.content.0;
+        if current.version >= content.0.version {
             break;
         }
-        second = HeadObject::read_key(store, second.key).await?;
+        // A copy of formats 2 to 4 and a head of version 1 can be proposals that have lost.
+        let has_other_writes = if current.commits_in_copy || second.key == format_head_key(namespace) {
+            get_content_version(current) > get_content_version(source)
+                || (current.version == source.version && current.version > 1 && !current.is_same_swap(source))
+        } else {
+            current.version > source.version + 1
+        };
+        if has_other_writes {
+            // `first` was deleted or rolled back after those writes, so its precondition has missed them. An empty
+            // body makes it count as lost again.
+            let first = HeadObject::read_key(store, first.key).await?;
+            if first.content.0.is_same_swap(&content.0) {
+                first.swap_body(store, Bytes::new()).await?;
+            }
+            return Err(RecoveryError::Conflict);
+        }
     }
-    Ok(Recovery { source_version, version, released_pins })
+    Ok(())
 }
 
 /// Fails if an artifact that `head` references is missing. With `releases_pins`, removes and returns the pins that

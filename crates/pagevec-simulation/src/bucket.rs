@@ -92,16 +92,20 @@ type Matcher = Box<dyn FnMut(usize, Access, &str) -> bool + Send>;
 pub struct Content {
     pub objects: Objects,
     pub model: Model,
+    /// Set by [`crate::Simulation::disable_model`].
+    pub is_model_disabled: bool,
 }
 
 impl Content {
     pub fn put(&mut self, key: &str, bytes: Bytes) {
-        self.model.observe_put(&self.objects, key, &bytes);
+        if !self.is_model_disabled {
+            self.model.observe_put(&self.objects, key, &bytes);
+        }
         self.objects.insert(key.to_owned(), bytes);
     }
 
     pub fn delete(&mut self, key: &str) {
-        if self.objects.remove(key).is_some() {
+        if self.objects.remove(key).is_some() && !self.is_model_disabled {
             self.model.observe_delete(key);
         }
     }

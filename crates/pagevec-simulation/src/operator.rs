@@ -32,6 +32,12 @@ impl Simulation {
         }
     }
 
+    /// Stops the model, which cannot represent a fork of the versions. The scenario must then send its requests with
+    /// [`Self::call_node`], and check their results itself.
+    pub fn disable_model(&self) {
+        self.bucket.content.lock().is_model_disabled = true;
+    }
+
     /// Recovers the head in a copy of the bucket, without accepting a loss, and returns the row count there.
     pub async fn count_rows_after_recovery(&self, name: &str) -> u64 {
         let environment = Environment::simulated(self.random.draw_seed());

@@ -15,6 +15,7 @@ type ListEnd<Key> = (Option<Key>, usize);
 #[derive(Serialize, Deserialize)]
 pub struct KnownHead {
     pub version: u64,
+    swap_id: u64,
     log: ListEnd<ArtifactId>,
     publications: ListEnd<u64>,
 }
@@ -23,9 +24,15 @@ impl KnownHead {
     pub fn new(head: &Head) -> Self {
         Self {
             version: head.version,
+            swap_id: head.swap_id,
             log: (head.log.last().map(|entry| entry.id), head.log.len()),
             publications: (head.publications.back().map(|entry| entry.version), head.publications.len()),
         }
+    }
+
+    /// Returns whether `head` has the known version with another content.
+    pub fn conflicts_with_head(&self, head: &Head) -> bool {
+        self.version == head.version && self.swap_id != head.swap_id
     }
 }
 

@@ -1,5 +1,6 @@
 //! Reading the head of a namespace, and protecting it against loss.
 
+mod ambiguity;
 mod delta;
 mod fresh_read;
 mod guard;

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use super::ambiguity::{get_ambiguous_version, observe_committed_head, record_ambiguous_version};
 use super::delta::{HeadDelta, KnownHead};
 use super::fresh_read::{FreshRead, ReadDelay};
 use super::guard::{HeadGuard, HeadRead};
@@ -110,7 +111,11 @@ impl HeadReader {
         metrics::counter!("pagevec_head_calls_served_total").increment(1);
         let namespace = self.namespaces.open(&request.namespace)?;
         namespace.observe_published_version(request.min_version);
-        let head = self.join_head_read(&namespace).await?;
+        let mut head = self.join_head_read(&namespace).await?;
+        if request.known.conflicts_with_head(&head) {
+            record_ambiguous_version(&namespace, head.version);
+            head = self.join_head_read(&namespace).await?;
+        }
         let delta = (head.version > request.known.version)
             .then(|| HeadDelta::new(Head::clone(&head), &request.known));
         Ok(HeadReply { delta, fleet_time_ms: self.election.get_fleet_time_ms() })
@@ -118,7 +123,7 @@ impl HeadReader {
 
     /// Returns the cached head object, if a swap may start from it without a checked read.
     pub(crate) fn get_stored_head(&self, namespace: &Namespace) -> Option<Arc<StoredHead>> {
-        let min_version = namespace.get_min_version().max(1);
+        let min_version = namespace.get_min_version().max(get_ambiguous_version(namespace) + 1);
         get_newest_stored_head(namespace)
             .filter(|stored| stored.head.version >= min_version && !self.guard.has_fault(namespace))
     }
@@ -151,7 +156,11 @@ impl HeadReader {
         race_with_fallback(timed_call, hedge_delay, backup_read).await
     }
 
-    async fn request_head(&self, member: &Member, namespace: &Namespace) -> Result<Arc<Head>> {
+    async fn request_head(
+        self: &Arc<Self>,
+        member: &Member,
+        namespace: &Arc<Namespace>,
+    ) -> Result<Arc<Head>> {
         let known = namespace.get_newest_head();
         let request = ReadHead {
             namespace: namespace.name.clone(),
@@ -162,7 +171,8 @@ impl HeadReader {
         let HeadReply { delta, fleet_time_ms } =
             self.cluster.call_if_responsive(member, request, CALL_TIMEOUT).await?;
         self.election.observe_fleet_time(fleet_time_ms);
-        Ok(namespace.observe_head(delta.map(|delta| delta.restore_head(&known).into()).unwrap_or(known)))
+        let head = delta.map(|delta| delta.restore_head(&known).into()).unwrap_or(known);
+        self.replace_ambiguous_head(namespace, observe_committed_head(namespace, head)).await
     }
 
     async fn join_fallback_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
@@ -183,15 +193,16 @@ impl HeadReader {
     }
 
     async fn read_head(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
-        match self.guard.read_committed_head(&namespace).await? {
+        let head = match self.guard.read_committed_head(&namespace).await? {
             HeadRead::Pair(pair) => {
                 if !pair.is_synchronized() {
                     self.schedule_repair(&namespace, pair.get_newest_head().version);
                 }
-                Ok(self.observe_pair(&namespace, &pair))
+                self.observe_pair(&namespace, &pair)
             }
-            HeadRead::Single(head) => Ok(self.observe_head(&namespace, head)),
-        }
+            HeadRead::Single(head) => self.observe_head(&namespace, head),
+        };
+        self.replace_ambiguous_head(&namespace, head).await
     }
 
     /// Reads and checks both objects. If neither exists, also checks that the namespace has never been created.
@@ -209,7 +220,7 @@ impl HeadReader {
     }
 
     fn observe_head(&self, namespace: &Arc<Namespace>, head: Arc<Head>) -> Arc<Head> {
-        let head = namespace.observe_head(head);
+        let head = observe_committed_head(namespace, head);
         self.indexer_notifier.observe_head(namespace, &head);
         head
     }

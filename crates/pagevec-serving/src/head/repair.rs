@@ -8,10 +8,11 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::SwapError;
 use tokio::time::sleep;
 
+use super::ambiguity::is_ambiguous_head;
 use super::reader::HeadReader;
 use super::stored::observe_stored_head;
 use crate::namespace::Namespace;
-use crate::state::{HeadPair, StoredHead};
+use crate::state::{Head, HeadPair, StoredHead};
 
 /// The time that a committer gets to complete its own commit.
 const REPAIR_DELAY: Duration = Duration::from_millis(500);
@@ -32,11 +33,8 @@ impl HeadReader {
         let mut last_error = Error::new(ErrorCode::Overloaded, message);
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
             let pair = self.read_head_pair(namespace).await?;
-            match pair.prepare_swap(&self.store, &namespace.name).await {
-                Ok(Some(pair)) => {
-                    let base = pair.get_swap_base().expect("both objects are prepared");
-                    return Ok(observe_stored_head(namespace, base));
-                }
+            match self.prepare_swap_base(namespace, pair).await {
+                Ok(Some(base)) => return Ok(observe_stored_head(namespace, base)),
                 Ok(None) => continue,
                 Err(SwapError { cause, may_take_effect: false }) => return Err(cause.into()),
                 Err(SwapError { cause, .. }) => last_error = cause.into(),
@@ -44,6 +42,35 @@ impl HeadReader {
             sleep(self.store.get_environment().add_jitter(RETRY_DELAY * attempt_index)).await;
         }
         Err(last_error)
+    }
+
+    /// Returns `None` if `pair` has been replaced, and must be read again.
+    async fn prepare_swap_base(
+        &self,
+        namespace: &Namespace,
+        pair: HeadPair,
+    ) -> Result<Option<StoredHead>, SwapError> {
+        let Some(pair) = pair.prepare_swap(&self.store, &namespace.name).await? else { return Ok(None) };
+        let base = pair.get_swap_base().expect("both objects are prepared");
+        if !is_ambiguous_head(namespace, &base.head) {
+            return Ok(Some(base));
+        }
+        let head = Head { version: base.head.version + 1, ..Head::clone(&base.head) };
+        let proposal = base.propose_successor(&self.store, head, base.receipts.clone());
+        base.swap_copy(&self.store, &namespace.name, &proposal).await?;
+        Ok(None)
+    }
+
+    /// Returns `head`, or a later version if that of `head` is ambiguous.
+    pub(super) async fn replace_ambiguous_head(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+        head: Arc<Head>,
+    ) -> Result<Arc<Head>> {
+        if !is_ambiguous_head(namespace, &head) {
+            return Ok(head);
+        }
+        Ok(Box::pin(self.read_stored_head(namespace)).await?.head.clone())
     }
 
     /// Synchronizes the head and its copy in the background, unless a commit follows `version`. Reads do not

@@ -6,6 +6,7 @@ use pagevec_catalog::{HeadCopy, Receipts, find_proven_version, format_part_key, 
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{Priority, StoreError, SwapError};
 
+use super::ambiguity::observe_committed_head;
 use super::reader::HeadReader;
 use crate::namespace::Namespace;
 use crate::state::{Head, HeadContent, HeadPair, StoredHead};
@@ -124,7 +125,7 @@ impl HeadReader {
         refusal.map_or(Ok(()), Err)?;
         read_result.map_err(Error::from)?;
         if current.commits_in_copy {
-            namespace.observe_head(current.clone());
+            observe_committed_head(namespace, current.clone());
         }
         let is_rejected = current.version == proposed.version
             || (current.version == proposed.version + 1 && !current.is_successor_of(proposed));

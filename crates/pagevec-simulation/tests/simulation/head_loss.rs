@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use super::*;
 
-fn create_query_topology() -> Topology {
+pub fn create_query_topology() -> Topology {
     Topology { roles: vec![Role::Query; 3], ..Topology::default() }
 }
 

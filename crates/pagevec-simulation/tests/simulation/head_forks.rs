@@ -1,0 +1,109 @@
+//! The copy of a head is deleted or rolled back, so that two swaps can succeed from one version.
+
+use std::time::Duration;
+
+use pagevec_catalog::{RecoveryError, format_head_copy_key, format_head_key};
+use pagevec_node::ErrorCode;
+use pagevec_simulation::{StoreFaults, run_scenario};
+use tokio::time::sleep;
+
+use super::head_loss::create_query_topology;
+use super::*;
+
+/// Counts the rows without a check against the model.
+async fn request_count(simulation: &Simulation, index: usize) -> Result<u64, ErrorCode> {
+    let result = simulation.call_node(index, async |node| node.count(NAME, None).await).await;
+    result.map(|outcome| outcome.count).map_err(|error| error.code)
+}
+
+/// Deletes the row `id` without a check against the model, and returns the version.
+async fn request_delete(simulation: &Simulation, index: usize, id: u64) -> Result<u64, ErrorCode> {
+    let request = Write::from_deletes([id]).create_request(SHAPE);
+    let result = simulation.call_node(index, async |node| node.write(NAME, request).await).await;
+    result.map(|outcome| outcome.version).map_err(|error| error.code)
+}
+
+/// Leaves version 1 with 4 rows in the head. Node `reader` has served version 2 with 5 rows, which only the lost copy
+/// held. The other nodes are restarted.
+async fn lose_served_version(simulation: &Arc<Simulation>, reader: usize, is_deleted: bool) {
+    let copy_key = format_head_copy_key(NAME);
+    upsert_rows(simulation, 0, 0..4).await;
+    let old_copy = simulation.get_object(&copy_key).filter(|_| !is_deleted);
+    let is_head_swap = |_, access, _: &str| access == Access::Swap;
+    let failing_requests = Some((is_head_swap as _, Duration::from_millis(30)));
+    simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+    simulation.write(0, NAME, SHAPE, simulation.generate_upserts(SHAPE, [50])).await.unwrap_err();
+    assert_eq!(simulation.count_rows(reader, NAME, None).await, Ok(5));
+    let other_nodes = || QUERY_NODES.filter(|&index| index != reader);
+    other_nodes().for_each(|index| simulation.kill_node(index));
+    sleep(Duration::from_secs(2)).await;
+    simulation.disable_model();
+    simulation.replace_object(&copy_key, old_copy);
+    simulation.set_store_faults(StoreFaults::default());
+    other_nodes().for_each(|index| simulation.restart_node(index));
+    sleep(Duration::from_secs(10)).await;
+}
+
+#[test]
+fn query_includes_a_delete_that_reuses_the_version_of_a_lost_copy() {
+    for (reader, is_deleted) in QUERY_NODES.flat_map(|index| [(index, false), (index, true)]) {
+        run_scenario(create_query_topology(), async |simulation| {
+            lose_served_version(&simulation, reader, is_deleted).await;
+            simulation.pause_node(reader);
+            assert_eq!(request_delete(&simulation, choose_other_query_node(reader), 0).await, Ok(2));
+            simulation.resume_node(reader);
+            assert_eq!(request_count(&simulation, reader).await, Ok(3));
+        });
+    }
+}
+
+/// The node cannot exclude that version 2 was acknowledged, and that the head was rolled back too.
+#[test]
+#[should_panic(expected = "the loss of the copy fails a query: HeadLost")]
+fn queries_continue_after_the_loss_of_a_version_that_only_the_copy_held() {
+    run_scenario(create_query_topology(), async |simulation| {
+        lose_served_version(&simulation, 0, true).await;
+        request_count(&simulation, 0).await.expect("the loss of the copy fails a query");
+    });
+}
+
+#[test]
+fn delayed_recovery_replaces_no_newer_head() {
+    for is_interrupted in [false, true] {
+        run_scenario(create_query_topology(), async |simulation| {
+            let (key, copy_key) = (format_head_key(NAME), format_head_copy_key(NAME));
+            upsert_rows(&simulation, 0, 0..4).await;
+            delete_rows(&simulation, 0..1).await;
+            let (old_copy, head) = (simulation.get_object(&copy_key), simulation.replace_object(&key, None));
+            let [copy_swap, head_swap] = [Access::CopySwap, Access::Swap].map(|expected| {
+                simulation.intercept(move |node, access, _| node == QUERY_NODES.end && access == expected)
+            });
+            let commit_and_roll_back = async {
+                let request = copy_swap.await;
+                simulation.replace_object(&key, head);
+                delete_rows(&simulation, 1..2).await;
+                simulation.disable_model();
+                simulation.replace_object(&copy_key, old_copy);
+                request.resume();
+                let request = head_swap.await;
+                if !is_interrupted {
+                    request.resume();
+                    std::future::pending::<()>().await;
+                }
+            };
+            tokio::select! {
+                biased;
+                result = simulation.recover_head(NAME, false) => assert_eq!(result, Err(RecoveryError::Conflict)),
+                () = commit_and_roll_back => {
+                    let expected = RecoveryError::UnconfirmedVersion { source_version: 3 };
+                    assert_eq!(simulation.recover_head(NAME, false).await, Err(expected));
+                    simulation.recover_head(NAME, true).await.unwrap();
+                }
+            }
+            for index in QUERY_NODES {
+                assert_eq!(request_count(&simulation, index).await, Ok(2));
+            }
+            request_delete(&simulation, 0, 2).await.unwrap();
+        });
+    }
+}
