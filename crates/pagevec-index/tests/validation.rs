@@ -189,10 +189,20 @@ fn invalid_filters_are_refused_with_their_cause() {
         (json!(["id", "In", ["x"]]), "namespace has uint ids"),
         (json!(["id", "Eq"]), "expected [attribute, operator, value]"),
         (json!(["to", "In", vec!["a"; 65_537]]), "more than 65536 values"),
-        (json!(["Or", vec![&condition; 1024]]), "more than 1024 conditions"),
+        (json!(["Or", vec![&condition; 1025]]), "more than 1024 conditions"),
+        (json!(["Or", vec![json!(["And", [&condition]]); 513]]), "more than 1024 conditions"),
         ((0..32).fold(condition, |child, _| json!(["Not", child])), "depth limit"),
     ] {
         assert_refused(select_ids(&filter), expected);
+    }
+}
+
+#[test]
+fn a_filter_with_the_maximum_condition_count_is_accepted() {
+    let condition = json!(["id", "Eq", 0]);
+    let pair = json!(["And", [&condition, &condition]]);
+    for filter in [json!(["Or", vec![condition; 1024]]), json!(["Or", vec![pair; 512]])] {
+        assert_eq!(select_ids(&filter), Ok(vec![RowId::Integer(0)]));
     }
 }
 

@@ -20,7 +20,7 @@ pub const MAX_ROW_ATTRIBUTE_BYTES: usize = 1 << 20;
 pub const MAX_DELETE_COUNT: usize = 1 << 20;
 /// Nesting depth of `And`, `Or` and `Not`.
 pub const MAX_FILTER_DEPTH: usize = 32;
-/// Conditions and connectives of one filter.
+/// Conditions of one filter, and its connectives with fewer than two operands.
 pub const MAX_FILTER_NODE_COUNT: usize = 1024;
 /// Attribute values in all lists of one filter.
 pub const MAX_FILTER_VALUE_COUNT: usize = 65_536;

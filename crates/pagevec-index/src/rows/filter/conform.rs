@@ -43,7 +43,9 @@ impl Validator<'_> {
     }
 
     fn conform_node(&mut self, filter: &mut Filter, depth: usize) -> Result<(), InvalidInput> {
-        self.node_count += 1;
+        // There are fewer of these than of conditions.
+        let is_branch = matches!(filter, Filter::And(children) | Filter::Or(children) if children.len() > 1);
+        self.node_count += usize::from(!is_branch);
         ensure_input!(depth <= MAX_FILTER_DEPTH, "nesting exceeds the depth limit of {MAX_FILTER_DEPTH}");
         ensure_input!(
             self.node_count <= MAX_FILTER_NODE_COUNT,
