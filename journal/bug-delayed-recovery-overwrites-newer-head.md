@@ -11,6 +11,9 @@ command succeeded without `--accept-data-loss`, and both writes were lost.
 nodes repair like any damaged copy, and fails. If it is killed before that, its copy has a high version with old rows. So a recovered head records
 `recovered_version`, and the next recovery ranks it by that.
 
-**Cost.** One optional field in the head. A node that reads the copy before it is emptied reports `head_lost` until another recovery.
+**What failed.** A node that read the copy before it was emptied kept its version as the minimum, and reported `head_lost` afterwards. Nodes now use a
+recovered copy only together with the head.
+
+**Cost.** One optional field in the head.
 
 **Test.** `delayed_recovery_replaces_no_newer_head`.

@@ -54,7 +54,14 @@ pub async fn backfill_creation_markers(store: &Store) -> Result<(), StoreError> 
     if store.get(BACKFILL_KEY, Priority::Head).await?.is_some() {
         return Ok(());
     }
-    let names = list_names_with_artifacts(store, Priority::Warming).await?;
+    let mut names = list_names_with_artifacts(store, Priority::Warming).await?;
+    if !names.is_empty() {
+        // An existing marker can hold a version.
+        let markers = store.list(MARKER_DIRECTORY, None, None, Priority::Warming).await?;
+        for name in markers.iter().filter_map(|entry| parse_marker_key(&entry.key)) {
+            names.remove(name);
+        }
+    }
     store
         .put_empty_objects(names.iter().map(|name| format_marker_key(name)).collect(), Priority::Warming)
         .await?;

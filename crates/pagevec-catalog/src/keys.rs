@@ -12,6 +12,7 @@ const PREFIX_COUNT: u64 = 32;
 /// Follows the key of every artifact.
 pub(crate) const ARTIFACT_KEY_END: &str = "20";
 pub(crate) const HEAD_DIRECTORY: &str = "heads";
+pub(crate) const HEAD_COPY_DIRECTORY: &str = "head-copies";
 /// Sorts before every character of a namespace name, so that heads are listed in name order, and
 /// keeps the names `.` and `..` from being path segments.
 const HEAD_SUFFIX: &str = "!head";
@@ -63,7 +64,7 @@ pub fn format_head_key(namespace: &str) -> String {
 /// Returns the key of the head's copy. It sorts before the head, so a tool that copies a live bucket in key
 /// order never produces a copy that is newer than its head.
 pub fn format_head_copy_key(namespace: &str) -> String {
-    format!("head-copies/{namespace}!copy")
+    format!("{HEAD_COPY_DIRECTORY}/{namespace}!copy")
 }
 
 /// Returns the namespace name if `key` is that of a head.

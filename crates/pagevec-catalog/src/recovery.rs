@@ -151,10 +151,12 @@ async fn inspect_namespace<S: Serialize + DeserializeOwned, I: Serialize + Deser
 
 /// Publishes the newest content among the head and its copies as a new version. Nodes may be running. Unless the copy
 /// has that content and no artifact is newer, this requires `accepts_data_loss`, and newer objects become garbage.
+/// `list_import_parts` returns the artifact id and the part of each object that the imports of a head require.
 pub async fn recover_head<S, I, R>(
     store: &Store,
     namespace: &str,
     accepts_data_loss: bool,
+    list_import_parts: impl Fn(&Head<S, I>) -> Vec<(ArtifactId, u32)>,
 ) -> Result<Recovery, RecoveryError>
 where
     S: Clone + Serialize + DeserializeOwned,
@@ -175,6 +177,7 @@ where
     };
     let (source_version, mut head) = (source.version, Head::clone(&source));
     let commits_in_copy = head.commits_in_copy || current.content.0.commits_in_copy;
+    verify_parts(store, namespace, source_version, &list_import_parts(&head)).await?;
     let released_pins = verify_references::<S, I, R>(store, namespace, &mut head, accepts_data_loss).await?;
     // The leader's plans may derive from a discarded version.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
@@ -237,6 +240,25 @@ async fn replace_objects<S: Serialize + DeserializeOwned, I: Serialize + Deseria
                 first.swap_body(store, Bytes::new()).await?;
             }
             return Err(RecoveryError::Conflict);
+        }
+    }
+    Ok(())
+}
+
+/// Fails if one of `parts`, which `source_version` requires, is missing.
+async fn verify_parts(
+    store: &Store,
+    namespace: &str,
+    source_version: u64,
+    parts: &[(ArtifactId, u32)],
+) -> Result<(), RecoveryError> {
+    let ids = FxHashSet::from_iter(parts.iter().map(|&(id, _)| id));
+    let Some(&first_id) = ids.iter().min() else { return Ok(()) };
+    let (artifacts, _) = list_artifacts(store, namespace, first_id, |id| ids.contains(&id)).await?;
+    for &(id, part) in parts {
+        let key = format_part_key(namespace, id, part);
+        if artifacts.get(&id).is_none_or(|keys| !keys.contains(&key)) {
+            return Err(RecoveryError::MissingObject { source_version, key });
         }
     }
     Ok(())

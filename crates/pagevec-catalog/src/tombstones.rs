@@ -1,7 +1,8 @@
 //! Tombstones, which let a listing skip deleted namespaces without reading their heads.
 //!
 //! A tombstone is an empty object whose key states that the head with a certain ETag has no schema. That statement
-//! never becomes false, so a stale tombstone matches no head, and a missing one costs only a read.
+//! never becomes false, so a stale tombstone matches no head, and a missing one costs only a read. A head can be
+//! rolled back to one that matches, so a tombstone counts only if the copy, if any, has the length of the head.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +10,9 @@ use pagevec_storage::{ObjectVersion, Priority, Store, StoreError};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::creation_markers::{MARKER_DIRECTORY, parse_marker_key};
-use crate::keys::{HEAD_DIRECTORY, parse_head_key};
+use crate::keys::{
+    HEAD_COPY_DIRECTORY, HEAD_DIRECTORY, format_head_copy_key, format_head_key, parse_head_key,
+};
 
 const TOMBSTONE_DIRECTORY: &str = "tombstones";
 
@@ -55,8 +58,9 @@ pub async fn list_heads(
             format!("{directory}/{prefix}!").max(format_end_key(directory, cursor.unwrap_or("")));
         store.list(directory, Some(&start_after), Some(limit), Priority::Query).await
     };
-    let (entries, markers, tombstones) = futures::try_join!(
+    let (entries, copies, markers, tombstones) = futures::try_join!(
         list_directory(HEAD_DIRECTORY),
+        list_directory(HEAD_COPY_DIRECTORY),
         list_directory(MARKER_DIRECTORY),
         list_directory(TOMBSTONE_DIRECTORY)
     )?;
@@ -77,7 +81,15 @@ pub async fn list_heads(
     let next_cursor = last_name.filter(|_| heads.len() == limit);
     let mut tombstone_keys: BTreeSet<_> =
         tombstones.into_iter().map(|entry| entry.key).filter(|key| *key < end_key).collect();
-    heads.retain(|head| head.tombstone_key.as_ref().is_none_or(|key| !tombstone_keys.remove(key)));
+    let lengths = BTreeMap::from_iter(entries.iter().chain(&copies).map(|entry| (&entry.key, entry.size)));
+    let differs_from_copy = |name: &str| {
+        let (head_key, copy_key) = (format_head_key(name), format_head_copy_key(name));
+        lengths.get(&copy_key).is_some_and(|length| lengths.get(&head_key) != Some(length))
+    };
+    heads.retain(|head| {
+        differs_from_copy(&head.name)
+            || head.tombstone_key.as_ref().is_none_or(|key| !tombstone_keys.remove(key))
+    });
     Ok(HeadListing { heads, next_cursor, stale_tombstone_keys: tombstone_keys.into_iter().collect() })
 }
 

@@ -12,14 +12,13 @@ use pagevec_catalog::{ArtifactId, make_artifact_id};
 use pagevec_error::Result;
 use pagevec_index::{Extent, RowBatch, RowId, Schema};
 use pagevec_serving::Artifacts;
+pub use pagevec_serving::state::{ROWS_PART, SUMMARY_PART};
 use pagevec_storage::measure_sealed_length;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::source::{MAX_EXTENT_MEMORY_BYTES, decode_section, encode_section};
 
-pub const ROWS_PART: u32 = 0;
-pub const SUMMARY_PART: u32 = 1;
 const MAX_READ_CONCURRENCY: u64 = 32;
 /// The decoded ids of one group of reads or one request to the query nodes, unless a single part has more.
 pub const MAX_ID_BATCH_BYTES: u64 = 32 << 20;

@@ -24,7 +24,7 @@ use crate::snapshot::Snapshot;
 use crate::state::{ConflictPolicy, ImportCommit, list_committed_imports};
 
 /// The nonce of a write set is this plus the last version that it covers. Parts have smaller nonces.
-const FIRST_WRITE_SET_NONCE: u64 = 1 << 32;
+pub(crate) const FIRST_WRITE_SET_NONCE: u64 = 1 << 32;
 /// A write set can hold the ids of a full log.
 const READ_CONCURRENCY: usize = 8;
 

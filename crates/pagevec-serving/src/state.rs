@@ -4,10 +4,17 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_catalog::{LogEntry, Pin, get_epoch};
+use pagevec_catalog::{ArtifactId, LogEntry, Pin, get_epoch, make_artifact_id};
 use pagevec_error::{Error, ErrorCode};
 use pagevec_index::{Extent, RunInfo, Schema, SchemaUpdate};
 use serde::{Deserialize, Serialize};
+
+use crate::later_writes::FIRST_WRITE_SET_NONCE;
+
+/// The object with the rows of an uploaded part of an import.
+pub const ROWS_PART: u32 = 0;
+/// The object with the summary of that part.
+pub const SUMMARY_PART: u32 = 1;
 
 pub type Head = pagevec_catalog::Head<Schema, ImportState>;
 pub type HeadContent = pagevec_catalog::HeadContent<Schema, ImportState>;
@@ -104,6 +111,18 @@ impl ImportCommit {
     pub fn is_blocked_by_log(&self, head: &Head) -> bool {
         head.log.iter().any(|entry| !self.is_before(entry, head))
     }
+}
+
+/// Returns the artifact id and the part of the uploads and of the newest write set of each committed import.
+pub(crate) fn list_import_parts(head: &Head) -> Vec<(ArtifactId, u32)> {
+    let mut parts = Vec::new();
+    for (job_id, commit) in list_committed_imports(head) {
+        let ids = (0..commit.part_count).map(|index| make_artifact_id(job_id, index.into()));
+        parts.extend(ids.flat_map(|id| [(id, ROWS_PART), (id, SUMMARY_PART)]));
+        let nonce = commit.write_set_version.map(|version| FIRST_WRITE_SET_NONCE + version);
+        parts.extend(nonce.map(|nonce| (make_artifact_id(job_id, nonce), 0)));
+    }
+    parts
 }
 
 /// Returns the job id and the commit of each import that waits for its publication.

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::indexer_notifier::IndexerNotifier;
 use crate::namespace::Namespace;
-use crate::state::{Head, HeadPair, ImportState, StoredHead};
+use crate::state::{Head, HeadPair, ImportState, StoredHead, list_import_parts};
 
 /// The time for which a creation waits for the backfill of the markers, before it lists its own artifacts.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,8 +48,13 @@ pub async fn recover_head(
     name: &str,
     accepts_data_loss: bool,
 ) -> Result<Recovery, RecoveryError> {
-    let recovery =
-        pagevec_catalog::recover_head::<Schema, ImportState, RunInfo>(store, name, accepts_data_loss).await?;
+    let recovery = pagevec_catalog::recover_head::<Schema, ImportState, RunInfo>(
+        store,
+        name,
+        accepts_data_loss,
+        list_import_parts,
+    )
+    .await?;
     request_rescan(store).await?;
     Ok(recovery)
 }
@@ -129,7 +134,9 @@ impl HeadGuard {
                 tokio::select! {
                     biased;
                     stored = read_head => HeadPair { stored: stored?, copy },
-                    true = wait_for_timeout(&copy.head) => return Ok(HeadRead::Single(copy.head)),
+                    true = wait_for_timeout(&copy.head), if copy.head.recovered_version.is_none() => {
+                        return Ok(HeadRead::Single(copy.head));
+                    }
                 }
             }
         };
@@ -166,7 +173,10 @@ impl HeadGuard {
     ) -> Result<HeadPair> {
         let (name, guard) = (&*namespace.name, &namespace.get_state::<GuardState>());
         loop {
-            min_version = min_version.max(pair.copy.get_proven_version());
+            // A recovery withdraws its version from the copy if it finds a newer head.
+            if pair.copy.head.recovered_version.is_none() {
+                min_version = min_version.max(pair.copy.get_proven_version());
+            }
             namespace.observe_published_version(min_version);
             // The copy may be of a version that was committed after the read of the head.
             if !pair.is_consistent() {

@@ -1,15 +1,18 @@
 //! Committing a version: a swap of the copy, and then of the head. See `pagevec_catalog::HeadPair`.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use pagevec_catalog::{HeadCopy, Receipts, find_proven_version, format_part_key, get_epoch};
+use pagevec_catalog::{
+    HeadCopy, Receipts, find_proven_version, format_part_key, get_epoch, write_creation_marker,
+};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{Priority, StoreError, SwapError};
 
 use super::ambiguity::observe_committed_head;
 use super::reader::HeadReader;
 use crate::namespace::Namespace;
-use crate::state::{Head, HeadContent, HeadPair, StoredHead};
+use crate::state::{Head, HeadContent, HeadPair, JobKind, StoredHead};
 
 /// An attempt to write a proposed head, which may have been published or may be later. Only the receipts of a newer
 /// head tell.
@@ -32,20 +35,49 @@ impl From<Error> for SwapFailure {
     }
 }
 
+/// Whether a listing by this node has ruled out an earlier rollback of both the head and its copy.
+#[derive(Default)]
+struct RollbackCheck(AtomicBool);
+
+/// Returns whether `head` has a client's change to `base`, and no log object that proves its version.
+fn needs_marker_update(base: &Head, head: &Head) -> bool {
+    let [base_jobs, jobs] = [base, head].map(|head| {
+        head.jobs.iter().map(|job| &job.kind).filter(|kind| !matches!(kind, JobKind::Maintenance { .. }))
+    });
+    base.version > 0
+        && head.log.last().is_none_or(|entry| get_epoch(entry.id) != head.version)
+        && (base.schema != head.schema
+            || base.updated_at_ms != head.updated_at_ms
+            || base.purge.requested_version != head.purge.requested_version
+            || base_jobs.ne(jobs))
+}
+
 impl HeadReader {
-    /// Returns whether both objects still hold `base`, or for version 0 whether no other object proves a version.
+    /// Returns whether both objects still hold `base`. For version 0 and for this node's first commit, no other object
+    /// may prove a later version.
     /// The swap of the copy cannot notice a lost head, nor on MinIO a deleted copy, and would commit a write that
     /// must be refused.
     pub(crate) async fn is_current_base(&self, namespace: &Namespace, base: &Head) -> Result<bool> {
-        if base.version == 0 {
-            let proven_version = find_proven_version(&self.store, &namespace.name, 0).await?;
+        let check_artifacts = async {
+            let is_checked = &namespace.get_state::<RollbackCheck>().0;
+            if base.version > 0 && is_checked.load(Ordering::SeqCst) {
+                return Ok(true);
+            }
+            let proven_version = find_proven_version(&self.store, &namespace.name, base.version).await?;
             namespace.observe_published_version(proven_version);
-            return Ok(proven_version == 0);
-        }
-        match HeadPair::read(&self.store, &namespace.name, Priority::Head).await {
-            Err(error) if error.is_corrupt() => Ok(false),
-            result => Ok(result.map(|pair| pair.is_synchronized() && pair.stored.head.is_same_swap(base))?),
-        }
+            is_checked.store(true, Ordering::SeqCst);
+            Ok(proven_version == base.version)
+        };
+        let check_pair = async {
+            if base.version == 0 {
+                return Ok(true);
+            }
+            match HeadPair::read(&self.store, &namespace.name, Priority::Head).await {
+                Err(error) if error.is_corrupt() => Ok(false),
+                result => result.map(|pair| pair.is_synchronized() && pair.stored.head.is_same_swap(base)),
+            }
+        };
+        Ok(futures::try_join!(check_artifacts, check_pair)? == (true, true))
     }
 
     /// Deletes the log object that `proposed` adds, in the background. No version may reference it.
@@ -79,7 +111,15 @@ impl HeadReader {
         }
         let Some(pair) = result? else { return Ok(None) };
         namespace.observe_published_version(proposal.0.version);
-        match pair.synchronize_objects(&self.store, &namespace.name).await {
+        let update_marker = async {
+            if needs_marker_update(&base.head, &proposal.0)
+                && let Err(error) =
+                    write_creation_marker(&self.store, &namespace.name, proposal.0.version).await
+            {
+                tracing::warn!(%error, namespace = %namespace.name, "cannot store the version in the marker");
+            }
+        };
+        match futures::join!(pair.synchronize_objects(&self.store, &namespace.name), update_marker).0 {
             Ok(Some(pair)) => Ok(Some(pair.get_swap_base().expect("both objects hold the proposal"))),
             // Another request has completed the commit, or the head has been lost.
             Ok(None) => match self.read_stored_head(namespace).await? {
@@ -124,7 +164,7 @@ impl HeadReader {
         }
         refusal.map_or(Ok(()), Err)?;
         read_result.map_err(Error::from)?;
-        if current.commits_in_copy {
+        if current.commits_in_copy && current.recovered_version.is_none() {
             observe_committed_head(namespace, current.clone());
         }
         let is_rejected = current.version == proposed.version

@@ -2,12 +2,13 @@
 
 use std::time::Duration;
 
-use pagevec_catalog::{RecoveryError, format_head_copy_key, format_head_key};
+use pagevec_catalog::{RecoveryError, format_head_copy_key, format_head_key, make_artifact_id};
 use pagevec_node::ErrorCode;
-use pagevec_simulation::{StoreFaults, run_scenario};
+use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::sleep;
 
 use super::head_loss::create_query_topology;
+use super::import_order::upload_import;
 use super::*;
 
 /// Counts the rows without a check against the model.
@@ -106,4 +107,76 @@ fn delayed_recovery_replaces_no_newer_head() {
             request_delete(&simulation, 0, 2).await.unwrap();
         });
     }
+}
+
+#[test]
+fn marker_reveals_the_rollback_of_a_namespace_deletion_also_after_a_backfill() {
+    for has_backfill in [false, true] {
+        run_scenario(create_query_topology(), async |simulation| {
+            let key = format_head_key(NAME);
+            upsert_rows(&simulation, 0, 0..4).await;
+            let old_head = simulation.get_object(&key);
+            delete_rows(&simulation, 0..1).await;
+            simulation.delete_namespace(0, NAME).await.unwrap();
+            if has_backfill {
+                simulation.replace_object("created/!complete", None).unwrap();
+                simulation.write(0, "other", SHAPE, simulation.generate_upserts(SHAPE, [0])).await.unwrap();
+            }
+            simulation.replace_object(&key, old_head);
+            simulation.replace_object(&format_head_copy_key(NAME), None);
+            restart_all_nodes(&simulation).await;
+            assert_eq!(request_count(&simulation, 0).await, Err(ErrorCode::HeadLost));
+        });
+    }
+}
+
+#[test]
+fn first_write_after_a_restart_notices_a_rollback_of_both_objects() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..4).await;
+        let old_objects =
+            [format_head_key(NAME), format_head_copy_key(NAME)].map(|key| (simulation.get_object(&key), key));
+        delete_rows(&simulation, 0..1).await;
+        delete_rows(&simulation, 1..2).await;
+        for (bytes, key) in old_objects {
+            simulation.replace_object(&key, bytes);
+        }
+        restart_all_nodes(&simulation).await;
+        assert_eq!(request_delete(&simulation, 0, 2).await, Err(ErrorCode::HeadLost));
+    });
+}
+
+#[test]
+fn listing_reports_a_head_that_is_rolled_back_to_its_tombstone() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..1).await;
+        simulation.delete_namespace(0, NAME).await.unwrap();
+        sleep(Duration::from_secs(1)).await;
+        let old_head = simulation.get_object(&format_head_key(NAME));
+        let is_deletion = |_, access, _: &str| access == Access::Delete;
+        let failing_requests = Some((is_deletion as _, Duration::from_millis(30)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        upsert_rows(&simulation, 0, 0..1).await;
+        upsert_rows(&simulation, 0, 1..2).await;
+        simulation.replace_object(&format_head_key(NAME), old_head);
+        let page = simulation.call_node(0, async |node| node.list_namespaces("", None, 10).await).await;
+        assert_eq!(page.unwrap().errors[NAME].code, ErrorCode::HeadLost);
+    });
+}
+
+#[test]
+fn recovery_refuses_a_committed_import_with_a_missing_object() {
+    run_scenario(Topology::default(), async |simulation| {
+        let job_id = upload_import(&simulation, &[&simulation.generate_upserts(SHAPE, 0..4).upserts]).await;
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+        for key in [0, 1].map(|part| format_part_key(NAME, make_artifact_id(job_id, 0), part)) {
+            let (bytes, source_version) =
+                (simulation.replace_object(&key, None), simulation.get_head(NAME).version);
+            let expected = RecoveryError::MissingObject { source_version, key: key.clone() };
+            assert_eq!(simulation.recover_head(NAME, true).await, Err(expected));
+            simulation.replace_object(&key, bytes);
+        }
+        simulation.recover_head(NAME, false).await.unwrap();
+    });
 }
