@@ -7,12 +7,16 @@ rows were imported. So were the files that a Databricks job had overwritten or n
 
 **Cause.** Names that start with `_` were skipped, and never read.
 
-**Fix.** The command reads these logs in the directory of each file and above its partition directories, and omits the
-files that Spark's readers omit, with a warning. It matches file names, because a log has the paths of the writer.
-Refusing such a directory was rejected: one failed task would make it unusable.
+**Fix.** The command reads these logs in the directory of each file and above its partition directories, and refuses the
+files that Spark's readers omit. It matches file names, because a log has the paths of the writer.
 
-**Cost.** One listing for each directory, and the reads of its logs. A file that another program has added to a streaming
-query's directory is omitted too. The logs in the tests are handwritten; neither Spark nor Databricks was run.
+**Failed attempt.** The first fix omitted such files with a warning. With real Spark output, a model tester of the clients showed that this lost
+the partitions that a batch job had added or overwritten: 240 of 359 rows, with exit code 0. The shorter file list also changed the resume key,
+so a command that was repeated after an upgrade undid deletes.
 
-**Test.** `only_the_files_in_the_log_of_a_streaming_query_are_imported`,
-`overwritten_and_uncommitted_files_of_databricks_jobs_are_omitted`.
+**Cost.** One listing for each directory, and the reads of its logs. After a failed task, the user must move its files away.
+
+**Open.** A listed file that is missing goes unnoticed. An empty `_spark_metadata/`, from before the first commit, counts as no log.
+
+**Test.** `files_outside_the_log_of_a_streaming_query_are_refused`, `overwritten_and_uncommitted_files_of_databricks_jobs_are_refused`.
+Their logs are handwritten, and Databricks was not run.

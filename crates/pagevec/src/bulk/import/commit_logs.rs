@@ -1,11 +1,11 @@
-//! Omits the files that Spark has not committed, or has overwritten. A streaming query lists its files in
+//! Refuses the files that Spark has not committed, or has overwritten. A streaming query lists its files in
 //! `_spark_metadata/`, and a Databricks job writes `_started_ID` and `_committed_ID` beside them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
 use std::path::Path;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
 use pagevec_storage::{Priority, StoreError};
 use serde::Deserialize;
@@ -14,7 +14,6 @@ use walkdir::WalkDir;
 use crate::bulk::bucket::{Bucket, split_bucket_url};
 use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
-use crate::output::eprint_line;
 
 const STREAM_LOG_PREFIX: &str = "_spark_metadata/";
 const CONCURRENCY: usize = 32;
@@ -156,11 +155,9 @@ async fn list_bucket_logs(bucket: &Bucket, directory: &str) -> anyhow::Result<BT
     Ok(files)
 }
 
-/// Returns `files` without those that a commit log excludes. `buckets` has the bucket of each file, by URL.
-pub async fn select_committed_files(
-    files: Vec<InputFile>,
-    buckets: &BTreeMap<&str, Bucket>,
-) -> anyhow::Result<Vec<InputFile>> {
+/// Fails if a commit log excludes one of `files`. Such a file can also be the valid output of another writer, so
+/// omitting it could lose rows. `buckets` has the bucket of each file, by URL.
+pub async fn check_commit_logs(files: &[InputFile], buckets: &BTreeMap<&str, Bucket>) -> anyhow::Result<()> {
     let locations: Vec<_> = files.iter().map(locate_file).collect::<anyhow::Result<_>>()?;
     let directories = BTreeSet::from_iter(locations.iter().flat_map(|(_, directories)| directories));
     let reads = directories.into_iter().map(async |directory| {
@@ -171,19 +168,20 @@ pub async fn select_committed_files(
         anyhow::Ok((directory, run_blocking(move || CommitLog::read_log(&log_files)).await?))
     });
     let logs: BTreeMap<_, _> = futures::stream::iter(reads).buffered(CONCURRENCY).try_collect().await?;
-    let (mut committed_files, mut omitted_files) = (Vec::new(), Vec::new());
-    for (file, (name, directories)) in files.into_iter().zip(&locations) {
-        match directories.iter().any(|directory| logs[directory].excludes_file(name)) {
-            true => omitted_files.push(file),
-            false => committed_files.push(file),
-        }
-    }
-    if let Some(file) = omitted_files.first() {
-        eprint_line!(
-            "warning: omitting {} files that Spark's commit log does not list as current, such as {}",
-            omitted_files.len(),
-            file.name
-        );
-    }
-    Ok(committed_files)
+    let excluded_names: Vec<&str> = files
+        .iter()
+        .zip(&locations)
+        .filter(|(_, (name, directories))| {
+            directories.iter().any(|directory| logs[directory].excludes_file(name))
+        })
+        .map(|(file, _)| &*file.name)
+        .collect();
+    ensure!(
+        excluded_names.is_empty(),
+        "Spark's commit log does not list the following files as current. If a task failed or they were overwritten, \
+         move them away or name only the other files. If their rows are valid, move them to a directory without the \
+         log, and name that too:\n{}",
+        excluded_names.join("\n")
+    );
+    Ok(())
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use pagevec_storage::ObjectEntry;
 use walkdir::WalkDir;
 
-use super::commit_logs::{is_log_file, select_committed_files};
+use super::commit_logs::{check_commit_logs, is_log_file};
 use super::table_logs::{check_bucket_ancestors, check_local_ancestors, check_table_log};
 use crate::bulk::bucket::{Bucket, find_object, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
@@ -35,7 +35,8 @@ pub async fn resolve_files(
     if files.iter().all(|file| file.may_be_marker() || file.has_extension()) {
         files.retain(|file| !file.may_be_marker());
     }
-    select_committed_files(files, &buckets).await
+    check_commit_logs(&files, &buckets).await?;
+    Ok(files)
 }
 
 async fn resolve_key(bucket: &Bucket, location: &str, key: &str) -> anyhow::Result<Vec<ObjectEntry>> {

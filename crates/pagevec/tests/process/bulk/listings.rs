@@ -52,6 +52,17 @@ async fn an_object_is_found_after_any_number_of_similar_keys() {
 
 /// Imports `files` from a local directory and from a bucket, and checks that `expected_ids` are the rows of both.
 async fn check_imported_ids(files: &[(&str, &str)], expected_ids: &[u64]) {
+    check_import(files, Ok(expected_ids)).await;
+}
+
+/// Checks that `files` are refused for exactly `refused_names`, and that the other files have `expected_ids`.
+async fn check_refused_files(files: &[(&str, &str)], refused_names: &[&str], expected_ids: &[u64]) {
+    check_import(files, Err(refused_names)).await;
+    let other_files = Vec::from_iter(files.iter().copied().filter(|(name, _)| !refused_names.contains(name)));
+    check_imported_ids(&other_files, expected_ids).await;
+}
+
+async fn check_import(files: &[(&str, &str)], expected: Result<&[u64], &[&str]>) {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &[]).await;
     for (name, content) in files {
@@ -62,7 +73,15 @@ async fn check_imported_ids(files: &[(&str, &str)], expected_ids: &[u64]) {
     }
     for (namespace, location) in [("local", directory.path()), ("remote", Path::new("s3://pagevec/input/"))] {
         let mut command = create_bulk_command("import", &node.api, namespace, location);
-        expect_success(allow_bucket_access(&mut command, &store)).await;
+        let output = allow_bucket_access(&mut command, &store).output().await.unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.success(), expected.is_ok(), "{message}");
+        let Ok(expected_ids) = expected else {
+            let names =
+                Vec::from_iter(files.iter().map(|(name, _)| *name).filter(|name| message.contains(name)));
+            assert_eq!(Err(&names[..]), expected, "{message}");
+            continue;
+        };
         let rows = list_rows(&node.api, namespace).await;
         let ids = Vec::from_iter(rows.as_array().unwrap().iter().map(|row| row["id"].as_u64().unwrap()));
         assert_eq!(ids, expected_ids, "{namespace}");
@@ -75,7 +94,7 @@ async fn an_empty_marker_beside_files_with_extensions_is_ignored() {
 }
 
 #[tokio::test]
-async fn only_the_files_in_the_log_of_a_streaming_query_are_imported() {
+async fn files_outside_the_log_of_a_streaming_query_are_refused() {
     let format_batch =
         |name| format!("v1\n{}", json!({"path": format!("s3a://moved/day=1/{name}"), "action": "add"}));
     let files = [
@@ -86,11 +105,11 @@ async fn only_the_files_in_the_log_of_a_streaming_query_are_imported() {
         ("_spark_metadata/10", &format_batch("part%202.csv")),
         ("_spark_metadata/.11.tmp", &format_batch("part-3.csv")),
     ];
-    check_imported_ids(&files, &[1, 2]).await;
+    check_refused_files(&files, &["day=1/part-3.csv"], &[1, 2]).await;
 }
 
 #[tokio::test]
-async fn overwritten_and_uncommitted_files_of_databricks_jobs_are_omitted() {
+async fn overwritten_and_uncommitted_files_of_databricks_jobs_are_refused() {
     let files = [
         ("part-0-tid-1-a.csv", "id,vector\n1,[1]"),
         ("part-0-tid-2-b.csv", "id,vector\n2,[1]"),
@@ -100,7 +119,7 @@ async fn overwritten_and_uncommitted_files_of_databricks_jobs_are_omitted() {
         ("_committed_2", r#"{"added":["part-0-tid-2-b.csv"],"removed":["part-0-tid-1-a.csv"]}"#),
         ("_started_3", ""),
     ];
-    check_imported_ids(&files, &[2]).await;
+    check_refused_files(&files, &["part-0-tid-1-a.csv", "part-0-tid-3-c.csv"], &[2]).await;
 }
 
 #[tokio::test]
