@@ -78,7 +78,7 @@ impl OutputDirectory {
             Self::Local(directory) => {
                 let path = directory.join(name);
                 run_blocking(move || {
-                    let mut file = create_hidden_file(&path)?;
+                    let mut file = create_hidden_file(&path, &path.with_file_name(""))?;
                     file.write_all(&content)?;
                     publish_file(file, &path)
                 })
@@ -95,11 +95,13 @@ pub fn identify_local_output(path: &Path) -> anyhow::Result<String> {
 }
 
 /// Creates a temporary file beside `path`, with the permissions of an ordinary new file. Removes those that killed
-/// commands have left for `path`, which hold rows.
-pub fn create_hidden_file(path: &Path) -> anyhow::Result<NamedTempFile> {
+/// commands have left for `output_path`, which hold rows. That is `path`, or the output directory.
+pub fn create_hidden_file(path: &Path, output_path: &Path) -> anyhow::Result<NamedTempFile> {
     let directory = path.parent().context("the path has no file name")?;
-    let prefix =
-        format!(".pagevec-export-{:016x}-", xxh3_64(path.file_name().unwrap_or_default().as_encoded_bytes()));
+    let prefix = format!(
+        ".pagevec-export-{:016x}-",
+        xxh3_64(output_path.file_name().unwrap_or_default().as_encoded_bytes())
+    );
     for entry in path.with_file_name(".").read_dir().into_iter().flatten().flatten() {
         // A running command holds the lock from before its first write.
         if entry.file_name().to_string_lossy().starts_with(&prefix)
@@ -132,12 +134,26 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join("rows.parquet");
         let [running, killed] = [(); 2].map(|()| {
-            let mut file = create_hidden_file(&path).unwrap();
+            let mut file = create_hidden_file(&path, &path).unwrap();
             file.write_all(b"rows").unwrap();
             file
         });
         killed.as_file().unlock().unwrap();
-        create_hidden_file(&path).unwrap();
+        create_hidden_file(&path, &path).unwrap();
         assert_eq!([running.path().exists(), killed.path().exists()], [true, false]);
+    }
+
+    #[tokio::test]
+    async fn a_directory_export_removes_the_hidden_file_of_an_earlier_job() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut killed =
+            create_hidden_file(&directory.path().join("docs-1-0.parquet"), directory.path()).unwrap();
+        killed.write_all(b"rows").unwrap();
+        killed.as_file().unlock().unwrap();
+        OutputDirectory::Local(directory.path().into())
+            .write_file("docs-2-0.parquet", vec![0])
+            .await
+            .unwrap();
+        assert!(!killed.path().exists());
     }
 }

@@ -78,7 +78,7 @@ async fn export_to_file(
     snapshot: Option<String>,
     path: PathBuf,
 ) -> anyhow::Result<(ExportJob, usize)> {
-    let (file, temporary_path) = create_hidden_file(&path)?.into_parts();
+    let (file, temporary_path) = create_hidden_file(&path, &path)?.into_parts();
     let job = ExportJob::open(pool, transfer, snapshot, identify_local_output(&path)?, None).await?;
     let outcome = run_until_stopped(listen_for_stop()?, async {
         let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;
