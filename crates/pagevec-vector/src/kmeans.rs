@@ -98,6 +98,14 @@ impl KMeans {
         Some(Self { centroids: centroids.concat(), biases })
     }
 
+    /// Returns whether `cluster` only repeats another centroid, as [`Self::replace_centroids`] makes it.
+    pub fn repeats_centroid(&self, cluster: usize) -> bool {
+        let dimension = self.centroids.len() / self.get_cluster_count();
+        let centroid = &self.centroids[cluster * dimension..][..dimension];
+        let mut clusters = self.centroids.chunks(dimension).zip(&self.biases);
+        clusters.any(|(other, &bias)| bias < self.biases[cluster] && other == centroid)
+    }
+
     /// Returns the number of clusters.
     pub fn get_cluster_count(&self) -> usize {
         self.biases.len()

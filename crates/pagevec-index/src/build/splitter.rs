@@ -94,14 +94,17 @@ impl Splitter {
     /// Returns a splitter that keeps nothing of the former rows of the children in `centers`, which has their results
     /// of [`Self::compute_center`]. Returns `None` if no child has a center.
     pub fn replace_centers(&self, centers: &BTreeMap<u32, Option<Vec<f32>>>) -> Option<Self> {
-        let centroids = self.model.get_centroids().chunks(self.frame.get_dimension());
-        let points = Vec::from_iter(self.children.iter().zip(centroids).map(|(children, centroid)| {
-            let mut new_centers = children.iter().filter_map(|child| centers.get(child)).peekable();
-            match new_centers.peek() {
-                Some(_) => new_centers.find_map(Clone::clone),
-                None => Some(self.frame.unmap_point(centroid)),
-            }
-        }));
+        let centroids = self.model.get_centroids().chunks(self.frame.get_dimension()).enumerate();
+        let points =
+            Vec::from_iter(self.children.iter().zip(centroids).map(|(children, (cluster, centroid))| {
+                let mut new_centers = children.iter().filter_map(|child| centers.get(child)).peekable();
+                match new_centers.peek() {
+                    Some(_) => new_centers.find_map(Clone::clone),
+                    // A repetition derives from the rows of another child.
+                    None if self.model.repeats_centroid(cluster) => None,
+                    None => Some(self.frame.unmap_point(centroid)),
+                }
+            }));
         let values = Vec::from_iter(points.iter().flatten().flatten().copied());
         let frame = (!values.is_empty()).then(|| self.frame.move_center(&values))?;
         let centroids = Vec::from_iter(points.iter().map(|point| Some(frame.map_point(point.as_ref()?))));
@@ -157,6 +160,31 @@ impl Splitter {
         if self.children.iter().any(|children| children.len() > 1) {
             let mut cycles: Vec<_> = self.children.iter().map(|children| children.iter().cycle()).collect();
             labels.iter_mut().for_each(|label| *label = *cycles[*label as usize].next().unwrap_or(label));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn successive_replacements_keep_no_copy_of_a_removed_center() {
+        const DIMENSION: usize = 4;
+        let create_axis = |axis| (0..DIMENSION).map(move |index| f32::from(index == axis));
+        let values = (0..400).flat_map(|row| create_axis(row % DIMENSION)).zip(0u16..);
+        let sample =
+            Vec::from_iter(values.map(|(value, index)| value + 0.05 * f32::from(index).powi(2).sin()));
+        let mut splitter = Splitter::train(&sample, DIMENSION, Metric::EuclideanSquared, DIMENSION, 1);
+        let axes = BTreeMap::from_iter(splitter.assign(&sample).into_iter().zip(0..DIMENSION));
+        assert_eq!(axes.len(), DIMENSION);
+        assert!(splitter.children.iter().all(|children| children.len() == 1), "{splitter:?}");
+        for (child, axis) in axes.into_iter().take(DIMENSION - 1) {
+            splitter = splitter.replace_centers(&BTreeMap::from([(child, None)])).unwrap();
+            for centroid in splitter.model.get_centroids().chunks(DIMENSION) {
+                let center = splitter.frame.unmap_point(centroid);
+                assert!(center[axis].abs() < 0.1, "{center:?} derives from child {child}");
+            }
         }
     }
 }
