@@ -21,5 +21,7 @@ One run without the raise for fast searches got 137, but that variant fails `thr
 
 **Tests.** `many_nodes_keep_half_of_their_throughput_on_a_saturated_link` had no success before the fix. `test_fleet_keeps_half_of_its_throughput_on_a_saturated_store_link` remains an expected failure.
 
-**A changed test.** The overload tests required a share of a capacity that they found in trials of 3 s and steps of 25%. One seed found 233 queries/s, at which 10 s give refusals and a p99 of 750 ms, and others found 187.
-They now require the same share of the rate that holds for 10 s, in steps of 3%: 212 to 226 on three seeds. The offered load is unchanged.
+**Cost.** After a stall of the store, a node of a large fleet starts from a limit of 1 instead of 6, and so can refuse small bursts for some seconds. That was not measured.
+
+**A withdrawn change of a test.** The overload tests find the capacity in trials of 3 s. `FLEET_SEED=3` found 233 queries/s, although 212 to 226 hold for 10 s, and then misses the required throughput.
+A model reviewer judged that longer trials after the overload would ease the test, so it is unchanged.

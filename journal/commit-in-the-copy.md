@@ -1,4 +1,4 @@
-# Committing in the head's copy: built, and withdrawn
+# Committing in the head's copy: the evidence
 
 `f512058` makes the swap of the copy the commit point ([the design](bug-former-committer-overwrites-head-copy.md)), and the next commit reverts it.
 A change of the commit protocol needs 10,000 clean new simulation seeds, and two of the seeds 9,000,000 to 9,009,999 failed. Neither lost a write or gave a wrong answer.
@@ -10,7 +10,15 @@ A change of the commit protocol needs 10,000 clean new simulation seeds, and two
 
 Without the change, 6,000 other seeds pass, which is too few to attribute either failure to it. Those runs preceded a rebase, after which the seeds draw other histories. The rebased commit was not built.
 
-## Other evidence
+## The second attempt
+
+`1c954c6` applies it again, under format 5. The two failures had [a timer's load](bug-idle-node-loads-segments.md) and [serial purges](bug-repeated-purges.md) as their likely causes.
+
+- Two later commits each passed 10,000 new seeds, from 2,000,000 on. The slowest of 2,022 repeated purges took 45.6 of its 60 s.
+- Six histories with 49,826 requests ran on 3 and 52 query nodes and on MinIO. Two each reported a patch that did not wait for an import. Both imports had `on_conflict: fail` and were refused, so no result depended on them.
+- A model tester of the operator's tools then found six bugs, two of them new. Each needs an external deletion or rollback, and has its own file.
+
+## Other evidence of the first attempt
 
 - Histories with head faults had no violation on 3 and 52 query nodes and on MinIO, twice each, on earlier drafts. A model tester's checker found none in 2,900 writes.
 - Two earlier seeds failed because `recover-head` wakes no indexer. The workload was then given a request after such a recovery, which eases it. The commit has an expected failure for that.

@@ -47,27 +47,11 @@ async fn find_capacity(fleet: &Fleet, min_rate: usize) -> usize {
     capacity
 }
 
-/// Like [`find_capacity`], in steps of 3% from `max_rate` down. A queue has no time to grow in the short trials of
-/// that function, whose result can thus be a tenth too high, or a fifth too low.
-async fn find_sustained_capacity(fleet: &Fleet, max_rate: usize) -> usize {
-    let mut capacity = max_rate;
-    loop {
-        let outcomes = fleet.send_queries(capacity, 10).await.await;
-        sleep(Duration::from_secs(5)).await;
-        if outcomes.count_failures() == 0 && outcomes.compute_percentile_ms(99) <= 300 {
-            println!("capacity: {capacity} queries/s for 10 s");
-            return capacity;
-        }
-        capacity = capacity * 97 / 100;
-    }
-}
-
 /// Offers at least `load_percent` of the capacity.
 async fn offer_overload(fleet: &Fleet, load_percent: usize, min_throughput_percent: usize) -> Outcomes {
     let capacity = find_capacity(fleet, 40).await;
     // The true capacity is up to one step higher.
     let outcomes = measure_fault(fleet, capacity / 3, capacity * 5 / 4 * load_percent / 100, async {}).await;
-    let capacity = find_sustained_capacity(fleet, capacity * 5 / 4).await;
     let successes = outcomes.select_successes();
     assert!(
         successes.0.len() >= capacity * FAULT_SECONDS as usize * min_throughput_percent / 100,

@@ -1,0 +1,35 @@
+"""Memory that idle connections retain."""
+
+import contextlib
+import http.client
+
+import pytest
+from local_cluster import SETUP_TIMEOUT_S, build_upserts, poll_condition
+
+
+class IdleConnectionsRetainedBuffers(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=IdleConnectionsRetainedBuffers, strict=False, reason="depends on the allocator")
+def test_idle_connections_release_the_buffers_of_large_headers(cluster):
+    """Has a tenth of the connections that exceed the headroom of 1 GiB, and allows a tenth of it."""
+    connection_count, limit_mib = 800, 102
+    node = cluster.start_node("query", memory_mib=128)
+    node.write_rows(build_upserts([0], [[1, 2]]))
+    node.count_rows()
+    initial_mib = node.read_memory_mib()
+    body = b'{"aggregate_by": {"count": ["Count"]}}'
+    headers = {"content-type": "application/json", "cookie": "x" * 200_000}
+    with contextlib.ExitStack() as connections:
+        for _ in range(connection_count):
+            connection = http.client.HTTPConnection("127.0.0.1", node.port, timeout=SETUP_TIMEOUT_S)
+            connections.callback(connection.close)
+            # The node may close a connection to release its buffer.
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                connection.request("POST", "/v2/namespaces/docs/query", body, headers)
+                connection.getresponse().read()
+        if not poll_condition(lambda: node.read_memory_mib() - initial_mib <= limit_mib, 5):
+            raise IdleConnectionsRetainedBuffers(
+                f"{connection_count} idle connections retain {node.read_memory_mib() - initial_mib} MiB"
+            )
