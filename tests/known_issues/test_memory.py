@@ -1,7 +1,12 @@
 """Memory beyond the documented limits."""
 
+import json
+
 import pytest
 from local_cluster import build_upserts, generate_vectors, map_concurrently, wait_until
+
+# What docs/operations.md tells operators to leave beside --memory.
+HEADROOM_MIB = 1024
 
 
 class RowsExceededCapacity(Exception):
@@ -34,3 +39,14 @@ def test_171_bytes_of_memory_per_row_suffice(cluster):
     row_bytes = (large_bytes - small_bytes) / (row_counts[1] - row_counts[0])
     if row_bytes > 171:
         raise RowsExceededCapacity(f"each further row needs {row_bytes:.1f} bytes of --memory")
+
+
+def test_committer_receives_forwarded_writes_within_its_memory(cluster):
+    memory_mib, vectors = 256, generate_vectors(10_000, 768)
+    cluster.configure_store(profile="brief")
+    nodes = cluster.start_nodes(8, "query", memory_mib=memory_mib)
+    nodes[0].write_rows(build_upserts([0], vectors[:1]))
+    body = json.dumps(build_upserts(range(len(vectors)), vectors)).encode()
+    map_concurrently(lambda node: node.send_request("POST", "/v2/namespaces/docs", body), nodes * 4, 32)
+    peak_mib = max(node.read_memory_mib("VmHWM") for node in nodes)
+    assert peak_mib <= memory_mib + HEADROOM_MIB

@@ -63,6 +63,16 @@ async fn a_committed_import_of_each_version_is_published_and_later_writes_win() 
     }
 }
 
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "Integer(7)")]
+async fn a_filter_delete_of_format_1_applies_to_a_committed_import() {
+    let deployment = load_deployment(1).await;
+    let node = deployment.start_query_node().await;
+    deployment.start_indexer(&FIXTURES[0]).await;
+    wait_until_settled(&node, "imported").await;
+    check_revisions(&node, "imported", 1, &[(1, 1), (2, 1), (3, 2), (4, 2), (6, 3), (8, 2)]).await;
+}
+
 /// In `keyed`, the rows 1 and 2 were upserted with a key and then deleted. 300 keyed writes have followed the first.
 #[tokio::test(start_paused = true)]
 async fn archived_and_inline_keys_of_each_version_are_recognized() {

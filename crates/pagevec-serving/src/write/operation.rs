@@ -499,6 +499,7 @@ mod tests {
                 limits.idempotency.max_archive_count + limits.idempotency.max_keyed_archive_count + 2
             ];
         for archive in &mut head.idempotency_archives[..limits.idempotency.max_archive_count] {
+            archive.retry_filter = Some([u64::MAX; 4]);
             (archive.retry_version, archive.has_keys) = (version, Some(false));
         }
         let byte_count = pagevec_storage::seal("", &(head, receipts)).len();

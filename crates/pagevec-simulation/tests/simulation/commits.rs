@@ -95,8 +95,21 @@ fn swap_that_lands_after_a_failed_request_is_reported_as_unknown() {
 
 #[test]
 fn swap_that_lands_after_its_retry_has_no_effect() {
+    check_late_swap(|access, _| access == Access::Swap, false);
+    check_late_swap(|access, _| access == Access::Swap, true);
+    check_late_swap(
+        |access, key| access != Access::Get && key == pagevec_catalog::format_head_copy_key(NAME),
+        true,
+    );
+}
+
+fn check_late_swap(is_late: fn(Access, &str) -> bool, has_earlier_version: bool) {
     run_scenario(Topology::default(), async |simulation| {
-        let swap = simulation.intercept(|_, access, _| access == Access::Swap);
+        if has_earlier_version {
+            upsert_rows(&simulation, 0, 1..2).await;
+            simulation.wait_until_settled(NAME).await;
+        }
+        let swap = simulation.intercept(move |_, access, key| is_late(access, key));
         let fail_swap = async {
             let mut swap = swap.await;
             swap.fail_response();

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use pagevec_simulation::run_seed;
 
-const SEED_COUNT: u64 = 300;
+const SEED_COUNT: u64 = 450;
 
 /// Runs the seeds `0..seed_count` on all cores.
 fn map_seeds<T: Send>(seed_count: u64, run: impl Fn(u64) -> T + Sync) -> Vec<T> {

@@ -208,6 +208,10 @@ fn silent_leader_is_replaced_without_further_writes() {
         simulation.pause_node(leader);
         simulation.wait_until("another indexer leads", || get_term() != term).await;
         assert!(start.elapsed() < Duration::from_secs(13), "{:?}", start.elapsed());
+        let list_run_ids = || Vec::from_iter(read_manifest(&simulation).runs.iter().map(|run| run.id));
+        let run_ids = list_run_ids();
+        simulation.wait_until("the compaction is published", || list_run_ids() != run_ids).await;
+        assert!(start.elapsed() < Duration::from_secs(16), "{:?}", start.elapsed());
         simulation.resume_node(leader);
     });
 }

@@ -63,6 +63,12 @@ async fn start_gateway<F: Future<Output = Response<Bytes>> + Send>(
 
 #[tokio::test]
 async fn a_swap_that_a_gateway_repeats_is_not_reported_as_failed() {
+    check_repeated_swaps("/heads/", 0).await;
+    check_repeated_swaps("/heads/", 1).await;
+    check_repeated_swaps("/head-copies/", 1).await;
+}
+
+async fn check_repeated_swaps(prefix: &'static str, initial_row_count: u64) {
     for (status, code) in [
         (StatusCode::PRECONDITION_FAILED, "PreconditionFailed"),
         (StatusCode::CONFLICT, "ConditionalRequestConflict"),
@@ -70,10 +76,14 @@ async fn a_swap_that_a_gateway_repeats_is_not_reported_as_failed() {
         (StatusCode::FORBIDDEN, "AccessDenied"),
     ] {
         let (store, fails_next_read) = (start_store(), Arc::new(AtomicBool::new(false)));
+        for id in 2..2 + initial_row_count {
+            let node = Node::start(&store, &["--role", "query"]).await;
+            node.api.upsert_row("docs", id).await.expect_success();
+        }
         let refuse_repetition = move |request: Request| async move {
             let response = request.forward_to_store().await;
             let is_put = request.head.method == Method::PUT;
-            match request.target.contains("/heads/").then(|| fails_next_read.swap(is_put, Ordering::SeqCst)) {
+            match request.target.contains(prefix).then(|| fails_next_read.swap(is_put, Ordering::SeqCst)) {
                 Some(_) if is_put => create_error(status, code),
                 Some(true) => create_error(StatusCode::FORBIDDEN, "AccessDenied"),
                 _ => response,
@@ -83,7 +93,14 @@ async fn a_swap_that_a_gateway_repeats_is_not_reported_as_failed() {
             Node::spawn(start_gateway(&store, refuse_repetition).await.args(["--role", "query"])).await;
         let reply = node.api.upsert_row("docs", 1).await;
         assert!(reply.status == 200 || reply.body["code"] == "outcome_unknown", "{status}: {reply:?}");
-        assert_eq!(node.api.count_rows("docs").await.expect_success()["aggregations"]["count"], 1);
+        if initial_row_count > 0 {
+            // The write need not read that object again, which leaves the denial to this query.
+            node.api.count_rows("docs").await;
+        }
+        assert_eq!(
+            node.api.count_rows("docs").await.expect_success()["aggregations"]["count"],
+            initial_row_count + 1
+        );
     }
 }
 

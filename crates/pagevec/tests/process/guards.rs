@@ -219,7 +219,7 @@ async fn an_upsert_condition_has_the_limits_of_a_filter() {
     write_documents(&node.api).await;
     let leaf = json!(["matter", "Eq", "a"]);
     let create_deep = |depth| (1..depth).fold(leaf.clone(), |child, _| json!(["And", [child]]));
-    let create_wide = |node_count: usize| json!(["Or", vec![&leaf; node_count - 1]]);
+    let create_wide = |condition_count: usize| json!(["Or", vec![&leaf; condition_count]]);
     let send_upsert = |condition: Json| {
         let rows = [1, 3].map(|id| json!({"id": id, "vector": [1, 9], "matter": "a"}));
         node.api.post_body("docs", json!({"upsert_rows": rows, "upsert_condition": condition}))
