@@ -16,7 +16,5 @@ so a command that was repeated after an upgrade undid deletes.
 
 **Cost.** One listing for each directory, and the reads of its logs. After a failed task, the user must move its files away.
 
-**Open.** A listed file that is missing goes unnoticed. An empty `_spark_metadata/`, from before the first commit, counts as no log.
-
 **Test.** `files_outside_the_log_of_a_streaming_query_are_refused`, `overwritten_and_uncommitted_files_of_databricks_jobs_are_refused`.
-Their logs are handwritten, and Databricks was not run.
+Their logs are handwritten, and Databricks was not run. Both fail with the program of `d333b7b`.

@@ -9,6 +9,8 @@ use arrow_schema::{DataType, Field, TimeUnit};
 use half::f16;
 use pagevec_index::{AttributeType, ScalarType, Uuid, Value};
 
+use super::spark::SparkMetadata;
+
 const MS_PER_DAY: i64 = 86_400_000;
 
 /// Reads the element of an array at an index where it is not null.
@@ -19,6 +21,8 @@ type ScalarReader = fn(&dyn Array, usize) -> anyhow::Result<Value>;
 pub struct ValueReader {
     pub attribute_type: AttributeType,
     read_scalar: ScalarReader,
+    /// See [`SparkMetadata::find_min_datetime_ms`].
+    min_datetime_ms: Option<i64>,
 }
 
 fn get_native<T: ArrowPrimitiveType>(array: &dyn Array, index: usize) -> T::Native {
@@ -112,7 +116,7 @@ pub fn check_id_precision(data_type: &DataType, id: &Value) -> anyhow::Result<()
 
 impl ValueReader {
     /// Returns `None` for a column that has no type because it has no values.
-    pub fn new(field: &Field) -> anyhow::Result<Option<Self>> {
+    pub fn new(field: &Field, spark: &SparkMetadata) -> anyhow::Result<Option<Self>> {
         let (element, is_array) = match field.data_type() {
             DataType::List(element) => (element.as_ref(), true),
             _ => (field, false),
@@ -164,7 +168,22 @@ impl ValueReader {
             ),
             other => bail!("type {other} is not supported; leave the column out with --exclude-column"),
         };
-        Ok(Some(Self { attribute_type: AttributeType { scalar, is_array }, read_scalar }))
+        let min_datetime_ms = spark.find_min_datetime_ms(element.data_type());
+        Ok(Some(Self { attribute_type: AttributeType { scalar, is_array }, read_scalar, min_datetime_ms }))
+    }
+
+    fn read_element(&self, array: &dyn Array, index: usize) -> anyhow::Result<Value> {
+        let value = (self.read_scalar)(array, index)?;
+        if let (&Value::Datetime(time_ms), Some(min_ms)) = (&value, self.min_datetime_ms) {
+            ensure!(
+                time_ms >= min_ms,
+                "a value before {} in Spark's LEGACY calendar would be read as another one; write the file with \
+                 spark.sql.parquet.datetimeRebaseModeInWrite and int96RebaseModeInWrite set to CORRECTED, or leave the \
+                 column out with --exclude-column",
+                Value::Datetime(min_ms)
+            );
+        }
+        Ok(value)
     }
 
     /// Null is a missing value, and so is NaN, which pandas uses for one.
@@ -173,14 +192,14 @@ impl ValueReader {
             return Ok(None);
         }
         let Some(lists) = column.as_list_opt::<i32>() else {
-            let value = (self.read_scalar)(column, row)?;
+            let value = self.read_element(column, row)?;
             return Ok((!matches!(value, Value::Float(number) if number.is_nan())).then_some(value));
         };
         let elements = lists.value(row);
         ensure!(elements.logical_null_count() == 0, "the list has a null element");
         Ok(Some(Value::Array(
             (0..elements.len())
-                .map(|index| (self.read_scalar)(&elements, index))
+                .map(|index| self.read_element(&elements, index))
                 .collect::<anyhow::Result<_>>()?,
         )))
     }

@@ -8,6 +8,7 @@ use csv::{ByteRecord, ReaderBuilder};
 use pagevec_index::{Attributes, RowId, Value};
 
 use super::quote_checker::QuoteChecker;
+use super::spark::is_spark_file;
 use super::text::{MAX_ROW_TEXT_BYTES, TextFile};
 use super::text_values::parse_vector_text;
 use super::{
@@ -22,6 +23,9 @@ const DELIMITERS: &[u8] = b"\t,;|";
 /// input, which would turn all later rows into one cell. Such a cell also takes in this record.
 const END_RECORD: &[u8] = b"\n\xff";
 const QUOTING_HINT: &str = "if the file does not quote its cells, pass --no-quoting";
+const ESCAPE_ERROR: &str = "a quoted cell has a backslash escape as Spark writes it by default, which RFC 4180 reads \
+    as text; write Parquet instead. If the file was written with the option escape set to a double quote, rename it so \
+    that its name does not start with part-";
 
 pub fn open_csv(
     file: &InputFile,
@@ -31,7 +35,7 @@ pub fn open_csv(
     let TextFile { reader, prefix, counter } = TextFile::open(file)?;
     let ends_with_line_feed = prefix.iter().find(|byte| b"\r\n".contains(byte)) != Some(&b'\r');
     let (delimiter, has_quoting) = (choose_delimiter(&prefix, options), !options.no_quoting);
-    let text = QuoteChecker::new(reader.chain(END_RECORD), delimiter).take(0);
+    let text = QuoteChecker::new(reader.chain(END_RECORD), delimiter, is_spark_file(&file.name)).take(0);
     let reader = create_builder(delimiter).quoting(has_quoting).from_reader(text);
     let mut reader = RecordReader { reader, has_quoting, ends_with_line_feed, is_done: false };
     let Some((_, header)) = reader.read_record()? else {
@@ -87,6 +91,9 @@ impl RecordReader {
         while !self.is_done {
             self.reader.get_mut().set_limit(MAX_ROW_TEXT_BYTES as u64);
             self.reader.read_byte_record(&mut record).context("the file is truncated or unreadable")?;
+            if let Some(line_number) = self.reader.get_ref().get_ref().escape_line_number {
+                ensure!(!self.has_quoting, "line {line_number}: {ESCAPE_ERROR}");
+            }
             if let Some(line_number) = self.reader.get_ref().get_ref().invalid_line_number {
                 ensure!(
                     !self.has_quoting,

@@ -15,6 +15,7 @@ mod options;
 mod parquet;
 mod quote_checker;
 mod read_ahead;
+mod spark;
 mod table_layout;
 mod text;
 mod text_values;

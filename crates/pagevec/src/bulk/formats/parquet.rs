@@ -15,6 +15,7 @@ use parquet::file::metadata::{FileMetaData, ParquetMetaData, RowGroupMetaData};
 use serde::Deserialize;
 
 use super::read_ahead::ReadAheadSource;
+use super::spark::SparkMetadata;
 use super::table_layout::{TableLayout, list_leaf_fields};
 use super::{Chunk, ChunkTask, ChunkTasks, FileHeader, PANDAS_INDEX_COLUMN, ReadOptions};
 use crate::bulk::input::InputFile;
@@ -85,7 +86,13 @@ fn create_layout(footer: &ArrowReaderMetadata, options: &ReadOptions) -> anyhow:
         Some(json) => serde_json::from_str::<WireSchema>(json)?.parse_update()?,
         None => SchemaUpdate::default(),
     };
-    let mut layout = TableLayout::new(footer.schema().fields(), original_fields, exported, options)?;
+    let mut layout = TableLayout::new(
+        footer.schema().fields(),
+        original_fields,
+        SparkMetadata::from_metadata(metadata),
+        exported,
+        options,
+    )?;
     // Every data frame has a range without a name, so that is a column only if --id-column asks for it.
     let requested_name = options.id_column.clone().filter(|name| name == PANDAS_INDEX_COLUMN);
     if let Some(index) = find_pandas_range_index(metadata)

@@ -21,10 +21,14 @@ pub struct QuoteChecker<R> {
     line_number: usize,
     /// The first line with text after a closing quote.
     pub invalid_line_number: Option<usize>,
+    /// Whether the writer may have escaped quotes and backslashes with a backslash.
+    detects_escapes: bool,
+    /// With `detects_escapes`, the first line with `\"` or `\\` in a quoted cell.
+    pub escape_line_number: Option<usize>,
 }
 
 impl<R> QuoteChecker<R> {
-    pub fn new(reader: R, delimiter: u8) -> Self {
+    pub fn new(reader: R, delimiter: u8, detects_escapes: bool) -> Self {
         let separators = [delimiter, b'\r', b'\n'];
         Self {
             reader,
@@ -33,6 +37,8 @@ impl<R> QuoteChecker<R> {
             last_byte: b'\n',
             line_number: 1,
             invalid_line_number: None,
+            detects_escapes,
+            escape_line_number: None,
         }
     }
 }
@@ -49,9 +55,16 @@ impl<R: Read> Read for QuoteChecker<R> {
                 }
                 self.state = State::Unquoted;
             }
-            let Some(distance) = memchr::memchr(b'"', &text[index..]) else { break };
+            let may_have_escape = self.detects_escapes && self.state == State::Quoted;
+            let other_byte = if may_have_escape { b'\\' } else { b'"' };
+            let Some(distance) = memchr::memchr2(b'"', other_byte, &text[index..]) else { break };
             let previous_byte = text[..index + distance].last().unwrap_or(&self.last_byte);
+            if may_have_escape && *previous_byte == b'\\' {
+                self.escape_line_number
+                    .get_or_insert_with(|| self.line_number + count_lines(index + distance));
+            }
             self.state = match self.state {
+                state if text[index + distance] != b'"' => state,
                 State::Unquoted if !self.separators.contains(previous_byte) => State::Unquoted,
                 State::Unquoted | State::AfterQuote => State::Quoted,
                 State::Quoted => State::AfterQuote,

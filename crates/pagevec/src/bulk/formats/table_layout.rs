@@ -11,6 +11,7 @@ use pagevec_index::{Attributes, IdType, RowId, ScalarType, SchemaUpdate, Value};
 
 use super::arrow_values::{ValueReader, check_id_precision};
 use super::arrow_vectors::{check_vector_type, read_vector};
+use super::spark::SparkMetadata;
 use super::{Chunk, ColumnNames, ColumnRole, ReadOptions, RowLocations, add_attribute, check_single_element};
 
 /// One step from a table towards a nested column.
@@ -50,6 +51,7 @@ pub struct TableLayout {
     pub type_error: Option<anyhow::Error>,
     /// The Arrow field that the writer recorded for each Parquet column. May be empty.
     original_fields: Vec<Field>,
+    spark: SparkMetadata,
     leaf_count: usize,
     columns: Vec<Column>,
     options: ReadOptions,
@@ -77,6 +79,7 @@ impl TableLayout {
     pub fn new(
         fields: &Fields,
         original_fields: Vec<Field>,
+        spark: SparkMetadata,
         exported: SchemaUpdate,
         options: &ReadOptions,
     ) -> anyhow::Result<Self> {
@@ -85,6 +88,7 @@ impl TableLayout {
             used_leaves: Vec::new(),
             type_error: None,
             original_fields,
+            spark,
             leaf_count: 0,
             columns: Vec::new(),
             options: options.clone(),
@@ -131,7 +135,7 @@ impl TableLayout {
         }
         let leaves = self.leaf_count..self.leaf_count + list_leaf_fields(field).len();
         self.leaf_count = leaves.end;
-        match self.create_reader(field, role, leaves.clone()) {
+        match self.create_reader(field, &path, role, leaves.clone()) {
             Ok(Some(reader)) => {
                 self.used_leaves.extend(leaves);
                 self.add_column(Column { path, steps, role, reader });
@@ -146,6 +150,7 @@ impl TableLayout {
     fn create_reader(
         &self,
         field: &Field,
+        path: &str,
         role: ColumnRole,
         leaves: Range<usize>,
     ) -> anyhow::Result<Option<ColumnReader>> {
@@ -167,17 +172,22 @@ impl TableLayout {
                 "a pandas Period is not supported; convert it with to_timestamp(), or leave the column out with \
                  --exclude-column"
             ),
+            _ if self.spark.interval_paths.contains(path) => bail!(
+                "a Spark interval is not supported; cast it to a number in Spark, or leave the column out with \
+                 --exclude-column"
+            ),
             (ColumnRole::Vector, data_type) => {
                 check_vector_type(data_type).map(|()| Some(ColumnReader::Vector))?
             }
             (ColumnRole::Id, _) => {
-                Some(ColumnReader::Value(ValueReader::new(field)?.context("every id is null")?))
+                Some(ColumnReader::Value(ValueReader::new(field, &self.spark)?.context("every id is null")?))
             }
             (_, DataType::Map(entries, _)) if let DataType::Struct(entry) = entries.data_type() => {
-                let readers = ValueReader::new(&entry[0])?.zip(ValueReader::new(&entry[1])?);
+                let readers =
+                    ValueReader::new(&entry[0], &self.spark)?.zip(ValueReader::new(&entry[1], &self.spark)?);
                 readers.map(|(keys, values)| ColumnReader::Map { keys, values })
             }
-            _ => ValueReader::new(field)?.map(ColumnReader::Value),
+            _ => ValueReader::new(field, &self.spark)?.map(ColumnReader::Value),
         })
     }
 

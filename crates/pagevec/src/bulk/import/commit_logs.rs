@@ -1,11 +1,11 @@
-//! Refuses the files that Spark has not committed, or has overwritten. A streaming query lists its files in
+//! Compares the files of an import with those that Spark has committed. A streaming query lists its files in
 //! `_spark_metadata/`, and a Databricks job writes `_started_ID` and `_committed_ID` beside them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_storage::{Priority, StoreError};
 use serde::Deserialize;
@@ -14,15 +14,16 @@ use walkdir::WalkDir;
 use crate::bulk::bucket::{Bucket, split_bucket_url};
 use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
+use crate::cli::ConnectionArguments;
 
-const STREAM_LOG_PREFIX: &str = "_spark_metadata/";
+const STREAM_LOG_DIRECTORY: &str = "_spark_metadata";
 const CONCURRENCY: usize = 32;
 
 /// What the logs of one directory record. Spark's file names are unique, so they survive a move of the directory.
 #[derive(Default)]
 struct CommitLog {
-    /// `None` without the log of a streaming query.
-    streamed_names: Option<BTreeSet<String>>,
+    /// By file name. `None` without the log of a streaming query.
+    stream_entries: Option<BTreeMap<String, StreamEntry>>,
     removed_names: BTreeSet<String>,
     uncommitted_job_ids: Vec<String>,
 }
@@ -31,12 +32,22 @@ struct CommitLog {
 struct StreamEntry {
     path: String,
     action: String,
+    size: Option<u64>,
 }
 
 #[derive(Deserialize)]
 struct JobCommit {
     #[serde(default)]
     removed: Vec<String>,
+}
+
+/// The log files of one directory.
+#[derive(Default)]
+struct LogListing {
+    /// By relative path.
+    files: BTreeMap<String, InputFile>,
+    /// A streaming query creates the directory of its log before its first batch.
+    has_stream_log: bool,
 }
 
 fn get_file_name(path: &str) -> &str {
@@ -50,13 +61,18 @@ pub fn is_log_file(relative_path: &str) -> bool {
 }
 
 fn parse_batch_number(relative_path: &str) -> Option<u64> {
-    relative_path.strip_prefix(STREAM_LOG_PREFIX)?.trim_end_matches(".compact").parse().ok()
+    relative_path
+        .strip_prefix(STREAM_LOG_DIRECTORY)?
+        .strip_prefix('/')?
+        .trim_end_matches(".compact")
+        .parse()
+        .ok()
 }
 
 impl CommitLog {
-    /// `files` has the log files of one directory, by relative path. It blocks.
-    fn read_log(files: &BTreeMap<String, InputFile>) -> anyhow::Result<Self> {
-        let mut log = Self::default();
+    /// It blocks.
+    fn read_log(LogListing { files, has_stream_log }: &LogListing) -> anyhow::Result<Self> {
+        let mut log = Self { stream_entries: has_stream_log.then(BTreeMap::new), ..Self::default() };
         // A compact batch includes all earlier ones.
         let compact_paths = files.keys().filter(|path| path.ends_with(".compact"));
         let first_batch_number = compact_paths.filter_map(|path| parse_batch_number(path)).max().unwrap_or(0);
@@ -78,35 +94,69 @@ impl CommitLog {
     }
 
     fn add_batch(&mut self, file: &InputFile) -> anyhow::Result<()> {
-        let streamed_names = self.streamed_names.get_or_insert_default();
+        let stream_entries = self.stream_entries.get_or_insert_default();
         // The first line is the version of the log's format.
         for line in file.create_reader().lines().skip(1) {
-            let StreamEntry { path, action } = serde_json::from_str(&line?)?;
-            let name = percent_encoding::percent_decode_str(get_file_name(&path)).decode_utf8()?.into_owned();
-            match action == "delete" {
-                true => self.removed_names.insert(name),
-                false => streamed_names.insert(name),
-            };
+            let mut entry: StreamEntry = serde_json::from_str(&line?)?;
+            entry.path = percent_encoding::percent_decode_str(&entry.path).decode_utf8()?.into_owned();
+            let name = get_file_name(&entry.path).to_owned();
+            if entry.action == "delete" {
+                self.removed_names.insert(name);
+            } else {
+                stream_entries.insert(name, entry);
+            }
         }
         Ok(())
     }
 
-    fn excludes_file(&self, name: &str) -> bool {
-        self.streamed_names.as_ref().is_some_and(|names| !names.contains(name))
+    fn excludes_file(&self, name: &str, size: u64) -> bool {
+        let has_size = |entry: &StreamEntry| entry.size.is_none_or(|logged_size| logged_size == size);
+        self.stream_entries.as_ref().is_some_and(|entries| !entries.get(name).is_some_and(has_size))
             || self.removed_names.contains(name)
             || self.uncommitted_job_ids.iter().any(|job_id| name.contains(&format!("-tid-{job_id}-")))
+    }
+
+    /// Returns the name and the writer's path of each current file of the streaming query, whose log is in
+    /// `log_directory`, that belongs in `directory` or below it.
+    fn list_streamed_files(&self, log_directory: &Directory, directory: &Directory) -> Vec<(&str, &str)> {
+        let (log_path, path) = (Path::new(&log_directory.1), Path::new(&directory.1));
+        let partition = match path.strip_prefix(log_path) {
+            _ if log_directory.0 != directory.0 => return Vec::new(),
+            _ if log_path.starts_with(path) => String::new(),
+            Ok(partition) => format!("/{}/", partition.display()),
+            Err(_) => return Vec::new(),
+        };
+        (self.stream_entries.iter().flatten())
+            .filter(|(name, entry)| entry.path.contains(&partition) && !self.removed_names.contains(*name))
+            .map(|(name, entry)| (name.as_str(), entry.path.as_str()))
+            .collect()
     }
 }
 
 /// The URL of a bucket, unless it is local, and a path.
 type Directory = (Option<String>, String);
 
+/// Returns the URL of the bucket, unless `location` is local, and its key or canonical path.
+fn split_location(location: &str) -> anyhow::Result<(Option<String>, PathBuf)> {
+    Ok(match split_bucket_url(location) {
+        Some((bucket_url, key)) => (Some(bucket_url.to_owned()), key.trim_end_matches('/').into()),
+        None => (None, std::fs::canonicalize(location).with_context(|| format!("cannot open {location}"))?),
+    })
+}
+
+/// Returns the directory that the argument `location` stands for, if it is no file. The shell's expansion of
+/// `directory/*` includes the log, which therefore stands for its parent.
+fn locate_argument(location: &str) -> anyhow::Result<Directory> {
+    let (bucket_url, mut path) = split_location(location)?;
+    if path.ends_with(STREAM_LOG_DIRECTORY) {
+        path.pop();
+    }
+    Ok((bucket_url, path.to_string_lossy().into_owned()))
+}
+
 /// Returns the name of `file`, its directory, and the parent of each partition directory from there on.
 fn locate_file(file: &InputFile) -> anyhow::Result<(String, Vec<Directory>)> {
-    let (bucket_url, path) = match split_bucket_url(&file.name) {
-        Some((bucket_url, key)) => (Some(bucket_url.to_owned()), key.into()),
-        None => (None, std::fs::canonicalize(&*file.name)?),
-    };
+    let (bucket_url, path) = split_location(&file.name)?;
     let mut directories = Vec::new();
     for directory in path.ancestors().skip(1).map(Path::to_string_lossy) {
         directories.push((bucket_url.clone(), directory.to_string()));
@@ -117,7 +167,7 @@ fn locate_file(file: &InputFile) -> anyhow::Result<(String, Vec<Directory>)> {
     Ok((get_file_name(&path.to_string_lossy()).to_owned(), directories))
 }
 
-fn list_local_logs(directory: &str) -> anyhow::Result<BTreeMap<String, InputFile>> {
+fn list_local_logs(directory: &str) -> anyhow::Result<LogListing> {
     let entries = WalkDir::new(directory).follow_links(true).min_depth(1).max_depth(2).into_iter();
     let mut files = BTreeMap::new();
     // A user may lack the permission to list the directory of an input.
@@ -130,12 +180,12 @@ fn list_local_logs(directory: &str) -> anyhow::Result<BTreeMap<String, InputFile
             files.insert(relative_path.into_owned(), InputFile::from_path(&entry.path().to_string_lossy())?);
         }
     }
-    Ok(files)
+    Ok(LogListing { files, has_stream_log: Path::new(directory).join(STREAM_LOG_DIRECTORY).is_dir() })
 }
 
-async fn list_bucket_logs(bucket: &Bucket, directory: &str) -> anyhow::Result<BTreeMap<String, InputFile>> {
+async fn list_bucket_logs(bucket: &Bucket, directory: &str) -> anyhow::Result<LogListing> {
     let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
-    let (first_key, mut files) = (format!("{prefix}_"), BTreeMap::new());
+    let (first_key, mut listing) = (format!("{prefix}_"), LogListing::default());
     let pages =
         bucket.store.list_pages(directory.into(), Some(first_key.clone()), None, Priority::Background);
     let mut pages = std::pin::pin!(pages);
@@ -145,43 +195,98 @@ async fn list_bucket_logs(bucket: &Bucket, directory: &str) -> anyhow::Result<BT
             Err(StoreError::Configuration { .. }) => break,
             entries => entries.with_context(|| format!("cannot list {}/{directory}", bucket.url))?,
         };
-        for entry in entries.iter().filter(|entry| is_log_file(&entry.key[prefix.len()..])) {
-            files.insert(entry.key[prefix.len()..].to_owned(), InputFile::from_object(bucket, entry));
+        for entry in &entries {
+            let relative_path = &entry.key[prefix.len()..];
+            // The marker of a directory is listed without its slash, or has the suffix of EMR.
+            listing.has_stream_log |=
+                Path::new(relative_path.trim_end_matches("_$folder$")).starts_with(STREAM_LOG_DIRECTORY);
+            if is_log_file(relative_path) {
+                listing.files.insert(relative_path.to_owned(), InputFile::from_object(bucket, entry));
+            }
         }
         if entries.last().is_some_and(|entry| !entry.key.starts_with(&first_key)) {
             break;
         }
     }
-    Ok(files)
+    Ok(listing)
 }
 
-/// Fails if a commit log excludes one of `files`. Such a file can also be the valid output of another writer, so
-/// omitting it could lose rows. `buckets` has the bucket of each file, by URL.
-pub async fn check_commit_logs(files: &[InputFile], buckets: &BTreeMap<&str, Bucket>) -> anyhow::Result<()> {
+/// The difference between the files of an import and those that Spark has committed.
+pub struct LogMismatch {
+    cause: &'static str,
+    remedy: &'static str,
+    paths: BTreeSet<String>,
+}
+
+impl LogMismatch {
+    /// The remedy changes the resume key. If the files have a committed import, it would thus undo later writes.
+    pub fn create_error(self, has_committed_import: bool) -> anyhow::Error {
+        let remedy = match has_committed_import {
+            true => {
+                "An interrupted command has already committed an import of this input as it is. Correct the rows \
+                of the following files by writes, or by an import of those files alone. Importing the other files \
+                again would undo later writes and deletes of their rows"
+            }
+            false => self.remedy,
+        };
+        anyhow::anyhow!("{}. {remedy}:\n{}", self.cause, Vec::from_iter(self.paths).join("\n"))
+    }
+}
+
+/// Finds the `files` that a commit log excludes, or else the files that it lists but the directories among `arguments`
+/// lack. An excluded file can also be the valid output of another writer, so omitting it could lose rows.
+pub async fn find_log_mismatch(
+    arguments: &[String],
+    files: &[InputFile],
+    connection: &ConnectionArguments,
+) -> anyhow::Result<Option<LogMismatch>> {
     let locations: Vec<_> = files.iter().map(locate_file).collect::<anyhow::Result<_>>()?;
     let directories = BTreeSet::from_iter(locations.iter().flat_map(|(_, directories)| directories));
+    let mut buckets = BTreeMap::new();
+    for url in BTreeSet::from_iter(directories.iter().filter_map(|(url, _)| url.as_ref())) {
+        buckets.insert(url, Bucket::open(url, connection)?);
+    }
     let reads = directories.into_iter().map(async |directory| {
-        let log_files = match directory {
-            (Some(bucket_url), path) => list_bucket_logs(&buckets[bucket_url.as_str()], path).await?,
+        let listing = match directory {
+            (Some(bucket_url), path) => list_bucket_logs(&buckets[bucket_url], path).await?,
             (None, path) => list_local_logs(path)?,
         };
-        anyhow::Ok((directory, run_blocking(move || CommitLog::read_log(&log_files)).await?))
+        anyhow::Ok((directory, run_blocking(move || CommitLog::read_log(&listing)).await?))
     });
     let logs: BTreeMap<_, _> = futures::stream::iter(reads).buffered(CONCURRENCY).try_collect().await?;
-    let excluded_names: Vec<&str> = files
+    let excluded_paths: BTreeSet<_> = files
         .iter()
         .zip(&locations)
-        .filter(|(_, (name, directories))| {
-            directories.iter().any(|directory| logs[directory].excludes_file(name))
+        .filter(|(file, (name, directories))| {
+            directories.iter().any(|directory| logs[directory].excludes_file(name, file.size))
         })
-        .map(|(file, _)| &*file.name)
+        .map(|(file, _)| file.name.to_string())
         .collect();
-    ensure!(
-        excluded_names.is_empty(),
-        "Spark's commit log does not list the following files as current. If a task failed or they were overwritten, \
-         move them away or name only the other files. If their rows are valid, move them to a directory without the \
-         log, and name that too:\n{}",
-        excluded_names.join("\n")
-    );
-    Ok(())
+    if !excluded_paths.is_empty() {
+        return Ok(Some(LogMismatch {
+            cause: "Spark's commit log does not list the following files as current, or lists another size",
+            remedy: "If a task failed or they were overwritten, move them away or name only the other files. If they \
+                are truncated, copy them again. If their rows are valid, move them to a directory without the log, \
+                and name that too",
+            paths: excluded_paths,
+        }));
+    }
+    let names = BTreeSet::from_iter(locations.iter().map(|(name, _)| name.as_str()));
+    let file_paths = BTreeSet::from_iter(files.iter().map(|file| &*file.name));
+    let mut missing_paths = BTreeSet::new();
+    for (log_directory, log) in logs.iter().filter(|(_, log)| log.stream_entries.is_some()) {
+        for argument in arguments.iter().filter(|argument| !file_paths.contains(argument.as_str())) {
+            let logged_files =
+                log.list_streamed_files(log_directory, &locate_argument(argument)?).into_iter();
+            missing_paths.extend(
+                logged_files.filter(|(name, _)| !names.contains(name)).map(|(_, path)| path.to_owned()),
+            );
+        }
+    }
+    Ok((!missing_paths.is_empty()).then_some(LogMismatch {
+        cause: "Spark's commit log lists the following files, which are missing from the input",
+        remedy: "Restore them. To import without their rows, name only the remaining files or the complete \
+            partitions, and not the directory of the log or `_spark_metadata`",
+        paths: missing_paths,
+    }))
 }

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use pagevec_storage::ObjectEntry;
 use walkdir::WalkDir;
 
-use super::commit_logs::{check_commit_logs, is_log_file};
+use super::commit_logs::is_log_file;
 use super::table_logs::{check_bucket_ancestors, check_local_ancestors, check_table_log};
 use crate::bulk::bucket::{Bucket, find_object, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
@@ -35,7 +35,6 @@ pub async fn resolve_files(
     if files.iter().all(|file| file.may_be_marker() || file.has_extension()) {
         files.retain(|file| !file.may_be_marker());
     }
-    check_commit_logs(&files, &buckets).await?;
     Ok(files)
 }
 

@@ -220,11 +220,16 @@ impl ImportJob {
         {
             return Err(error.context("the import was interrupted; repeat the command to resume it"));
         }
-        let outcome = tokio::time::timeout(CLEANUP_TIMEOUT, self.post_action("abort", &json!({}))).await;
+        let outcome = tokio::time::timeout(CLEANUP_TIMEOUT, self.abort_upload()).await;
         match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             Ok(()) => Err(error.context("nothing was imported")),
             Err(abort_error) => bail!("{error:#}\n{} was not cancelled: {abort_error:#}", self.path),
         }
+    }
+
+    /// Cancels the import, and fails if it is committed.
+    pub async fn abort_upload(&self) -> anyhow::Result<()> {
+        self.post_action("abort", &json!({})).await
     }
 
     pub async fn wait_until_published(&self) -> anyhow::Result<u64> {

@@ -25,10 +25,12 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt};
+use pagevec_index::Schema;
 
+use self::commit_logs::find_log_mismatch;
 use self::files::resolve_files;
 use self::job::{ImportJob, PartMismatch};
-use self::parts::{PartStream, read_parts};
+use self::parts::{InvalidFile, PartStream, read_parts};
 use self::resume_keys::compute_resume_keys;
 #[cfg(feature = "test-support")]
 pub use self::test_support::read_file_rows;
@@ -72,6 +74,9 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
     let start_time = Instant::now();
     let files = resolve_files(&arguments.files, &arguments.connection).await?;
     let pool = NodePool::connect(&arguments.transfer).await?;
+    if let Some(mismatch) = find_log_mismatch(&arguments.files, &files, &arguments.connection).await? {
+        return Err(mismatch.create_error(has_committed_import(&arguments, &files, &pool).await?));
+    }
     let job = match upload_files(&arguments, &files, &pool).await {
         Err(error) if error.is::<PartMismatch>() => {
             eprint_line!("starting again: {}", error.root_cause());
@@ -93,6 +98,38 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns `None` if the namespace does not exist.
+async fn get_current_schema(pool: &NodePool, namespace_path: &str) -> anyhow::Result<Option<Schema>> {
+    match pool.get_json::<WireSchema>(&format!("{namespace_path}/metadata")).await {
+        Err(error) if is_not_found(&error) => Ok(None),
+        metadata => Ok(Some(metadata?.parse_schema()?)),
+    }
+}
+
+/// Returns whether an equal command has committed an import of `files`, and has not acknowledged its publication.
+async fn has_committed_import(
+    arguments: &ImportArguments,
+    files: &[InputFile],
+    pool: &NodePool,
+) -> anyhow::Result<bool> {
+    let namespace_path = &arguments.transfer.format_namespace_path();
+    let Some(schema) = get_current_schema(pool, namespace_path).await? else { return Ok(false) };
+    let ImportArguments { read_options, type_options, part_size, .. } = arguments;
+    let stream =
+        read_parts(files.to_vec(), read_options, type_options, Some(schema.clone()), *part_size as usize, 1);
+    let partition_values = match stream.await {
+        Err(error) if error.is::<InvalidFile>() => return Ok(false),
+        stream => stream?.partition_values,
+    };
+    let (resume_key, earlier_keys) = compute_resume_keys(arguments, files, &partition_values);
+    let job = ImportJob::begin(pool.clone(), namespace_path, schema, resume_key, earlier_keys).await?;
+    let ImportState::Uploading { parts, .. } = job.get_state().await? else { return Ok(true) };
+    if parts.is_empty() {
+        job.abort_upload().await?;
+    }
+    Ok(false)
+}
+
 /// Begins or resumes the import, and returns once it is committed.
 async fn upload_files(
     arguments: &ImportArguments,
@@ -100,10 +137,7 @@ async fn upload_files(
     pool: &NodePool,
 ) -> anyhow::Result<ImportJob> {
     let namespace_path = &arguments.transfer.format_namespace_path();
-    let current_schema = match pool.get_json::<WireSchema>(&format!("{namespace_path}/metadata")).await {
-        Err(error) if is_not_found(&error) => None,
-        metadata => Some(metadata?.parse_schema()?),
-    };
+    let current_schema = get_current_schema(pool, namespace_path).await?;
     let total_bytes = files.iter().map(|file| file.size).sum();
     let concurrency = arguments.transfer.concurrency.get();
     let ImportArguments { read_options, type_options, part_size, .. } = arguments;

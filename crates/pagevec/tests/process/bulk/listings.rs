@@ -1,6 +1,9 @@
 //! Imports whose result depends on the listings of a bucket.
 
+use axum::http::StatusCode;
+
 use super::faults::put_object;
+use super::proxy::start_refusing_proxy;
 use super::*;
 
 async fn put_objects(store: &TestStore, prefix: &str, count: usize) {
@@ -106,6 +109,98 @@ async fn files_outside_the_log_of_a_streaming_query_are_refused() {
         ("_spark_metadata/.11.tmp", &format_batch("part-3.csv")),
     ];
     check_refused_files(&files, &["day=1/part-3.csv"], &[1, 2]).await;
+}
+
+/// Returns a batch of a streaming log that lists `path` with `size` bytes.
+fn format_stream_batch(path: &str, size: usize) -> String {
+    format!("v1\n{}", json!({"path": format!("file:///moved/{path}"), "size": size, "action": "add"}))
+}
+
+#[tokio::test]
+async fn files_of_an_uncommitted_first_batch_are_refused() {
+    let files = [("part-1.csv", "id,vector\n1,[1]"), ("_spark_metadata/.0.tmp", "")];
+    check_import(&files, Err(&["part-1.csv"])).await;
+
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    std::fs::create_dir(directory.path().join("_spark_metadata")).unwrap();
+    std::fs::write(directory.path().join(files[0].0), files[0].1).unwrap();
+    put_object(&store.get_endpoint(), "input/_spark_metadata/", Vec::new()).await;
+    put_object(&store.get_endpoint(), "input/part-1.csv", files[0].1.into()).await;
+    for location in [directory.path(), Path::new("s3://pagevec/input")] {
+        let mut command = create_bulk_command("import", &node.api, "docs", location);
+        let message = expect_failure(allow_bucket_access(&mut command, &store)).await;
+        assert!(message.contains("commit log") && message.contains("part-1.csv"), "{message}");
+    }
+}
+
+#[tokio::test]
+async fn a_streamed_file_with_another_size_than_in_the_log_is_refused() {
+    let files =
+        [("part-1.csv", "id,vector\n1,[1]"), ("_spark_metadata/0", &format_stream_batch("part-1.csv", 21))];
+    check_import(&files, Err(&["part-1.csv"])).await;
+}
+
+#[tokio::test]
+async fn a_missing_streamed_file_fails_the_import_of_each_directory_that_includes_it() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, content) = (Node::start(&store, &[]).await, "id,vector\n1,[1]");
+    let logged_paths = ["day=1/a.csv", "day=1%202/b.csv", "day=1%202/lost.csv"];
+    let batches = (logged_paths.iter().enumerate())
+        .map(|(index, path)| (format!("_spark_metadata/{index}"), format_stream_batch(path, content.len())));
+    for (name, text) in
+        batches.chain(["day=1/a.csv", "day=1 2/b.csv"].map(|name| (name.into(), content.into())))
+    {
+        let path = directory.path().join(&name);
+        std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+        std::fs::write(path, &text).unwrap();
+        put_object(&store.get_endpoint(), &format!("input/{name}"), text.into()).await;
+    }
+    for root in [directory.path(), Path::new("s3://pagevec/input")] {
+        for (names, is_complete) in [
+            (&[""][..], false),
+            (&["day=1 2"], false),
+            (&["_spark_metadata", "day=1", "day=1 2/b.csv"], false),
+            (&["day=1"], true),
+            (&["day=1", "day=1 2/b.csv"], true),
+        ] {
+            let mut command = create_bulk_command("import", &node.api, "docs", root.join(names[0]));
+            allow_bucket_access(command.args(names[1..].iter().map(|name| root.join(name))), &store);
+            if is_complete {
+                expect_success(command.args(["--exclude-column", "day"])).await;
+            } else {
+                let message = expect_failure(&mut command).await;
+                assert!(message.contains("day=1 2/lost.csv") && !message.contains("a.csv"), "{message}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_advises_no_other_file_list_if_the_files_are_already_imported() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    for id in [1, 2] {
+        std::fs::write(directory.path().join(format!("{id}.csv")), format!("id,vector\n{id},[1]")).unwrap();
+    }
+    // Without the log and the acknowledgment, this equals an interrupted command of a release that read no logs.
+    let proxy = start_refusing_proxy(&node.api, "/acknowledge", StatusCode::BAD_REQUEST).await;
+    expect_success(create_bulk_command("import", &proxy, "docs", directory.path()).arg("--no-discovery"))
+        .await;
+    node.api.upsert_row("other", 1).await.expect_success();
+    std::fs::create_dir(directory.path().join("_spark_metadata")).unwrap();
+    std::fs::write(directory.path().join("_spark_metadata/0"), format_stream_batch("1.csv", 15)).unwrap();
+
+    for (namespace, is_imported) in [("docs", true), ("other", false)] {
+        let message =
+            expect_failure(&mut create_bulk_command("import", &node.api, namespace, directory.path())).await;
+        assert!(message.contains("2.csv"), "{message}");
+        assert_eq!(message.contains("move them away"), !is_imported, "{message}");
+        assert_eq!(message.contains("already committed"), is_imported, "{message}");
+        let metadata =
+            node.api.get_path(&format!("/v2/namespaces/{namespace}/metadata")).await.expect_success();
+        assert_eq!(metadata["open_import_ids"], json!([]));
+    }
 }
 
 #[tokio::test]

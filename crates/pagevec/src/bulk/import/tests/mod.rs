@@ -2,6 +2,7 @@
 
 mod misreads;
 mod nested;
+mod spark;
 mod text_files;
 
 use std::path::{Path, PathBuf};
