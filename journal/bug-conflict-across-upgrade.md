@@ -6,7 +6,11 @@
 
 **Cause.** A write after the commit changed that row, and format 3 flushed it without `preexisting_ids`. That write still wins, so the import replaces no row.
 
-**Open.** The flush has discarded the information. Counting each written id as a conflict is wrong too: format 3 also stores `fail` for an ordinary import that replaces no row,
-so ordinary imports would be refused after their commit. The changelog has an upgrade step.
+**Fix.** In a write set without that list, every written id counts as a conflict, so the import fails explicitly. Format 3 also stores `fail` for an ordinary
+import that replaces no row, but only after the checkpoint of this check, so such an import is not checked again.
 
-**Test.** Expected failure: `a_conflict_is_found_although_format_3_has_flushed_a_later_write_of_its_id`.
+**Cost.** An import whose id was first written after its commit is refused too, and must be repeated.
+
+**Limit.** The same checkpoint keeps the result of an import that the earlier release has already checked. Checking again would refuse ordinary imports after their commit.
+
+**Test.** `a_conflict_is_found_although_format_3_has_flushed_a_later_write_of_its_id`.

@@ -39,9 +39,19 @@ pub struct WriteSet {
     #[serde(default)]
     pub matched_ids: Vec<RowId>,
     /// Those of `ids` and `matched_ids`, in their shortest form, that had a row before these writes. Only the stored
-    /// write sets of an import with `on_conflict: fail` have them.
-    #[serde(default)]
-    pub preexisting_ids: Vec<RowId>,
+    /// write sets of an import with `on_conflict: fail` have them, and none before format 4.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub preexisting_ids: Option<Vec<RowId>>,
+}
+
+impl WriteSet {
+    /// Returns `preexisting_ids`. If they were not recorded, any written id may have had a row.
+    pub fn take_preexisting_ids(&mut self) -> Vec<RowId> {
+        let written_ids = self.ids.iter().chain(&self.matched_ids);
+        self.preexisting_ids
+            .take()
+            .unwrap_or_else(|| written_ids.cloned().map(RowId::into_shortest_form).collect())
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -144,7 +154,7 @@ pub async fn store_write_sets<F: Future<Output = Result<Vec<SelectMatch>>>>(
                 let mut writes = read_logged_writes(artifacts, snapshot, commit, 0).await?;
                 if commit.conflict_policy == ConflictPolicy::Fail && !commit.is_additive {
                     writes.preexisting_ids =
-                        find_preexisting_ids(snapshot, commit, &writes, find_indexed_rows).await?;
+                        Some(find_preexisting_ids(snapshot, commit, &writes, find_indexed_rows).await?);
                 }
                 let id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + flushed_version);
                 let previous_version = commit.write_set_version;

@@ -53,12 +53,13 @@ impl ConflictCheck<'_> {
         }
         // Any other such row has left the index with a flush, whose write set names it.
         let mut later_writes = self.read_later_writes().await?.fuse().boxed();
+        later_writes.try_next().await?;
         loop {
             let mut removed_ids = IdBatch::default();
             while removed_ids.len() < batch_id_count
-                && let Some(writes) = later_writes.try_next().await?
+                && let Some(mut writes) = later_writes.try_next().await?
             {
-                removed_ids.extend(writes.preexisting_ids);
+                removed_ids.extend(writes.take_preexisting_ids());
             }
             if removed_ids.is_empty() {
                 return Ok(0);
@@ -79,11 +80,12 @@ impl ConflictCheck<'_> {
         let (mut existing_ids, mut later_writes) = (ids.clone(), self.read_later_writes().await?);
         // The logged writes have not changed the index.
         later_writes.try_next().await?;
-        while let Some(writes) = later_writes.try_next().await? {
+        while let Some(mut writes) = later_writes.try_next().await? {
+            let preexisting_ids = writes.take_preexisting_ids();
             for id in writes.ids {
                 existing_ids.remove(&id.into_shortest_form());
             }
-            existing_ids.extend(writes.preexisting_ids.into_iter().filter(|id| ids.contains(id)));
+            existing_ids.extend(preexisting_ids.into_iter().filter(|id| ids.contains(id)));
         }
         Ok(existing_ids.len() as u64)
     }

@@ -377,7 +377,6 @@ async fn an_id_that_a_filter_deletes_from_a_pending_import_is_no_conflict_despit
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "id 0 had a row at the commit")]
 async fn a_conflict_is_found_although_format_3_has_flushed_a_later_write_of_its_id() {
     let mut deployment = start_without_indexer().await;
     let node = &deployment.node;
