@@ -495,7 +495,7 @@ paths:
   /healthz:
     get:
       operationId: checkHealth
-      summary: Succeed while the process serves requests, and return its node_id
+      summary: Succeed while the process serves requests, and return its node_id and bucket_id
       x-access: public
       security: []
       responses:

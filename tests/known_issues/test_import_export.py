@@ -1,46 +1,13 @@
 """Imports and exports."""
 
-import signal
 import subprocess
 
 import pytest
 from local_cluster import BINARY_DIRECTORY, ENVIRONMENT, wait_until
 
 
-class RestartedNodeIgnored(Exception):
-    pass
-
-
 class SharedImportCancelled(Exception):
     pass
-
-
-@pytest.mark.xfail(raises=RestartedNodeIgnored, strict=True)
-def test_import_uses_a_restarted_node_after_all_other_nodes_have_failed(cluster):
-    (first, second), path = cluster.start_nodes(2, "all"), cluster.directory / "rows.jsonl"
-    path.write_text("[1]\n" * 200)
-    cluster.configure_store(profile="brief")
-    flags = ["--namespace=docs", "--part-size=1", "--concurrency=1", "--retry-timeout=5s"]
-    arguments = [BINARY_DIRECTORY / "pagevec", "import", f"--url=http://127.0.0.1:{first.port}", *flags, path]
-    command = subprocess.Popen(arguments, env=ENVIRONMENT, stderr=subprocess.PIPE, text=True)
-    try:
-        wait_until(
-            "a part is stored",
-            lambda: first.send_request("GET", "/v1/namespaces/docs/imports/1/parts/0").status == 200,
-        )
-        command.send_signal(signal.SIGSTOP)
-        first.kill_process()
-        second.kill_process()
-        address = f"127.0.0.1:{second.port}"
-        arguments = [str(argument).replace("127.0.0.1:0", address) for argument in second.process.args]
-        second.process = subprocess.Popen(arguments, env={**ENVIRONMENT, "AWS_ACCESS_KEY_ID": "all"})
-        wait_until("the node is ready", lambda: second.send_request("GET", "/readyz").status == 200)
-        command.send_signal(signal.SIGCONT)
-        if "repeat the command" in (message := command.communicate(timeout=120)[1]):
-            raise RestartedNodeIgnored(message)
-        assert command.returncode == 0, message
-    finally:
-        command.kill()
 
 
 @pytest.mark.xfail(raises=SharedImportCancelled, strict=False)

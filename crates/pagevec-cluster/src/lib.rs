@@ -91,6 +91,8 @@ impl ClusterConfig {
 /// [`leave`](Self::leave), [`stop`](Self::stop). Skipping `leave` looks like a crash to the peers.
 pub struct Cluster {
     local_id: NodeId,
+    /// The hash of the certificate authority, which every node derives from the bucket's secret.
+    authority_hash: blake3::Hash,
     heartbeat_interval: Duration,
     store: Store,
     environment: Environment,
@@ -119,6 +121,7 @@ impl Cluster {
     ) -> Result<Arc<Self>, Error> {
         let rpc_address = transport.get_address();
         let credentials = Credentials::load(&store, &environment).await?;
+        let authority_hash = blake3::hash(&credentials.authority);
         let local = Member {
             id: compute_node_id(&credentials.certificate),
             role: config.role,
@@ -135,6 +138,7 @@ impl Cluster {
         let (local_id, view) = (local.id, Arc::new(MembershipView::new(store.clone(), local)));
         let cluster = Arc::new(Self {
             local_id,
+            authority_hash,
             heartbeat_interval: config.heartbeat_interval,
             connector: Arc::new(Connector::new(view.clone(), transport, tls)),
             tasks: TaskScope { environment: environment.clone(), stopped: CancellationToken::new() },
@@ -273,6 +277,11 @@ impl Cluster {
         }
         let create_peer = || Arc::new(Peer::new(member.clone()));
         self.peers.write().entry(member.id).or_insert_with(create_peer).clone()
+    }
+
+    /// Returns a public id of the bucket at `location`. Other buckets differ in their secret, and copies in their location.
+    pub fn compute_bucket_id(&self, location: &str) -> String {
+        blake3::keyed_hash(self.authority_hash.as_bytes(), location.as_bytes()).to_hex()[..32].to_owned()
     }
 
     /// The current record of the local node.

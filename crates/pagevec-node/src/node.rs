@@ -87,6 +87,11 @@ impl Node {
         self.cluster.get_local_member()
     }
 
+    /// See [`Cluster::compute_bucket_id`].
+    pub fn compute_bucket_id(&self, location: &str) -> String {
+        self.cluster.compute_bucket_id(location)
+    }
+
     /// Returns the live nodes.
     pub fn list_members(&self) -> Arc<Vec<Member>> {
         self.cluster.get_members()

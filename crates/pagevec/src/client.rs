@@ -49,6 +49,13 @@ pub struct Client {
     idempotency_key: Option<String>,
 }
 
+/// The ids in the response of `/healthz`.
+#[derive(Deserialize)]
+pub struct NodeIdentity {
+    pub node_id: String,
+    pub bucket_id: Option<String>,
+}
+
 impl Client {
     /// Creates a client. No connection is opened yet.
     pub fn new(arguments: &ClientArguments) -> anyhow::Result<Self> {
@@ -108,13 +115,9 @@ impl Client {
         Ok(self.http.get(self.format_url(path)).send().await?.status().is_success())
     }
 
-    /// Asks the node for its id, without sending the key.
-    pub async fn get_node_id(&self) -> anyhow::Result<String> {
-        #[derive(Deserialize)]
-        struct Health {
-            node_id: String,
-        }
-        Ok(self.http.get(self.format_url("/healthz")).send().await?.json::<Health>().await?.node_id)
+    /// Asks the node for its ids, without sending the key.
+    pub async fn get_node_identity(&self) -> anyhow::Result<NodeIdentity> {
+        Ok(self.http.get(self.format_url("/healthz")).send().await?.json().await?)
     }
 
     fn format_url(&self, path: &str) -> String {

@@ -14,7 +14,7 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::time::Instant;
 
 use super::transfer_window::TransferWindow;
-use crate::client::{Client, ClientArguments, READ_TIMEOUT, ResponseError};
+use crate::client::{Client, ClientArguments, NodeIdentity, READ_TIMEOUT, ResponseError};
 use crate::http::escape_namespace;
 use crate::output::eprint_line;
 use crate::wire::{MemberStatus, NodeList, Status};
@@ -56,6 +56,8 @@ struct PoolNode {
     client: Client,
     /// `None` for `--url`, which is trusted without verification.
     id: Mutex<Option<String>>,
+    /// That of the node which was first verified at this address.
+    bucket_id: Option<String>,
     /// Indexers are preferred, which keeps bulk traffic away from the query nodes.
     is_indexer: bool,
     avoided_until: Mutex<Instant>,
@@ -63,18 +65,18 @@ struct PoolNode {
 
 impl PoolNode {
     fn new(client: Client, id: Option<String>, is_indexer: bool) -> Self {
-        Self { client, id: id.into(), is_indexer, avoided_until: Instant::now().into() }
+        Self { client, id: id.into(), bucket_id: None, is_indexer, avoided_until: Instant::now().into() }
     }
 
     /// An advertised address can lead to another cluster: behind a forwarded port, in an overlapping private
     /// network, or once the address is reused.
     async fn verify_identity(&self) -> bool {
         let expected = self.id.lock().clone();
-        expected.is_none() || self.probe_id().await == expected
+        expected.is_none() || self.probe_identity().await.map(|identity| identity.node_id) == expected
     }
 
-    async fn probe_id(&self) -> Option<String> {
-        tokio::time::timeout(PROBE_TIMEOUT, self.client.get_node_id()).await.ok()?.ok()
+    async fn probe_identity(&self) -> Option<NodeIdentity> {
+        tokio::time::timeout(PROBE_TIMEOUT, self.client.get_node_identity()).await.ok()?.ok()
     }
 
     fn record_failure(&self) {
@@ -123,7 +125,8 @@ impl NodePool {
             let client =
                 (is_loopback(url) || !is_loopback(&member_url)).then(|| client.with_url(member_url))?;
             let node = PoolNode::new(client, Some(member.id.clone()), member.role.includes(Role::Indexer));
-            node.verify_identity().await.then_some(node)
+            let NodeIdentity { node_id, bucket_id } = node.probe_identity().await?;
+            (node_id == member.id).then_some(PoolNode { bucket_id, ..node })
         });
         let discovered = join_all(probes).await.into_iter().flatten();
         Ok(Self {
@@ -146,19 +149,26 @@ impl NodePool {
         candidates[self.request_count.fetch_add(1, Ordering::Relaxed) % candidates.len()].0
     }
 
-    /// A restarted `node` has a new id, which is accepted if a verified node is connected to it.
+    /// A restarted `node` has a new id, which is accepted if a verified node is connected to it. If none of those
+    /// answers, it must have the bucket of its predecessor.
     async fn renew_identity(&self, node: &PoolNode) -> bool {
-        let Some(id) = node.probe_id().await else { return false };
+        let Some(NodeIdentity { node_id, bucket_id }) = node.probe_identity().await else { return false };
+        let mut is_accepted = bucket_id.is_some() && bucket_id == node.bucket_id;
         for peer in self.nodes.iter() {
-            let is_connected = async {
-                peer.verify_identity().await && list_connected_ids(&peer.client).await.contains(&id)
+            let list_ids = async {
+                if peer.verify_identity().await { list_connected_ids(&peer.client).await } else { Vec::new() }
             };
-            if tokio::time::timeout(MEMBERSHIP_TIMEOUT, is_connected).await == Ok(true) {
-                *node.id.lock() = Some(id);
-                return node.verify_identity().await;
+            let ids = tokio::time::timeout(MEMBERSHIP_TIMEOUT, list_ids).await.unwrap_or_default();
+            if ids.contains(&node_id) {
+                is_accepted = true;
+                break;
             }
+            is_accepted &= ids.is_empty();
         }
-        false
+        if is_accepted {
+            *node.id.lock() = Some(node_id);
+        }
+        is_accepted && node.verify_identity().await
     }
 
     /// Sends one request to each available node, and returns the successful responses.

@@ -63,6 +63,7 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
     let query_observer = QueryObserver::new(requests.slow_query_threshold.into());
     let api = Api {
         node: node.clone(),
+        bucket_id: node.compute_bucket_id(&format!("{:?}", (&store_config.endpoint, &store_config.url))),
         keys,
         body_reader,
         codec_pool,

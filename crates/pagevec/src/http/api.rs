@@ -15,6 +15,8 @@ pub type ApiState = Arc<Api>;
 /// The node and the HTTP layer's shared resources.
 pub struct Api {
     pub node: Arc<Node>,
+    /// Equal for the nodes that reach one bucket at one location, also after a restart.
+    pub bucket_id: String,
     pub keys: ApiKeys,
     pub body_reader: BodyReader,
     pub codec_pool: CodecPool,

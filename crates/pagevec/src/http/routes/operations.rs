@@ -16,9 +16,10 @@ use crate::wire::{FailedNamespace, MemberStatus, NamespaceStatus, NodeList, Stat
 
 const DESCRIBE_CONCURRENCY: usize = 32;
 
-/// The id lets a client verify an advertised address before it sends its key there.
+/// The ids let a client verify an advertised address before it sends its key there.
 pub async fn check_health(State(state): State<ApiState>) -> Json<JsonValue> {
-    Json(json!({"status": "OK", "node_id": state.node.get_local_member().id.to_string()}))
+    let node_id = state.node.get_local_member().id.to_string();
+    Json(json!({"status": "OK", "node_id": node_id, "bucket_id": state.bucket_id}))
 }
 
 pub async fn check_readiness(State(state): State<ApiState>) -> Result<Json<JsonValue>, ApiError> {

@@ -1,13 +1,13 @@
 //! Transfers whose requests go to several nodes.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use axum::http::StatusCode;
 use futures::future::join_all;
 
-use super::faults::write_vectors;
+use super::faults::{put_object, write_vectors};
 use super::proxy::{start_proxy, start_refusing_proxy};
 use super::*;
 
@@ -84,6 +84,63 @@ async fn a_restarted_node_is_used_again() {
         .await;
     assert!(part_count.load(SeqCst) > 1);
     assert_has_vectors(&node.api, "docs").await;
+}
+
+/// Imports through `node`. After the first part, `--url` fails, and the advertised address of `node` leads to
+/// `successor`. Returns whether the command succeeds, and whether `successor` gets a request other than a probe.
+async fn import_through_successor(node: &Node, successor: &Node, retry_timeout: &str) -> (bool, bool) {
+    let (is_replaced, is_used) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    let state = (is_replaced.clone(), is_used.clone(), successor.api.clone());
+    let advertised = start_proxy(&node.api, move |request| {
+        let (is_replaced, is_used, successor) = state.clone();
+        async move {
+            if !is_replaced.fetch_or(request.method == Method::PUT, SeqCst) {
+                return request.forward().await;
+            }
+            is_used.fetch_or(request.path != "/healthz", SeqCst);
+            request.forward_to(successor).await
+        }
+    })
+    .await;
+    let id = node.api.get_path("/healthz").await.expect_success()["node_id"].take();
+    let mut status = node.api.get_path("/v1/status").await.expect_success();
+    status["members"].as_array_mut().unwrap().retain(|member| member["id"] == id);
+    status["members"][0]["http_address"] = advertised.url.trim_start_matches("http://").into();
+    let proxy = start_proxy(&node.api, move |request| {
+        let (status, is_replaced) = (status.to_string(), is_replaced.load(SeqCst));
+        async move {
+            match request.path.starts_with("/v1/status") {
+                true => (StatusCode::OK, status.into()),
+                false if is_replaced || request.method == Method::PUT => (StatusCode::BAD_GATEWAY, "".into()),
+                false => request.forward().await,
+            }
+        }
+    })
+    .await;
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = create_bulk_command("import", &proxy, "docs", write_vectors(directory.path()));
+    command.args(["--part-size", "64000", "--concurrency", "1", "--retry-timeout", retry_timeout]);
+    let output = tokio::time::timeout(TIMEOUT, command.output()).await.unwrap().unwrap();
+    (output.status.success(), is_used.load(SeqCst))
+}
+
+#[tokio::test]
+async fn a_restarted_node_is_used_after_all_other_nodes_have_failed() {
+    let store = start_store();
+    let (node, successor) = (Node::start(&store, &[]).await, Node::start(&store, &[]).await);
+    assert_eq!(import_through_successor(&node, &successor, "20s").await, (true, true));
+    assert_has_vectors(&node.api, "docs").await;
+}
+
+#[tokio::test]
+async fn a_node_on_a_copy_of_the_bucket_does_not_replace_a_failed_one() {
+    let (store, copy) = (start_store(), start_store());
+    let (node, key) = (Node::start(&store, &[]).await, "test/cluster/secret");
+    let request = Api::new(&store.get_endpoint()).create_request(Method::GET, &format!("/pagevec/{key}"));
+    let secret = request.send().await.unwrap().error_for_status().unwrap().bytes().await.unwrap();
+    put_object(&copy.get_endpoint(), key, secret.into()).await;
+    let successor = Node::start(&copy, &[]).await;
+    assert_eq!(import_through_successor(&node, &successor, "3s").await, (false, false));
 }
 
 #[tokio::test]

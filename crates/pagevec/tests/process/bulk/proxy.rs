@@ -17,6 +17,10 @@ pub struct ProxyRequest {
 }
 
 impl ProxyRequest {
+    pub async fn forward_to(self, upstream: Api) -> ProxyResponse {
+        Self { upstream, ..self }.forward().await
+    }
+
     pub async fn forward(self) -> ProxyResponse {
         let response =
             self.upstream.create_request(self.method, &self.path).body(self.body).send().await.unwrap();
