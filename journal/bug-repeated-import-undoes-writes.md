@@ -23,3 +23,4 @@ interval: a process cannot record its own exit, so a command that is killed afte
 one that has exited. Only a flag for every re-import would.
 
 **Test.** `only_a_completed_command_is_imported_again`, `a_signal_during_the_acknowledgment_does_not_fail_the_command`.
+`repeating_a_command_that_was_killed_after_its_acknowledgment_keeps_a_delete` is expected to fail.

@@ -1,9 +1,10 @@
 //! An output directory, local or in a bucket, in which files appear whole or not at all.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{DirEntry, File, TryLockError};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::Context;
 use tempfile::NamedTempFile;
@@ -13,6 +14,9 @@ use crate::bulk::bucket::{Bucket, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
 use crate::cli::ConnectionArguments;
+
+const LOCK_ATTEMPT_COUNT: usize = 4;
+const MAX_LOCK_DELAY: Duration = Duration::from_millis(100);
 
 pub enum OutputDirectory {
     Local(PathBuf),
@@ -44,6 +48,28 @@ impl OutputDirectory {
             Self::Local(path) => identify_local_output(&path.canonicalize()?),
             Self::Remote { bucket, endpoint, prefix } => Ok(format!("{endpoint:?} {}/{prefix}", bucket.url)),
         }
+    }
+
+    /// Fails if another command is exporting to this local directory, and makes later ones fail until the result is
+    /// dropped. A bucket does not show whether a command is running.
+    pub async fn lock_output(&self) -> anyhow::Result<Option<NamedTempFile>> {
+        let Self::Local(directory) = self else { return Ok(None) };
+        let path = directory.join("lock");
+        let output_path = path.with_file_name("");
+        // Two commands that start together can find each other.
+        for _ in 0..LOCK_ATTEMPT_COUNT {
+            let mut file = create_hidden_file(&path, &output_path)?;
+            if !has_other_export(file.path(), &output_path) {
+                // The next command removes the file of a killed one only if it is not empty.
+                file.write_all(b"\n")?;
+                return Ok(Some(file));
+            }
+            drop(file);
+            tokio::time::sleep(MAX_LOCK_DELAY.mul_f64(rand::random())).await;
+        }
+        anyhow::bail!(
+            "another export to this directory is running; wait for it, or stop it and repeat the command"
+        )
     }
 
     /// Lists the files by name, except hidden ones and markers. The value is an error if the entry is not a readable file.
@@ -94,18 +120,36 @@ pub fn identify_local_output(path: &Path) -> anyhow::Result<String> {
     Ok(format!("{:?}", (rustix::system::uname().nodename(), directory, path.file_name())))
 }
 
+fn format_hidden_prefix(output_path: &Path) -> String {
+    format!(
+        ".pagevec-export-{:016x}-",
+        xxh3_64(output_path.file_name().unwrap_or_default().as_encoded_bytes())
+    )
+}
+
+/// Lists the files beside `path` whose names start with `prefix`.
+fn list_hidden_files(path: &Path, prefix: &str) -> impl Iterator<Item = DirEntry> {
+    let entries = path.with_file_name(".").read_dir().into_iter().flatten().flatten();
+    entries.filter(move |entry| entry.file_name().to_string_lossy().starts_with(prefix))
+}
+
+/// Returns whether a running command has a hidden file for `output_path` other than `own_path`. Of two commands that
+/// have both created theirs, at least one finds the other.
+pub fn has_other_export(own_path: &Path, output_path: &Path) -> bool {
+    let is_locked = |file: File| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+    list_hidden_files(own_path, &format_hidden_prefix(output_path)).any(|entry| {
+        own_path.file_name() != Some(&entry.file_name()) && File::open(entry.path()).is_ok_and(is_locked)
+    })
+}
+
 /// Creates a temporary file beside `path`, with the permissions of an ordinary new file. Removes those that killed
 /// commands have left for `output_path`, which hold rows. That is `path`, or the output directory.
 pub fn create_hidden_file(path: &Path, output_path: &Path) -> anyhow::Result<NamedTempFile> {
     let directory = path.parent().context("the path has no file name")?;
-    let prefix = format!(
-        ".pagevec-export-{:016x}-",
-        xxh3_64(output_path.file_name().unwrap_or_default().as_encoded_bytes())
-    );
-    for entry in path.with_file_name(".").read_dir().into_iter().flatten().flatten() {
+    let prefix = format_hidden_prefix(output_path);
+    for entry in list_hidden_files(path, &prefix) {
         // A running command holds the lock from before its first write.
-        if entry.file_name().to_string_lossy().starts_with(&prefix)
-            && entry.metadata().is_ok_and(|metadata| metadata.len() > 0)
+        if entry.metadata().is_ok_and(|metadata| metadata.len() > 0)
             && File::open(entry.path()).is_ok_and(|file| file.try_lock_shared().is_ok())
         {
             std::fs::remove_file(entry.path()).ok();

@@ -21,7 +21,9 @@ use pagevec_index::RowBatch;
 use reqwest::Method;
 use tempfile::NamedTempFile;
 
-use self::directory::{OutputDirectory, create_hidden_file, identify_local_output, publish_file};
+use self::directory::{
+    OutputDirectory, create_hidden_file, has_other_export, identify_local_output, publish_file,
+};
 use self::encode::create_parquet_file;
 use super::bucket::split_bucket_url;
 use super::formats::read_manifest;
@@ -79,7 +81,10 @@ async fn export_to_file(
     path: PathBuf,
 ) -> anyhow::Result<(ExportJob, usize)> {
     let (file, temporary_path) = create_hidden_file(&path, &path)?.into_parts();
-    let job = ExportJob::open(pool, transfer, snapshot, identify_local_output(&path)?, None).await?;
+    // The key would release the job of the running command.
+    let output_key =
+        Some(identify_local_output(&path)?).filter(|_| !has_other_export(&temporary_path, &path));
+    let job = ExportJob::open(pool, transfer, snapshot, output_key, None).await?;
     let outcome = run_until_stopped(listen_for_stop()?, async {
         let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;
         run_blocking(move || {
@@ -105,12 +110,15 @@ async fn export_to_directory(
     directory: &OutputDirectory,
 ) -> anyhow::Result<(ExportJob, usize)> {
     const NOT_RESUMABLE: &str = "the directory is not empty, and its files are not from an unfinished export";
+    let _lock = directory.lock_output().await?;
     let mut existing_files = directory.list_files().await?;
     let name_prefix = format!("{}-", transfer.namespace.trim_start_matches(['.', '_']));
     let parse_job_id = |name: &String| name.strip_prefix(&name_prefix)?.split('-').next()?.parse().ok();
     let job_id =
         existing_files.keys().next().map(|name| parse_job_id(name).context(NOT_RESUMABLE)).transpose()?;
-    let job = match ExportJob::open(pool, transfer, snapshot, directory.identify_output()?, job_id).await {
+    let job = match ExportJob::open(pool, transfer, snapshot, Some(directory.identify_output()?), job_id)
+        .await
+    {
         Err(error) if job_id.is_some() && is_not_found(&error) => return Err(error.context(NOT_RESUMABLE)),
         job => job?,
     };
@@ -209,7 +217,7 @@ impl ExportJob {
         pool: NodePool,
         transfer: &TransferArguments,
         snapshot: Option<String>,
-        output_key: String,
+        output_key: Option<String>,
         job_id: Option<u64>,
     ) -> anyhow::Result<Self> {
         let path = format!("{}/exports", transfer.format_namespace_path());

@@ -299,6 +299,41 @@ async fn an_export_fails_if_another_writes_to_its_directory() {
 }
 
 #[tokio::test]
+async fn a_second_export_to_a_local_output_does_not_fail_the_running_one() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    for (name, may_share_output) in [("rows.parquet", true), ("directory", false)] {
+        let (path, arrival, release) =
+            (directory.path().join(name), Arc::new(Notify::new()), Arc::new(Notify::new()));
+        let signals = (arrival.clone(), release.clone());
+        let proxy = start_proxy(&node.api, move |request| {
+            let (arrival, release) = signals.clone();
+            async move {
+                if request.path.ends_with("/parts/0") {
+                    arrival.notify_one();
+                    release.notified().await;
+                }
+                request.forward().await
+            }
+        })
+        .await;
+        let first =
+            create_bulk_command("export", &proxy, "docs", &path).arg("--no-discovery").spawn().unwrap();
+        tokio::time::timeout(TIMEOUT, arrival.notified()).await.unwrap();
+        let second = create_bulk_command("export", &node.api, "docs", &path).output().await.unwrap();
+        release.notify_one();
+        let first = tokio::time::timeout(TIMEOUT, first.wait_with_output()).await.unwrap().unwrap();
+        assert!(first.status.success(), "{first:?}");
+        assert_eq!(second.status.success(), may_share_output, "{second:?}");
+        assert_eq!(String::from_utf8_lossy(&second.stderr).contains("another export"), !may_share_output);
+        assert_eq!(get_metadata(&node.api).await["open_export_ids"], json!([]));
+    }
+    assert_eq!(list_paths(directory.path()).len(), 2);
+    assert_eq!(list_paths(&directory.path().join("directory")).len(), 1);
+}
+
+#[tokio::test]
 async fn closed_output_streams_do_not_fail_a_transfer() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &[]).await;
@@ -398,12 +433,10 @@ async fn commit_earlier_import(api: &Api, key_text: &str, rows: Json) {
     send(Method::POST, "/1/commit", json!({"part_count": 1})).await;
 }
 
-#[tokio::test]
-async fn a_signal_during_the_acknowledgment_does_not_fail_the_command() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &[]).await;
+/// Starts an import of `path`, and returns it once `api` has applied its acknowledgment, whose response is withheld.
+async fn start_acknowledging_import(api: &Api, path: &Path) -> tokio::process::Child {
     let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
-    let proxy = start_proxy(&node.api, move |request| {
+    let proxy = start_proxy(api, move |request| {
         let sender = request.path.ends_with("/acknowledge").then(|| sender.clone());
         async move {
             let response = request.forward().await;
@@ -414,10 +447,29 @@ async fn a_signal_during_the_acknowledgment_does_not_fail_the_command() {
         }
     })
     .await;
-    let mut child = create_import(&proxy, write_vectors(directory.path())).spawn().unwrap();
+    let child = create_import(&proxy, path).args(["--first-id", "0"]).spawn().unwrap();
     tokio::time::timeout(TIMEOUT, receiver.recv()).await.unwrap();
+    child
+}
+
+#[tokio::test]
+async fn a_signal_during_the_acknowledgment_does_not_fail_the_command() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let mut child = start_acknowledging_import(&node.api, &write_vectors(directory.path())).await;
     send_signal(&child, Signal::TERM);
     assert_eq!(child.wait().await.unwrap().code(), Some(0));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted row is back")]
+async fn repeating_a_command_that_was_killed_after_its_acknowledgment_keeps_a_delete() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, path) = (Node::start(&store, &[]).await, write_vectors(directory.path()));
+    start_acknowledging_import(&node.api, &path).await.kill().await.unwrap();
+    node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
+    expect_success(create_import(&node.api, &path).args(["--first-id", "0"])).await;
+    assert_eq!(count_rows(&node.api).await, ROW_COUNT - 1, "the deleted row is back");
 }
 
 #[tokio::test]
