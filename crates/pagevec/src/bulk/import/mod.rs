@@ -23,7 +23,7 @@ mod types;
 
 use std::time::Instant;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use pagevec_index::Schema;
 
@@ -170,10 +170,20 @@ async fn upload_files(
     }
     // Formats 1 to 3 have discarded the key of a published import. A repetition of one would replace its rows.
     let is_older = |file: &InputFile| file.modified_at_ms < job.history.unidentified_import_ms;
-    if files.iter().all(is_older) && !arguments.confirm_reimport && !first_part.has_implicit_ids {
+    let may_be_repetition = files.iter().all(is_older) && !arguments.confirm_reimport;
+    if may_be_repetition && !first_part.has_implicit_ids {
         job.conflict_advice = Some(REIMPORT_ADVICE);
     }
     match job.get_state().await? {
+        // No conflict would reveal the repetition of an import whose rows are all deleted.
+        ImportState::Uploading { parts, .. } if may_be_repetition && job.history.may_have_deleted_import => {
+            if parts.is_empty() {
+                job.abort_upload().await?;
+            }
+            bail!(
+                "nothing was imported: the rows of an earlier import may have been deleted\n{REIMPORT_ADVICE}"
+            )
+        }
         ImportState::Uploading { parts: stored_parts, .. } => {
             let parts = futures::stream::iter([Ok(first_part)]).chain(parts);
             job.upload_and_commit(parts, stored_parts.into_iter().collect(), total_bytes, concurrency)

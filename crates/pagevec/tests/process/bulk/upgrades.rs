@@ -40,6 +40,14 @@ impl UpgradedCluster {
         create_bulk_command("import", &self.node.api, "docs", path)
     }
 
+    async fn wait_until_indexed(&self) {
+        wait_until("the log is indexed", async || {
+            self.node.api.get_path("/v2/namespaces/docs/metadata").await.body["index"]["status"]
+                == "up-to-date"
+        })
+        .await;
+    }
+
     async fn list_ids(&self) -> Vec<u64> {
         let rows = list_rows(&self.node.api, "docs").await;
         rows.as_array().unwrap().iter().map(|row| row["id"].as_u64().unwrap()).collect()
@@ -63,9 +71,31 @@ async fn repeating_an_import_that_was_published_before_the_upgrade_needs_a_confi
 }
 
 #[tokio::test]
-#[should_panic(expected = "the deleted rows are back")]
 async fn repeating_an_import_of_format_3_whose_rows_are_all_deleted_keeps_the_deletes() {
     let cluster = UpgradedCluster::start_with_deletes(&[1, 2]).await;
+    // The deletes are first in the log, and then in a publication that another one follows.
+    for expected_ids in [&[][..], &[7]] {
+        let message = expect_failure(&mut cluster.create_import(&[1, 2], UNIX_EPOCH)).await;
+        assert!(message.contains("--confirm-reimport"), "{message}");
+        assert_eq!(cluster.list_ids().await, expected_ids, "the deleted rows are back");
+        cluster.wait_until_indexed().await;
+        expect_success(
+            &mut cluster.create_import(&[7], UNIX_EPOCH + std::time::Duration::from_secs(1 << 32)),
+        )
+        .await;
+    }
+    expect_success(cluster.create_import(&[1, 2], UNIX_EPOCH).arg("--confirm-reimport")).await;
+    assert_eq!(cluster.list_ids().await, [1, 2, 7]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted rows are back")]
+async fn repeating_an_import_of_format_3_keeps_deletes_that_new_rows_have_offset() {
+    let cluster = UpgradedCluster::start_with_deletes(&[1]).await;
+    cluster.wait_until_indexed().await;
+    let body = json!({"deletes": [2], "upsert_rows": [{"id": 7, "vector": [1, 2]}]});
+    cluster.node.api.post_body("docs", body).await.expect_success();
+    cluster.wait_until_indexed().await;
     cluster.create_import(&[1, 2], UNIX_EPOCH).output().await.unwrap();
-    assert!(cluster.list_ids().await.is_empty(), "the deleted rows are back");
+    assert_eq!(cluster.list_ids().await, [7], "the deleted rows are back");
 }
