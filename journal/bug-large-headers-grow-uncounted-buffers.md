@@ -8,13 +8,15 @@ A model tester found it while checking the limit on grown read buffers.
 
 ## Cause
 
-A connection keeps its grown read buffer. `BufferAccount::allows_keep_alive` in `http/server.rs` counted it toward `MAX_GROWN_BUFFER_COUNT` only by the size of the body.
+A connection keeps its grown read buffer. `BufferAccount::allows_keep_alive` counted it toward `MAX_GROWN_BUFFER_COUNT` only by the size of the body.
 
 ## Fix
 
 A request whose target and headers exceed 8 KiB counts too. Beyond 1,024 such connections, each of these requests needs a new one.
-Whitespace around header values is not visible after parsing, so it is not counted.
+The first fix summed the parsed fields, which lack their whitespace, so the stream now counts the received bytes. Headers above 64 KiB close the connection,
+unless it is already counted.
 
-## Test
+## Tests
 
-`limits::only_some_connections_stay_open_after_a_large_request`.
+`limits::only_some_connections_stay_open_after_a_large_request`, `limits::no_connection_stays_open_after_very_large_headers`,
+`test_idle_connections_release_the_buffers_of_large_headers`.

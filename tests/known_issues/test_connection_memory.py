@@ -3,7 +3,6 @@
 import contextlib
 import http.client
 
-import pytest
 from local_cluster import SETUP_TIMEOUT_S, build_upserts, poll_condition
 
 
@@ -11,7 +10,6 @@ class IdleConnectionsRetainedBuffers(Exception):
     pass
 
 
-@pytest.mark.xfail(raises=IdleConnectionsRetainedBuffers, strict=False, reason="depends on the allocator")
 def test_idle_connections_release_the_buffers_of_large_headers(cluster):
     """Has a tenth of the connections that exceed the headroom of 1 GiB, and allows a tenth of it."""
     connection_count, limit_mib = 800, 102

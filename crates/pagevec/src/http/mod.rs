@@ -12,6 +12,7 @@ mod idempotency;
 mod log_limiter;
 mod metric_descriptions;
 mod query_observer;
+mod read_buffers;
 mod response;
 mod result_memory;
 mod routes;

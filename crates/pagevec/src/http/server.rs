@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::Path;
 use std::pin::Pin;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -20,21 +20,17 @@ use hyper_util::service::TowerToHyperService;
 use pagevec_storage::WakeFilter;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
+use super::read_buffers::{BufferAccount, MAX_GROWN_BUFFER_COUNT};
+
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_CONNECTION_COUNT: usize = 32_768;
 const MAX_BUFFER_BYTES: usize = 256 << 10;
-/// A request grows hyper's read buffer, which then stays as long as its connection. This size covers a query vector.
-const MAX_UNCOUNTED_BODY_BYTES: u64 = 16 << 10;
-/// The initial size of that buffer.
-const MAX_UNCOUNTED_HEADER_BYTES: usize = 8 << 10;
-/// Further connections with a grown buffer are closed after their response.
-const MAX_GROWN_BUFFER_COUNT: usize = 1024;
 /// Longer than the idle timeouts of common clients and load balancers, so that they close first.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -88,7 +84,7 @@ pub async fn serve_connections(
                 }
             };
             let (tls, router, watcher) = (tls.clone(), router.clone(), connections.watcher());
-            let buffer = BufferAccount { permits: buffer_permits.clone(), permit: OnceLock::new() };
+            let buffer = BufferAccount::new(buffer_permits.clone());
             tokio::spawn(async move {
                 let _permit = permit;
                 let Some(tls) = tls else { return serve_connection(stream, router, watcher, buffer).await };
@@ -120,33 +116,15 @@ fn configure_stream(stream: TcpStream) -> std::io::Result<TcpStream> {
     Ok(stream)
 }
 
-/// Counts the read buffer of one connection toward [`MAX_GROWN_BUFFER_COUNT`].
-struct BufferAccount {
-    permits: Arc<Semaphore>,
-    permit: OnceLock<Option<OwnedSemaphorePermit>>,
-}
-
-impl BufferAccount {
-    /// Returns whether the connection may stay open after `request`.
-    fn allows_keep_alive(&self, request: &hyper::Request<Incoming>) -> bool {
-        let fields = request.headers().iter().map(|(name, value)| name.as_str().len() + value.len());
-        let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
-        let body_bytes = request.body().size_hint().upper().unwrap_or(u64::MAX);
-        (target_bytes + fields.sum::<usize>() <= MAX_UNCOUNTED_HEADER_BYTES
-            && body_bytes <= MAX_UNCOUNTED_BODY_BYTES)
-            || self.permit.get_or_init(|| self.permits.clone().try_acquire_owned().ok()).is_some()
-    }
-}
-
 async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
     watcher: Watcher,
     buffer: BufferAccount,
 ) {
-    let router = TowerToHyperService::new(router);
+    let (router, stream) = (TowerToHyperService::new(router), buffer.count_received_bytes(stream));
     let service = hyper::service::service_fn(move |request: hyper::Request<Incoming>| {
-        let should_close = !buffer.allows_keep_alive(&request);
+        let should_close = !buffer.allows_keep_alive(request.body().size_hint().upper());
         router.call(request.map(|body| DiscardOnDrop(Some(body)))).map_ok(move |mut response| {
             if should_close {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));

@@ -224,7 +224,28 @@ async fn only_some_connections_stay_open_after_a_large_request() {
     for request in [
         create_request("/healthz").header("cookie", &padding),
         create_request(&format!("/healthz?{padding}")),
+        create_request("/healthz").header("cookie", format!("x{}", " ".repeat(20_000))),
     ] {
         assert!(request.send().await.unwrap().headers().contains_key("connection"));
+    }
+}
+
+#[tokio::test]
+async fn no_connection_stays_open_after_very_large_headers() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    for padding in ["x", " "] {
+        for (byte_count, expects_close) in [(200_000, true), (20_000, false)] {
+            let api = crate::support::Api::new(&node.api.url);
+            let request = api.create_request(reqwest::Method::GET, "/healthz");
+            let response =
+                request.header("cookie", format!("x{}", padding.repeat(byte_count))).send().await.unwrap();
+            assert_eq!(response.status(), 200);
+            assert_eq!(
+                response.headers().contains_key("connection"),
+                expects_close,
+                "{byte_count} of {padding:?}"
+            );
+        }
     }
 }
