@@ -12,5 +12,6 @@ A large load that still does not fit waits for those in progress. One limit for 
 **Cost.** The next query of such a namespace loads its log again.
 
 **Remainder.** A log that was used within 10 s is dropped only for first replicas. Evicting a second replica delays no query, whereas each query would reload that log.
+Refusing writes cannot prevent it, because the logs can fill before any of them is queried.
 
-**Test.** `full_logs_of_several_namespaces_evict_no_replica`.
+**Tests.** `full_logs_of_several_namespaces_evict_no_replica`. Expected failure: `full_logs_that_are_all_queried_evict_no_second_replica`.

@@ -293,6 +293,18 @@ impl MemoryReservation {
         Ok(())
     }
 
+    /// Like [`Self::grow_to`], but instead of failing, releases the share and waits like [`MemoryPool::reserve_bytes`].
+    /// It never exceeds the capacity, since a long-lived holder would keep that right from all other requests.
+    pub async fn grow_or_wait(mut self, byte_count: usize) -> Result<Self> {
+        self.request_token = None;
+        if self.grow_to(byte_count).is_ok() {
+            return Ok(self);
+        }
+        let (pool, class) = (self.pool.clone(), self.grant.class);
+        drop(self);
+        pool.reserve_bytes(class, byte_count).await
+    }
+
     /// Like [`Self::grow_to`], but also releases any bytes beyond `byte_count`.
     pub fn resize_to(&mut self, byte_count: usize) -> Result<()> {
         self.grow_to(byte_count)?;

@@ -154,3 +154,16 @@ async fn the_read_buffers_of_pages_take_no_more_than_the_memory_of_the_node() {
     assert_eq!(loads.len(), 48);
     assert!(try_reserve(&pool, MemoryClass::Body, MIB).is_some());
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_retained_reservation_waits_to_grow_and_leaves_the_overcommit_to_requests() {
+    let pool = create_pool(0);
+    let [retained, mut request] =
+        [4, 40].map(|mib| try_reserve(&pool, MemoryClass::Body, mib * MIB).unwrap());
+    let mut growth = retained.grow_or_wait(20 * MIB).boxed();
+    assert!((&mut growth).now_or_never().is_none());
+    let _commit = try_reserve(&pool, MemoryClass::Commit, 8 * MIB).unwrap();
+    assert_eq!(request.grow_to(44 * MIB), Ok(()));
+    drop(request);
+    assert_eq!(growth.await.unwrap().get_byte_count(), 20 * MIB);
+}

@@ -57,8 +57,18 @@ pub struct LoadLimits {
     /// The pinned versions that are being loaded, or read by the queries that have waited for that load. The page cache
     /// may have no room for them.
     pub(super) pinned_versions: ByteSemaphore,
-    /// The memory of the logs of current versions that are being loaded.
-    pub(super) loading_log_bytes: Arc<AtomicU64>,
+    pub(super) log_loads: Arc<LogLoads>,
+}
+
+/// The loads of the logs of current versions.
+#[derive(Default)]
+pub(super) struct LogLoads {
+    /// The memory of those in progress.
+    pub byte_count: AtomicU64,
+    /// Rises with each section that a large load has read.
+    pub section_count: AtomicU64,
+    /// The large loads that do not fit, in the order of arrival.
+    pub queue: tokio::sync::Mutex<()>,
 }
 
 impl LoadLimits {
@@ -68,7 +78,7 @@ impl LoadLimits {
             log_reads: ByteSemaphore::new(MAX_LOG_READ_BYTES, MAX_LOG_READ_BYTES / 2),
             // With a share above half, at most one admitted version exceeds its permit.
             pinned_versions: ByteSemaphore::new(pinned_bytes, pinned_bytes / 4 * 3),
-            loading_log_bytes: Arc::default(),
+            log_loads: Arc::default(),
         }
     }
 }

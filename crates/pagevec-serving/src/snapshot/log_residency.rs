@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pagevec_cluster::Role;
 use pagevec_storage::Retention;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::cache::SnapshotCache;
 use super::log_sections::MAX_URGENT_BYTES;
@@ -18,6 +18,8 @@ const MIN_IDLE_TIME: Duration = Duration::from_secs(10);
 /// A log below this fraction of the memory is released only with its namespace.
 const MIN_RELEASED_LOG_DIVISOR: u64 = 256;
 const LOAD_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// If the large loads in progress complete no section for this time, the next one starts.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl SnapshotCache {
     /// Releases logs of other namespaces until that of `head` fits. If it still does not, a large load waits for those
@@ -26,20 +28,33 @@ impl SnapshotCache {
         let loaded_id = self.get_snapshot(namespace).and_then(|loaded| Some(loaded.head.log.last()?.id));
         let new_entries = head.log.iter().rev().take_while(|entry| Some(entry.id) > loaded_id);
         let byte_count: u64 = new_entries.map(|entry| entry.estimate_index_bytes()).sum();
-        let loading_bytes = &self.page_loader.load_limits.loading_log_bytes;
-        loop {
-            let other_bytes = loading_bytes.load(Ordering::SeqCst);
-            let is_admitted = byte_count == 0
-                || self.release_logs(other_bytes + byte_count, Some(namespace))
-                || byte_count <= MAX_URGENT_BYTES
-                || other_bytes <= MAX_URGENT_BYTES;
-            if is_admitted {
-                break;
+        let log_loads = &self.page_loader.load_limits.log_loads;
+        let get_loading_bytes = || log_loads.byte_count.load(Ordering::SeqCst);
+        let try_fit = || self.release_logs(get_loading_bytes() + byte_count, Some(namespace));
+        let must_wait = byte_count > 0 && !try_fit() && byte_count > MAX_URGENT_BYTES;
+        // It is held until this load is counted.
+        let queue_head = if must_wait { Some(log_loads.queue.lock().await) } else { None };
+        if queue_head.is_some() {
+            let get_section_count = || log_loads.section_count.load(Ordering::Relaxed);
+            let (mut section_count, mut progress_time) = (get_section_count(), Instant::now());
+            while !try_fit()
+                && get_loading_bytes() > MAX_URGENT_BYTES
+                && progress_time.elapsed() < STALL_TIMEOUT
+            {
+                sleep(LOAD_POLL_INTERVAL).await;
+                if section_count != get_section_count() {
+                    (section_count, progress_time) = (get_section_count(), Instant::now());
+                }
             }
-            sleep(LOAD_POLL_INTERVAL).await;
         }
-        loading_bytes.fetch_add(byte_count, Ordering::SeqCst);
-        scopeguard::guard((), move |()| _ = loading_bytes.fetch_sub(byte_count, Ordering::SeqCst))
+        log_loads.byte_count.fetch_add(byte_count, Ordering::SeqCst);
+        scopeguard::guard((), move |()| {
+            log_loads.byte_count.fetch_sub(byte_count, Ordering::SeqCst);
+            // The loads that seemed stalled can have ended meanwhile.
+            if must_wait {
+                self.release_logs(0, Some(namespace));
+            }
+        })
     }
 
     /// Releases the idle logs of a full node, so that it can load the second replicas that they have evicted.

@@ -1,6 +1,7 @@
 //! Loads the index sections of log objects, from the committer or from the store.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -44,6 +45,7 @@ impl SnapshotCache {
         let is_bulk = is_bulk_load(&extents);
         let loads = stream::iter(extents).map(|extent| async move {
             let index = self.read_log_section(namespace, extent, is_bulk).await?;
+            self.page_loader.load_limits.log_loads.section_count.fetch_add(is_bulk.into(), Ordering::Relaxed);
             let _reservation = self.page_loader.cache.reserve(index.get_memory_bytes() as u64);
             Result::<_>::Ok(Arc::new(ReservedLog { index, _reservation }))
         });

@@ -53,14 +53,13 @@ impl SnapshotCache {
         let pool = &self.page_loader.memory_pool;
         let limit_bytes = |byte_count: u64| (byte_count as usize).min(pool.get_max_reservation_bytes() / 2);
         let log_bytes = head.get_log_index_bytes();
-        let mut memory = pool.reserve_bytes(MemoryClass::Body, limit_bytes(log_bytes)).await?;
+        let memory = pool.reserve_bytes(MemoryClass::Body, limit_bytes(log_bytes)).await?;
         let mut cache = self.clone();
         cache.detach_page_loader();
         let mut snapshot = cache.build_snapshot(namespace, head, self.get_snapshot(namespace)).await?;
         snapshot.log_indexes.clear();
         let top_bytes = cache.page_loader.cache.get_usage().reserved_bytes;
-        memory.grow_to(limit_bytes(log_bytes + top_bytes))?;
-        Ok((snapshot, memory))
+        Ok((snapshot, memory.grow_or_wait(limit_bytes(log_bytes + top_bytes)).await?))
     }
 
     /// Reservations evict pages of any class. This directs further ones to an empty cache, which sums them, and returns
