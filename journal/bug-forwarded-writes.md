@@ -13,10 +13,10 @@ the committer advances the base with each head that lacks the request's receipt,
 
 | Rejected option | Reason |
 |---|---|
-| A call that reserves, and a second with the write | The reservation needs a lease, and a paused sender would keep it. A fetch detects that within 2 s |
+| A call that reserves, and a second with the write | It needs a lease with renewals, so it is only the fallback |
 | No base for a first attempt | A delayed first attempt could commit after its repetition |
 
 **Cost.** Two calls in protocol 5, and one more round trip between nodes. The reservation now covers the transfer, so slow links make other large writes wait
-or get 429 sooner. If the committer cannot call the sender, the write is sent in the call as before, without that bound.
+or get 429 sooner. A committer that cannot call the sender [leases the memory](bug-unreachable-sender-has-no-memory-limit.md) instead.
 
 **Tests.** `forwarded_writes` in `pagevec-node/tests/faults`.

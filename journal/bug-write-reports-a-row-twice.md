@@ -7,7 +7,7 @@
 **Cause.** The count added two overlapping sets. The list united the request's strings with parsed UUIDs. The models of the simulation and of the promise check added the counts in the same way.
 
 **Fix.** The count is that of the union, and named ids are converted to the namespace's type before the union. Both models count distinct rows.
-`rows_deleted` still counts every id of an unconditional `deletes`, also one that is absent or that the filter has just deleted.
+`rows_deleted` still counts every id of an unconditional `deletes`, also one that is absent.
 
 **Cost.** None that was measured.
 

@@ -50,7 +50,8 @@ def execute_write(table: RowTable, snapshot: np.ndarray, request: Json) -> dict[
         if "delete_condition" not in request or satisfies_condition({"id": row_id}, "delete_condition"):
             affected["deleted"].append(number := parse_id(row_id))
             snapshot[number : number + 1] = ABSENT
-    affected["patched"] = sorted(set(affected["patched"]))
+    for verb in ("patched", "deleted"):
+        affected[verb] = sorted(set(affected[verb]))
     return affected
 
 

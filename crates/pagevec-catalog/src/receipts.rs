@@ -40,7 +40,7 @@ pub struct AppliedCounts {
     pub upserted_count: u32,
     /// Number of rows patched by id, plus those patched by filter.
     pub patched_count: u32,
-    /// Number of ids deleted by name.
+    /// Number of ids deleted by name that the delete filter did not match.
     pub deleted_count: u32,
     /// Whether the filter of a partial patch matched further rows.
     pub has_remaining_rows: bool,
@@ -48,6 +48,11 @@ pub struct AppliedCounts {
 
 /// The width of each stored count, which the limits on a write with a patch or a condition guarantee.
 const COUNT_BIT_COUNT: u32 = 21;
+
+impl AppliedCounts {
+    /// The largest value of each count.
+    pub const MAX_COUNT: u32 = (1 << COUNT_BIT_COUNT) - 1;
+}
 
 impl From<AppliedCounts> for u64 {
     fn from(counts: AppliedCounts) -> Self {

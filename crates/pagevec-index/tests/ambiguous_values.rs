@@ -94,7 +94,6 @@ fn a_datetime_with_text_that_could_change_its_meaning_is_refused() {
 }
 
 #[test]
-#[should_panic(expected = "an int has no fraction")]
 fn a_fraction_that_a_float_cannot_hold_is_no_integer() {
     let schema = SchemaUpdate::from_json(&json!({"id": "uint", "vector": "[1]f32", "size": "int"})).unwrap();
     let mut request = WriteRequest { schema, ..Default::default() };
@@ -103,4 +102,18 @@ fn a_fraction_that_a_float_cannot_hold_is_no_integer() {
         request.conform(None)
     });
     outcome.expect_err("an int has no fraction");
+}
+
+#[test]
+fn only_a_number_that_loses_its_fraction_is_a_rounded_float() {
+    let integers =
+        ["0.0", "-0.000e-999", "7.000", "1.5e1", "+150E-1", "1500.0e-2", ".5e+1", "70.", "0e99999999999"];
+    let fractions = ["2251799813685248.25", "0.99999999999999999999", "-1e-400", "1e-99999999999999999999"];
+    let scaled_fractions = ["45035996273704975e-1", "450359962737049750E-2", "4.5035996273704975e+15"];
+    for text in integers.into_iter().chain(["0.1", "15e-1"]) {
+        assert_eq!(Value::parse_float(text).unwrap(), Value::Float(text.parse().unwrap()), "{text}");
+    }
+    for text in fractions.into_iter().chain(scaled_fractions) {
+        assert_eq!(Value::parse_float(text).unwrap(), Value::RoundedFloat(text.parse().unwrap()), "{text}");
+    }
 }

@@ -140,7 +140,7 @@ impl Write {
 
     /// Returns the counts of a response that reports `effects`. The request also deletes a marker.
     pub(crate) fn count_rows(&self, effects: &Effects) -> RowCounts {
-        let deleted_count = effects.deleted_ids.len()
+        let deleted_count = effects.deleted_ids.iter().filter(|id| !effects.matched_ids.contains(id)).count()
             + usize::from(self.delete_condition.is_none())
             + effects.matched_ids.len();
         [effects.upserted_ids.len() as u64, effects.count_patched_rows(), deleted_count as u64]

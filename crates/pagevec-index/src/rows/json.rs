@@ -10,7 +10,8 @@ use super::{
 };
 
 fn describe_mismatch(expected: &str, actual: &Json) -> InvalidInput {
-    InvalidInput::new(format!("expected {expected}, got {}", abbreviate_text(actual)))
+    let actual = Value::decode_rounded_float(actual).map_or_else(|| abbreviate_text(actual), abbreviate_text);
+    InvalidInput::new(format!("expected {expected}, got {actual}"))
 }
 
 impl RowId {
@@ -30,7 +31,7 @@ impl Value {
     pub fn from_json(json: &Json) -> Result<Option<Self>, InvalidInput> {
         match json {
             Json::Null => Ok(None),
-            Json::Array(elements) => {
+            Json::Array(elements) if Self::decode_rounded_float(json).is_none() => {
                 Ok(Some(Self::Array(elements.iter().map(Self::parse_scalar).collect::<Result<_, _>>()?)))
             }
             scalar => Self::parse_scalar(scalar).map(Some),
@@ -43,7 +44,27 @@ impl Value {
             .or_else(|| json.as_u64().map(Self::Uint))
             .or_else(|| json.as_f64().map(Self::Float))
             .or_else(|| json.as_bool().map(Self::Bool))
+            .or_else(|| Self::decode_rounded_float(json))
             .ok_or_else(|| describe_mismatch("a string, a number or a boolean", json))
+    }
+
+    /// Like [`Self::parse_float`], but returns the input of [`Self::from_json`]. A JSON number cannot represent
+    /// [`Self::RoundedFloat`], so that becomes `[{}, number]`, which is no valid value and needs little memory.
+    pub fn parse_float_to_json(text: &str) -> Result<Json, InvalidInput> {
+        Ok(match Self::parse_float(text)? {
+            Self::RoundedFloat(number) => json!([{}, number]),
+            value => value.to_json(),
+        })
+    }
+
+    /// Returns the [`Self::RoundedFloat`] that `json` represents, if any. See [`Self::parse_float_to_json`].
+    pub fn decode_rounded_float(json: &Json) -> Option<Self> {
+        match json.as_array()?.as_slice() {
+            [Json::Object(fields), number] if fields.is_empty() && number.is_f64() => {
+                number.as_f64().map(Self::RoundedFloat)
+            }
+            _ => None,
+        }
     }
 
     pub fn to_json(&self) -> Json {
@@ -51,7 +72,7 @@ impl Value {
             Self::Bool(value) => json!(value),
             Self::Int(value) => json!(value),
             Self::Uint(value) => json!(value),
-            Self::Float(value) => json!(value),
+            Self::Float(value) | Self::RoundedFloat(value) => json!(value),
             Self::Text(value) => json!(value),
             Self::Uuid(value) => json!(value.to_string()),
             Self::Datetime(ms) => json!(format_datetime(*ms)),

@@ -34,6 +34,9 @@ pub enum Value {
     Datetime(i64),
     /// Scalars of one type.
     Array(#[serde(deserialize_with = "deserialize_elements")] Vec<Value>),
+    /// A whole float that was parsed from a number with a fraction, and so converts to no integer type. Validation
+    /// replaces it with [`Self::Float`], so it is never stored.
+    RoundedFloat(f64),
 }
 
 /// Decodes array elements without recursion, so that deeply nested input cannot overflow the stack.
@@ -48,11 +51,30 @@ fn deserialize_elements<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Ve
         Text(String),
         Uuid(Uuid),
         Datetime(i64),
+        Array(#[serde(deserialize_with = "refuse_nested_array")] Vec<Value>),
+        RoundedFloat(f64),
     }
     #[derive(Deserialize)]
     struct Element(#[serde(with = "Scalar")] Value);
 
     Ok(Vec::<Element>::deserialize(deserializer)?.into_iter().map(|element| element.0).collect())
+}
+
+fn refuse_nested_array<'de, D: Deserializer<'de>>(_: D) -> Result<Vec<Value>, D::Error> {
+    Err(serde::de::Error::custom("an array element must be a scalar"))
+}
+
+/// Returns whether the decimal number `text`, which can have an exponent, is not an integer.
+fn has_fraction(text: &str) -> bool {
+    let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
+    let Some(last_digit_index) = mantissa.rfind(|character| matches!(character, '1'..='9')) else {
+        return false;
+    };
+    let point_index = mantissa.find('.').unwrap_or(mantissa.len());
+    let decimal_place_count =
+        last_digit_index as f64 - point_index as f64 + f64::from(last_digit_index < point_index);
+    // A float holds an exponent of any length.
+    exponent.parse().is_ok_and(|exponent: f64| decimal_place_count > exponent)
 }
 
 /// The type of a scalar value or of an array's elements.
@@ -86,7 +108,8 @@ impl Value {
             "the integer {} has more digits than a float can hold; write it as a string",
             abbreviate_text(text)
         );
-        Ok(Self::Float(number))
+        let is_rounded = number.fract() == 0.0 && has_fraction(text);
+        Ok(if is_rounded { Self::RoundedFloat(number) } else { Self::Float(number) })
     }
 
     /// The elements of an array, or the scalar itself as the only element.
@@ -114,7 +137,7 @@ impl Value {
             Self::Bool(_) => ScalarType::Bool,
             Self::Int(_) => ScalarType::Int,
             Self::Uint(_) => ScalarType::Uint,
-            Self::Float(_) => ScalarType::Float,
+            Self::Float(_) | Self::RoundedFloat(_) => ScalarType::Float,
             Self::Text(_) => ScalarType::Text,
             Self::Uuid(_) => ScalarType::Uuid,
             Self::Datetime(_) => ScalarType::Datetime,
@@ -126,7 +149,7 @@ impl Value {
     pub fn get_logical_bytes(&self) -> usize {
         match self {
             Self::Bool(_) => 1,
-            Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::Datetime(_) => 8,
+            Self::Int(_) | Self::Uint(_) | Self::Float(_) | Self::RoundedFloat(_) | Self::Datetime(_) => 8,
             Self::Uuid(_) => 16,
             Self::Text(text) => text.len(),
             Self::Array(elements) => elements.iter().map(|element| element.get_logical_bytes().max(1)).sum(),
@@ -144,6 +167,10 @@ impl Value {
     }
 
     pub(super) fn conform_scalar(&mut self, expected: ScalarType) -> Result<(), InvalidInput> {
+        if let Self::RoundedFloat(number) = *self {
+            ensure_input!(expected == ScalarType::Float, "expected {expected}, got {self}");
+            *self = Self::Float(number);
+        }
         if self.get_scalar_type() != Some(expected) {
             *self = self.convert_scalar(expected)?;
         }
@@ -246,7 +273,10 @@ impl From<ScalarType> for AttributeType {
 
 impl fmt::Display for Value {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{}", self.to_json())
+        match self {
+            Self::RoundedFloat(number) => write!(formatter, "a fraction near {number}"),
+            _ => write!(formatter, "{}", self.to_json()),
+        }
     }
 }
 

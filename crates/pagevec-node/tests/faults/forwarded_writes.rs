@@ -18,6 +18,8 @@ const NAME: &str = "documents";
 const DIMENSION: usize = 768;
 const LARGE_ROW_COUNT: u64 = 2000;
 const LARGE_WRITE_BYTES: u64 = LARGE_ROW_COUNT * DIMENSION as u64 * 4;
+const POOL_BYTES: u64 = 32 << 20;
+const UNREACHABLE_ADDRESS: &str = "node-3:1";
 
 struct Deployment {
     network: Arc<MemoryNetwork>,
@@ -30,13 +32,27 @@ async fn write_rows(node: &Node, first_id: u64, row_count: u64) -> Result<()> {
     node.write(NAME, WriteRequest { upserts, ..WriteRequest::default() }).await.map(drop)
 }
 
+fn make_third_node_unreachable(network: &MemoryNetwork, address: &str) -> Role {
+    // An indexer is never the committer.
+    let is_sender = address == UNREACHABLE_ADDRESS;
+    is_sender.then(|| network.unbind(address)).map_or(Role::Query, |()| Role::Indexer)
+}
+
 impl Deployment {
     async fn start() -> Self {
-        Self::start_with(|_, _| Role::Query).await
+        Self::start_with_pool_bytes(POOL_BYTES, |_, _| Role::Query).await
+    }
+
+    async fn start_with_unreachable_sender() -> Self {
+        Self::start_with_pool_bytes(POOL_BYTES, make_third_node_unreachable).await
+    }
+
+    fn get_unreachable_sender(&self) -> &Node {
+        &self.nodes.iter().find(|(address, _)| address == UNREACHABLE_ADDRESS).unwrap().1
     }
 
     /// Calls `prepare_node` with each bound address. It returns the role of that node.
-    async fn start_with(prepare_node: fn(&MemoryNetwork, &str) -> Role) -> Self {
+    async fn start_with_pool_bytes(pool_bytes: u64, prepare_node: fn(&MemoryNetwork, &str) -> Role) -> Self {
         let (bucket, network) =
             (Bucket::new(Environment::simulated(0)), MemoryNetwork::new(Duration::from_millis(10)));
         let mut nodes = Vec::new();
@@ -46,7 +62,7 @@ impl Deployment {
             let transport = network.bind(&address);
             let mut config = NodeConfig::new(prepare_node(&network, &address), 1 << 30, address.clone());
             config.limits.retained_receipt_count = 4;
-            config.segments.memory_pool = MemoryPoolConfig { min_bytes: 32 << 20, max_bytes: 32 << 20 };
+            config.segments.memory_pool = MemoryPoolConfig { min_bytes: pool_bytes, max_bytes: pool_bytes };
             let node = Node::start(config, store, environment, transport).await.unwrap();
             nodes.push((address, node));
         }
@@ -130,13 +146,66 @@ async fn sender_that_falls_silent_during_the_transfer_loses_its_reservation() {
 
 #[tokio::test(start_paused = true)]
 async fn large_write_of_a_node_that_accepts_no_connection_commits() {
-    let deployment = Deployment::start_with(|network, address| {
-        // An indexer is never the committer.
-        let is_sender = address == "node-3:1";
-        is_sender.then(|| network.unbind(address)).map_or(Role::Query, |()| Role::Indexer)
-    })
-    .await;
-    let (_, sender) = deployment.nodes.iter().find(|(address, _)| address == "node-3:1").unwrap();
-    write_rows(sender, 1, LARGE_ROW_COUNT).await.unwrap();
+    let deployment = Deployment::start_with_unreachable_sender().await;
+    write_rows(deployment.get_unreachable_sender(), 1, LARGE_ROW_COUNT).await.unwrap();
     assert_eq!(deployment.count_rows().await, 1 + LARGE_ROW_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn node_that_accepts_no_connection_sends_a_large_write_once_and_into_reserved_memory() {
+    const WRITE_COUNT: u64 = 3;
+    let deployment = Deployment::start_with_unreachable_sender().await;
+    let (network, sender) = (&deployment.network, deployment.get_unreachable_sender());
+    let initial_bytes = network.get_delivered_bytes();
+    // The pool has room for one of them.
+    let writes =
+        (0..WRITE_COUNT).map(|index| write_rows(sender, 1 + index * LARGE_ROW_COUNT, LARGE_ROW_COUNT));
+    let pool = deployment.get_node(0).get_memory_pool();
+    let check_reservation = async {
+        while network.get_delivered_bytes() - initial_bytes < LARGE_WRITE_BYTES / 2 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(pool.get_used_bytes() as u64 > LARGE_WRITE_BYTES, "the transfer has no reservation");
+    };
+    let (results, ()) = deployment.run_beside_small_writes(join(join_all(writes), check_reservation)).await;
+    assert_eq!(results, [Ok(()), Ok(()), Ok(())]);
+    let sent_bytes = network.get_delivered_bytes() - initial_bytes;
+    assert!(sent_bytes < WRITE_COUNT * LARGE_WRITE_BYTES * 5 / 4, "{sent_bytes} bytes were sent");
+    assert_eq!(deployment.count_rows().await, 1 + WRITE_COUNT * LARGE_ROW_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lease_of_a_silent_sender_expires() {
+    let deployment = Deployment::start_with_unreachable_sender().await;
+    let (network, pool) = (&deployment.network, deployment.get_node(0).get_memory_pool());
+    let initial_bytes = network.get_delivered_bytes();
+    let write = write_rows(deployment.get_unreachable_sender(), 1, LARGE_ROW_COUNT);
+    let isolate_sender = async {
+        while network.get_delivered_bytes() - initial_bytes < LARGE_WRITE_BYTES / 2 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        network.isolate(UNREACHABLE_ADDRESS);
+        sleep(Duration::from_secs(1)).await;
+        assert!(pool.get_used_bytes() as u64 > LARGE_WRITE_BYTES);
+        sleep(Duration::from_millis(1100)).await;
+        assert_eq!(pool.get_used_bytes(), 0);
+        network.heal();
+    };
+    assert_eq!(join(write, isolate_sender).await.0, Ok(()));
+    assert_eq!(deployment.count_rows().await, 1 + LARGE_ROW_COUNT);
+}
+
+#[tokio::test(start_paused = true)]
+async fn lease_lasts_for_a_transfer_of_several_seconds() {
+    const ROW_COUNT: u64 = 4 * LARGE_ROW_COUNT;
+    let deployment = Deployment::start_with_pool_bytes(128 << 20, make_third_node_unreachable).await;
+    let (network, pool) = (&deployment.network, deployment.get_node(0).get_memory_pool());
+    let initial_bytes = network.get_delivered_bytes();
+    let check_reservation = async {
+        while network.get_delivered_bytes() - initial_bytes < LARGE_WRITE_BYTES * 7 / 2 {
+            sleep(Duration::from_millis(10)).await;
+        }
+        assert!(pool.get_used_bytes() as u64 > 4 * LARGE_WRITE_BYTES, "the lease has expired");
+    };
+    join(write_rows(deployment.get_unreachable_sender(), 1, ROW_COUNT), check_reservation).await.0.unwrap();
 }

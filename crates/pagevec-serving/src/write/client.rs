@@ -63,6 +63,8 @@ impl CommitClient {
         backlog_timeout: Duration,
     ) -> Result<WriteOutcome> {
         let (upserted_count, deleted_count) = (request.upserts.len() as u32, request.deletes.len() as u32);
+        // Without a condition, the upserts can exceed `AppliedCounts::MAX_COUNT`.
+        let has_upsert_condition = request.conditions.upsert.is_some();
         let committed =
             self.commit_client_operation(name, Operation::Write(request), identity, backlog_timeout).await?;
         let (matched_count, max_count) = (committed.matched_count as usize, self.max_filter_delete_count);
@@ -73,7 +75,7 @@ impl CommitClient {
         });
         Ok(WriteOutcome {
             version: committed.version,
-            upserted_count: counts.upserted_count.into(),
+            upserted_count: if has_upsert_condition { counts.upserted_count } else { upserted_count }.into(),
             patched_count: counts.patched_count.into(),
             deleted_count: u64::from(counts.deleted_count) + matched_count.min(max_count) as u64,
             has_remaining_rows: matched_count > max_count || counts.has_remaining_rows,

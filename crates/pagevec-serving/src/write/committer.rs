@@ -24,8 +24,8 @@ use super::idempotency::IdempotencyStore;
 use super::import_reconciler::ImportReconciler;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
-use super::target_resolver::{TargetResolver, WriteTargets};
-use super::transfer::advance_tracked_bases;
+use super::target_resolver::TargetResolver;
+use super::transfer::{AdmittedWrite, advance_tracked_bases, take_lease};
 use crate::artifacts::Artifacts;
 use crate::head::{HeadReader, observe_stored_head};
 use crate::indexer_notifier::IndexerNotifier;
@@ -173,6 +173,8 @@ impl Committer {
     pub fn register_handler(self: &Arc<Self>) {
         self.cluster.register_method(self, Self::handle_commit);
         self.cluster.register_method(self, Self::handle_announcement);
+        self.cluster.register_method(self, Self::handle_lease_request);
+        self.cluster.register_method(self, Self::handle_lease_renewal);
     }
 
     async fn handle_commit(self: Arc<Self>, mut request: Commit) -> Result<CommitReply> {
@@ -186,11 +188,18 @@ impl Committer {
         }
         let memory = match &*request.operation {
             Operation::Write(write) => {
-                let base = match self.track_base(&namespace, request.request_id, request.base_version) {
-                    Ok(base) => base,
+                let Commit { request_id, base_version, .. } = request;
+                let admission = match take_lease(&namespace, request_id) {
+                    Some(admitted) => Ok(admitted),
+                    None => {
+                        self.admit_write(&namespace, request_id, base_version, write.get_memory_bytes())
+                            .await?
+                    }
+                };
+                let AdmittedWrite { base, memory } = match admission {
+                    Ok(admitted) => admitted,
                     Err(reply) => return Ok(*reply),
                 };
-                let memory = self.reserve_write_memory(write.get_memory_bytes()).await?;
                 request.base_version = base.get_version();
                 memory
             }
@@ -402,12 +411,12 @@ impl Committer {
                 Committed {
                     version,
                     matched_count: matches.count,
-                    matched_ids: (!pending.request.operation.omits_matched_ids()).then_some(matches.ids),
-                    applied_counts: (targets.as_ref().map(WriteTargets::count_rows)).or(pending
+                    applied_counts: matches.compute_applied_counts(targets.as_ref()).or(pending
                         .request
                         .operation
                         .get_resumed_import_id()
                         .map(Into::into)),
+                    matched_ids: (!pending.request.operation.omits_matched_ids()).then_some(matches.ids),
                     targets,
                     head: None,
                 }

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use pagevec_catalog::AppliedCounts;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{Filter, IdList, SelectMode};
+use pagevec_index::{Filter, IdList, RowId, SelectMode, WriteRequest};
+use rustc_hash::FxHashSet;
 
 use super::operation::Operation;
 use super::pending_schema::conform_write;
+use super::target_resolver::WriteTargets;
 use crate::namespace::Namespace;
 use crate::query::QueryService;
 use crate::snapshot::{Snapshot, SnapshotCache};
@@ -18,6 +21,34 @@ pub struct DeleteMatches {
     pub ids: IdList,
     /// The length of `ids`, plus one if a partial delete leaves rows.
     pub count: u32,
+    /// Set if the write also deletes some of `ids` by name: its counts without those.
+    pub disjoint_counts: Option<AppliedCounts>,
+}
+
+impl DeleteMatches {
+    /// Returns the counts that the receipt of the write needs beside [`Self::count`].
+    pub fn compute_applied_counts(&self, targets: Option<&WriteTargets>) -> Option<AppliedCounts> {
+        let Some(disjoint_counts) = self.disjoint_counts else {
+            return targets.map(WriteTargets::count_rows);
+        };
+        let counts = targets.map_or(disjoint_counts, WriteTargets::count_rows);
+        Some(AppliedCounts { deleted_count: disjoint_counts.deleted_count, ..counts })
+    }
+}
+
+/// Returns [`DeleteMatches::disjoint_counts`] for the conformed `request`. A conditional delete skips `matched_ids`.
+fn count_disjoint_rows(request: WriteRequest, matched_ids: &IdList) -> Option<AppliedCounts> {
+    if request.deletes.is_empty() || request.conditions.delete.is_some() {
+        return None;
+    }
+    let named_ids = FxHashSet::from_iter(request.deletes.into_iter().map(RowId::into_shortest_form));
+    let overlap_count =
+        matched_ids.iter().map(RowId::into_shortest_form).filter(|id| named_ids.contains(id)).count();
+    (overlap_count > 0).then(|| AppliedCounts {
+        upserted_count: (request.upserts.len() as u32).min(AppliedCounts::MAX_COUNT),
+        deleted_count: (named_ids.len() - overlap_count) as u32,
+        ..AppliedCounts::default()
+    })
 }
 
 /// Finds the rows that a swap deletes by filter, which must be at most `max_row_count`.
@@ -43,9 +74,9 @@ impl DeleteMatcher {
         };
         let allows_partial_delete = request.allows_partial_delete;
         // The filter may name attributes that only the request or a committed import has.
-        let conform = move || conform_write(&base, &mut request).map(|_| request.delete_filter);
-        let filter =
-            self.query_service.environment.compute(conform).await?.expect("the request has a filter");
+        let conform = move || conform_write(&base, &mut request).map(|_| request);
+        let mut request = self.query_service.environment.compute(conform).await?;
+        let filter = request.delete_filter.take().expect("the request has a filter");
         let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
         if allows_partial_delete {
             self.check_delete_backlog(&snapshot)?;
@@ -75,7 +106,12 @@ impl DeleteMatcher {
         }
         let count = reply.ids.len() as u32;
         reply.ids.truncate(max_count);
-        Ok(DeleteMatches { ids: reply.ids, count })
+        let create_matches = move || DeleteMatches {
+            disjoint_counts: count_disjoint_rows(request, &reply.ids),
+            ids: reply.ids,
+            count,
+        };
+        Ok(self.query_service.environment.compute(create_matches).await)
     }
 
     /// Fails until the previous step of a partial delete is indexed, so that the steps cannot fill the log, which

@@ -51,7 +51,7 @@ pub struct Committed {
     pub(super) matched_count: u32,
     /// `None` if the request omits them, or if only a receipt tells of a commit whose delete filter matched any row.
     pub(super) matched_ids: Option<IdList>,
-    /// Set if the write has a patch or a condition.
+    /// Set if the write has a patch or a condition, or deletes a row both by its id and by its filter.
     pub(super) applied_counts: Option<AppliedCounts>,
     /// The ids behind `applied_counts`, unless only a receipt tells of the commit.
     pub(super) targets: Option<WriteTargets>,

@@ -1,7 +1,8 @@
 //! Writes that the committer fetches from their sender once it has memory for them.
 //!
 //! A sender includes writes in its calls only up to a small total. It announces any other write, and keeps it until
-//! the committer has answered. See `journal/bug-forwarded-writes.md`.
+//! the committer has answered. If the committer cannot call it, it leases that memory and then sends the write. See
+//! `journal/bug-forwarded-writes.md`.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -14,18 +15,21 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::committer::Committer;
 use super::operation::Operation;
 use super::protocol::{Commit, CommitReply, Committed};
+use crate::memory_pool::MemoryReservation;
 use crate::namespace::Namespace;
 use crate::state::StoredHead;
 
 /// The time for which a sender that does not respond keeps its reservation.
 const SENDER_RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A [`Commit`] of a write, without that write.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct AnnounceWrite {
     namespace: Arc<str>,
     request_id: u64,
@@ -50,6 +54,50 @@ struct FetchWrite {
 impl Rpc for FetchWrite {
     const METHOD: &'static str = "write.fetch";
     type Reply = Arc<Operation>;
+}
+
+/// Reserves the memory of a write until its [`Commit`] arrives, or for [`SENDER_RESPONSE_TIMEOUT`] after the last renewal.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AcquireLease(AnnounceWrite);
+
+impl Rpc for AcquireLease {
+    const METHOD: &'static str = "write.acquire_lease";
+    /// `None` if the memory is reserved.
+    type Reply = Option<CommitReply>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct RenewLease {
+    namespace: Arc<str>,
+    request_id: u64,
+}
+
+impl Rpc for RenewLease {
+    const METHOD: &'static str = "write.renew_lease";
+    type Reply = ();
+}
+
+/// What the committer holds for a write that it has not queued yet.
+pub(super) struct AdmittedWrite {
+    pub base: Arc<TrackedBase>,
+    pub memory: MemoryReservation,
+}
+
+/// The leases of one namespace and their expirations, by request id.
+#[derive(Default)]
+struct Leases(Mutex<FxHashMap<u64, (AdmittedWrite, Instant)>>);
+
+/// Ends the lease of `request_id`, and returns what it held.
+pub(super) fn take_lease(namespace: &Namespace, request_id: u64) -> Option<AdmittedWrite> {
+    namespace.get_state::<Leases>().0.lock().remove(&request_id).map(|(write, _)| write)
+}
+
+async fn expire_lease(namespace: Arc<Namespace>, request_id: u64) {
+    let get_expiration = || Some(namespace.get_state::<Leases>().0.lock().get(&request_id)?.1);
+    while let Some(expiration) = get_expiration().filter(|expiration| *expiration > Instant::now()) {
+        sleep_until(expiration).await;
+    }
+    take_lease(&namespace, request_id);
 }
 
 /// Sends the operations of one node to committers.
@@ -101,11 +149,41 @@ impl CommitSender {
             sender_id,
             memory_bytes,
         };
-        let start_time = tokio::time::Instant::now();
-        match self.cluster.call(committer, announcement, timeout).await? {
+        let deadline = Instant::now() + timeout;
+        match self.cluster.call(committer, announcement.clone(), timeout).await? {
             Some(reply) => Ok(reply),
             // The committer cannot call a node that has expired, or that accepts no connection from it.
-            None => self.cluster.call(committer, request, timeout.saturating_sub(start_time.elapsed())).await,
+            None => self.send_under_lease(committer, announcement, request, deadline).await,
+        }
+    }
+
+    async fn send_under_lease(
+        &self,
+        committer: &Member,
+        announcement: AnnounceWrite,
+        request: Commit,
+        deadline: Instant,
+    ) -> Result<CommitReply> {
+        let get_timeout = || deadline.saturating_duration_since(Instant::now());
+        match self.cluster.call(committer, AcquireLease(announcement), get_timeout()).await {
+            Ok(Some(reply)) => return Ok(reply),
+            // Earlier builds of protocol 5 lack the method. If the committer is unreachable, the next call fails too.
+            Err(error) if error.code != ErrorCode::NodeUnreachable => return Err(error),
+            _ => {}
+        }
+        let (namespace, request_id) = (request.namespace.clone(), request.request_id);
+        let renew_lease = async {
+            loop {
+                sleep(LEASE_RENEWAL_INTERVAL).await;
+                let renewal = RenewLease { namespace: namespace.clone(), request_id };
+                // Without a lease, the committer reserves the memory when the write has arrived.
+                self.cluster.call(committer, renewal, get_timeout()).await.ok();
+            }
+        };
+        tokio::select! {
+            biased;
+            reply = self.cluster.call(committer, request, get_timeout()) => reply,
+            reply = renew_lease => reply,
         }
     }
 }
@@ -143,7 +221,7 @@ pub(super) fn advance_tracked_bases(namespace: &Namespace, stored: &StoredHead) 
 impl Committer {
     /// Tracks the base of a request until the result is dropped. Returns the reply instead if the newest head that this
     /// node has stored decides the request.
-    pub(super) fn track_base(
+    fn track_base(
         &self,
         namespace: &Namespace,
         request_id: u64,
@@ -175,6 +253,20 @@ impl Committer {
         Ok(base)
     }
 
+    /// Reserves the memory for a write of `write_bytes`. Returns the reply instead if a stored head decides the request.
+    pub(super) async fn admit_write(
+        &self,
+        namespace: &Namespace,
+        request_id: u64,
+        base_version: u64,
+        write_bytes: usize,
+    ) -> Result<Result<AdmittedWrite, Box<CommitReply>>> {
+        Ok(match self.track_base(namespace, request_id, base_version) {
+            Ok(base) => Ok(AdmittedWrite { base, memory: self.reserve_write_memory(write_bytes).await? }),
+            Err(reply) => Err(reply),
+        })
+    }
+
     pub(super) async fn handle_announcement(
         self: Arc<Self>,
         announcement: AnnounceWrite,
@@ -186,11 +278,11 @@ impl Committer {
         namespace.observe_published_version(min_version);
         let sender = self.cluster.get_members().iter().find(|member| member.id == sender_id).cloned();
         let Some(sender) = sender else { return Ok(None) };
-        let base = match self.track_base(&namespace, request_id, base_version) {
-            Ok(base) => base,
-            Err(reply) => return Ok(Some(*reply)),
-        };
-        let memory = self.reserve_write_memory(memory_bytes).await?;
+        let AdmittedWrite { base, memory } =
+            match self.admit_write(&namespace, request_id, base_version, memory_bytes).await? {
+                Ok(write) => write,
+                Err(reply) => return Ok(Some(*reply)),
+            };
         let (fetch, timeout) = (FetchWrite { request_id }, self.limits.write_timeout);
         let fetch = self.cluster.call_with_response_timeout(&sender, fetch, timeout, SENDER_RESPONSE_TIMEOUT);
         let Ok(operation) = fetch.await else { return Ok(None) };
@@ -198,5 +290,29 @@ impl Committer {
         drop(base);
         let request = Commit { namespace: name, request_id, base_version, min_version, operation, identity };
         self.queue_request(namespace, request, memory).await.map(Some)
+    }
+
+    pub(super) async fn handle_lease_request(
+        self: Arc<Self>,
+        AcquireLease(announcement): AcquireLease,
+    ) -> Result<Option<CommitReply>> {
+        let AnnounceWrite { namespace, request_id, base_version, memory_bytes, .. } = announcement;
+        let namespace = self.namespaces.open(&namespace)?;
+        let write = match self.admit_write(&namespace, request_id, base_version, memory_bytes).await? {
+            Ok(write) => write,
+            Err(reply) => return Ok(Some(*reply)),
+        };
+        let expiration = Instant::now() + SENDER_RESPONSE_TIMEOUT;
+        namespace.get_state::<Leases>().0.lock().insert(request_id, (write, expiration));
+        self.cluster.spawn(expire_lease(namespace, request_id));
+        Ok(None)
+    }
+
+    pub(super) async fn handle_lease_renewal(self: Arc<Self>, renewal: RenewLease) -> Result<()> {
+        let namespace = self.namespaces.open(&renewal.namespace)?;
+        if let Some((_, expiration)) = namespace.get_state::<Leases>().0.lock().get_mut(&renewal.request_id) {
+            *expiration = Instant::now() + SENDER_RESPONSE_TIMEOUT;
+        }
+        Ok(())
     }
 }

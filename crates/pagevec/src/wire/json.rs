@@ -81,12 +81,13 @@ fn correct_floats(json: &mut Json, text: &str) -> anyhow::Result<()> {
     if !contains_float(json) {
         return Ok(());
     }
+    anyhow::ensure!(Value::decode_rounded_float(json).is_none(), "an array element must not be an object");
     if let Json::Array(elements) = json {
         for (element, raw) in elements.iter_mut().zip(serde_json::from_str::<Vec<&RawValue>>(text)?) {
             correct_floats(element, raw.get())?;
         }
     } else {
-        *json = Value::parse_float(text)?.to_json();
+        *json = Value::parse_float_to_json(text)?;
     }
     Ok(())
 }

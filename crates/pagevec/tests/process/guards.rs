@@ -255,7 +255,6 @@ async fn the_route_of_an_import_releases_no_export() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "rows_deleted counts id 1 twice")]
 async fn a_row_that_both_a_filter_and_its_id_delete_counts_once() {
     let store = start_store();
     let node = Node::start(&store, &[]).await;
@@ -265,4 +264,65 @@ async fn a_row_that_both_a_filter_and_its_id_delete_counts_once() {
     let response = node.api.post_body("docs", body).await.expect_success();
     assert_eq!(response["deleted_ids"], json!([1, 2]));
     assert_eq!(response["rows_deleted"], 2, "rows_deleted counts id 1 twice");
+}
+
+#[tokio::test]
+async fn the_overlap_of_deletes_counts_once_with_long_ids_patches_and_repeated_keys() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    // Over 1,024 matches are returned as digests.
+    let format_ids =
+        |indexes: std::ops::Range<u32>| Vec::from_iter(indexes.map(|index| format!("{index:0100}")));
+    let create_row = |id: &String| json!({"id": id, "vector": [1, 2], "matter": "a"});
+    let extra_fields = [
+        ("upsert_rows", json!([{"id": "new", "vector": [1, 2]}]), 1),
+        ("patch_rows", json!([{"id": "absent", "matter": "b"}]), 0),
+    ];
+    for (field, rows, upserted_count) in extra_fields {
+        let upsert_rows = Vec::from_iter(format_ids(0..1500).iter().map(create_row));
+        node.api.post_body("docs", json!({"upsert_rows": upsert_rows})).await.expect_success();
+        let body = json!({"delete_by_filter": ["matter", "Eq", "a"], "deletes": format_ids(1400..1510), field: rows});
+        for _ in 0..2 {
+            let request = node.api.create_request(reqwest::Method::POST, "/v2/namespaces/docs");
+            let request = request.header("idempotency-key", field).body(body.to_string());
+            let response = crate::support::Reply::receive(request).await.expect_success();
+            assert_eq!(response["rows_deleted"], 1510, "{field}");
+            assert_eq!(response["rows_affected"], 1510 + upserted_count, "{field}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_a_float_attribute_accepts_a_fraction_that_rounds_to_an_integer() {
+    let store = start_store();
+    // One of them forwards its writes.
+    let nodes = futures::future::join_all([0, 1].map(|_| Node::start(&store, &[]))).await;
+    let schema = json!({"size": "int", "sizes": "[]uint", "score": "float", "scores": "[]float"});
+    for node in &nodes {
+        let post_text = async |path, text: &str| {
+            node.api.post_body(path, text.replace("NUMBER", "0.99999999999999999999")).await
+        };
+        let row = r#"{"id": 1, "vector": [1], "size": 1.0, "score": NUMBER, "scores": [2, NUMBER]}"#;
+        post_text("docs", &format!(r#"{{"upsert_rows": [{row}], "schema": {schema}}}"#))
+            .await
+            .expect_success();
+        let query =
+            r#"{"limit": 1, "filters": ["score", "Eq", NUMBER], "include_attributes": ["score", "scores"]}"#;
+        let rows = post_text("docs/query", query).await.expect_success()["rows"].take();
+        assert_eq!(rows, json!([{"id": 1, "score": 1.0, "scores": [2.0, 1.0]}]));
+        for (path, body) in [
+            ("docs", r#"{"upsert_rows": [{"id": 2, "vector": [1], "size": NUMBER}]}"#),
+            ("docs", r#"{"upsert_columns": {"id": [2], "vector": [[1]], "sizes": [[2, NUMBER]]}}"#),
+            ("docs", r#"{"patch_rows": [{"id": 1, "size": NUMBER}]}"#),
+            ("docs", r#"{"delete_by_filter": ["size", "Lte", NUMBER]}"#),
+            ("docs", r#"{"delete_by_filter": ["id", "In", [5, NUMBER]]}"#),
+            ("docs", r#"{"deletes": [NUMBER]}"#),
+            ("docs", r#"{"deletes": [1], "delete_condition": ["size", "Eq", NUMBER]}"#),
+            ("docs/query", r#"{"limit": 1, "filters": ["Not", ["size", "Gt", NUMBER]]}"#),
+        ] {
+            let reply = post_text(path, body).await;
+            assert!(reply.status == 400 && reply.body.to_string().contains("a fraction near 1"), "{body}");
+        }
+        assert_eq!(post_text("docs", r#"{"patch_rows": [{"id": 1, "score": [{}, 1.0]}]}"#).await.status, 400);
+    }
 }

@@ -34,7 +34,7 @@ impl<'a> Key<'a> {
             Value::Bool(value) => Self::Number(u64::from(*value)),
             Value::Int(value) | Value::Datetime(value) => Self::Number(value.cast_unsigned() ^ SIGN_BIT),
             Value::Uint(value) => Self::Number(*value),
-            Value::Float(value) => {
+            Value::Float(value) | Value::RoundedFloat(value) => {
                 // Adding zero turns -0.0 into 0.0, which compares equal to it.
                 let bits = (value + 0.0).to_bits();
                 Self::Number(if bits & SIGN_BIT == 0 { bits | SIGN_BIT } else { !bits })

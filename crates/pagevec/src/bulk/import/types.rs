@@ -65,7 +65,7 @@ impl DatetimeUnit {
             Value::Int(number) => i128::from(number) * self as i128,
             Value::Uint(number) => i128::from(number) * self as i128,
             // A float resolves about a microsecond, so 0.123 s may be stored as 0.1229999.
-            Value::Float(number) => {
+            Value::Float(number) | Value::RoundedFloat(number) => {
                 ((number * (f64::from(self as u32) / 1e3)).round() as i128).saturating_mul(1_000)
             }
             Value::Array(ref elements) => {
