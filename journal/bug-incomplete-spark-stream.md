@@ -12,7 +12,7 @@ another resume key, so that following it undid later deletes.
 size. A list of single files still selects a subset. Before a refusal, the command looks for a committed import of the same files. If
 there is one, the message says so, and advises against importing them again.
 
-**Limit.** A copy that drops the empty `_spark_metadata/` cannot be told from batch output. The `added` lists of Databricks are not compared, because no real log was available.
+**Limit.** A copy that drops the empty `_spark_metadata/` cannot be told from batch output. A file in an `added` list of Databricks may be missing, because its vacuum deletes files, and no real log was available.
 
 **Cost.** A refusal in an existing namespace opens and aborts a job.
 

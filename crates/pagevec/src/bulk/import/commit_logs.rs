@@ -26,6 +26,8 @@ struct CommitLog {
     stream_entries: Option<BTreeMap<String, StreamEntry>>,
     removed_names: BTreeSet<String>,
     uncommitted_job_ids: Vec<String>,
+    /// The files of this directory that each committed job has added, by job id.
+    added_names: BTreeMap<String, BTreeSet<String>>,
 }
 
 #[derive(Deserialize)]
@@ -37,6 +39,7 @@ struct StreamEntry {
 
 #[derive(Deserialize)]
 struct JobCommit {
+    added: Option<BTreeSet<String>>,
     #[serde(default)]
     removed: Vec<String>,
 }
@@ -52,6 +55,11 @@ struct LogListing {
 
 fn get_file_name(path: &str) -> &str {
     path.rsplit('/').next().unwrap_or(path)
+}
+
+/// Returns the id of the Databricks job that has written the file `name`.
+fn parse_job_id(name: &str) -> Option<&str> {
+    Some(name.split_once("-tid-")?.1.split_once('-')?.0)
 }
 
 pub fn is_log_file(relative_path: &str) -> bool {
@@ -82,10 +90,11 @@ impl CommitLog {
                 if !files.contains_key(&format!("_committed_{job_id}")) {
                     log.uncommitted_job_ids.push(job_id.to_owned());
                 }
-            } else if path.starts_with("_committed_") && file.size > 0 {
+            } else if let Some(job_id) = path.strip_prefix("_committed_").filter(|_| file.size > 0) {
                 let commit: JobCommit =
                     serde_json::from_reader(file.create_reader()).with_context(describe_error)?;
                 log.removed_names.extend(commit.removed);
+                log.added_names.extend(commit.added.map(|names| (job_id.to_owned(), names)));
             } else if parse_batch_number(path) >= Some(first_batch_number) {
                 log.add_batch(file).with_context(describe_error)?;
             }
@@ -113,7 +122,14 @@ impl CommitLog {
         let has_size = |entry: &StreamEntry| entry.size.is_none_or(|logged_size| logged_size == size);
         self.stream_entries.as_ref().is_some_and(|entries| !entries.get(name).is_some_and(has_size))
             || self.removed_names.contains(name)
-            || self.uncommitted_job_ids.iter().any(|job_id| name.contains(&format!("-tid-{job_id}-")))
+            || self.uncommitted_job_ids.iter().any(|job_id| parse_job_id(name) == Some(job_id))
+    }
+
+    /// Whether a committed job has written the file `name` of this directory, but does not list it.
+    fn is_from_failed_task(&self, name: &str) -> bool {
+        parse_job_id(name)
+            .and_then(|job_id| self.added_names.get(job_id))
+            .is_some_and(|names| !names.contains(name))
     }
 
     /// Returns the name and the writer's path of each current file of the streaming query, whose log is in
@@ -259,6 +275,7 @@ pub async fn find_log_mismatch(
         .zip(&locations)
         .filter(|(file, (name, directories))| {
             directories.iter().any(|directory| logs[directory].excludes_file(name, file.size))
+                || directories.first().is_some_and(|directory| logs[directory].is_from_failed_task(name))
         })
         .map(|(file, _)| file.name.to_string())
         .collect();

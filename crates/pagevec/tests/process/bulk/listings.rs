@@ -218,6 +218,19 @@ async fn overwritten_and_uncommitted_files_of_databricks_jobs_are_refused() {
 }
 
 #[tokio::test]
+async fn the_file_of_a_failed_task_of_a_committed_databricks_job_is_refused() {
+    let files = [
+        ("day=1/part-0-tid-1-a.csv", "id,vector\n1,[1]"),
+        ("day=1/part-0-tid-1-b.csv", "id,vector\n2,[1]"),
+        ("day=1/part-0-tid-11-c.csv", "id,vector\n3,[1]"),
+        ("day=1/_committed_1", r#"{"added":["part-0-tid-1-b.csv"],"removed":[]}"#),
+        // A commit lists only the files of its own directory.
+        ("_committed_1", r#"{"added":[],"removed":[]}"#),
+    ];
+    check_refused_files(&files, &["day=1/part-0-tid-1-a.csv"], &[2, 3]).await;
+}
+
+#[tokio::test]
 async fn an_export_accepts_a_prefix_with_an_empty_marker() {
     let store = start_store();
     let node = Node::start(&store, &["--role", "query"]).await;
