@@ -6,8 +6,14 @@
 
 **Cause.** The check of an earlier import ignores that an import between the two replaces its row. And `preexisting_ids` has a visible row that a pending import has replaced.
 
-**Open.** The answer depends on whether the earlier imports are published or cancelled, which is decided later. Ignoring their ids would miss a conflict after a cancellation.
-An exact check needs each publication to store, for each later import, the ids that it has removed. That was not attempted.
+**Fix.** The answer depends on which earlier imports are published, so ignoring their ids would miss a conflict after a cancellation. Before its publication, an
+import therefore stores the ids that it shares with a later one as a checkpoint of that one, divided into live and deleted ones. The later check reads those of the
+published imports in order, and the last with an id decides it. An import still refuses the later one at once unless both another import and a filter lie between them.
 
-**Test.** Expected failures: `an_id_that_a_filter_deletes_from_the_last_of_two_pending_imports_is_no_conflict` and
-`an_id_that_a_filter_deletes_from_a_pending_import_is_no_conflict_despite_a_later_write`.
+**Cost.** One GET for each import that was pending at the commit, and one PUT if a filter lies between the commits.
+
+**Open.** Both lists are limited to about a million ids, to bound the leader's memory. Beyond that the import is refused as before.
+
+**Test.** `conflicts_behind_pending_imports_and_filters_equal_those_of_a_serial_execution`, `a_conflict_remains_if_the_import_whose_row_a_filter_deletes_is_cancelled`,
+`an_id_that_a_filter_deletes_from_the_last_of_two_pending_imports_is_no_conflict` and `an_id_that_a_filter_deletes_from_a_pending_import_is_no_conflict_despite_a_later_write`.
+`any_number_of_ids_that_a_filter_deletes_from_a_pending_import_are_no_conflict` is expected to fail.

@@ -15,7 +15,7 @@ Model testers of imports, stores and upgrades reported these without a reproduct
 | The namespace `..` cannot be exported | Fixed: `bug-namespace-of-dots.md` |
 | `_spark_metadata` and `_committed_` directories keep superseded files | Fixed: `bug-uncommitted-spark-files.md` |
 | Back-to-back imports suspend compaction | Not reproduced. With four replacing imports always open for 150 s beside writes, on 20,000 rows, the last 64 publications had 1 to 5 runs. Compactions start when an import ends, and the next one freezes runs only after its build |
-| A committed import with a lost object blocks later ones | It fails with its cause and the remedy, and continues if the object is restored: `import_with_a_lost_part_reports_it_until_the_part_is_restored`. Ending it automatically would discard committed rows because of a fault that may be temporary |
+| A committed import with a lost object blocks later ones | Fixed: `bug-import-with-lost-object-never-ends.md` |
 | An export stalls on a paused indexer | Not reproduced in one run of a later build: 6.2 s against 5.3 s. The code still waits up to 120 s for a node that pauses within a request |
 
 Not tried: the recall of one keyword on unconverted runs of 0.1.0, the reads of the recall check on near-identical vectors with long texts, the memory

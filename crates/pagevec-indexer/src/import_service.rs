@@ -266,6 +266,13 @@ impl ImportService {
         if let Some(version) = head.find_import_version(job_id) {
             return Ok(ImportStatus::Done { version });
         }
+        if head.refused_imports.contains(&(job_id, 0)) {
+            let message = format!(
+                "import {job_id} was not applied: an object that it needs stayed missing or damaged, as the indexer's \
+                 log shows; import the rows again"
+            );
+            return Err(Error::new(ErrorCode::CorruptData, message));
+        }
         if let Some((_, conflict_count)) = head.refused_imports.iter().find(|(id, _)| *id == job_id) {
             let message = format!(
                 "import {job_id} was not applied: it would replace at least {conflict_count} existing rows of \

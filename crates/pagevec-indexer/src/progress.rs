@@ -50,12 +50,15 @@ struct FailedAttempt {
     import_id: u64,
     error: Error,
     time: Instant,
+    /// The time of the first of the consecutive attempts that have failed in this way.
+    first_time: Instant,
     /// One failure can come from an object that a publication has retired, or from corruption in transit.
     is_repeated: bool,
 }
 
 impl ImportFailure {
-    pub fn record_error(&self, import_id: u64, error: &Error) {
+    /// Returns the time for which the attempts have failed on the same missing or damaged object.
+    pub fn record_error(&self, import_id: u64, error: &Error) -> Duration {
         // `VersionRetired` is a missing object.
         if matches!(error.code, ErrorCode::VersionRetired | ErrorCode::CorruptData | ErrorCode::Internal) {
             let mut last = self.0.lock();
@@ -64,9 +67,14 @@ impl ImportFailure {
                 (last.import_id, last.error.code) == (import_id, error.code)
                     && (error.code == ErrorCode::Internal || last.error == *error)
             });
-            *last =
-                Some(FailedAttempt { import_id, error: error.clone(), time: Instant::now(), is_repeated });
+            let time = Instant::now();
+            let first_time = last.as_ref().filter(|_| is_repeated).map_or(time, |last| last.first_time);
+            *last = Some(FailedAttempt { import_id, error: error.clone(), time, first_time, is_repeated });
+            if error.code != ErrorCode::Internal {
+                return time - first_time;
+            }
         }
+        Duration::ZERO
     }
 
     /// Returns the job id and the error of an import that keeps failing.

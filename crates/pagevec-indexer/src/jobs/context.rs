@@ -75,6 +75,8 @@ pub struct JobFactory {
 pub struct Job {
     pub ticket: JobTicket,
     pub config: Arc<IndexerConfig>,
+    /// The time after which an import that lacks an object is discarded.
+    pub job_lifetime: Duration,
     pub term: Arc<Term>,
     pub locks: watch::Sender<RunLocks>,
     pub steps: StepRunner,
@@ -103,6 +105,7 @@ impl JobFactory {
         Job {
             ticket: JobTicket { number, start: Instant::now(), is_flush: kind == JobKind::Flush },
             config: services.config.clone(),
+            job_lifetime: services.flush_policy.limits.job_lifetime,
             term: term.clone(),
             locks: self.locks.clone(),
             steps: StepRunner::new(services.worker_pool.clone(), artifacts, output_ids, mode),

@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 use super::context::Job;
 use super::import_conflicts::ConflictCheck;
 use super::import_publication::{BuiltImport, publish_import};
+use super::pending_conflicts::list_earlier_imports;
 use crate::AUDIT_LOG_TARGET;
 use crate::deduplication::{DeduplicationPlan, list_import_sources};
 use crate::namespace_copy::release_copy_exports;
@@ -38,8 +39,15 @@ pub async fn run_import(
         log_publication(&job, &built, copy.map(|copy| copy.source)).await;
         Ok(())
     };
-    let result = publish.await;
-    result.inspect_err(|error| job.term.namespace.get_state::<ImportFailure>().record_error(import_id, error))
+    let Err(error) = publish.await else { return Ok(()) };
+    // Until then the object can be restored. Later imports, patches and purges wait for the import.
+    if job.term.namespace.get_state::<ImportFailure>().record_error(import_id, &error) > job.job_lifetime {
+        job.term.commit_control(Control::RefuseImport { job_id: import_id, conflict_count: 0 }).await?;
+        let namespace = &job.term.namespace.name;
+        tracing::error!(%error, %namespace, import_id, "discarded an import that lacks an object");
+        return Err(create_missing_job_error(import_id));
+    }
+    Err(error)
 }
 
 /// Writes the audit line. Those of the import's requests have the same job id, and the name of the key.
@@ -60,7 +68,11 @@ async fn build_import(
     mut commit: ImportCommit,
 ) -> Result<BuiltImport> {
     let has_rows = !input.index.manifest.runs.is_empty();
-    if commit.conflict_policy == ConflictPolicy::Fail && (has_rows || commit.write_set_version.is_some()) {
+    let has_earlier_import =
+        list_earlier_imports(&job.term.namespace.get_newest_head(), commit).next().is_some();
+    if commit.conflict_policy == ConflictPolicy::Fail
+        && (has_rows || commit.write_set_version.is_some() || has_earlier_import)
+    {
         refuse_conflicting_import(job, import_id, commit.part_count).await?;
     }
     // After a failure, the publication looks for replaced rows as usual.

@@ -11,6 +11,7 @@ use pagevec_serving::state::find_import_commit;
 use rustc_hash::FxHashSet;
 
 use super::context::Job;
+use super::pending_conflicts::{SharedIds, format_step_name, list_earlier_imports};
 use crate::delete_resolver::WriteStream;
 
 /// Ids in their shortest form.
@@ -44,9 +45,14 @@ impl ConflictCheck<'_> {
 
     /// Returns a lower bound on the ids of the import that had a row at its commit, and 0 only if there are none.
     pub async fn count_conflicts(&self) -> Result<u64> {
+        let (live_ids, deleted_ids) = self.read_shared_ids().await?;
+        if !live_ids.is_empty() {
+            return Ok(live_ids.len() as u64);
+        }
         let (mut imported_ids, batch_id_count) =
             (self.read_imported_ids(), self.job.config.max_select_id_count);
-        while let Some(ids) = self.find_indexed_ids(&mut imported_ids, batch_id_count).await? {
+        while let Some(mut ids) = self.find_indexed_ids(&mut imported_ids, batch_id_count).await? {
+            ids.retain(|id| !deleted_ids.contains(id));
             if let count @ 1.. = self.count_rows_at_commit(ids).await? {
                 return Ok(count);
             }
@@ -59,7 +65,8 @@ impl ConflictCheck<'_> {
             while removed_ids.len() < batch_id_count
                 && let Some(mut writes) = later_writes.try_next().await?
             {
-                removed_ids.extend(writes.take_preexisting_ids());
+                removed_ids
+                    .extend(writes.take_preexisting_ids().into_iter().filter(|id| !deleted_ids.contains(id)));
             }
             if removed_ids.is_empty() {
                 return Ok(0);
@@ -72,6 +79,28 @@ impl ConflictCheck<'_> {
                 return Ok(count);
             }
         }
+    }
+
+    /// Returns the ids that had a row at the commit, and those that had none, as far as the imports that were pending
+    /// then decide it. The last of those with an id does.
+    async fn read_shared_ids(&self) -> Result<(IdBatch, IdBatch)> {
+        let (steps, head) = (&self.job.steps, self.job.term.confirm_head().await?);
+        let (mut live_ids, mut deleted_ids) = (IdBatch::default(), IdBatch::default());
+        for import_id in
+            Vec::from_iter(list_earlier_imports(&head, find_import_commit(&head, self.import_id)?))
+        {
+            let step_name = format_step_name(import_id);
+            if steps.has_checkpoint(&step_name).await? {
+                let shared = steps.run_once(&step_name, async { Ok(SharedIds::default()) }).await?;
+                // A live id is a conflict until a later import deletes it, so it need not leave `deleted_ids`.
+                live_ids.extend(shared.live_ids);
+                for id in shared.deleted_ids {
+                    live_ids.remove(&id);
+                    deleted_ids.insert(id);
+                }
+            }
+        }
+        Ok((live_ids, deleted_ids))
     }
 
     /// Each of `ids` has had a row at some version since the commit. The first write set with an id tells whether that

@@ -1,18 +1,41 @@
 //! The check of a built import against the later ones with `on_conflict: fail`.
 //!
-//! Its publication omits the rows that later writes supersede, so their own checks would not find those ids.
+//! Its publication omits the rows that later writes supersede, so their own checks would not find those ids. They
+//! would also take a replaced row for an existing one, although a filter has deleted its replacement.
 
 use futures::TryStreamExt;
 use pagevec_catalog::RunPositions;
 use pagevec_error::Result;
-use pagevec_index::Filter;
+use pagevec_index::{Filter, RowId};
 use pagevec_serving::later_writes::read_later_writes;
-use pagevec_serving::state::find_import_commit;
+use pagevec_serving::state::{Head, ImportCommit, find_import_commit, list_committed_imports};
 use pagevec_serving::{RunSet, Snapshot};
+use pagevec_storage::Priority;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use super::context::Job;
+use crate::checkpoints::Checkpoints;
 use crate::delete_resolver::{WriteStream, contains_position};
+
+/// Ids that an import shares with a later one, and that no write between their commits names, in their shortest form.
+/// It is a checkpoint of the later import, and counts only if the earlier one is published.
+#[derive(Default, Serialize, Deserialize)]
+pub struct SharedIds {
+    /// Those whose imported row no filter between the commits matches.
+    pub live_ids: Vec<RowId>,
+    /// The others, as far as the limit on ids allows.
+    pub deleted_ids: Vec<RowId>,
+}
+
+pub fn format_step_name(earlier_import_id: u64) -> String {
+    format!("shared_ids/{earlier_import_id}")
+}
+
+/// Lists the imports that were pending at `commit` and have been published, in that order.
+pub fn list_earlier_imports(head: &Head, commit: ImportCommit) -> impl Iterator<Item = u64> {
+    head.finished_imports.iter().filter(move |(_, version)| *version > commit.version).map(|(id, _)| *id)
+}
 
 pub struct PendingConflictCheck<'a> {
     pub job: &'a Job,
@@ -25,7 +48,8 @@ pub struct PendingConflictCheck<'a> {
 }
 
 impl PendingConflictCheck<'_> {
-    /// Returns a lower bound on the ids of the later import that the built one had at its commit, or 0 if it has ended.
+    /// Returns a lower bound on the ids of the later import that the built one had at its commit, or 0 if it has ended
+    /// or its own check decides.
     pub async fn count_open_conflicts(&self) -> Result<u64> {
         let result = self.count_conflicts().await;
         if result.is_err() && self.job.term.confirm_head().await?.find_job(self.later_import_id).is_none() {
@@ -34,20 +58,30 @@ impl PendingConflictCheck<'_> {
         result
     }
 
-    /// Returns a lower bound on the conflicts, and 0 only if there are none. The writes between the two commits are
-    /// those that follow only the built import.
+    /// Returns a lower bound on the conflicts, or stores the shared ids and returns 0.
     async fn count_conflicts(&self) -> Result<u64> {
-        let (resolver, deleted_positions) = (&self.job.resolver, self.find_filtered_rows().await?);
-        let part_count = find_import_commit(&self.snapshot.head, self.later_import_id)?.part_count;
-        let mut batches = resolver.read_imported_ids(self.later_import_id, part_count);
+        let (resolver, head) = (&self.job.resolver, &self.snapshot.head);
+        let (has_filters, deleted_positions) = self.find_filtered_rows().await?;
+        let later_commit = find_import_commit(head, self.later_import_id)?;
+        let versions = find_import_commit(head, self.built_import_id)?.version + 1..later_commit.version;
+        // An import between the two can replace a live row by one that a filter deletes, unless it is cancelled.
+        let is_final = !has_filters
+            || !list_committed_imports(head).any(|(_, commit)| versions.contains(&commit.version));
+        let max_id_count = self.job.config.max_select_id_count;
+        let (mut shared, max_live_count) = (SharedIds::default(), if is_final { 0 } else { max_id_count });
+        let mut batches = resolver.read_imported_ids(self.later_import_id, later_commit.part_count);
         while let Some(batch) = batches.try_next().await? {
-            let mut rows = resolver.find_ids(self.runs, self.first_run_index, &batch.ids).await?;
-            rows.retain(|row| !contains_position(&deleted_positions, row));
+            let rows = resolver.find_ids(self.runs, self.first_run_index, &batch.ids).await?.into_iter();
+            let rows =
+                rows.map(|row| (contains_position(&deleted_positions, &row), row.id.into_shortest_form()));
+            let rows = Vec::from_iter(
+                rows.filter(|(is_deleted, _)| !is_deleted || shared.deleted_ids.len() < max_id_count),
+            );
             if rows.is_empty() {
                 continue;
             }
-            let mut write_counts =
-                FxHashMap::from_iter(rows.into_iter().map(|row| (row.id.into_shortest_form(), 0i64)));
+            // The writes between the two commits are those that follow only the built import.
+            let mut write_counts = FxHashMap::from_iter(rows.iter().map(|(_, id)| (id.clone(), 0i64)));
             for (import_id, increment) in [(self.built_import_id, 1), (self.later_import_id, -1)] {
                 let mut later_writes = self.read_later_writes(import_id).await?;
                 while let Some(writes) = later_writes.try_next().await? {
@@ -57,16 +91,26 @@ impl PendingConflictCheck<'_> {
                 }
             }
             // The later import's own check decides the ids that were written between the commits.
-            if let count @ 1.. = write_counts.values().filter(|count| **count <= 0).count() {
-                return Ok(count as u64);
+            for (is_deleted, id) in rows {
+                if write_counts.remove(&id).is_some_and(|count| count <= 0) {
+                    if is_deleted { &mut shared.deleted_ids } else { &mut shared.live_ids }.push(id);
+                }
             }
+            if shared.live_ids.len() > max_live_count {
+                return Ok(shared.live_ids.len() as u64);
+            }
+        }
+        if !shared.live_ids.is_empty() || !shared.deleted_ids.is_empty() {
+            let checkpoints =
+                Checkpoints::new(self.job.term.open_artifacts(Priority::Background), self.later_import_id);
+            checkpoints.run_once(&format_step_name(self.built_import_id), async { Ok(shared) }).await?;
         }
         Ok(0)
     }
 
-    /// Returns the built rows that the delete filters between the two commits match.
-    async fn find_filtered_rows(&self) -> Result<RunPositions> {
-        let (mut positions, mut newer_filter_count) = (RunPositions::new(), 0);
+    /// Returns whether there are delete filters between the two commits, and the built rows that they match.
+    async fn find_filtered_rows(&self) -> Result<(bool, RunPositions)> {
+        let (mut positions, mut newer_filter_count, mut has_filters) = (RunPositions::new(), 0, false);
         let mut later_writes = self.read_later_writes(self.later_import_id).await?;
         while let Some(writes) = later_writes.try_next().await? {
             newer_filter_count += writes.delete_filters.len();
@@ -76,6 +120,7 @@ impl PendingConflictCheck<'_> {
             let mut filters = writes.delete_filters;
             newer_filter_count -= filters.drain(filters.len().saturating_sub(newer_filter_count)..).len();
             if !filters.is_empty() {
+                has_filters = true;
                 (self.job.resolver)
                     .insert_filter_matches(
                         self.runs,
@@ -86,7 +131,7 @@ impl PendingConflictCheck<'_> {
                     .await?;
             }
         }
-        Ok(positions)
+        Ok((has_filters, positions))
     }
 
     /// Streams the write sets of `import_id`, newest first. The filters of each are oldest first.

@@ -365,15 +365,130 @@ async fn an_id_that_a_filter_deletes_from_one_pending_import_is_no_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "id 1 had no row at the commit")]
 async fn an_id_that_a_filter_deletes_from_the_last_of_two_pending_imports_is_no_conflict() {
     import_filtered_id(&[1, 2], create_delete(5)).await.expect("id 1 had no row at the commit");
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "id 1 had no row at the commit")]
 async fn an_id_that_a_filter_deletes_from_a_pending_import_is_no_conflict_despite_a_later_write() {
     import_filtered_id(&[1], create_delete(1)).await.expect("id 1 had no row at the commit");
+}
+
+/// An operation on id 1.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Import(i64),
+    /// An import that is cancelled after the last step.
+    CancelledImport(i64),
+    Upsert(i64),
+    DeleteYear(i64),
+    Delete,
+    /// The import under test, with `on_conflict: fail`.
+    FailingImport,
+}
+
+/// Executes `steps` without an indexer, and compares the outcome of the import with a serial execution.
+async fn check_conflict_history(steps: &[Step]) {
+    let mut deployment = start_without_indexer().await;
+    let (node, create_row) = (&deployment.node, |year| create_rows(1..2, "year", Value::Int(year)));
+    let other_row = create_rows(5..6, "year", Value::Int(5));
+    node.write(NAME, WriteRequest { upserts: other_row, ..WriteRequest::default() }).await.unwrap();
+    let commit_row = async |year, policy| {
+        let job_id = upload_import(node, SchemaUpdate::default(), &[create_row(year)]).await;
+        node.commit_import(NAME, job_id, 1, policy).await.map(|()| job_id).unwrap()
+    };
+    let (mut stored_year, mut cancelled_ids, mut job_id, mut has_conflict) = (None, Vec::new(), 0, false);
+    for &step in steps {
+        match step {
+            Step::Import(year) => _ = commit_row(*stored_year.insert(year), ConflictPolicy::Replace).await,
+            Step::CancelledImport(year) => {
+                cancelled_ids.push(commit_row(year, ConflictPolicy::Replace).await)
+            }
+            Step::Upsert(year) => {
+                let upserts = create_row(*stored_year.insert(year));
+                node.write(NAME, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
+            }
+            Step::DeleteYear(year) => {
+                delete_by_filter(node, Filter::compare("year", Operator::Eq, Value::Int(year)))
+                    .await
+                    .unwrap();
+                stored_year.take_if(|stored| *stored == year);
+            }
+            Step::Delete => {
+                node.write(NAME, create_delete(1)).await.unwrap();
+                stored_year = None;
+            }
+            Step::FailingImport => {
+                (job_id, has_conflict) = (commit_row(9, ConflictPolicy::Fail).await, stored_year.is_some());
+            }
+        }
+    }
+    for job_id in cancelled_ids {
+        node.cancel_job(NAME, job_id).await.unwrap();
+    }
+    start_indexer(&mut deployment).await;
+    let status = deployment.node.get_import(NAME, job_id).await.map_err(|error| error.code);
+    let expected = if has_conflict { Err(ErrorCode::InvalidInput) } else { Ok(true) };
+    assert_eq!(status.map(|status| matches!(status, ImportStatus::Done { .. })), expected, "{steps:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn conflicts_behind_pending_imports_and_filters_equal_those_of_a_serial_execution() {
+    use Step::*;
+    let mut last_steps = [Delete, DeleteYear(1), Upsert(3), Delete].into_iter().cycle();
+    for first in [Upsert(1), Import(1)] {
+        for second in [Import(2), CancelledImport(2), DeleteYear(1), Upsert(2)] {
+            for third in [Import(1), DeleteYear(1), DeleteYear(2), Delete] {
+                for fourth in [DeleteYear(1), DeleteYear(2), Import(2)] {
+                    let last = last_steps.next().unwrap();
+                    check_conflict_history(&[first, second, third, fourth, FailingImport, last]).await;
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_conflict_remains_if_the_import_whose_row_a_filter_deletes_is_cancelled() {
+    use Step::*;
+    for first in [Upsert(1), Import(1)] {
+        for last in [Delete, DeleteYear(1), Upsert(3)] {
+            check_conflict_history(&[first, CancelledImport(2), DeleteYear(2), FailingImport, last]).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "no id had a row at the commit")]
+async fn any_number_of_ids_that_a_filter_deletes_from_a_pending_import_are_no_conflict() {
+    let mut deployment = start_without_indexer().await;
+    let (node, mut job_id) = (&deployment.node, 0);
+    for (year, policy) in
+        [(1, ConflictPolicy::Replace), (2, ConflictPolicy::Replace), (3, ConflictPolicy::Fail)]
+    {
+        job_id = upload_import(node, SchemaUpdate::default(), &[create_rows(0..5, "year", Value::Int(year))])
+            .await;
+        node.commit_import(NAME, job_id, 1, policy).await.unwrap();
+        if year == 2 {
+            delete_by_filter(node, Filter::compare("year", Operator::Eq, Value::Int(year))).await.unwrap();
+        }
+    }
+    deployment.configure = |config| config.indexer.max_select_id_count = 2;
+    deployment.replace_node().await;
+    sleep(MAINTENANCE_DURATION).await;
+    let status = deployment.node.get_import(NAME, job_id).await.expect("no id had a row at the commit");
+    assert!(matches!(status, ImportStatus::Done { .. }), "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the namespace is visible without its rows")]
+async fn a_namespace_is_not_queried_before_its_first_import_is_published() {
+    let deployment = start_without_indexer().await;
+    let node = &deployment.node;
+    let job_id = upload_import(node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
+    node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+    let count = node.count(NAME, None).await.map(|outcome| outcome.count).map_err(|error| error.code);
+    assert_eq!(count, Err(ErrorCode::NamespaceNotFound), "the namespace is visible without its rows");
 }
 
 #[tokio::test(start_paused = true)]

@@ -83,7 +83,8 @@ pub enum Control {
     MarkImportAdditive {
         job_id: u64,
     },
-    /// Ends an import with [`ConflictPolicy::Fail`] that would replace at least `conflict_count` rows.
+    /// Ends an import with [`ConflictPolicy::Fail`] that would replace at least `conflict_count` rows. With 0, it ends
+    /// an import that lacks an object.
     RefuseImport {
         job_id: u64,
         conflict_count: u64,

@@ -67,6 +67,32 @@ fn import_with_a_lost_part_reports_it_until_the_part_is_restored() {
 }
 
 #[test]
+fn import_with_a_lost_part_ends_after_the_job_lifetime() {
+    let mut topology = Topology::default();
+    topology.limits.job_lifetime = Duration::from_secs(300);
+    run_scenario(topology, async |simulation| {
+        let job_ids = [upload_import(&simulation, 0..30).await, upload_import(&simulation, 20..35).await];
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        for job_id in job_ids {
+            simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+        }
+        simulation.replace_object(&format_part_key(NAME, make_artifact_id(job_ids[0], 0), 0), None);
+        // The time without an indexer does not count.
+        sleep(Duration::from_secs(400)).await;
+        restart_indexers(&simulation).await;
+        sleep(Duration::from_secs(250)).await;
+        assert!(simulation.get_head(NAME).find_job(job_ids[0]).is_some());
+        sleep(Duration::from_secs(250)).await;
+        assert!(matches!(get_status(&simulation, job_ids[1]).await, Ok(ImportStatus::Done { .. })));
+        let error = get_status(&simulation, job_ids[0]).await.unwrap_err();
+        assert!(error.code == ErrorCode::CorruptData && error.message.contains("was not applied"), "{error}");
+        simulation.wait_until_settled(NAME).await;
+        simulation.assert_readable(NAME).await;
+        simulation.assert_no_garbage(NAME);
+    });
+}
+
+#[test]
 fn lost_records_of_the_loaded_version_are_a_permanent_error() {
     run_scenario(Topology::default(), async |simulation| {
         index_rows(&simulation, 0, 0..11).await;
