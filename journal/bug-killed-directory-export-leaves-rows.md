@@ -6,6 +6,8 @@
 
 **Cause.** [The cleanup](bug-failed-exports-leave-jobs.md) matched by the file's name, which includes the id of the job.
 
-**Fix.** It matches by the name of the command's output. That has no cost.
+**Fix.** An export to a directory removes every hidden export file in it that no command has locked. That has no cost.
 
-**Test.** `a_directory_export_removes_the_hidden_file_of_an_earlier_job`.
+**Failed attempt.** Matching by the directory's name missed the files of a command that had named it `.` or by a symbolic link, as a model tester of recent commits showed.
+
+**Test.** `a_directory_export_removes_the_hidden_file_of_an_earlier_job`, `the_hidden_file_of_a_killed_export_is_removed_under_any_name_of_its_directory`.

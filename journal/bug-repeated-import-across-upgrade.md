@@ -16,7 +16,7 @@ and its logged deletes show that the namespace has since lost as many rows as th
 
 **Open.** That evidence is missing if one flush has both the deletes and new rows, or after 64 further publications. The bucket then has no trace of the files, their
 ids or their number, so the command is indistinguishable from one for new rows. Refusing all older files would fail every later batch of a migration.
-`discarded_at_ms` is no substitute: any overwrite sets it, and it is cleared after half of the erasure deadline.
+`discarded_at_ms` is no substitute: overwrites and cancelled imports set it too, and it is cleared after half of the erasure deadline.
 
 **Cost.** Two more reads of the head for each import. In such a namespace, older files that replace rows always need the flag, and any older files do after such a loss.
 

@@ -14,7 +14,7 @@ Model testers of imports, stores and upgrades reported these without a reproduct
 | A node starts on a store with reversed listings | Not run again: see `bug-unsuitable-store-accepted.md` |
 | The namespace `..` cannot be exported | Fixed: `bug-namespace-of-dots.md` |
 | `_spark_metadata` and `_committed_` directories keep superseded files | Fixed: `bug-uncommitted-spark-files.md` |
-| Back-to-back imports suspend compaction | Not reproduced. With four replacing imports always open for 150 s beside writes, on 20,000 rows, the last 64 publications had 1 to 5 runs. Compactions start when an import ends, and the next one freezes runs only after its build |
+| Back-to-back imports suspend compaction | Not reproduced. With four replacing imports always open for 150 s beside writes, on 20,000 rows, the last 64 publications had 1 to 5 runs. Compactions start when an import ends, and the next one freezes runs only after its build. In `a_queue_of_replacing_imports_does_not_suspend_compaction`, 60 queued imports beside writes reach 13 runs |
 | A committed import with a lost object blocks later ones | Fixed: `bug-import-with-lost-object-never-ends.md` |
 | An export stalls on a paused indexer | Not reproduced in one run of a later build: 6.2 s against 5.3 s. The code still waits up to 120 s for a node that pauses within a request |
 

@@ -371,3 +371,24 @@ fn later_writes_and_deleted_rows_are_no_conflicts() {
         assert_final_rows(&simulation, &expected).await;
     });
 }
+
+#[test]
+fn a_queue_of_replacing_imports_does_not_suspend_compaction() {
+    run_scenario(Topology::default(), async |simulation| {
+        crate::index_rows(&simulation, 0, 0..10).await;
+        let mut max_run_count = 0;
+        for round in 0..60 {
+            // Each import replaces one row and adds one, so none of the runs becomes empty.
+            let job_id = super::lost_inputs::upload_import(&simulation, 9 + round..11 + round).await;
+            simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+            crate::upsert_rows(&simulation, 0, 1000 + round..1001 + round).await;
+            while pagevec_serving::state::list_committed_imports(&simulation.get_head(NAME)).count() > 8 {
+                tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+            }
+            max_run_count = max_run_count.max(crate::read_manifest(&simulation).runs.len());
+        }
+        simulation.wait_until_settled(NAME).await;
+        // Without compaction, each import would add a run.
+        assert!(max_run_count <= 20, "the index has grown to {max_run_count} runs");
+    });
+}

@@ -15,6 +15,7 @@ use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
 use crate::cli::ConnectionArguments;
 
+const HIDDEN_PREFIX: &str = ".pagevec-export-";
 const LOCK_ATTEMPT_COUNT: usize = 4;
 const MAX_LOCK_DELAY: Duration = Duration::from_millis(100);
 
@@ -55,11 +56,10 @@ impl OutputDirectory {
     pub async fn lock_output(&self) -> anyhow::Result<Option<NamedTempFile>> {
         let Self::Local(directory) = self else { return Ok(None) };
         let path = directory.join("lock");
-        let output_path = path.with_file_name("");
         // Two commands that start together can find each other.
         for _ in 0..LOCK_ATTEMPT_COUNT {
-            let mut file = create_hidden_file(&path, &output_path)?;
-            if !has_other_export(file.path(), &output_path) {
+            let mut file = create_hidden_file(&path, directory)?;
+            if !has_other_export(file.path(), &path, directory) {
                 // The next command removes the file of a killed one only if it is not empty.
                 file.write_all(b"\n")?;
                 return Ok(Some(file));
@@ -120,11 +120,13 @@ pub fn identify_local_output(path: &Path) -> anyhow::Result<String> {
     Ok(format!("{:?}", (rustix::system::uname().nodename(), directory, path.file_name())))
 }
 
-fn format_hidden_prefix(output_path: &Path) -> String {
-    format!(
-        ".pagevec-export-{:016x}-",
-        xxh3_64(output_path.file_name().unwrap_or_default().as_encoded_bytes())
-    )
+/// Returns the start of the names of the hidden files of `output_path`, which is `path` or its directory. All those in
+/// an output directory belong to it, however a command has named that directory.
+fn format_hidden_prefix(path: &Path, output_path: &Path) -> String {
+    match output_path.file_name().filter(|_| output_path == path) {
+        Some(name) => format!("{HIDDEN_PREFIX}{:016x}-", xxh3_64(name.as_encoded_bytes())),
+        None => HIDDEN_PREFIX.to_owned(),
+    }
 }
 
 /// Lists the files beside `path` whose names start with `prefix`.
@@ -133,11 +135,11 @@ fn list_hidden_files(path: &Path, prefix: &str) -> impl Iterator<Item = DirEntry
     entries.filter(move |entry| entry.file_name().to_string_lossy().starts_with(prefix))
 }
 
-/// Returns whether a running command has a hidden file for `output_path` other than `own_path`. Of two commands that
-/// have both created theirs, at least one finds the other.
-pub fn has_other_export(own_path: &Path, output_path: &Path) -> bool {
+/// Returns whether a running command has a hidden file other than `own_path`, which [`create_hidden_file`] has returned
+/// for `path` and `output_path`. Of two commands that have both created theirs, at least one finds the other.
+pub fn has_other_export(own_path: &Path, path: &Path, output_path: &Path) -> bool {
     let is_locked = |file: File| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
-    list_hidden_files(own_path, &format_hidden_prefix(output_path)).any(|entry| {
+    list_hidden_files(path, &format_hidden_prefix(path, output_path)).any(|entry| {
         own_path.file_name() != Some(&entry.file_name()) && File::open(entry.path()).is_ok_and(is_locked)
     })
 }
@@ -146,7 +148,7 @@ pub fn has_other_export(own_path: &Path, output_path: &Path) -> bool {
 /// commands have left for `output_path`, which hold rows. That is `path`, or the output directory.
 pub fn create_hidden_file(path: &Path, output_path: &Path) -> anyhow::Result<NamedTempFile> {
     let directory = path.parent().context("the path has no file name")?;
-    let prefix = format_hidden_prefix(output_path);
+    let prefix = format_hidden_prefix(path, output_path);
     for entry in list_hidden_files(path, &prefix) {
         // A running command holds the lock from before its first write.
         if entry.metadata().is_ok_and(|metadata| metadata.len() > 0)

@@ -83,7 +83,7 @@ async fn export_to_file(
     let (file, temporary_path) = create_hidden_file(&path, &path)?.into_parts();
     // The key would release the job of the running command.
     let output_key =
-        Some(identify_local_output(&path)?).filter(|_| !has_other_export(&temporary_path, &path));
+        Some(identify_local_output(&path)?).filter(|_| !has_other_export(&temporary_path, &path, &path));
     let job = ExportJob::open(pool, transfer, snapshot, output_key, None).await?;
     let outcome = run_until_stopped(listen_for_stop()?, async {
         let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;

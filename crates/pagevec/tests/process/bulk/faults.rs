@@ -334,6 +334,29 @@ async fn a_second_export_to_a_local_output_does_not_fail_the_running_one() {
 }
 
 #[tokio::test]
+async fn the_hidden_file_of_a_killed_export_is_removed_under_any_name_of_its_directory() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let proxy = start_refusing_proxy(&node.api, "/parts/0", StatusCode::BAD_GATEWAY).await;
+    let mut killed = create_bulk_command("export", &proxy, "docs", ".");
+    let mut child = killed.arg("--no-discovery").current_dir(directory.path()).spawn().unwrap();
+    wait_until("the export has begun", async || {
+        get_metadata(&node.api).await["open_export_ids"] != json!([])
+    })
+    .await;
+    let message =
+        expect_failure(&mut create_bulk_command("export", &node.api, "docs", directory.path())).await;
+    assert!(message.contains("another export"), "{message}");
+    child.kill().await.unwrap();
+    // Earlier releases have other names.
+    std::fs::write(directory.path().join(".pagevec-export-0123456789abcdef-a"), "rows").unwrap();
+    assert_eq!(list_paths(directory.path()).len(), 2);
+    expect_success(&mut create_bulk_command("export", &node.api, "docs", directory.path())).await;
+    assert_eq!(list_paths(directory.path()).len(), 1);
+}
+
+#[tokio::test]
 async fn closed_output_streams_do_not_fail_a_transfer() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &[]).await;
