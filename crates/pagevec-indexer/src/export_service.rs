@@ -175,11 +175,11 @@ impl ExportService {
                     Error::new(ErrorCode::InvalidInput, format!("export {job_id} has no part {part_index}"))
                 })?;
             let byte_count = rows.estimate_memory_bytes(&export.snapshot);
-            let memory = self.memory_pool.reserve_bytes(MemoryClass::Result, byte_count as usize).await?;
+            let memory = self.memory_pool.reserve_bytes(MemoryClass::ExportPart, byte_count as usize).await?;
             return Ok((rows.read_rows(&artifacts, &export.snapshot).await?, memory));
         };
         let byte_count = source.size.byte_count + source.extents[0].length;
-        let memory = self.memory_pool.reserve_bytes(MemoryClass::Result, byte_count as usize).await?;
+        let memory = self.memory_pool.reserve_bytes(MemoryClass::ExportPart, byte_count as usize).await?;
         let mut rows =
             self.reader.read_rows(&artifacts, vec![source], export.snapshot.get_schema().dimension).await?;
         let (log, is_run) = (&export.snapshot.log, source_index < export.snapshot.index.manifest.runs.len());

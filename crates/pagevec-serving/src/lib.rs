@@ -8,6 +8,7 @@ mod fallback;
 mod head;
 mod indexer_notifier;
 pub mod later_writes;
+mod lease;
 mod limits;
 mod memory_pool;
 mod metadata;

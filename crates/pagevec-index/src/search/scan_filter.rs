@@ -63,6 +63,11 @@ impl ScanFilter {
         self.matcher.get_or_init(|| RowMatcher::new(self.get_stored_filter().clone()))
     }
 
+    /// Returns the filter on the current attributes, which is the one that is serialized.
+    pub fn get_source_filter(&self) -> &Filter {
+        &self.filter
+    }
+
     /// Returns the filter on the stored attributes.
     pub fn get_stored_filter(&self) -> &Filter {
         assert!(self.get_missing_log().is_none(), "set_log has not been called");

@@ -209,3 +209,18 @@ async fn lease_lasts_for_a_transfer_of_several_seconds() {
     };
     join(write_rows(deployment.get_unreachable_sender(), 1, ROW_COUNT), check_reservation).await.0.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn exports_whose_logs_fill_the_pool_can_read_their_parts() {
+    let deployment = Deployment::start().await;
+    let node = deployment.get_node(0);
+    write_rows(node, 1, LARGE_ROW_COUNT).await.unwrap();
+    let export = node.begin_export(NAME).await.unwrap();
+    let pool = node.get_memory_pool();
+    // The versions of other exports hold such reservations between their requests.
+    let byte_count = pool.get_max_reservation_bytes() - pool.get_used_bytes();
+    let _memory = pool.reserve_bytes(MemoryClass::Body, byte_count).await.unwrap();
+    let parts = (0..export.part_count).map(|index| node.get_export_part(NAME, export.job_id, index));
+    let row_count: usize = join_all(parts).await.into_iter().map(|rows| rows.unwrap().len()).sum();
+    assert_eq!(row_count as u64, 1 + LARGE_ROW_COUNT);
+}

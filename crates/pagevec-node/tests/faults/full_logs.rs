@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use crate::store_link::{Bucket, StoreLink};
 use crate::workload::generate_rows;
 
-const MEMORY_BYTES: u64 = 6 << 20;
+pub const MEMORY_BYTES: u64 = 6 << 20;
 const NAMES: [&str; 5] = ["first", "second", "third", "fourth", "fifth"];
 
 /// Returns the number of rows that the log of `name` accepts.
@@ -30,20 +30,20 @@ async fn fill_log(node: &Node, name: &str) -> u64 {
     }
 }
 
-struct Deployment {
+pub struct Deployment {
     bucket: Arc<Bucket>,
-    network: Arc<MemoryNetwork>,
+    pub network: Arc<MemoryNetwork>,
 }
 
 impl Deployment {
-    fn new() -> Self {
+    pub fn new() -> Self {
         Self {
             bucket: Bucket::new(Environment::simulated(0)),
             network: MemoryNetwork::new(Duration::from_millis(1)),
         }
     }
 
-    async fn start_node(&self, seed: u64, role: Role, memory_bytes: u64) -> Arc<Node> {
+    pub async fn start_node(&self, seed: u64, role: Role, memory_bytes: u64) -> Arc<Node> {
         let (environment, address) = (Environment::simulated(seed), format!("node-{seed}:1"));
         let link = StoreLink::new(self.bucket.clone(), (role == Role::Query).then_some(seed as usize));
         let store = Store::new(Arc::new(link), environment.clone());
@@ -53,7 +53,7 @@ impl Deployment {
     }
 
     /// Writes the namespace `indexed` through `node`, and runs an indexer until it is settled.
-    async fn build_index(&self, node: &Node, row_count: u64, dimension: usize) {
+    pub async fn build_index(&self, node: &Node, row_count: u64, dimension: usize) {
         let indexer = self.start_node(2, Role::Indexer, 1 << 30).await;
         let upserts = generate_rows(0..row_count, dimension);
         node.write("indexed", WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();

@@ -3,6 +3,7 @@
 mod fleet;
 mod forwarded_writes;
 mod full_logs;
+mod large_filters;
 mod lost_nodes;
 mod outcomes;
 mod overload;

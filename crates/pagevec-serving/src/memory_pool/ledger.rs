@@ -14,7 +14,7 @@ const SCAN_DIVISOR: usize = 8;
 /// [`MemoryClass::Load`] has at most half of the node's memory in each region, or this if it is more.
 const MIN_LOAD_BYTES: usize = 16 << 20;
 
-/// What memory is for. A task that holds a reservation waits only for one of a later class, from [`Self::Commit`] on.
+/// What memory is for. A task that holds a reservation waits only for one of a later class, from [`Self::ExportPart`] on.
 /// Each such class can always have one reservation, even beyond the capacity. So there is no deadlock, also
 /// between nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,10 +23,14 @@ pub enum MemoryClass {
     Body,
     /// The records that a request reads, and the rows that it returns.
     Result,
+    /// The rows of one part of an export, whose version holds a [`Self::Body`] reservation.
+    ExportPart,
     /// A write on the committer, and its log object.
     Commit,
     /// The ids that the filter of a write matches.
     Match,
+    /// The filter of a subquery from another node.
+    Filter,
     /// The ids and columns that a batch of segments needs.
     Scan,
     /// The read buffer of a page.
@@ -125,6 +129,6 @@ impl Ledger {
     }
 
     pub fn may_exceed_capacity(&self, class: MemoryClass) -> bool {
-        class >= MemoryClass::Commit && self.general_bytes[class as usize] == 0
+        class >= MemoryClass::ExportPart && self.general_bytes[class as usize] == 0
     }
 }

@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, try_join_all};
 use pagevec_cluster::{Cluster, Health, Member};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
-    ColumnPage, Extent, Filter, LogMask, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask,
+    ColumnPage, Extent, Filter, LogMask, ScanFilter, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask,
     SelectQuery, SelectReply,
 };
 use pagevec_storage::{Budget, HedgePolicy, LatencyTracker, send_hedged};
@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use super::config::SegmentsConfig;
+use super::filter_leases::{MAX_UNRESERVED_FILTER_BYTES, call_under_lease};
 use super::fleet::Owner;
 use super::key_client::KeyClient;
 use super::locator::SegmentLocator;
@@ -73,6 +74,8 @@ struct Scatter<'a, O: Operation> {
     run_set: &'a RunSet,
     routes: Arc<Routes>,
     operation: Arc<O>,
+    /// The memory of the filter that each subquery includes.
+    filter_bytes: usize,
     tasks: &'a [(SegmentAddress, O::Task)],
 }
 
@@ -236,8 +239,10 @@ impl SegmentClient {
         tasks: &[(SegmentAddress, O::Task)],
     ) -> Result<Vec<O::Output>> {
         let items = (0..tasks.len()).collect();
-        let scatter =
-            Scatter { client: self, run_set, routes: self.locator.get_routes(run_set), operation, tasks };
+        let sent_filter = operation.get_scan_filter().map(ScanFilter::get_source_filter);
+        let filter_bytes = sent_filter.or_else(|| operation.get_filter()).map_or(0, Filter::get_memory_bytes);
+        let routes = self.locator.get_routes(run_set);
+        let scatter = Scatter { client: self, run_set, routes, operation, filter_bytes, tasks };
         scatter.dispatch(items, Exclusions::default()).await
     }
 }
@@ -408,7 +413,7 @@ impl<O: Operation> Scatter<'_, O> {
         subquery: Subquery<O>,
         is_failover: bool,
     ) -> Result<SubqueryReply<O::Output>> {
-        let SegmentClient { cluster, locator, .. } = self.client;
+        let SegmentClient { cluster, locator, loader, .. } = self.client;
         let may_load = subquery.items.iter().any(|item| item.miss_policy != MissPolicy::Report);
         if may_load
             && !self.operation.is_long()
@@ -420,6 +425,19 @@ impl<O: Operation> Scatter<'_, O> {
         let timeout = if self.operation.is_long() { LONG_CALL_TIMEOUT } else { SHORT_CALL_TIMEOUT };
         let response_timeout =
             if is_failover || self.operation.is_long() { FAILOVER_RESPONSE_TIMEOUT } else { Duration::ZERO };
+        if self.filter_bytes > MAX_UNRESERVED_FILTER_BYTES && !cluster.is_local(member) {
+            let (lease_id, filter_bytes) = (loader.store.get_environment().draw_u64(), self.filter_bytes);
+            return Box::pin(call_under_lease(
+                cluster,
+                member,
+                subquery,
+                lease_id,
+                filter_bytes,
+                timeout,
+                response_timeout,
+            ))
+            .await;
+        }
         cluster.call_with_response_timeout(member, subquery, timeout, response_timeout).await
     }
 

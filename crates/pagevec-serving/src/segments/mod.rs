@@ -6,6 +6,7 @@ mod cache;
 mod client;
 mod config;
 mod demand;
+mod filter_leases;
 mod fleet;
 mod handover;
 mod key_client;

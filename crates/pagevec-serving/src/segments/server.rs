@@ -14,6 +14,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use super::batch_permits::BatchPermits;
 use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
+use super::filter_leases::FilterLeases;
 use super::key_server::KeyServer;
 use super::pages::{NamespaceKey, PageLoader, list_large_columns};
 use super::subquery::{
@@ -78,6 +79,7 @@ impl SegmentServer {
         segment_cache: Arc<SegmentCache>,
     ) {
         KeyServer::register_handler(cluster, loader.clone(), segment_cache.clone(), config.memory_bytes);
+        FilterLeases::register_handlers(cluster, loader.memory_pool.clone());
         let server = Arc::new(Self {
             cluster: cluster.clone(),
             environment,

@@ -25,7 +25,7 @@ use super::import_reconciler::ImportReconciler;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
 use super::target_resolver::TargetResolver;
-use super::transfer::{AdmittedWrite, advance_tracked_bases, take_lease};
+use super::transfer::{AdmittedWrite, WriteLeases, advance_tracked_bases};
 use crate::artifacts::Artifacts;
 use crate::head::{HeadReader, observe_stored_head};
 use crate::indexer_notifier::IndexerNotifier;
@@ -189,7 +189,7 @@ impl Committer {
         let memory = match &*request.operation {
             Operation::Write(write) => {
                 let Commit { request_id, base_version, .. } = request;
-                let admission = match take_lease(&namespace, request_id) {
+                let admission = match namespace.get_state::<WriteLeases>().take_lease(request_id) {
                     Some(admitted) => Ok(admitted),
                     None => {
                         self.admit_write(&namespace, request_id, base_version, write.get_memory_bytes())

@@ -15,18 +15,15 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::Instant;
 
 use super::committer::Committer;
 use super::operation::Operation;
 use super::protocol::{Commit, CommitReply, Committed};
+use crate::lease::{LeaseTable, SENDER_RESPONSE_TIMEOUT, call_with_renewals};
 use crate::memory_pool::MemoryReservation;
 use crate::namespace::Namespace;
 use crate::state::StoredHead;
-
-/// The time for which a sender that does not respond keeps its reservation.
-const SENDER_RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
-const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A [`Commit`] of a write, without that write.
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,22 +80,8 @@ pub(super) struct AdmittedWrite {
     pub memory: MemoryReservation,
 }
 
-/// The leases of one namespace and their expirations, by request id.
-#[derive(Default)]
-struct Leases(Mutex<FxHashMap<u64, (AdmittedWrite, Instant)>>);
-
-/// Ends the lease of `request_id`, and returns what it held.
-pub(super) fn take_lease(namespace: &Namespace, request_id: u64) -> Option<AdmittedWrite> {
-    namespace.get_state::<Leases>().0.lock().remove(&request_id).map(|(write, _)| write)
-}
-
-async fn expire_lease(namespace: Arc<Namespace>, request_id: u64) {
-    let get_expiration = || Some(namespace.get_state::<Leases>().0.lock().get(&request_id)?.1);
-    while let Some(expiration) = get_expiration().filter(|expiration| *expiration > Instant::now()) {
-        sleep_until(expiration).await;
-    }
-    take_lease(&namespace, request_id);
-}
+/// The leases of one namespace, by request id.
+pub(super) type WriteLeases = LeaseTable<AdmittedWrite>;
 
 /// Sends the operations of one node to committers.
 pub struct CommitSender {
@@ -172,19 +155,14 @@ impl CommitSender {
             _ => {}
         }
         let (namespace, request_id) = (request.namespace.clone(), request.request_id);
-        let renew_lease = async {
-            loop {
-                sleep(LEASE_RENEWAL_INTERVAL).await;
-                let renewal = RenewLease { namespace: namespace.clone(), request_id };
-                // Without a lease, the committer reserves the memory when the write has arrived.
-                self.cluster.call(committer, renewal, get_timeout()).await.ok();
-            }
+        let send_renewal = || {
+            self.cluster.call(
+                committer,
+                RenewLease { namespace: namespace.clone(), request_id },
+                get_timeout(),
+            )
         };
-        tokio::select! {
-            biased;
-            reply = self.cluster.call(committer, request, get_timeout()) => reply,
-            reply = renew_lease => reply,
-        }
+        call_with_renewals(self.cluster.call(committer, request, get_timeout()), send_renewal).await
     }
 }
 
@@ -302,17 +280,13 @@ impl Committer {
             Ok(write) => write,
             Err(reply) => return Ok(Some(*reply)),
         };
-        let expiration = Instant::now() + SENDER_RESPONSE_TIMEOUT;
-        namespace.get_state::<Leases>().0.lock().insert(request_id, (write, expiration));
-        self.cluster.spawn(expire_lease(namespace, request_id));
+        namespace.get_state::<WriteLeases>().insert_lease(&self.cluster, request_id, write);
         Ok(None)
     }
 
     pub(super) async fn handle_lease_renewal(self: Arc<Self>, renewal: RenewLease) -> Result<()> {
         let namespace = self.namespaces.open(&renewal.namespace)?;
-        if let Some((_, expiration)) = namespace.get_state::<Leases>().0.lock().get_mut(&renewal.request_id) {
-            *expiration = Instant::now() + SENDER_RESPONSE_TIMEOUT;
-        }
+        namespace.get_state::<WriteLeases>().renew_lease(renewal.request_id);
         Ok(())
     }
 }
