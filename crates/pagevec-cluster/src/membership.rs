@@ -87,9 +87,22 @@ impl Cluster {
         request: R,
         timeout: Duration,
     ) -> Vec<R::Reply> {
+        self.broadcast_with_response_timeout(members, request, timeout, Duration::ZERO).await
+    }
+
+    /// Like [`Self::broadcast`], with the calls of [`Self::call_with_response_timeout`].
+    pub async fn broadcast_with_response_timeout<R: Rpc + Clone + Sync>(
+        self: &Arc<Self>,
+        members: Vec<Member>,
+        request: R,
+        timeout: Duration,
+        response_timeout: Duration,
+    ) -> Vec<R::Reply> {
         let request = &request;
         futures::stream::iter(members)
-            .map(|member| async move { self.call(&member, request.clone(), timeout).await })
+            .map(|member| async move {
+                self.call_with_response_timeout(&member, request.clone(), timeout, response_timeout).await
+            })
             .buffer_unordered(BROADCAST_CONCURRENCY)
             .filter_map(|result| std::future::ready(result.ok()))
             .collect()

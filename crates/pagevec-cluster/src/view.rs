@@ -79,12 +79,17 @@ impl MembershipView {
         self.write_heartbeat().await
     }
 
-    /// Stores the current record of the local node.
+    /// Stores the current record of the local node, unless it has left.
     pub async fn write_heartbeat(&self) -> Result<(), Error> {
-        self.put_heartbeat(&mut *self.heartbeat_writer.lock().await).await
+        let mut writer = self.heartbeat_writer.lock().await;
+        if self.get_local_member().state == MemberState::Left {
+            return Ok(());
+        }
+        self.put_heartbeat(&mut writer).await
     }
 
     /// Returns the number of a heartbeat key that was first stored during this call. Concurrent calls share a PUT.
+    /// A node that has left still answers its clients, so it stores a key too. That key makes it no member, and expires.
     pub async fn write_new_heartbeat_key(&self) -> Result<u64, Error> {
         let min_key_number = Some(self.directory.lock().local_key_number + 1);
         let mut writer = self.heartbeat_writer.lock().await;
@@ -97,18 +102,16 @@ impl MembershipView {
     }
 
     async fn put_heartbeat(&self, writer: &mut HeartbeatWriter) -> Result<(), Error> {
-        let (key, key_number, state) = {
+        let (key, key_number) = {
             let directory = self.directory.lock();
-            (directory.format_local_key(), directory.local_key_number, directory.local.state)
+            (directory.format_local_key(), directory.local_key_number)
         };
-        if state != MemberState::Left {
-            if !writer.keys.contains(&key) {
-                writer.keys.push(key.clone());
-            }
-            writer.sequence_number += 1;
-            self.store.put(&key, seal(&key, &writer.sequence_number), Priority::Head).await?;
-            writer.stored_key_number = Some(key_number);
+        if !writer.keys.contains(&key) {
+            writer.keys.push(key.clone());
         }
+        writer.sequence_number += 1;
+        self.store.put(&key, seal(&key, &writer.sequence_number), Priority::Head).await?;
+        writer.stored_key_number = Some(key_number);
         Ok(())
     }
 

@@ -141,6 +141,24 @@ async fn a_node_whose_heartbeat_expired_connects_to_a_newer_node() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_has_left_calls_nodes_that_join_later() {
+    let fixture = Fixture::new();
+    let mut nodes = fixture.start_nodes(3).await;
+    let draining = nodes.remove(0);
+    draining.leave().await;
+    for name in ["second", "third"] {
+        nodes.push(fixture.start_node(name).await);
+        sleep(Duration::from_secs(6)).await;
+        for callee in &nodes {
+            call_echo(&draining, callee).await.unwrap();
+        }
+        assert_one_cluster(&nodes).await;
+        sleep(EXPIRY_DELAY).await;
+        assert_eq!(fixture.count_heartbeats().await, nodes.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_node_that_was_rejected_after_its_heartbeat_expired_rejoins() {
     let fixture = Fixture::new();
     let expired = fixture.start_node("expired").await;

@@ -97,18 +97,11 @@ impl Handover {
     }
 
     async fn take_over_segments(self: &Arc<Self>) {
-        let (local, mut peers) = (self.cluster.get_local_member(), self.list_affected_peers());
-        if !local.role.includes(Role::Query) {
+        if !self.cluster.get_local_member().role.includes(Role::Query) {
             return;
         }
-        peers.retain(|member| member.state == MemberState::Active);
-        // Nodes that start together all serve from the start. Otherwise each one that became active would
-        // move segments between the others, which are still loading.
-        if peers.is_empty() {
-            self.cluster.set_state(MemberState::Warming).await;
-        }
         let mut missing_object_messages = BTreeSet::new();
-        while let Err(error) = self.load_share(&peers, &mut missing_object_messages).await {
+        while let Err(error) = self.load_share(&mut missing_object_messages).await {
             tracing::warn!(%error, "cannot load this node's share of the index; it stays unready and tries again");
             sleep(self.store.get_environment().add_jitter(RETRY_DELAY)).await;
         }
@@ -116,13 +109,24 @@ impl Handover {
 
     /// Each attempt loads the current versions, so an object that an earlier one has added to `missing_object_messages`
     /// is lost, not retired.
-    async fn load_share(
-        self: &Arc<Self>,
-        peers: &[Member],
-        missing_object_messages: &mut BTreeSet<String>,
-    ) -> Result<()> {
+    async fn load_share(self: &Arc<Self>, missing_object_messages: &mut BTreeSet<String>) -> Result<()> {
+        let mut peers = self.list_affected_peers();
+        peers.retain(|member| member.state == MemberState::Active);
+        // Nodes that start together all serve from the start. Otherwise each one that became active would
+        // move segments between the others, which are still loading.
+        if peers.is_empty() {
+            self.cluster.set_state(MemberState::Warming).await;
+        }
+        let peers = &peers;
         let request = ListNamespaces(self.cluster.get_local_member().id);
-        let replies = self.cluster.broadcast(peers.to_vec(), request, LISTING_TIMEOUT).await;
+        // A first handshake waits for the store, which can take longer than a peer takes to become suspected.
+        let replies = (self.cluster)
+            .broadcast_with_response_timeout(peers.to_vec(), request, LISTING_TIMEOUT, LISTING_TIMEOUT)
+            .await;
+        if replies.is_empty() && !peers.is_empty() {
+            let message = format!("none of {} active query nodes has listed its namespaces", peers.len());
+            return Err(Error::new(ErrorCode::NodeUnreachable, message));
+        }
         let mut names: BTreeSet<_> = replies.into_iter().flatten().collect();
         let is_served = !names.is_empty();
         if !is_served {

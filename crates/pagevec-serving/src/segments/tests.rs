@@ -356,6 +356,37 @@ async fn joins_and_leaves_cause_no_cold_search() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_node_that_joins_on_a_slow_store_is_warm_only_with_its_share() {
+    for latency_ms in [0, 400, 1000, 1900] {
+        let fixture = Fixture::new(0.7, 1).await;
+        let _nodes = fixture.start_warm_nodes(3).await;
+        let latency = Duration::from_millis(latency_ms);
+        fixture.bucket.config_mut(|config| {
+            (config.wait_put_per_call, config.wait_list_per_call) = (latency, latency);
+        });
+        let joiner = fixture.start_node(10, Role::Query).await;
+        let initial_bytes = joiner.get_cached_bytes(Retention::Primary);
+        joiner.source.publish_run_set(joiner.run_set.clone());
+        sleep(Duration::from_secs(60)).await;
+        assert!(initial_bytes > 0, "latency_ms {latency_ms}");
+        assert_eq!(joiner.get_cached_bytes(Retention::Primary), initial_bytes, "latency_ms {latency_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_whose_only_peers_are_silent_is_warm_once_they_expire() {
+    let fixture = Fixture::new(2.0, 1).await;
+    for (index, node) in fixture.start_warm_nodes(2).await.iter().enumerate() {
+        fixture.network.isolate(&format!("peer{index}:1"));
+        node.cluster.stop();
+    }
+    let start = Instant::now();
+    let joiner = fixture.start_node(10, Role::Query).await;
+    assert!(start.elapsed() < Duration::from_secs(30), "{:?}", start.elapsed());
+    joiner.search(0, Strategy::LookAhead).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_prepared_run_displaces_second_replicas_and_starts_warm() {
     let fixture = Fixture::new(0.7, 2).await;
     let mut nodes = fixture.start_warm_nodes(4).await;
