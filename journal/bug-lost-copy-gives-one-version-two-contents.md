@@ -17,6 +17,11 @@ before the next commit. That node and the bucket are in the same state as after 
 the copy, which must stop the namespace. It cannot store the version again either, because it has the head without the receipts. Serving only what
 both objects hold would close the case, but [stops queries while the head cannot be written](bug-denied-head-write-stops-reads.md).
 
+No protocol closes it without that outage. A bucket whose head is one version behind its copy is the same after a failed swap and after the rollback of an acknowledged write, so a
+query must return the newer version or fail. If it returns it while the head cannot be written, one object holds that version, and it disappears with that object and the nodes that
+read it. Sending the receipts to every reader would save it only while such a node runs. A third object changes only how many must be lost. The choice keeps queries during an ordinary
+fault, at the price of an unacknowledged write after that fault and an external deletion. [Maintenance does wait for both objects](bug-maintenance-uses-lost-version.md).
+
 **Cost.** One integer in each call to the head reader.
 
 **Tests.** `query_includes_a_delete_that_reuses_the_version_of_a_lost_copy`. Expected failure:

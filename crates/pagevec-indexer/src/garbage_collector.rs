@@ -304,34 +304,39 @@ impl PassState {
         }
         if listing.is_some() || self.collector.list_retirement_times().any(|time| time.elapsed() >= grace) {
             // This fails if the head has been lost. The older head that an operator may recover needs the garbage.
-            // A recovery revokes the job, and is the only event after which `retained` can be too small.
-            let head = term.confirm_head().await?;
+            let head = term.catalog.head_reader.confirm_head(&term.namespace).await?;
             if head.find_job(term.id).is_none() {
                 return Ok(None);
             }
             if self.collector.list_retirement_times().any(|time| time.elapsed() >= grace) {
-                check_head_pair(term, retained.version).await?;
+                // `retained` derives from a durable version. So only a recovery, which revokes the job, can need more.
+                if read_stored_head(term, retained.version).await?.find_job(term.id).is_none() {
+                    return Ok(None);
+                }
                 write_creation_marker(store, name, retained.version).await?;
+                let deleted_count = self.collector.delete_expired(store, &retained, grace).await?;
+                metrics::counter!("pagevec_collected_objects_total").increment(deleted_count as u64);
             }
-            let deleted_count = self.collector.delete_expired(store, &retained, grace).await?;
-            metrics::counter!("pagevec_collected_objects_total").increment(deleted_count as u64);
         }
         Ok(listing)
     }
 }
 
-/// Fails unless both the head and its copy include `version`, because a recovery from an older one needs the garbage.
-async fn check_head_pair(term: &Term, version: u64) -> Result<()> {
-    let is_included = async || {
+/// Returns the content of the head object. Fails unless both it and its copy have reached `version`, because a recovery
+/// from an older one needs the garbage.
+async fn read_stored_head(term: &Term, version: u64) -> Result<Arc<Head>> {
+    let read_head = async || {
         let HeadPair { stored, copy } =
             HeadPair::read(&term.catalog.store, &term.namespace.name, Priority::Head).await?;
-        Result::<_>::Ok(stored.head.version.min(copy.get_proven_version()) >= version)
+        Result::<_>::Ok(
+            (stored.head.version.min(copy.get_proven_version()) >= version).then_some(stored.head),
+        )
     };
-    if is_included().await? {
-        return Ok(());
+    if let Some(head) = read_head().await? {
+        return Ok(head);
     }
     term.commit_control(Control::Advance).await?;
-    is_included().await?.then_some(()).ok_or_else(|| {
+    read_head().await?.ok_or_else(|| {
         Error::new(
             ErrorCode::StoreUnavailable,
             format!("the head or its copy is older than version {version}"),

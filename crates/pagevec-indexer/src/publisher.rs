@@ -89,9 +89,9 @@ impl Publisher {
 
     /// Returns a version with the last published index.
     pub async fn pin_base(&self, ticket: JobTicket) -> Result<Base> {
-        let cached = self.term.catalog.snapshot_cache.get_snapshot(&self.term.namespace);
-        let cached = cached.filter(|snapshot| snapshot.head.find_job(self.term.id).is_some());
-        if let Some(base) = cached.and_then(|snapshot| self.create_base(ticket, snapshot).ok()) {
+        if let Some(base) =
+            self.term.get_snapshot().and_then(|snapshot| self.create_base(ticket, snapshot).ok())
+        {
             return Ok(base);
         }
         if let Ok(base) = self.create_base(ticket, self.term.confirm_snapshot().await?) {

@@ -1,4 +1,6 @@
 //! One term of a namespace's maintenance leader, as the head records it.
+//!
+//! A term gets every version from here, and only durable ones: see [`is_durable_head`].
 
 use std::sync::Arc;
 
@@ -7,6 +9,7 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_serving::state::{Head, create_missing_job_error};
 use pagevec_serving::{
     Artifacts, CommitClient, Control, HeadReader, Namespace, NamespaceRegistry, Snapshot, SnapshotCache,
+    is_durable_head,
 };
 use pagevec_storage::{Priority, Store};
 
@@ -49,25 +52,41 @@ impl Term {
     }
 
     pub async fn confirm_head(&self) -> Result<Arc<Head>> {
-        self.catalog.head_reader.confirm_head(&self.namespace).await
+        loop {
+            let head = self.catalog.head_reader.confirm_head(&self.namespace).await?;
+            if self.catalog.head_reader.wait_for_durability(&self.namespace, &head).await? {
+                return Ok(head);
+            }
+        }
+    }
+
+    /// Returns the loaded snapshot, which may be stale, if it is durable and belongs to this term.
+    pub fn get_snapshot(&self) -> Option<Arc<Snapshot>> {
+        self.catalog.snapshot_cache.get_snapshot(&self.namespace).filter(|snapshot| {
+            snapshot.head.find_job(self.id).is_some() && is_durable_head(&self.namespace, &snapshot.head)
+        })
     }
 
     /// Returns the current head, and its snapshot if the namespace exists. Fails if the term has ended.
     pub async fn confirm_version(&self) -> Result<(Arc<Head>, Option<Arc<Snapshot>>)> {
-        let (head, snapshot) = match self.catalog.snapshot_cache.confirm_snapshot(&self.namespace).await {
-            Ok(snapshot) => (snapshot.head.clone(), Some(snapshot)),
-            Err(error) if error.code == ErrorCode::NamespaceNotFound => {
-                let head = self.namespace.get_newest_head();
-                if head.schema.is_some() {
-                    let message = format!("namespace {:?} has just been created", self.namespace.name);
-                    return Err(Error::new(ErrorCode::VersionRetired, message));
+        loop {
+            let (head, snapshot) = match self.catalog.snapshot_cache.confirm_snapshot(&self.namespace).await {
+                Ok(snapshot) => (snapshot.head.clone(), Some(snapshot)),
+                Err(error) if error.code == ErrorCode::NamespaceNotFound => {
+                    let head = self.namespace.get_newest_head();
+                    if head.schema.is_some() {
+                        let message = format!("namespace {:?} has just been created", self.namespace.name);
+                        return Err(Error::new(ErrorCode::VersionRetired, message));
+                    }
+                    (head, None)
                 }
-                (head, None)
+                Err(error) => return Err(error),
+            };
+            head.find_job(self.id).ok_or_else(|| create_missing_job_error(self.id))?;
+            if self.catalog.head_reader.wait_for_durability(&self.namespace, &head).await? {
+                return Ok((head, snapshot));
             }
-            Err(error) => return Err(error),
-        };
-        head.find_job(self.id).ok_or_else(|| create_missing_job_error(self.id))?;
-        Ok((head, snapshot))
+        }
     }
 
     /// Returns the current snapshot. Fails if the term has ended.

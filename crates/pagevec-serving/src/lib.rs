@@ -28,7 +28,7 @@ pub mod state;
 mod write;
 
 pub use artifacts::Artifacts;
-pub use head::{HeadReader, recover_head};
+pub use head::{HeadReader, is_durable_head, recover_head};
 pub use indexer_notifier::{IndexerNotifier, LATE_SWAP_DELAY, WAKE_TIMEOUT, Wake, find_job_holder};
 pub use limits::{IdempotencyLimits, Limits};
 pub use memory_pool::{MemoryClass, MemoryPool, MemoryPoolConfig, MemoryReservation};

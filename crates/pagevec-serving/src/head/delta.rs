@@ -3,13 +3,18 @@
 //!
 //! Both lists only gain entries at the end and lose them at the start, so an entry determines all that precede it.
 
-use pagevec_catalog::ArtifactId;
+use pagevec_catalog::{ArtifactId, Publication};
 use serde::{Deserialize, Serialize};
 
 use crate::state::Head;
 
 /// The key of the last entry of a list, and its length.
 type ListEnd<Key> = (Option<Key>, usize);
+
+/// The version alone identifies no publication, because it is reused if the copy of the head is lost during its commit.
+fn compute_publication_key(publication: &Publication) -> u64 {
+    publication.version ^ publication.time_ms.reverse_bits()
+}
 
 /// Describes the head that the receiver of a [`HeadDelta`] has.
 #[derive(Serialize, Deserialize)]
@@ -26,7 +31,7 @@ impl KnownHead {
             version: head.version,
             swap_id: head.swap_id,
             log: (head.log.last().map(|entry| entry.id), head.log.len()),
-            publications: (head.publications.back().map(|entry| entry.version), head.publications.len()),
+            publications: (head.publications.back().map(compute_publication_key), head.publications.len()),
         }
     }
 
@@ -55,7 +60,7 @@ impl HeadDelta {
     pub fn new(mut head: Head, known: &KnownHead) -> Self {
         let omitted_log_count = count_known_entries(head.log.iter().map(|entry| entry.id), &known.log);
         let omitted_publication_count =
-            count_known_entries(head.publications.iter().map(|entry| entry.version), &known.publications);
+            count_known_entries(head.publications.iter().map(compute_publication_key), &known.publications);
         head.log.drain(..omitted_log_count);
         head.publications.drain(..omitted_publication_count);
         Self { head, omitted_log_count, omitted_publication_count }
@@ -74,7 +79,38 @@ impl HeadDelta {
 
 #[cfg(test)]
 mod tests {
+    use pagevec_catalog::PublicationKind;
+
     use super::*;
+
+    #[test]
+    fn a_known_publication_of_a_lost_version_is_replaced() {
+        let create_head = |entries: &[(u64, u64)]| {
+            let publications = entries.iter().map(|&(version, time_ms)| Publication {
+                version,
+                time_ms,
+                kind: PublicationKind::Flush,
+                recall: None,
+                probe_count: 0,
+                effort: 0,
+                run_count: 0,
+                row_count: 0,
+                mean_query_recall: None,
+                perturbed_query_recall: None,
+                exclusion_query_recall: None,
+                max_extra_effort: 0,
+                alarm: None,
+            });
+            Head { publications: publications.collect(), ..Head::default() }
+        };
+        let head = create_head(&[(3, 1000), (7, 2500), (9, 3000)]);
+        for (time_ms, expected_count) in [(2500, 2), (2000, 0)] {
+            let known = create_head(&[(3, 1000), (7, time_ms)]);
+            let delta = HeadDelta::new(head.clone(), &KnownHead::new(&known));
+            assert_eq!(delta.omitted_publication_count, expected_count);
+            assert_eq!(delta.restore_head(&known), head);
+        }
+    }
 
     #[test]
     fn only_a_prefix_that_the_known_list_contains_is_omitted() {

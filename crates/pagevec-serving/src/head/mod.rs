@@ -2,6 +2,7 @@
 
 mod ambiguity;
 mod delta;
+mod durability;
 mod fresh_read;
 mod guard;
 mod reader;
@@ -9,6 +10,7 @@ mod repair;
 mod stored;
 mod swap;
 
+pub use self::durability::is_durable_head;
 pub use self::guard::recover_head;
 pub use self::reader::HeadReader;
 pub use self::stored::observe_stored_head;

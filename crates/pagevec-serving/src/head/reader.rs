@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use super::ambiguity::{get_ambiguous_version, observe_committed_head, record_ambiguous_version};
 use super::delta::{HeadDelta, KnownHead};
+use super::durability::{is_durable_head, record_durable_head};
 use super::fresh_read::{FreshRead, ReadDelay};
 use super::guard::{HeadGuard, HeadRead};
 use super::stored::{get_newest_stored_head, observe_stored_head};
@@ -58,6 +59,9 @@ struct ReadHead {
 struct HeadReply {
     /// `None` unless the head is newer than the known one.
     delta: Option<HeadDelta>,
+    /// Whether only the copy may hold that head.
+    #[serde(default)]
+    is_pending: bool,
     fleet_time_ms: u64,
 }
 
@@ -118,7 +122,8 @@ impl HeadReader {
         }
         let delta = (head.version > request.known.version)
             .then(|| HeadDelta::new(Head::clone(&head), &request.known));
-        Ok(HeadReply { delta, fleet_time_ms: self.election.get_fleet_time_ms() })
+        let is_pending = !is_durable_head(&namespace, &head);
+        Ok(HeadReply { delta, is_pending, fleet_time_ms: self.election.get_fleet_time_ms() })
     }
 
     /// Returns the cached head object, if a swap may start from it without a checked read.
@@ -168,10 +173,13 @@ impl HeadReader {
             min_version: namespace.get_min_version(),
             fleet_time_ms: self.election.get_fleet_time_ms(),
         };
-        let HeadReply { delta, fleet_time_ms } =
+        let HeadReply { delta, is_pending, fleet_time_ms } =
             self.cluster.call_if_responsive(member, request, CALL_TIMEOUT).await?;
         self.election.observe_fleet_time(fleet_time_ms);
         let head = delta.map(|delta| delta.restore_head(&known).into()).unwrap_or(known);
+        if !is_pending {
+            record_durable_head(namespace, &head);
+        }
         self.replace_ambiguous_head(namespace, observe_committed_head(namespace, head)).await
     }
 

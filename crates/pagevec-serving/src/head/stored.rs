@@ -5,6 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use super::ambiguity::observe_committed_head;
+use super::durability::record_durable_head;
 use crate::namespace::Namespace;
 use crate::state::StoredHead;
 
@@ -17,6 +18,7 @@ pub fn get_newest_stored_head(namespace: &Namespace) -> Option<Arc<StoredHead>> 
 
 /// Records a head object that this node read or wrote, and returns the newest such object.
 pub fn observe_stored_head(namespace: &Namespace, stored: StoredHead) -> Arc<StoredHead> {
+    record_durable_head(namespace, &stored.head);
     observe_committed_head(namespace, stored.head.clone());
     let mut newest = namespace.get_state::<NewestStoredHead>().0.lock();
     // A restored object has the same version, but may need another token for its replacement.

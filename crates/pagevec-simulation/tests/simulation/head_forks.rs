@@ -5,7 +5,7 @@ use std::time::Duration;
 use pagevec_catalog::{RecoveryError, format_head_copy_key, format_head_key, make_artifact_id};
 use pagevec_node::ErrorCode;
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::head_loss::create_query_topology;
 use super::import_order::upload_import;
@@ -66,6 +66,112 @@ fn queries_continue_after_the_loss_of_a_version_that_only_the_copy_held() {
         lose_served_version(&simulation, 0, true).await;
         request_count(&simulation, 0).await.expect("the loss of the copy fails a query");
     });
+}
+
+const LEADER: usize = QUERY_NODES.end;
+
+/// The term of the only indexer lasts for a grace period after each flush.
+fn create_leader_topology() -> Topology {
+    let mut topology = Topology::default();
+    topology.roles.truncate(LEADER + 1);
+    topology.indexer.gc_grace = Duration::from_secs(8);
+    topology
+}
+
+/// Flushes the row 20, and has every later request fail that follows the swap of the copy.
+async fn stop_commits_during_term(simulation: &Simulation) {
+    upsert_rows(simulation, 0, 20..21).await;
+    simulation.wait_until("the log is flushed", || simulation.get_head(NAME).log.is_empty()).await;
+    sleep(Duration::from_millis(200)).await;
+    fail_requests_after_copy_swap(simulation);
+}
+
+fn fail_requests_after_copy_swap(simulation: &Simulation) {
+    let follows_copy_swap = |_, access, key: &str| {
+        access == Access::Swap || (access == Access::Put && key.starts_with("created/"))
+    };
+    let failing_requests = Some((follows_copy_swap as _, Duration::from_secs(30)));
+    simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+}
+
+/// Deletes the copy, and then the rows `0..delete_count` in one version each, while the leader is paused.
+async fn replace_uncompleted_version(simulation: &Arc<Simulation>, delete_count: u64) {
+    simulation.pause_node(LEADER);
+    QUERY_NODES.for_each(|index| simulation.kill_node(index));
+    sleep(Duration::from_millis(100)).await;
+    simulation.disable_model();
+    simulation.replace_object(&format_head_copy_key(NAME), None);
+    simulation.set_store_faults(StoreFaults::default());
+    QUERY_NODES.for_each(|index| simulation.restart_node(index));
+    while request_count(simulation, 0).await.is_err() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    for id in 0..delete_count {
+        request_delete(simulation, 0, id).await.unwrap();
+    }
+    simulation.resume_node(LEADER);
+    sleep(Duration::from_secs(120)).await;
+}
+
+#[test]
+fn flush_keeps_a_delete_that_reuses_the_version_of_a_lost_copy() {
+    for delete_count in 1..=3 {
+        run_scenario(create_leader_topology(), async move |simulation| {
+            index_rows(&simulation, 0, 0..20).await;
+            stop_commits_during_term(&simulation).await;
+            let write = simulation.write(0, NAME, SHAPE, simulation.generate_upserts(SHAPE, 50..60));
+            timeout(Duration::from_secs(12), write).await.unwrap_err();
+            replace_uncompleted_version(&simulation, delete_count).await;
+            assert_eq!(request_count(&simulation, 0).await, Ok(21 - delete_count));
+        });
+    }
+}
+
+#[test]
+fn collection_keeps_the_log_whose_flush_was_lost_with_the_copy() {
+    for (fault_seconds, delete_count) in [(34, 1), (38, 2), (42, 2)] {
+        run_scenario(create_leader_topology(), async move |simulation| {
+            index_rows(&simulation, 0, 0..20).await;
+            let observer = simulation.clone();
+            let publication = simulation.intercept(move |_, access, _| {
+                let head = observer.get_head(NAME);
+                access == Access::CopySwap && head.find_maintenance_job().is_some() && !head.log.is_empty()
+            });
+            upsert_rows(&simulation, 0, 20..30).await;
+            publication.await.resume();
+            fail_requests_after_copy_swap(&simulation);
+            sleep(Duration::from_secs(fault_seconds)).await;
+            replace_uncompleted_version(&simulation, delete_count).await;
+            restart_all_nodes(&simulation).await;
+            assert_eq!(request_count(&simulation, 0).await, Ok(30 - delete_count));
+        });
+    }
+}
+
+#[test]
+fn snapshot_whose_release_was_lost_with_the_copy_keeps_its_objects_and_blocks_a_purge() {
+    for fault_seconds in [12, 18] {
+        run_scenario(create_leader_topology(), async move |simulation| {
+            index_rows(&simulation, 0, 0..20).await;
+            simulation.create_snapshot(0, NAME, "hold").await.unwrap();
+            let pinned_keys = simulation.list_objects(NAME).into_keys();
+            upsert_rows(&simulation, 0, 0..20).await;
+            let purge_version = simulation.purge_namespace(0, NAME).await.unwrap();
+            simulation.wait_until_settled(NAME).await;
+            stop_commits_during_term(&simulation).await;
+            let release = simulation.release_snapshot(0, NAME, "hold");
+            timeout(Duration::from_secs(fault_seconds), release).await.unwrap_err();
+            replace_uncompleted_version(&simulation, 2).await;
+
+            let objects = simulation.list_objects(NAME);
+            let deleted_keys = Vec::from_iter(pinned_keys.filter(|key| !objects.contains_key(key)));
+            assert!(deleted_keys.is_empty(), "objects of the snapshot are deleted: {deleted_keys:?}");
+            let description = simulation.call_node(0, async |node| node.describe_namespace(NAME).await);
+            let purge = description.await.unwrap().purge;
+            assert!(purge.erased_through_version < purge_version, "{purge:?}");
+            assert_eq!(purge.blocking_snapshot_names, ["hold"]);
+        });
+    }
 }
 
 #[test]
