@@ -15,8 +15,7 @@ this head would have. A stalled upload always starts from such a pair.
 Writes still wait for MinIO, because only the blocked object can decide the next version. With server-side encryption an ETag is no MD5, and
 a blocked copy fails queries too.
 
-**Cost.** A query trusts the copy alone while the head does not answer. It can then miss a rollback of the copy, if its nodes have seen no
-later version.
+**Cost.** Listings while one object does not answer. They also [rule out a rollback of the copy](bug-query-trusts-rolled-back-copy.md).
 
 **Tests.** `queries_succeed_while_the_store_blocks_the_head`, `queries_succeed_while_the_store_blocks_the_copy`,
 `head_that_is_behind_its_blocked_copy_is_not_served`.

@@ -7,14 +7,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::{Stream, TryStreamExt, stream};
-use pagevec_storage::{ObjectEntry, Priority, Store, StoreError};
+use futures::{FutureExt, Stream, TryStreamExt, stream};
+use pagevec_storage::{ObjectEntry, Priority, Store, StoreError, send_with_fallback};
 use tokio::time::Instant;
 
 use crate::creation_markers::read_marker_version;
 use crate::head_store::check_exclusive_directories;
 use crate::keys::{list_artifact_directories, parse_artifact_id};
 use crate::{ArtifactId, Retained, format_part_key, get_epoch, make_artifact_id};
+
+/// A listing that a request waits for is repeated after this time, with the longer timeouts of background work.
+const SLOW_LISTING_DELAY: Duration = Duration::from_secs(1);
 
 fn list_artifact_pages<'a>(
     store: &'a Store,
@@ -60,15 +63,34 @@ pub async fn find_proven_version(
     namespace: &str,
     known_version: u64,
 ) -> Result<u64, StoreError> {
-    let mut pages =
-        list_artifact_pages(store, namespace, make_artifact_id(known_version + 2, 0), Priority::Query);
-    let mut version = known_version;
-    while let Some(page) = pages.try_next().await? {
-        let ids = page.iter().filter_map(|entry| parse_artifact_id(&entry.key));
-        version = ids.map(get_proven_version).fold(version, u64::max);
-    }
+    let version = find_max_epoch(store, namespace, known_version + 1).await? - 1;
     // The marker is read last, because it replaces the artifacts that were collected during the listing.
     Ok(version.max(read_marker_version(store, namespace).await?))
+}
+
+/// Like [`find_proven_version`], but also counts a version whose log object may never have been committed.
+pub async fn find_proposed_version(
+    store: &Store,
+    namespace: &str,
+    known_version: u64,
+) -> Result<u64, StoreError> {
+    let version = find_max_epoch(store, namespace, known_version).await?;
+    Ok(version.max(read_marker_version(store, namespace).await?))
+}
+
+/// Returns the largest epoch of the artifacts of `namespace`, or `min_epoch` if that is larger.
+async fn find_max_epoch(store: &Store, namespace: &str, min_epoch: u64) -> Result<u64, StoreError> {
+    let list_epochs = async |priority| {
+        let mut pages = list_artifact_pages(store, namespace, make_artifact_id(min_epoch + 1, 0), priority);
+        let mut epoch = min_epoch;
+        while let Some(page) = pages.try_next().await? {
+            let ids = page.iter().filter_map(|entry| parse_artifact_id(&entry.key));
+            epoch = ids.map(get_epoch).fold(epoch, u64::max);
+        }
+        Ok(epoch)
+    };
+    let [listing, slow_listing] = [Priority::Query, Priority::Background].map(list_epochs);
+    send_with_fallback(listing.boxed(), SLOW_LISTING_DELAY, slow_listing, Result::is_ok).await
 }
 
 /// What a listing of all objects of a namespace has found.

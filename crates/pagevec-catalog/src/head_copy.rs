@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::creation_markers::write_creation_marker;
-use crate::{Head, HeadContent, Receipts, StoredHead, format_head_copy_key};
+use crate::{Head, HeadContent, Receipts, StoredHead, format_head_copy_key, format_head_key};
 
 /// Reads `key`, and returns its content unless it is missing or corrupt, and the token for replacing it.
 pub(crate) async fn read_replaceable<T>(
@@ -43,6 +43,14 @@ pub(crate) async fn read_replaceable<T>(
         }),
         result => Ok((result?, last_response.1)),
     }
+}
+
+/// Returns whether a listing shows the MD5 of `content` as the ETag of `key`.
+async fn is_content_listed(store: &Store, key: &str, content: &impl Serialize) -> Result<bool, StoreError> {
+    let (directory, _) = key.split_once('/').expect("the keys of a head and of its copy have a directory");
+    let entries = store.list(directory, Some(&key[..key.len() - 1]), Some(1), Priority::Head).await?;
+    let e_tag = format!("{:032x}", u128::from_be_bytes(Md5::digest(seal(key, content)).into()));
+    Ok(entries.iter().any(|entry| entry.key == key && entry.version.get_e_tag() == Some(&e_tag)))
 }
 
 impl<S, I> Head<S, I> {
@@ -83,6 +91,11 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadCopy<
         self.head.version - u64::from(!self.head.commits_in_copy && self.head.version > 1)
     }
 
+    /// The reverse of [`StoredHead::is_listed_as_copy`].
+    pub async fn is_listed_as_head(&self, store: &Store, namespace: &str) -> Result<bool, StoreError> {
+        is_content_listed(store, &format_head_key(namespace), &(&self.head, &self.receipts)).await
+    }
+
     async fn swap(
         store: &Store,
         namespace: &str,
@@ -110,12 +123,7 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
     /// Returns whether a listing shows that the copy has the content of this head, without a read of the copy. It is
     /// always false on a store whose ETags are not the MD5 of the content.
     pub async fn is_listed_as_copy(&self, store: &Store, namespace: &str) -> Result<bool, StoreError> {
-        let key = format_head_copy_key(namespace);
-        let (directory, _) = key.split_once('/').expect("the key of a copy has a directory");
-        let entries = store.list(directory, Some(&key[..key.len() - 1]), Some(1), Priority::Head).await?;
-        let digest = u128::from_be_bytes(Md5::digest(seal(&key, &self.get_content())).into());
-        let e_tag = format!("{digest:032x}");
-        Ok(entries.iter().any(|entry| entry.key == key && entry.version.get_e_tag() == Some(&e_tag)))
+        is_content_listed(store, &format_head_copy_key(namespace), &self.get_content()).await
     }
 
     /// Returns the pair for which [`HeadPair::get_swap_base`] has returned this head.

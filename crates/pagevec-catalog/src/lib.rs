@@ -29,7 +29,9 @@ pub use creation_markers::{
 };
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
-pub use garbage::{GarbageCollector, ListingStatistics, find_proven_version, list_artifacts};
+pub use garbage::{
+    GarbageCollector, ListingStatistics, find_proposed_version, find_proven_version, list_artifacts,
+};
 pub use head::{
     ErasureProof, Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind, Purge,
     RecallAlarm,

@@ -24,9 +24,9 @@ pub struct BucketClient {
     pub node: usize,
 }
 
-/// As on S3, the ETag is a hash of the content. Only that of a head's copy has to be the slower MD5.
+/// As on S3, the ETag is a hash of the content. Only those of a head and its copy have to be the slower MD5.
 fn compute_e_tag(key: &str, bytes: &Bytes) -> Option<String> {
-    Some(match key.starts_with("head-copies/") {
+    Some(match key.starts_with("heads/") || key.starts_with("head-copies/") {
         true => format!("{:032x}", u128::from_be_bytes(Md5::digest(bytes).into())),
         false => xxh3_64(bytes).to_string(),
     })

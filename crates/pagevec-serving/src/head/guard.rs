@@ -9,10 +9,10 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{Either, join, select};
 use pagevec_catalog::{
-    HeadCopy, Recovery, RecoveryError, backfill_creation_markers, find_proven_version, format_head_key,
-    read_creation_marker,
+    HeadCopy, Recovery, RecoveryError, backfill_creation_markers, find_proposed_version, find_proven_version,
+    format_head_key, read_creation_marker,
 };
 use pagevec_cluster::{Cluster, request_rescan};
 use pagevec_error::{Error, ErrorCode, Result};
@@ -22,6 +22,7 @@ use parking_lot::Mutex;
 use tokio::sync::{OnceCell, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+use super::fresh_read::{FreshRead, ReadDelay};
 use crate::indexer_notifier::IndexerNotifier;
 use crate::namespace::Namespace;
 use crate::state::{Head, HeadPair, ImportState, StoredHead, list_import_parts};
@@ -31,12 +32,16 @@ const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a query waits for the head once it has the copy, or the reverse. MinIO blocks the reads of an object while
 /// it waits for the body of a conditional PUT, also if the sender is lost.
 const SECOND_OBJECT_TIMEOUT: Duration = Duration::from_millis(750);
+/// Spaces a node's listings of the artifacts while the head does not answer.
+const LISTING_DELAY: ReadDelay = ReadDelay::AfterPreviousStart(Duration::from_millis(250));
 const LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 struct GuardState {
     /// The version that a listing has proven for a head of formats 1 to 4, which may never have had a copy.
     listed_version: OnceCell<u64>,
+    /// The shared calls of [`find_proposed_version`].
+    artifact_listings: Arc<FreshRead<u64, 2>>,
     /// When the current fault was last logged. `None` while the head is valid.
     fault_log_time: Mutex<Option<Instant>>,
 }
@@ -107,8 +112,8 @@ impl HeadGuard {
         self.check_pair(namespace, self.read_pair(namespace).await?, min_version, true).await
     }
 
-    /// Like [`Self::read_checked_pair`], without the check of the marker, and tolerates one blocked object. The copy
-    /// holds the committed version. So does the head if a listing shows the same content in the copy.
+    /// Like [`Self::read_checked_pair`], without the check of the marker, and tolerates one blocked object. The
+    /// other one holds the committed version if listings rule out a later one.
     pub async fn read_committed_head(&self, namespace: &Arc<Namespace>) -> Result<HeadRead> {
         metrics::counter!("pagevec_head_reads_total").increment(1);
         let min_version = namespace.get_min_version();
@@ -131,16 +136,37 @@ impl HeadGuard {
             }
             Either::Right((copy, read_head)) => {
                 let copy = copy?;
+                let verify_copy = async {
+                    sleep(SECOND_OBJECT_TIMEOUT / 2).await;
+                    self.is_copy_current(namespace, &copy).await == Ok(true)
+                };
                 tokio::select! {
                     biased;
                     stored = read_head => HeadPair { stored: stored?, copy },
-                    true = wait_for_timeout(&copy.head), if copy.head.recovered_version.is_none() => {
+                    (true, true) = join(wait_for_timeout(&copy.head), verify_copy),
+                        if copy.head.recovered_version.is_none() =>
+                    {
                         return Ok(HeadRead::Single(copy.head));
                     }
                 }
             }
         };
         Ok(HeadRead::Pair(self.check_pair(namespace, pair, min_version, false).await?.into()))
+    }
+
+    /// Returns whether listings rule out a rollback of `copy`: the head has its content, or no later version was proposed.
+    async fn is_copy_current(
+        &self,
+        namespace: &Namespace,
+        copy: &HeadCopy<Schema, ImportState>,
+    ) -> Result<bool> {
+        if copy.is_listed_as_head(&self.store, &namespace.name).await? {
+            return Ok(true);
+        }
+        let (store, name, version) = (self.store.clone(), namespace.name.clone(), copy.head.version);
+        let create_listing = || async move { Ok(find_proposed_version(&store, &name, version).await?) };
+        let listings = &namespace.get_state::<GuardState>().artifact_listings;
+        Ok(listings.join(&self.cluster, LISTING_DELAY, create_listing).await? <= version)
     }
 
     /// Returns the version that other objects prove if the copy of `pair` is missing or rolled back, and else 0.

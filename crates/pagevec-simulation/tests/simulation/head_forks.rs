@@ -175,6 +175,26 @@ fn snapshot_whose_release_was_lost_with_the_copy_keeps_its_objects_and_blocks_a_
 }
 
 #[test]
+fn first_writes_succeed_while_listings_take_seconds() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..4).await;
+        restart_all_nodes(&simulation).await;
+        // More than all attempts of both writes send.
+        for _ in 0..5000 {
+            let listing =
+                simulation.intercept(|_, access, key| access == Access::List && key.contains("/n-"));
+            tokio::spawn(async {
+                let _request = listing.await;
+                sleep(Duration::from_secs(4)).await;
+            });
+        }
+        for name in [NAME, "other"] {
+            simulation.write(0, name, SHAPE, simulation.generate_upserts(SHAPE, [9])).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn delayed_recovery_replaces_no_newer_head() {
     for is_interrupted in [false, true] {
         run_scenario(create_query_topology(), async |simulation| {

@@ -277,6 +277,56 @@ fn head_that_is_behind_its_blocked_copy_is_not_served() {
     });
 }
 
+fn block_head_requests(simulation: &Simulation) {
+    let is_head = |_, _, key: &str| key == format_head_key(NAME);
+    let failing_requests = Some((is_head as _, Duration::from_secs(30)));
+    simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+}
+
+#[test]
+fn copy_that_is_behind_its_blocked_head_is_not_served() {
+    for has_log_object in [true, false] {
+        run_scenario(create_query_topology(), async move |simulation| {
+            let copy_key = format_head_copy_key(NAME);
+            upsert_rows(&simulation, 0, 0..4).await;
+            let old_copy = simulation.get_object(&copy_key);
+            match has_log_object {
+                true => delete_rows(&simulation, 0..1).await,
+                false => simulation.delete_namespace(0, NAME).await.map(|_| 0).unwrap(),
+            };
+            simulation.replace_object(&copy_key, old_copy);
+            block_head_requests(&simulation);
+            restart_all_nodes(&simulation).await;
+            let result = simulation.count_rows(0, NAME, None).await;
+            assert_eq!(result.unwrap_err().code, ErrorCode::StoreUnavailable);
+        });
+    }
+}
+
+#[test]
+fn queries_succeed_while_the_store_blocks_the_head_during_a_commit() {
+    // The head is blocked before the swap of the copy, or by its own swap.
+    for (access, expected_count) in [(Access::Put, 4), (Access::Swap, 5)] {
+        run_scenario(create_query_topology(), async move |simulation| {
+            upsert_rows(&simulation, 0, 0..4).await;
+            let request =
+                simulation.intercept(move |_, other, key| other == access && !key.starts_with("nodes"));
+            let request = tokio::select! {
+                biased;
+                request = request => request,
+                _ = upsert_rows(&simulation, 0, 4..5) => unreachable!("the commit is stopped"),
+            };
+            // The log object is stored, but a swap of the head stays in transit.
+            let _swap = (access == Access::Swap).then_some(request);
+            block_head_requests(&simulation);
+            restart_all_nodes(&simulation).await;
+            for index in QUERY_NODES {
+                assert_eq!(simulation.count_rows(index, NAME, None).await, Ok(expected_count));
+            }
+        });
+    }
+}
+
 #[test]
 fn rollback_under_concurrent_writes_loses_no_acknowledged_write() {
     run_scenario(Topology::default(), async |simulation| {

@@ -3,12 +3,13 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use md5::{Digest, Md5};
 use pagevec_catalog::{format_head_copy_key, format_head_key, format_part_key, make_artifact_id};
 use pagevec_node::{ErrorCode, IndexerConfig};
 use pagevec_serving::state::Head;
 use pagevec_simulation::{Query, Topology, run_scenario};
 use tokio::time::sleep;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
+use xxhash_rust::xxh3::xxh3_128;
 
 use super::*;
 
@@ -228,7 +229,7 @@ fn a_listing_reads_no_head_of_a_deleted_namespace() {
         write_rows(&simulation, names[20], 0..1).await;
         let count_reads = create_request_counter(&simulation, |access, _| access == Access::Get);
         let head = simulation.get_object(&format_head_key(names[3])).unwrap();
-        let hash = xxh3_128(xxh3_64(&head).to_string().as_bytes());
+        let hash = xxh3_128(format!("{:032x}", u128::from_be_bytes(Md5::digest(&head).into())).as_bytes());
         simulation.replace_object(&format!("tombstones/{}!{hash:032x}", names[3]), None).unwrap();
         for (prefix, page_size, expected_read_count) in [("", 100, 4), ("matter", 2, 3), ("", 1, 3)] {
             sleep(WRITE_INTERVAL).await;
