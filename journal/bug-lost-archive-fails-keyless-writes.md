@@ -11,12 +11,19 @@ Only the archive tells whether the write is the delayed first attempt of that re
 
 ## Fix
 
-From format 5 on, the head has a Bloom filter of 256 bits for the retries in each archive. An unmarked write reads the archives only from the first
-whose filter has its fingerprint. If that one is unreadable, the write still fails: executing it could restore a deleted row.
+From format 5 on, the head has a Bloom filter of 256 bits for the retries in each archive. An unmarked write reads the archives
+whose filters have its fingerprint, and the later ones only if one of those holds its retry. If such an archive is unreadable, the write still fails: executing it could restore a deleted row.
 
 The cost is up to 37 bytes per archive in the head. By calculation, a lost archive still fails 0.6% of unrelated writes if it has 10 retries, and 29%
 with 100. One of an earlier format fails all of them, until it expires after an hour.
 
+## Why the rest stays
+
+After the loss, only the head can tell the delayed first attempt from a new write. An exact list takes 8 bytes for each of up to a million retries, in an object of at most 256 KiB
+that every query reads. Any smaller summary has false positives, or else lets that attempt restore a deleted row. A second object per archive only changes how many objects must be
+lost, and the loss of a log object or a run is not survived either.
+
 ## Test
 
 `a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write` also checks that the delayed first attempt is not applied.
+`a_false_positive_of_an_earlier_archive_does_not_require_a_lost_one`. `a_false_positive_of_a_lost_archive_does_not_fail_a_write` is expected to fail.

@@ -248,6 +248,32 @@ async fn a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write() {
     assert_eq!(deployment.count_rows().await, row_count);
 }
 
+/// Loses the archive `archive_index`, and sends a new write that the retry filter of only the first archive matches.
+async fn send_write_after_archive_loss(archive_index: usize) -> Result<u64, ErrorCode> {
+    let mut deployment = Deployment::start().await;
+    deployment.send_write(create_upsert(0..1, 1.0), deployment.create_identity(None, 1, true)).await.unwrap();
+    deployment.send_unrelated_writes(10..40).await;
+    let head = StoredHead::read(&deployment.store, NAME, Priority::Head).await.unwrap().head;
+    let (archives, fingerprint) = (&head.idempotency_archives, 1 + (1 << 16));
+    assert!(archives[0].may_hold_retry(fingerprint) && !archives[1].may_hold_retry(fingerprint));
+    deployment.store.delete(vec![format_part_key(NAME, archives[archive_index].id, 0)]).await.unwrap();
+    deployment.replace_node().await;
+    deployment
+        .send_write(create_upsert(1..2, 1.0), deployment.create_identity(None, fingerprint, false))
+        .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_positive_of_an_earlier_archive_does_not_require_a_lost_one() {
+    send_write_after_archive_loss(1).await.expect("no equal retry precedes the lost archive");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the lost archive has no equal retry")]
+async fn a_false_positive_of_a_lost_archive_does_not_fail_a_write() {
+    send_write_after_archive_loss(0).await.expect("the lost archive has no equal retry");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_forwarded_copy_of_a_refused_first_attempt_is_never_executed() {
     const ADDRESSES: [&str; 2] = ["node-0:1", "node-1:1"];

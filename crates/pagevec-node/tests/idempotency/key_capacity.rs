@@ -69,7 +69,6 @@ async fn control_operations_have_a_bounded_reserve_of_keys() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no archive has a key: Overloaded")]
 async fn archives_of_format_3_leave_a_small_committer_its_capacity() {
     let mut deployment = Deployment::start().await;
     deployment.node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
@@ -85,4 +84,17 @@ async fn archives_of_format_3_leave_a_small_committer_its_capacity() {
     for id in 0..3 * LIMITS.max_inline_record_count as u64 {
         send_keyed_upsert(&deployment, id).await.expect("no archive has a key");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_in_archives_of_format_3_count_toward_the_capacity() {
+    let mut deployment = Deployment::start().await;
+    let mut id = 0;
+    while send_keyed_upsert(&deployment, id).await.is_ok() {
+        id += 1;
+    }
+    deployment
+        .edit_head(|head| head.idempotency_archives.iter_mut().for_each(|archive| archive.has_keys = None))
+        .await;
+    assert_eq!(send_keyed_upsert(&deployment, id).await, Err(ErrorCode::Overloaded));
 }

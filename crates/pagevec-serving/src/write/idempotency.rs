@@ -84,6 +84,8 @@ fn classify_attempt<'a>(
 
 struct LoadedArchive {
     records: Vec<IdempotencyRecord>,
+    /// Number of `records` with a key.
+    key_count: usize,
     _memory: Reservation,
 }
 
@@ -120,15 +122,21 @@ impl IdempotencyStore {
     ) -> Result<Option<Repetition>> {
         self.observe_archives(namespace, &stored.head.idempotency_archives);
         let (limits, inline) = (&self.limits, &stored.receipts.idempotency);
-        let archives = (stored.head.idempotency_archives.iter())
-            .filter(|archive| archive.may_hold_records(identity.key_hash.is_some()))
-            // The records before its first retry do not affect an unmarked attempt.
-            .skip_while(|archive| {
-                !identity.may_be_repetition() && !archive.may_hold_retry(identity.fingerprint)
-            });
-        let loads = Vec::from_iter(archives.map(|archive| self.load_archive(namespace, archive.id)));
-        let archives: Vec<_> = stream::iter(loads).buffered(LOAD_CONCURRENCY).try_collect().await?;
         let lookup_hash = identity.get_lookup_hash();
+        let mut archives = Vec::from_iter(
+            (stored.head.idempotency_archives.iter())
+                .filter(|archive| archive.may_hold_records(identity.key_hash.is_some())),
+        );
+        // The records before its first retry do not affect an unmarked attempt.
+        if !identity.may_be_repetition() {
+            let mut candidates = archives.clone();
+            candidates.retain(|archive| archive.may_hold_retry(identity.fingerprint));
+            let first_index = (self.load_archives(namespace, &candidates).await?.iter())
+                .position(|loaded| loaded.find_records(lookup_hash).iter().any(|record| record.is_retry));
+            let first_id = first_index.map(|index| candidates[index].id);
+            archives = archives.into_iter().skip_while(|archive| Some(archive.id) != first_id).collect();
+        }
+        let archives = self.load_archives(namespace, &archives).await?;
         let records = (archives.iter().flat_map(|archive| archive.find_records(lookup_hash)))
             .chain(inline.records.iter().filter(|record| record.lookup_hash == lookup_hash));
         let window_start_ms = identity.arrival_time_ms.saturating_sub(limits.retry_window.as_millis() as u64);
@@ -149,12 +157,23 @@ impl IdempotencyStore {
         let max_count = (memory_bytes as usize / archive_bytes)
             .max(limits.max_archive_count)
             .min(limits.max_keyed_archive_count);
-        let keyed_archives =
-            base.idempotency_archives.iter().filter(|archive| archive.may_hold_records(true));
-        let mut remaining_times =
-            Vec::from_iter(keyed_archives.map(|archive| self.get_remaining_retention(namespace, archive.id)));
-        remaining_times.retain(|time| !time.is_zero());
-        if remaining_times.len() <= max_count + usize::from(is_control) {
+        let get_remaining_time =
+            |archive: &IdempotencyArchive| self.get_remaining_retention(namespace, archive.id);
+        let archives = Vec::from_iter(
+            (base.idempotency_archives.iter())
+                .filter(|archive| archive.may_hold_records(true) && !get_remaining_time(archive).is_zero()),
+        );
+        // An archive of formats 2 and 3 also has keyless records. The lookup of the key has cached it.
+        let count_keys = |archive: &&IdempotencyArchive| {
+            let cache = namespace.get_state::<ArchiveCache>().0.lock();
+            let mixed_archive = cache.get(&archive.id).filter(|_| archive.has_keys.is_none());
+            mixed_archive.map_or(limits.max_archive_record_count, |loaded| loaded.key_count)
+        };
+        let used_count = archives.iter().map(count_keys).sum::<usize>() / limits.max_archive_record_count;
+        let reserve_count = usize::from(is_control);
+        if used_count <= max_count + reserve_count
+            && archives.len() <= limits.max_keyed_archive_count + reserve_count
+        {
             return Ok(());
         }
         let message = format!(
@@ -163,9 +182,18 @@ impl IdempotencyStore {
             namespace.name,
             max_count * limits.max_archive_record_count,
             limits.retention,
-            remaining_times[0].as_secs() + 1
+            get_remaining_time(archives[0]).as_secs() + 1
         );
         Err(Error::new(ErrorCode::Overloaded, message))
+    }
+
+    async fn load_archives(
+        &self,
+        namespace: &Namespace,
+        archives: &[&IdempotencyArchive],
+    ) -> Result<Vec<Arc<LoadedArchive>>> {
+        let loads = Vec::from_iter(archives.iter().map(|archive| self.load_archive(namespace, archive.id)));
+        stream::iter(loads).buffered(LOAD_CONCURRENCY).try_collect().await
     }
 
     async fn load_archive(&self, namespace: &Namespace, id: ArtifactId) -> Result<Arc<LoadedArchive>> {
@@ -184,7 +212,8 @@ impl IdempotencyStore {
     ) -> Arc<LoadedArchive> {
         records.shrink_to_fit();
         let memory = self.page_loader.cache.reserve(size_of_val(records.as_slice()) as u64);
-        let archive = Arc::new(LoadedArchive { records, _memory: memory });
+        let key_count = records.iter().filter(|record| record.has_key()).count();
+        let archive = Arc::new(LoadedArchive { records, key_count, _memory: memory });
         namespace.get_state::<ArchiveCache>().0.lock().insert(id, archive.clone());
         archive
     }
