@@ -8,6 +8,4 @@
 
 **Fix.** Each recomputation drops the repetitions first. That compares each pair of centers once.
 
-**Open.** Only a purge recomputes centers. The erasure deadline does not, and no fix was tried.
-
 **Test.** `successive_replacements_keep_no_copy_of_a_removed_center`.

@@ -15,7 +15,7 @@ and the median is computed again, which covers near-duplicates. If that fails, t
 The sample of a format 3 basis is unknown, so its runs are converted, and no proof passes them or a pin that has them.
 
 Retraining in each purge was rejected without building it: any deleted row may have been sampled, so each purge and each erasure deadline would
-rewrite every run.
+rewrite every run. It is retrained [after many deletes](bug-centers-outlive-erasure-deadline.md).
 
 The costs: one rewrite of each format 3 namespace with a basis. Rows that all agree within 2% on most axes get no center and no matrix. A vector whose
 copies fill several runs needs further partitioning passes.

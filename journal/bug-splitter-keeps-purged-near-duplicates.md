@@ -19,7 +19,7 @@ The first attempt took one k-means step on a sample of the whole region. Within 
 of a region with 256 children would have missed most of them, since a run's extents are ordered in space.
 
 The costs: one more publication for each purge of a divided namespace, and at least 64 extents of each marked child, or all if it has fewer, read once for each level.
-Biases, the scale and the unmarked centers stay. Erasure by the deadline recomputes no center. The basis is not retrained: see `bug-purged-vector-in-basis.md`.
+Biases, the scale and the unmarked centers stay. The erasure deadline and the basis are in `bug-centers-outlive-erasure-deadline.md`.
 
 ## Tests
 

@@ -68,8 +68,18 @@ impl DeleteSet {
     pub fn insert_positions(&mut self, positions: &RoaringBitmap, time_ms: u64) {
         if !positions.is_empty() {
             *Arc::make_mut(&mut self.pending) |= positions;
-            self.oldest_ms = Some(self.oldest_ms.map_or(time_ms, |oldest_ms| oldest_ms.min(time_ms)));
+            self.lower_oldest_time(time_ms);
         }
+    }
+
+    /// Has the run rewritten as if one of its rows had been deleted at `version` and `time_ms`.
+    pub fn require_erasure(&mut self, version: u64, time_ms: u64) {
+        self.lower_oldest_version(version);
+        self.lower_oldest_time(time_ms);
+    }
+
+    fn lower_oldest_time(&mut self, time_ms: u64) {
+        self.oldest_ms = Some(self.oldest_ms.map_or(time_ms, |oldest_ms| oldest_ms.min(time_ms)));
     }
 
     /// Records that the next [`Self::insert_positions`] adds deletes from `version` on.

@@ -30,6 +30,8 @@ pub struct ManifestDelta<R> {
     info_changes: BTreeMap<u32, R>,
     /// `None` if the graph is unchanged.
     graph_change: Option<GraphChange>,
+    #[serde(default)]
+    total_delete_count: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -90,6 +92,7 @@ impl<R: Clone + PartialEq> ManifestDelta<R> {
                 .then(|| GraphChange::from_graphs(&base.graph, &target.graph)),
             shard_nodes: (new_nodes != old_nodes).then(|| new_nodes.map(Vec::clone)),
             placement_goal: target.placement_goal,
+            total_delete_count: target.total_delete_count,
             regions,
         }
     }
@@ -119,6 +122,7 @@ impl<R: Clone + PartialEq> ManifestDelta<R> {
             shard_slots,
             shard_memory_bytes,
             placement_goal: self.placement_goal,
+            total_delete_count: self.total_delete_count,
             graph: (self.graph_change.as_ref())
                 .map_or_else(|| base.graph.clone(), |change| change.apply_to_graph(&base.graph)),
             base_ids: self.base_ids.clone(),
@@ -160,6 +164,7 @@ mod tests {
             shard_memory_bytes: vec![child_count.into()],
             placement_goal: Some(goal),
             graph: Arc::new(graph),
+            total_delete_count: child_count.into(),
             base_ids: vec![child_count.into()],
             regions,
         }

@@ -37,6 +37,9 @@ pub struct Manifest<R> {
     /// The proximity graph over the centroids of the runs. Queries measure every run that it lacks.
     #[serde(default)]
     pub graph: Arc<Vec<GraphNode>>,
+    /// Number of rows that this publication and the earlier ones have deleted or overwritten.
+    #[serde(default)]
+    pub total_delete_count: u64,
     /// If this manifest is stored as a delta: a whole manifest, and then the deltas that lead from it to the base.
     #[serde(skip)]
     pub base_ids: Vec<ArtifactId>,
@@ -73,6 +76,9 @@ pub struct Region {
     /// A version at or before each delete of a row that the splitter may derive from. It is 0 before format 5.
     #[serde(default)]
     pub oldest_delete_version: u64,
+    /// The wall-clock time of the oldest such delete, if there is one. It is 0 if the manifest's writer recorded none.
+    #[serde(default)]
+    pub oldest_delete_ms: u64,
     /// Bit `child % 64` is 0 if that child has had such a delete. All are 0 before format 5.
     #[serde(default)]
     pub clean_child_bits: u64,
@@ -81,7 +87,13 @@ pub struct Region {
 impl Region {
     /// Describes a division that derives from live rows only.
     pub fn new(splitter_id: Option<ArtifactId>, child_count: u16) -> Self {
-        Self { splitter_id, child_count, oldest_delete_version: u64::MAX, clean_child_bits: u64::MAX }
+        Self {
+            splitter_id,
+            child_count,
+            oldest_delete_version: u64::MAX,
+            oldest_delete_ms: 0,
+            clean_child_bits: u64::MAX,
+        }
     }
 
     /// Returns whether the splitter may derive from a deleted row of `child`.
@@ -89,7 +101,14 @@ impl Region {
         self.clean_child_bits >> (child % 64) & 1 == 0
     }
 
-    pub(crate) fn record_delete(&mut self, child: u16, version: u64) {
+    /// Returns the wall-clock time from which the erasure deadline of the splitter runs.
+    pub fn get_oldest_delete_ms(&self) -> Option<u64> {
+        (self.oldest_delete_version != u64::MAX).then_some(self.oldest_delete_ms)
+    }
+
+    pub(crate) fn record_delete(&mut self, child: u16, version: u64, time_ms: u64) {
+        self.oldest_delete_ms =
+            self.get_oldest_delete_ms().map_or(time_ms, |oldest_ms| oldest_ms.min(time_ms));
         self.oldest_delete_version = self.oldest_delete_version.min(version);
         self.clean_child_bits &= !(1 << (child % 64));
     }
@@ -104,6 +123,7 @@ impl<R> Default for Manifest<R> {
             shard_memory_bytes: Vec::new(),
             placement_goal: None,
             graph: Arc::default(),
+            total_delete_count: 0,
             base_ids: Vec::new(),
         }
     }

@@ -89,6 +89,10 @@ pub fn apply_edit<R: Clone>(base: &Manifest<R>, edit: ManifestEdit<R>) -> Result
     }
     let mut manifest = preview_edit(base, &edit);
     delete_positions(&mut manifest, &edit)?;
+    // The deletes of a compaction repeat those of its inputs.
+    if matches!(edit.input, EditInput::NewRows(_)) {
+        manifest.total_delete_count += edit.deleted_positions.values().map(RoaringBitmap::len).sum::<u64>();
+    }
 
     let count_live_rows = |runs: &[Run<R>]| runs.iter().map(Run::get_live_count).sum::<u64>();
     let (expected_count, actual_count) = match &edit.input {
@@ -124,7 +128,7 @@ fn delete_positions<R>(manifest: &mut Manifest<R>, edit: &ManifestEdit<R>) -> Re
             run.deletes.lower_oldest_version(edit.delete_version);
             for depth in 0..run.region.len() {
                 if let Some(region) = manifest.regions.get_mut(&run.region[..depth]) {
-                    region.record_delete(run.region[depth], edit.delete_version);
+                    region.record_delete(run.region[depth], edit.delete_version, edit.delete_time_ms);
                 }
             }
         }

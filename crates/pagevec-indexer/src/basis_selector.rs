@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use pagevec_error::Result;
-use pagevec_index::Basis;
+use pagevec_index::{Basis, RunInfo};
 use pagevec_serving::LoadedIndex;
+use pagevec_serving::state::Manifest;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::source::{Size, Source};
@@ -16,6 +18,30 @@ const RETRAINING_FACTOR: u64 = 32;
 /// A flush trains a basis only if it has one row in this many, because the sample takes long to read.
 const MAX_ROWS_PER_FLUSHED_ROW: u64 = 4;
 const MAX_SAMPLED_RUN_COUNT: usize = 64;
+/// Near-duplicates that are one in this many rows of a sample determine half of the components of its median.
+const ROWS_PER_TOLERATED_DELETE: u64 = 3;
+
+/// Returns whether the center of a basis may be the common vector of rows that `manifest` has deleted. The basis was
+/// trained on `row_count` rows, at a [`Manifest::total_delete_count`] of `delete_count`.
+fn is_basis_stale(manifest: &Manifest, row_count: u64, delete_count: u64) -> bool {
+    row_count > 0
+        && manifest.total_delete_count.saturating_sub(delete_count) * ROWS_PER_TOLERATED_DELETE >= row_count
+}
+
+/// Schedules the erasure of each run of `manifest` that has a stale basis, unless it had one in `base`. The deletes
+/// that have made it stale are no older than `version` and `time_ms`.
+pub fn mark_stale_bases(base: &Manifest, manifest: &mut Manifest, version: u64, time_ms: u64) {
+    let list_stale_ids = |manifest: &Manifest| -> FxHashSet<_> {
+        let infos = manifest.runs.iter().map(|run| &run.info);
+        let is_stale =
+            |info: &&RunInfo| is_basis_stale(manifest, info.basis_row_count, info.basis_delete_count);
+        infos.filter(is_stale).map(|info| info.id).collect()
+    };
+    let run_ids = &list_stale_ids(manifest) - &list_stale_ids(base);
+    for run in manifest.runs.iter_mut().filter(|run| run_ids.contains(&run.id)) {
+        run.deletes.require_erasure(version, time_ms);
+    }
+}
 
 /// An import's plan stores this, so the names of fields are the stored format.
 #[derive(Clone, Serialize, Deserialize)]
@@ -23,6 +49,9 @@ pub struct TrainedBasis {
     pub basis: Arc<Basis>,
     /// The size of the namespace that the sample was drawn from.
     pub row_count: u64,
+    /// Its [`Manifest::total_delete_count`].
+    #[serde(default)]
+    pub delete_count: u64,
 }
 
 /// The state of one term.
@@ -71,7 +100,8 @@ impl BasisSelector {
                 steps.call_worker(|header| TrainBasis { header, sample: sample.clone(), metric }).await?
             {
                 steps.artifacts.store.get_environment().count_event_if(true, "trained basis");
-                *self.trained.lock() = Some(TrainedBasis { basis: Arc::new(basis), row_count });
+                let delete_count = index.manifest.total_delete_count;
+                *self.trained.lock() = Some(TrainedBasis { basis: Arc::new(basis), row_count, delete_count });
             }
         }
         Ok(self.find_newest_basis(index))
@@ -80,13 +110,20 @@ impl BasisSelector {
     fn find_newest_basis(&self, index: &LoadedIndex) -> Option<TrainedBasis> {
         let published = index.manifest.runs.iter().zip(index.view.get_runs()).filter_map(|(run, top)| {
             let basis = top.get_basis().filter(|_| !run.info.has_older_basis())?.clone();
-            Some(TrainedBasis { basis, row_count: run.info.basis_row_count })
+            Some(TrainedBasis {
+                basis,
+                row_count: run.info.basis_row_count,
+                delete_count: run.info.basis_delete_count,
+            })
         });
         let trained = self
             .trained
             .lock()
             .clone()
             .filter(|trained| trained.basis.get_dimension() == index.view.get_dimension());
-        published.chain(trained).max_by_key(|trained| trained.row_count)
+        published
+            .chain(trained)
+            .filter(|trained| !is_basis_stale(&index.manifest, trained.row_count, trained.delete_count))
+            .max_by_key(|trained| trained.row_count)
     }
 }

@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use crate::artifact_ids::IdAllocator;
+use crate::basis_selector::mark_stale_bases;
 use crate::config::IndexerConfig;
 use crate::deleted_rows::DeletedRows;
 use crate::fleet_monitor::FleetMonitor;
@@ -93,6 +94,12 @@ impl<'a> ResolvedEdit<'a> {
     pub fn derive_manifest(&self, base: &Snapshot) -> Result<(Manifest, u64)> {
         let mut manifest = apply_edit(&base.index.manifest, self.edit.clone())
             .map_err(|error| Error::new(ErrorCode::Internal, format!("invalid manifest edit: {error}")))?;
+        mark_stale_bases(
+            &base.index.manifest,
+            &mut manifest,
+            self.edit.delete_version,
+            self.edit.delete_time_ms,
+        );
         let resized_row_count = self.placement.apply_to_manifest(&mut manifest);
         let built_row_count: u64 = self.edit.added_runs.iter().map(|run| u64::from(run.row_count)).sum();
         Ok((manifest, built_row_count + resized_row_count))

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use pagevec_catalog::{ArtifactId, RegionPath};
+use pagevec_catalog::{ArtifactId, Region, RegionPath};
 use pagevec_serving::state::{Manifest, Run};
 use rustc_hash::{FxHashMap, FxHashSet};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -139,6 +139,19 @@ impl CompactionPolicy {
     /// Returns the earliest wall-clock time at which one of `runs` is rewritten to erase its deleted rows.
     pub fn find_erasure_time<'a>(&self, runs: impl IntoIterator<Item = &'a Run>) -> Option<u64> {
         runs.into_iter().filter_map(|run| self.compute_erasure_time(run)).min()
+    }
+
+    /// Returns the wall-clock time at which the splitter of `region` is fitted to the live rows again.
+    pub fn compute_refit_time(&self, region: &Region) -> Option<u64> {
+        let oldest_ms = region.splitter_id.and(region.get_oldest_delete_ms())?;
+        let is_purged = Some(region.oldest_delete_version) <= self.purged_version;
+        Some(if is_purged { 0 } else { oldest_ms.saturating_add(self.erasure_delay_ms) })
+    }
+
+    /// Returns the earliest wall-clock time at which a run or a splitter of `manifest` is replaced for its deletes.
+    pub fn find_manifest_erasure_time(&self, manifest: &Manifest) -> Option<u64> {
+        let refit_times = manifest.regions.values().filter_map(|region| self.compute_refit_time(region));
+        refit_times.chain(self.find_erasure_time(&manifest.runs)).min()
     }
 
     /// Each region has a periodic schedule with a pseudorandom phase, and a run takes the last scheduled time

@@ -52,6 +52,15 @@ pub fn find_erased_version(head: &Head, manifest: &Manifest) -> u64 {
     delete_versions.map(|version| version.saturating_sub(1)).fold(head.version, u64::min)
 }
 
+/// Returns whether a run of `manifest` must be rewritten for a delete up to `purged_version`.
+pub fn has_purged_runs(manifest: &Manifest, purged_version: u64) -> bool {
+    manifest
+        .runs
+        .iter()
+        .filter_map(|run| run.deletes.get_oldest_version())
+        .any(|oldest| oldest <= purged_version)
+}
+
 /// Returns the commit versions of the unpublished imports that have overwritten rows without marking them.
 fn list_replacing_versions(head: &Head) -> impl Iterator<Item = u64> {
     list_committed_imports(head)
@@ -109,6 +118,12 @@ impl PurgeVerifier {
         if let Phase::WaitingForJobs { first_clean_job_number } = *phase
             && oldest_running_job_number.is_none_or(|number| number >= first_clean_job_number)
         {
+            // One of those jobs has added a run with a stale basis.
+            if has_purged_runs(manifest, purged_version) {
+                self.attempt = None;
+                self.rewrite_version = Some(purged_version);
+                return None;
+            }
             tracing::debug!(purged_version, "no running job holds a purged row");
             *phase = Phase::Collecting;
             gc_schedule.request_full_collection();

@@ -105,6 +105,9 @@ struct BuildPlan {
     options: RunOptions,
     /// See [`RunInfo::basis_row_count`].
     basis_row_count: u64,
+    /// See [`RunInfo::basis_delete_count`].
+    #[serde(default)]
+    basis_delete_count: u64,
     /// See [`RunInfo::basis_version`].
     #[serde(default)]
     basis_version: u8,
@@ -194,7 +197,8 @@ impl RunBuilder {
             .basis_selector
             .select_basis(steps, index, sample, *added_row_count, self.config.min_basis_row_count)
             .await?;
-        let basis_row_count = trained.as_ref().map_or(0, |trained| trained.row_count);
+        let (basis_row_count, basis_delete_count) =
+            trained.as_ref().map_or((0, 0), |trained| (trained.row_count, trained.delete_count));
         let options = RunOptions {
             basis: trained.map(|trained| trained.basis),
             ..self.choose_run_options(input, &capacity)
@@ -205,6 +209,7 @@ impl RunBuilder {
             sample_row_count: self.config.region_sample_row_count,
             options,
             basis_row_count,
+            basis_delete_count,
             basis_version: Basis::VERSION,
             ground_truth,
         })
@@ -311,7 +316,12 @@ impl Build<'_> {
                 shards: Default::default(),
                 id: info.id,
                 row_count: info.row_count,
-                info: RunInfo { basis_row_count, basis_version: self.plan.basis_version, ..info },
+                info: RunInfo {
+                    basis_row_count,
+                    basis_delete_count: self.plan.basis_delete_count,
+                    basis_version: self.plan.basis_version,
+                    ..info
+                },
                 logical_bytes,
                 region,
                 deletes,

@@ -28,7 +28,7 @@ use crate::jobs::{
 };
 use crate::planner::{CompactionPolicy, batch_compactions, list_input_runs, prioritize_descendants};
 use crate::publisher::Publisher;
-use crate::purge::{PurgeVerifier, is_proof_due};
+use crate::purge::{PurgeVerifier, has_purged_runs, is_proof_due};
 use crate::rebalancer::is_placement_due;
 use crate::retry::JobBackoff;
 use crate::run_builder::{BuildInput, RunBuilder};
@@ -186,7 +186,7 @@ impl Scheduler {
                 self.start_placement(snapshot);
                 self.start_import(snapshot);
                 self.start_compactions(snapshot, now_ms);
-                self.start_splitter_refit(&snapshot.index.manifest);
+                self.start_splitter_refit(&snapshot.index.manifest, now_ms);
                 self.start_validation(snapshot, self.running_jobs.is_empty() && !is_flush_pending);
             }
         }
@@ -225,7 +225,7 @@ impl Scheduler {
         let discarded_at_ms =
             head.discarded_at_ms.filter(|time_ms| now_ms < time_ms + delay_ms || unlisted_since_ms.is_some());
         let listing_ms = find_listing_time(&self.services.config, discarded_at_ms, unlisted_since_ms);
-        let erasure_times = self.policy.find_erasure_time(&manifest.runs).into_iter().chain(listing_ms);
+        let erasure_times = self.policy.find_manifest_erasure_time(manifest).into_iter().chain(listing_ms);
         let due_ms = erasure_times
             .chain(head.jobs.iter().filter_map(|job| self.services.config.get_expiry_ms(job)))
             .min();
@@ -305,17 +305,17 @@ impl Scheduler {
         }
     }
 
-    /// Waits for the rewrites of a purge, which replace the runs that the job reads.
-    fn start_splitter_refit(&mut self, manifest: &Manifest) {
-        if let Some(version) = self.policy.purged_version
-            && list_stale_regions(manifest, version).next().is_some()
-            && manifest
-                .runs
-                .iter()
-                .all(|run| run.deletes.get_oldest_version().is_none_or(|oldest| oldest > version))
+    /// A refit for a purge waits for its rewrites, which replace the runs that the job reads.
+    fn start_splitter_refit(&mut self, manifest: &Manifest, now_ms: u64) {
+        let is_rewritten = |&version: &u64| !has_purged_runs(manifest, version);
+        let policy = CompactionPolicy {
+            purged_version: self.policy.purged_version.filter(is_rewritten),
+            ..self.policy
+        };
+        if list_stale_regions(manifest, policy, now_ms).next().is_some()
             && !self.running_jobs.values().any(|&kind| kind == JobKind::SplitterRefit)
         {
-            self.spawn_job(JobKind::SplitterRefit, |job| run_splitter_refit(job, version).boxed());
+            self.spawn_job(JobKind::SplitterRefit, |job| run_splitter_refit(job, policy, now_ms).boxed());
         }
     }
 

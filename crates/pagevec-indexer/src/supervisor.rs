@@ -322,7 +322,7 @@ impl Supervisor {
         let policy = CompactionPolicy::new(&self.services.config, &namespace.name);
         let (manifest_id, mut first_erasure_ms) = *state.first_erasure.lock();
         if manifest_id != head.get_manifest_id() {
-            let find_erasure_time = |manifest: &Manifest| policy.find_erasure_time(&manifest.runs);
+            let find_erasure_time = |manifest: &Manifest| policy.find_manifest_erasure_time(manifest);
             first_erasure_ms = match self.catalog.snapshot_cache.get_snapshot(namespace) {
                 Some(loaded) if loaded.index.manifest_id == head.get_manifest_id() => {
                     find_erasure_time(&loaded.index.manifest)

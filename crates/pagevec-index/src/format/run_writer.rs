@@ -98,6 +98,9 @@ pub struct RunInfo {
     /// The size of the namespace when the run's basis was trained, which the indexer sets. It is 0 without a basis.
     #[serde(default)]
     pub basis_row_count: u64,
+    /// The manifest's `total_delete_count` at that time.
+    #[serde(default)]
+    pub basis_delete_count: u64,
     /// The [`Basis::VERSION`] that trained the run's basis, which the indexer sets.
     #[serde(default)]
     pub basis_version: u8,
@@ -250,6 +253,7 @@ pub async fn stream_run<F: Future<Output = ()>>(
                 as u16
         }),
         basis_row_count: 0,
+        basis_delete_count: 0,
         basis_version: 0,
     }
 }

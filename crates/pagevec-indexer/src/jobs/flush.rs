@@ -14,7 +14,7 @@ use super::flush_input::{FlushInput, prepare_flush_input};
 use crate::base::Base;
 use crate::candidate::{EditKind, ResolvedEdit};
 use crate::deleted_rows::LocatedRows;
-use crate::purge::find_delete_version;
+use crate::purge::{find_delete_version, find_next_delete_version};
 use crate::run_builder::BuildInput;
 use crate::source::Size;
 
@@ -22,7 +22,8 @@ use crate::source::Size;
 pub async fn run_flush(job: Job, snapshot: Arc<Snapshot>, is_large: bool) -> Result<()> {
     let Some((first, last)) = snapshot.head.log.first().zip(snapshot.head.log.last()) else { return Ok(()) };
     let (job, flushed_version, oldest_ms) = (&job, get_epoch(last.id), first.time_ms);
-    let oldest_version = snapshot.head.find_oldest_logged_version().expect("the log has entries");
+    // An import that is published during the flush can make the basis of the new run stale.
+    let oldest_version = find_next_delete_version(&snapshot.head);
     let FlushInput { sources, masked_ids, temporary_keys } = prepare_flush_input(job, &snapshot).await?;
     let added_row_count = Size::from_sources(&sources).row_count;
     let input = BuildInput {

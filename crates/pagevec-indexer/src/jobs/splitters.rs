@@ -1,4 +1,4 @@
-//! The job that fits splitters to the live rows again, so that none is derived from a purged row.
+//! The job that fits splitters to the live rows again, so that none is derived from a deleted row.
 //!
 //! No row moves: a splitter only chooses the regions of later rows. See `journal/bug-splitter-keeps-purged-near-duplicates.md`.
 
@@ -13,19 +13,20 @@ use pagevec_serving::state::Manifest;
 use super::context::Job;
 use crate::base::Base;
 use crate::candidate::{EditKind, ResolvedEdit};
+use crate::planner::CompactionPolicy;
 use crate::purge::find_next_delete_version;
 use crate::source::Source;
 use crate::step_runner::join_steps;
 use crate::worker::{RefitSplitter, SampleRequest};
 
-/// Returns the regions whose splitters may derive from a row that was deleted up to `purged_version`.
+/// Returns the regions whose splitters may derive from a row whose erasure `policy` requires at `now_ms`.
 pub fn list_stale_regions(
     manifest: &Manifest,
-    purged_version: u64,
+    policy: CompactionPolicy,
+    now_ms: u64,
 ) -> impl Iterator<Item = (&RegionPath, &Region)> {
-    (manifest.regions.iter()).filter(move |(_, region)| {
-        region.splitter_id.is_some() && region.oldest_delete_version <= purged_version
-    })
+    (manifest.regions.iter())
+        .filter(move |(_, region)| policy.compute_refit_time(region).is_some_and(|time_ms| time_ms <= now_ms))
 }
 
 /// Returns the child and the index of each run with live rows below a stale child of `region`, which is at `path`.
@@ -58,12 +59,13 @@ async fn refit_region(
     job.steps.call_worker(create_request).await
 }
 
-pub async fn run_splitter_refit(job: Job, purged_version: u64) -> Result<()> {
+pub async fn run_splitter_refit(job: Job, policy: CompactionPolicy, now_ms: u64) -> Result<()> {
     let Base { snapshot, pin, .. } = job.pin_base().await?;
     let (index, next_delete_version) = (snapshot.index.clone(), find_next_delete_version(&snapshot.head));
     let manifest = index.manifest.clone();
+    let next_delete_ms = snapshot.head.log.first().map_or(now_ms, |entry| entry.time_ms);
     drop(snapshot);
-    let regions = Vec::from_iter(list_stale_regions(&manifest, purged_version));
+    let regions = Vec::from_iter(list_stale_regions(&manifest, policy, now_ms));
     let refits = regions.iter().map(|(path, region)| refit_region(&job, &index, path, **region));
     let splitter_ids = join_steps(refits.collect()).await?;
     drop((index, pin));
@@ -87,6 +89,7 @@ pub async fn run_splitter_refit(job: Job, purged_version: u64) -> Result<()> {
             }
             region.oldest_delete_version =
                 if region.clean_child_bits == u64::MAX { u64::MAX } else { next_delete_version };
+            region.oldest_delete_ms = next_delete_ms;
             if splitter_id.is_some() {
                 resolved.edit.added_regions.insert(path.clone(), Region { splitter_id, ..region });
             }

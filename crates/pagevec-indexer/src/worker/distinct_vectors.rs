@@ -76,16 +76,4 @@ mod tests {
         assert_eq!(select_distinct_vectors(&mut sample[100 * 64..], 64, 2), None);
         assert_eq!(select_distinct_vectors(&mut sample, 64, 2).unwrap().len(), 101 * 64);
     }
-
-    #[tokio::test]
-    #[should_panic(expected = "copies with additive noise count as distinct vectors")]
-    async fn copies_with_additive_noise_train_no_center() {
-        let environment = Environment::simulated(1);
-        let draw_normal_value = || (0..12).map(|_| environment.draw_fraction() as f32 - 0.5).sum::<f32>();
-        let vector = Vec::from_iter((0..256).map(|_| draw_normal_value()));
-        let mut sample =
-            Vec::from_iter(vector.repeat(900).into_iter().map(|value| value + 0.005 * draw_normal_value()));
-        let distinct_vectors = select_distinct_vectors(&mut sample, 256, 2);
-        assert!(distinct_vectors.is_none(), "copies with additive noise count as distinct vectors");
-    }
 }

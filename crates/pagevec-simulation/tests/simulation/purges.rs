@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use pagevec_simulation::{Topology, run_scenario};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::import_order::{ROWS_PART, block_reads, fail_flushes, stop_import_publication, upload_import};
 use super::retention::index_marker_row;
@@ -200,6 +200,102 @@ fn no_splitter_keeps_the_vector_of_purged_copies_with_additive_noise() {
         upsert_rows(&simulation, 0, 400..700).await;
         simulation.wait_until_settled(NAME).await;
     });
+}
+
+const ERASURE_DEADLINE: Duration = Duration::from_secs(400);
+
+/// Waits for a purge, or else for the erasure deadline of a delete at `delete_time`, across a restart.
+async fn wait_for_purge_or_deadline(simulation: &Arc<Simulation>, has_purge: bool, delete_time: Instant) {
+    if has_purge {
+        return wait_for_erasure(simulation, simulation.purge_namespace(0, NAME).await.unwrap()).await;
+    }
+    simulation.wait_until_settled(NAME).await;
+    restart_all_nodes(simulation).await;
+    sleep_until(delete_time + ERASURE_DEADLINE).await;
+}
+
+#[test]
+fn splitter_loses_the_mean_of_deleted_copies_by_the_erasure_deadline() {
+    for has_later_deletes in [false, true] {
+        let mut topology = Topology::default();
+        (topology.indexer.max_run_row_count, topology.indexer.erasure_deadline) = (100, ERASURE_DEADLINE);
+        run_scenario(topology, async move |simulation| {
+            let mut rows = simulation.generate_upserts(SHAPE, 0..400).upserts;
+            for (_, row) in rows.range_mut(..220) {
+                row.vector =
+                    row.vector.iter().zip(MARKER_VECTOR).map(|(noise, value)| value + 0.01 * noise).collect();
+            }
+            let job_id = upload_import(&simulation, &[&rows]).await;
+            simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+            simulation.wait_until_settled(NAME).await;
+            let delete_time = Instant::now();
+            delete_rows(&simulation, 0..220).await;
+            simulation.wait_until_settled(NAME).await;
+            assert!(measure_center_distance(&simulation) < 1.0);
+            for id in (220..229).filter(|_| has_later_deletes) {
+                sleep(ERASURE_DEADLINE / 14).await;
+                delete_rows(&simulation, id..id + 1).await;
+            }
+            wait_for_purge_or_deadline(&simulation, false, delete_time).await;
+            let distance = measure_center_distance(&simulation);
+            assert!(distance > 1000.0, "a center is {distance} from the deleted vector");
+        });
+    }
+}
+
+/// Returns the least distance from `vector` to the center of a basis in any object.
+fn measure_basis_distance(simulation: &Simulation, vector: &[f32]) -> f32 {
+    const CENTER_FIELD: &[u8] = b"\x83\xa6center\xc5";
+    let mut distances = Vec::new();
+    for key in simulation.list_objects(NAME).keys() {
+        let bytes = simulation.get_object(key).unwrap();
+        for start in (0..bytes.len()).filter(|&start| bytes[start..].starts_with(CENTER_FIELD)) {
+            let center = bytes[start + CENTER_FIELD.len() + 2..].as_chunks().0.iter();
+            let offsets = center.zip(vector).map(|(bytes, value)| f32::from_le_bytes(*bytes) - value);
+            distances.push(offsets.map(|offset| offset * offset).sum::<f32>().sqrt());
+        }
+    }
+    distances.into_iter().reduce(f32::min).expect("the namespace has a basis")
+}
+
+/// The copies differ by too much to count as one vector. The namespace grows before their deletion, so that other runs
+/// inherit the basis, and none of those has a delete.
+#[test]
+fn basis_loses_the_mean_of_deleted_copies_with_additive_noise() {
+    let shape = Shape { dimension: 64, ..SHAPE };
+    for (has_purge, is_overwrite) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut topology = Topology::default();
+        (topology.indexer.max_run_row_count, topology.indexer.erasure_deadline) = (400, ERASURE_DEADLINE);
+        topology.indexer.min_basis_row_count = 16;
+        run_scenario(topology, async move |simulation| {
+            let vector = simulation.generate_upserts(shape, [0]).upserts[&0].vector.to_vec();
+            let norm = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+            let mut write = simulation.generate_upserts(shape, 0..200);
+            for (_, row) in write.upserts.range_mut(..110) {
+                row.vector =
+                    row.vector.iter().zip(&vector).map(|(noise, value)| value + 0.1 * noise).collect();
+            }
+            for write in [write, simulation.generate_upserts(shape, 200..900)] {
+                simulation.write(0, NAME, shape, write).await.unwrap();
+                simulation.wait_until_settled(NAME).await;
+            }
+            assert!(measure_basis_distance(&simulation, &vector) < 0.15 * norm);
+            let delete_time = Instant::now();
+            for ids in [0..40, 40..80, 80..110] {
+                let write = if is_overwrite {
+                    simulation.generate_upserts(shape, ids)
+                } else {
+                    Write::from_deletes(ids)
+                };
+                simulation.write(0, NAME, shape, write).await.unwrap();
+                simulation.wait_until_settled(NAME).await;
+            }
+            wait_for_purge_or_deadline(&simulation, has_purge, delete_time).await;
+            let distance = measure_basis_distance(&simulation, &vector) / norm;
+            assert!(distance > 0.8, "a basis is {distance} of its norm from the deleted vector");
+            simulation.assert_readable(NAME).await;
+        });
+    }
 }
 
 /// Pauses a committer during the upload of a row, purges that row through another, and lets the upload take effect.
