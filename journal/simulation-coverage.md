@@ -30,3 +30,26 @@ in 106 answers. Beam search has no recall guarantee, so that class requires 0.9 
 Approximate search exposed one fault. With a page cache smaller than the index, owners refused the segment loads of the recall
 check as they do for a cold client query, so the namespace never settled (`page_cache_stays_within_its_budget`). Exhaustive scans
 had hidden it, because they wait for their segments in batches. Background searches now do the same.
+
+## The bugs of `fb4cb34`
+
+The model of equal calls, copies, purges and rollbacks uses interfaces that `fb4cb34` lacks. So each mechanism was disabled in turn at `63bad54`, and the seeds 0 to 149 were run.
+None fails without a change.
+
+| Reintroduced bug | Failing seeds | Most frequent violation |
+|---|---|---|
+| A marked retry of a restore, a deletion or a purge is executed again | 48 | No distinct call explains an effect |
+| The same for filters, patches and conditions | 40 | The same |
+| A first attempt is executed after its retry | 45 | The same |
+| A retry succeeds with counts that differ from the recorded ones | 10 | The same |
+| A redundant retry is not recorded | 2 | The same |
+| A copy checks its destination only when it begins | 2 | The destination was not empty at the commit |
+| `create_namespace: false` is checked before the commit | 13 | The write has created the namespace |
+| A former committer overwrites the copy | 52 | A version does not descend from the committed one |
+| A query reads only the head | 94 | A read reports an older version |
+| A purge follows the newest request | 32 | No proof within the time limit |
+| A proof ignores open imports | 1 | An object has a purged vector |
+| A proof ignores the rows that a committed import replaces | 0 of 1,000 | None; two scenarios of `purges.rs` fail |
+| The deletes of an import's log entry count from its publication | 0 of 1,000 | None; one scenario of `purges.rs` fails |
+
+So only scripted scenarios cover the last two. Each test of `head_forks.rs` at that commit also fails with its own fix disabled, and no other test of that file does.
