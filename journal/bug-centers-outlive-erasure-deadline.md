@@ -21,6 +21,6 @@ repeat without end under continuous compaction.
 and let each existing snapshot block every purge.
 
 **Cost.** One refit per half deadline in a divided namespace with deletes. After each third of its rows is deleted or overwritten, one training and a rewrite of the runs that still have the
-old basis, at their erasure time. Until then queries project for both bases. The new fields have defaults, so the format stays 5.
+old basis, at their erasure time. Until then queries project for both bases. A node of format 5 would drop the new fields, so the format is 6.
 
 **Tests.** `splitter_loses_the_mean_of_deleted_copies_by_the_erasure_deadline`, `basis_loses_the_mean_of_deleted_copies_with_additive_noise`.

@@ -20,6 +20,7 @@ flushed entry in a publication would fix only the flush: imports, refusals, unfi
 Queries cannot wait like the leader: [they would stop whenever the head cannot be written](bug-denied-head-write-stops-reads.md).
 
 **Cost.** One more head read whenever the leader's read falls between the two swaps of a commit. Maintenance starts no job while the head is behind its copy.
+A head reader of protocol 5 does not say whether a version is in both objects, so the protocol is 6.
 
 **Tests.** `flush_keeps_a_delete_that_reuses_the_version_of_a_lost_copy`, `collection_keeps_the_log_whose_flush_was_lost_with_the_copy`,
 `snapshot_whose_release_was_lost_with_the_copy_keeps_its_objects_and_blocks_a_purge`, `a_known_publication_of_a_lost_version_is_replaced`.

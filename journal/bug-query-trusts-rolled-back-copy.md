@@ -10,6 +10,6 @@
 The second case covers a stalled upload of the head, when no commit can begin. The first covers a log object whose commit waits for the head. Otherwise the query keeps waiting.
 
 **Cost.** A read of the head that takes over 375 ms adds one LIST. If the ETag differs, 32 LISTs and a GET follow, which a node shares and starts at most four times a second.
-Where an ETag is no MD5, a blocked head fails queries while an uncommitted log object exists.
+Where an ETag is no MD5, or the head still has an earlier format, a blocked head fails queries while an uncommitted log object exists.
 
 **Tests.** `copy_that_is_behind_its_blocked_head_is_not_served`, `queries_succeed_while_the_store_blocks_the_head_during_a_commit`.

@@ -76,7 +76,7 @@ pub struct Region {
     /// A version at or before each delete of a row that the splitter may derive from. It is 0 before format 5.
     #[serde(default)]
     pub oldest_delete_version: u64,
-    /// The wall-clock time of the oldest such delete, if there is one. It is 0 if the manifest's writer recorded none.
+    /// The wall-clock time of the oldest such delete, if there is one. It is 0 before format 6.
     #[serde(default)]
     pub oldest_delete_ms: u64,
     /// Bit `child % 64` is 0 if that child has had such a delete. All are 0 before format 5.

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::StoreError;
 
 const MAGIC: [u8; 4] = *b"PVEC";
-const FORMAT_VERSION: u32 = 5;
+const FORMAT_VERSION: u32 = 6;
 const HEADER_LENGTH: usize = 16;
 
 type DecodeResult<T> = Result<T, Box<dyn std::error::Error>>;
@@ -144,8 +144,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_version_is_not_reported_as_corruption() {
-        let error = unseal::<Original>("key", &encode_positionally(6, &Original { id: 1 })).unwrap_err();
-        assert!(!error.is_corrupt() && error.to_string().contains("format version 6"), "{error}");
+        let error = unseal::<Original>("key", &encode_positionally(7, &Original { id: 1 })).unwrap_err();
+        assert!(!error.is_corrupt() && error.to_string().contains("format version 7"), "{error}");
     }
 
     #[test]

@@ -69,6 +69,11 @@ async fn version_5_has_a_snapshot_a_patch_and_manifest_deltas() {
     check_snapshot_and_patch(5).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn version_6_has_a_snapshot_a_patch_and_manifest_deltas() {
+    check_snapshot_and_patch(6).await;
+}
+
 async fn check_snapshot_and_patch(version: u8) {
     let deployment = Deployment::load_namespace(version, NAME).await;
     let read_head = async || StoredHead::read(&deployment.store, NAME, Priority::Query).await.unwrap().head;

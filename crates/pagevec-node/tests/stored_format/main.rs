@@ -1,4 +1,4 @@
-//! Every version of pagevec must open the buckets in `version_1/` to `version_5/`. The commits `8e299ad` and `905d9da`
+//! Every version of pagevec must open the buckets in `version_1/` to `version_6/`. The commits `8e299ad` and `905d9da`
 //! wrote the first two, and each later one is from the commit that added it.
 //!
 //! If a test here fails after a change to a stored type, the change has broken the format: see `docs/format.md`.
@@ -26,7 +26,7 @@ use pagevec_storage::{Priority, Store, unseal_upgrading};
 use crate::deployment::{Deployment, wait_until_settled};
 use crate::rows::{FIXTURES, Fixture, LOGGED_WRITES, STAGED_WRITE, Write};
 
-const RELEASED_VERSIONS: [u8; 5] = [1, 2, 3, 4, 5];
+const RELEASED_VERSIONS: [u8; 6] = [1, 2, 3, 4, 5, 6];
 
 type Table = BTreeMap<RowId, (Vec<f32>, Attributes)>;
 

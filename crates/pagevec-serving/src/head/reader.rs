@@ -60,7 +60,6 @@ struct HeadReply {
     /// `None` unless the head is newer than the known one.
     delta: Option<HeadDelta>,
     /// Whether only the copy may hold that head.
-    #[serde(default)]
     is_pending: bool,
     fleet_time_ms: u64,
 }

@@ -150,7 +150,7 @@ impl CommitSender {
         let get_timeout = || deadline.saturating_duration_since(Instant::now());
         match self.cluster.call(committer, AcquireLease(announcement), get_timeout()).await {
             Ok(Some(reply)) => return Ok(reply),
-            // Earlier builds of protocol 5 lack the method. If the committer is unreachable, the next call fails too.
+            // If the committer is unreachable, the next call fails too.
             Err(error) if error.code != ErrorCode::NodeUnreachable => return Err(error),
             _ => {}
         }
