@@ -10,4 +10,4 @@
 
 **Cost.** A stall of all replicas for 2 to 10 s now fails such an operation, as it fails a search. That includes the indexer's lookups, which are repeated.
 
-**Test.** `an_exhaustive_search_fails_soon_after_all_replicas_fall_silent`.
+**Tests.** `an_exhaustive_search_fails_soon_after_all_replicas_fall_silent`, and with real processes `test_silent_replicas_delay_neither_counts_nor_upserts`.

@@ -25,7 +25,11 @@ fn create_fleet_topology() -> Topology {
 /// The work of one second of load.
 struct Work {
     /// The reads of the head or of its copy, whichever has more. A store limits the rate of each key.
+    key_read_count: usize,
+    /// `key_read_count` plus the reads of the heartbeats.
     head_read_count: usize,
+    /// All reads outside the data prefixes: those of the head, of its copy and of the heartbeats.
+    metadata_read_count: usize,
     data_read_count: usize,
     /// The bytes that each node exchanged with the others.
     exchanged_bytes: Vec<u64>,
@@ -34,11 +38,15 @@ struct Work {
 /// Sends 50 counts to each node but `paused_nodes`, and `write_count` writes, in one second. The simulation
 /// checks that each count includes every earlier write, and is no older than any earlier count.
 async fn run_load(simulation: &Simulation, paused_nodes: &[usize], write_count: u64) -> Work {
-    let read_counts = Arc::new([0, 0, 0].map(AtomicUsize::new));
+    let read_counts = Arc::new([0; 4].map(AtomicUsize::new));
     let recorded_counts = read_counts.clone();
     drop(simulation.intercept(move |_, access, key| {
-        if access == Access::Get && !key.starts_with("nodes") {
-            let index = if key == format_head_copy_key(NAME) { 2 } else { usize::from(is_data_key(key)) };
+        if access == Access::Get {
+            let index = match key {
+                _ if key == format_head_copy_key(NAME) => 2,
+                _ if key.starts_with("nodes") => 3,
+                _ => usize::from(is_data_key(key)),
+            };
             recorded_counts[index].fetch_add(1, Ordering::Relaxed);
         }
         false
@@ -54,12 +62,20 @@ async fn run_load(simulation: &Simulation, paused_nodes: &[usize], write_count: 
         upsert_rows(simulation, nodes[index as usize], 20 * index..20 * (index + 1)).await;
     });
     futures::join!(join_all(counts), join_all(writes));
-    let [head_read_count, data_read_count, copy_read_count] =
-        [0, 1, 2].map(|index| read_counts[index].load(Ordering::Relaxed));
-    let head_read_count = head_read_count.max(copy_read_count);
+    let [head_read_count, data_read_count, copy_read_count, heartbeat_read_count] =
+        [0, 1, 2, 3].map(|index| read_counts[index].load(Ordering::Relaxed));
+    let metadata_read_count = head_read_count + copy_read_count + heartbeat_read_count;
+    let key_read_count = head_read_count.max(copy_read_count);
+    let head_read_count = key_read_count + heartbeat_read_count;
     let exchanged_bytes =
         (0..FLEET_SIZE).map(|node| simulation.get_exchanged_bytes(node) - initial_bytes[node]);
-    Work { head_read_count, data_read_count, exchanged_bytes: exchanged_bytes.collect() }
+    Work {
+        key_read_count,
+        head_read_count,
+        metadata_read_count,
+        data_read_count,
+        exchanged_bytes: exchanged_bytes.collect(),
+    }
 }
 
 /// Returns the committer, after a load that has shown every node its usual latency.
@@ -81,8 +97,21 @@ fn no_node_takes_part_in_most_of_the_traffic() {
             let total_bytes = work.exchanged_bytes.iter().sum::<u64>() / 2;
             let percent = 100 * work.exchanged_bytes.iter().max().unwrap() / total_bytes;
             assert!(percent <= max_percent, "{percent}% of the bytes with {write_count} writes");
-            assert!(work.head_read_count < MAX_SHARED_READ_COUNT, "{} head reads", work.head_read_count);
+            assert!(work.key_read_count < MAX_SHARED_READ_COUNT, "{} head reads", work.key_read_count);
             assert_eq!(work.data_read_count, 0);
+        }
+    });
+}
+
+/// A known issue: each read of the head also reads its copy, and each node reads its heartbeat before it writes it.
+#[test]
+#[should_panic(expected = "reads of the head, its copy and the heartbeats")]
+fn all_metadata_reads_together_stay_within_the_shared_reads() {
+    run_scenario(create_fleet_topology(), async |simulation| {
+        warm_up(&simulation).await;
+        for write_count in [0, 8] {
+            let count = run_load(&simulation, &[], write_count).await.metadata_read_count;
+            assert!(count < MAX_SHARED_READ_COUNT, "{count} reads of the head, its copy and the heartbeats");
         }
     });
 }
