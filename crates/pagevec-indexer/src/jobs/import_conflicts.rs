@@ -4,7 +4,7 @@
 //! arise afterwards, because an import never replaces a row that was written after its commit.
 
 use futures::{StreamExt, TryStreamExt};
-use pagevec_error::Result;
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::RowId;
 use pagevec_serving::later_writes::read_later_writes;
 use pagevec_serving::state::find_import_commit;
@@ -45,14 +45,19 @@ impl ConflictCheck<'_> {
 
     /// Returns a lower bound on the ids of the import that had a row at its commit, and 0 only if there are none.
     pub async fn count_conflicts(&self) -> Result<u64> {
-        let (live_ids, deleted_ids) = self.read_shared_ids().await?;
-        if !live_ids.is_empty() {
-            return Ok(live_ids.len() as u64);
+        // The last pending import with an id decides whether it had a row.
+        let page_names = self.list_shared_id_pages().await?;
+        for (index, page_name) in page_names.iter().enumerate() {
+            let mut ids = IdBatch::from_iter(self.read_shared_ids(page_name).await?.live_ids);
+            self.remove_deleted_ids(&mut ids, &page_names[index + 1..]).await?;
+            if !ids.is_empty() {
+                return Ok(ids.len() as u64);
+            }
         }
         let (mut imported_ids, batch_id_count) =
             (self.read_imported_ids(), self.job.config.max_select_id_count);
         while let Some(mut ids) = self.find_indexed_ids(&mut imported_ids, batch_id_count).await? {
-            ids.retain(|id| !deleted_ids.contains(id));
+            self.remove_deleted_ids(&mut ids, &page_names).await?;
             if let count @ 1.. = self.count_rows_at_commit(ids).await? {
                 return Ok(count);
             }
@@ -65,8 +70,7 @@ impl ConflictCheck<'_> {
             while removed_ids.len() < batch_id_count
                 && let Some(mut writes) = later_writes.try_next().await?
             {
-                removed_ids
-                    .extend(writes.take_preexisting_ids().into_iter().filter(|id| !deleted_ids.contains(id)));
+                removed_ids.extend(writes.take_preexisting_ids());
             }
             if removed_ids.is_empty() {
                 return Ok(0);
@@ -75,32 +79,44 @@ impl ConflictCheck<'_> {
             while let Some(batch) = imported_ids.try_next().await? {
                 ids.extend(batch.ids.into_iter().filter_map(|id| removed_ids.take(&id.into_shortest_form())));
             }
+            self.remove_deleted_ids(&mut ids, &page_names).await?;
             if let count @ 1.. = self.count_rows_at_commit(ids).await? {
                 return Ok(count);
             }
         }
     }
 
-    /// Returns the ids that had a row at the commit, and those that had none, as far as the imports that were pending
-    /// then decide it. The last of those with an id does.
-    async fn read_shared_ids(&self) -> Result<(IdBatch, IdBatch)> {
-        let (steps, head) = (&self.job.steps, self.job.term.confirm_head().await?);
-        let (mut live_ids, mut deleted_ids) = (IdBatch::default(), IdBatch::default());
+    /// Returns the names of the [`SharedIds`] of the imports that were pending at the commit, in their order.
+    async fn list_shared_id_pages(&self) -> Result<Vec<String>> {
+        let (head, mut page_names) = (self.job.term.confirm_head().await?, Vec::new());
         for import_id in
             Vec::from_iter(list_earlier_imports(&head, find_import_commit(&head, self.import_id)?))
         {
             let step_name = format_step_name(import_id);
-            if steps.has_checkpoint(&step_name).await? {
-                let shared = steps.run_once(&step_name, async { Ok(SharedIds::default()) }).await?;
-                // A live id is a conflict until a later import deletes it, so it need not leave `deleted_ids`.
-                live_ids.extend(shared.live_ids);
-                for id in shared.deleted_ids {
-                    live_ids.remove(&id);
-                    deleted_ids.insert(id);
-                }
+            if self.job.steps.has_checkpoint(&step_name).await? {
+                page_names.extend(self.read_shared_ids(&step_name).await?.page_names);
+                page_names.push(step_name);
             }
         }
-        Ok((live_ids, deleted_ids))
+        Ok(page_names)
+    }
+
+    async fn read_shared_ids(&self, page_name: &str) -> Result<SharedIds> {
+        let message = format!("checkpoint {page_name} of import {} is missing", self.import_id);
+        self.job.steps.run_once(page_name, async { Err(Error::new(ErrorCode::CorruptData, message)) }).await
+    }
+
+    /// Removes the [`SharedIds::deleted_ids`] of `page_names` from `ids`.
+    async fn remove_deleted_ids(&self, ids: &mut IdBatch, page_names: &[String]) -> Result<()> {
+        for page_name in page_names {
+            if ids.is_empty() {
+                break;
+            }
+            for id in self.read_shared_ids(page_name).await?.deleted_ids {
+                ids.remove(&id);
+            }
+        }
+        Ok(())
     }
 
     /// Each of `ids` has had a row at some version since the commit. The first write set with an id tells whether that

@@ -24,8 +24,11 @@ use crate::delete_resolver::{WriteStream, contains_position};
 pub struct SharedIds {
     /// Those whose imported row no filter between the commits matches.
     pub live_ids: Vec<RowId>,
-    /// The others, as far as the limit on ids allows.
+    /// The others.
     pub deleted_ids: Vec<RowId>,
+    /// The checkpoints with the remaining ids, which are divided to bound the leader's memory.
+    #[serde(default)]
+    pub page_names: Vec<String>,
 }
 
 pub fn format_step_name(earlier_import_id: u64) -> String {
@@ -67,16 +70,24 @@ impl PendingConflictCheck<'_> {
         // An import between the two can replace a live row by one that a filter deletes, unless it is cancelled.
         let is_final = !has_filters
             || !list_committed_imports(head).any(|(_, commit)| versions.contains(&commit.version));
-        let max_id_count = self.job.config.max_select_id_count;
-        let (mut shared, max_live_count) = (SharedIds::default(), if is_final { 0 } else { max_id_count });
+        let checkpoints =
+            Checkpoints::new(self.job.term.open_artifacts(Priority::Background), self.later_import_id);
+        let step_name = format_step_name(self.built_import_id);
+        let (mut shared, mut page_rows, mut page_names) = (SharedIds::default(), 0..0, Vec::new());
         let mut batches = resolver.read_imported_ids(self.later_import_id, later_commit.part_count);
         while let Some(batch) = batches.try_next().await? {
+            if shared.live_ids.len() + shared.deleted_ids.len() >= self.job.config.max_select_id_count {
+                let page_name = format!("{step_name}/{}-{}", page_rows.start, page_rows.end);
+                let page = std::mem::take(&mut shared);
+                checkpoints.run_once(&page_name, async { Ok(page) }).await?;
+                page_names.push(page_name);
+                page_rows.start = page_rows.end;
+            }
+            page_rows.end += batch.ids.len();
             let rows = resolver.find_ids(self.runs, self.first_run_index, &batch.ids).await?.into_iter();
             let rows =
                 rows.map(|row| (contains_position(&deleted_positions, &row), row.id.into_shortest_form()));
-            let rows = Vec::from_iter(
-                rows.filter(|(is_deleted, _)| !is_deleted || shared.deleted_ids.len() < max_id_count),
-            );
+            let rows = Vec::from_iter(rows);
             if rows.is_empty() {
                 continue;
             }
@@ -96,14 +107,12 @@ impl PendingConflictCheck<'_> {
                     if is_deleted { &mut shared.deleted_ids } else { &mut shared.live_ids }.push(id);
                 }
             }
-            if shared.live_ids.len() > max_live_count {
+            if is_final && !shared.live_ids.is_empty() {
                 return Ok(shared.live_ids.len() as u64);
             }
         }
-        if !shared.live_ids.is_empty() || !shared.deleted_ids.is_empty() {
-            let checkpoints =
-                Checkpoints::new(self.job.term.open_artifacts(Priority::Background), self.later_import_id);
-            checkpoints.run_once(&format_step_name(self.built_import_id), async { Ok(shared) }).await?;
+        if !(shared.live_ids.is_empty() && shared.deleted_ids.is_empty() && page_names.is_empty()) {
+            checkpoints.run_once(&step_name, async { Ok(SharedIds { page_names, ..shared }) }).await?;
         }
         Ok(0)
     }

@@ -459,7 +459,6 @@ async fn a_conflict_remains_if_the_import_whose_row_a_filter_deletes_is_cancelle
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "no id had a row at the commit")]
 async fn any_number_of_ids_that_a_filter_deletes_from_a_pending_import_are_no_conflict() {
     let mut deployment = start_without_indexer().await;
     let (node, mut job_id) = (&deployment.node, 0);
@@ -478,6 +477,33 @@ async fn any_number_of_ids_that_a_filter_deletes_from_a_pending_import_are_no_co
     sleep(MAINTENANCE_DURATION).await;
     let status = deployment.node.get_import(NAME, job_id).await.expect("no id had a row at the commit");
     assert!(matches!(status, ImportStatus::Done { .. }), "{status:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_live_id_in_any_page_of_deleted_ones_is_a_conflict() {
+    for live_id in [None, Some(0), Some(3), Some(6)] {
+        let mut deployment = start_without_indexer().await;
+        let (node, mut job_id) = (&deployment.node, 0);
+        for (year, policy) in
+            [(1, ConflictPolicy::Replace), (2, ConflictPolicy::Replace), (3, ConflictPolicy::Fail)]
+        {
+            let ids = (0..7).filter(|id| year != 2 || Some(*id) != live_id);
+            let parts = Vec::from_iter(ids.map(|id| create_rows(id..id + 1, "year", Value::Int(year))));
+            job_id = upload_import(node, SchemaUpdate::default(), &parts).await;
+            node.commit_import(NAME, job_id, parts.len() as u32, policy).await.unwrap();
+            if year == 2 {
+                delete_by_filter(node, Filter::compare("year", Operator::Eq, Value::Int(2))).await.unwrap();
+            }
+        }
+        // After this delete, only the checkpoints show the conflict.
+        node.write(NAME, create_delete(live_id.unwrap_or(0))).await.unwrap();
+        deployment.configure = |config| config.indexer.max_select_id_count = 2;
+        deployment.replace_node().await;
+        sleep(MAINTENANCE_DURATION).await;
+        let status = deployment.node.get_import(NAME, job_id).await.map_err(|error| error.code);
+        let expected = if live_id.is_some() { Err(ErrorCode::InvalidInput) } else { Ok(true) };
+        assert_eq!(status.map(|status| matches!(status, ImportStatus::Done { .. })), expected, "{live_id:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
