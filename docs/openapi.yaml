@@ -212,6 +212,9 @@ paths:
                   type: array
                   items: {type: string}
                   description: Other keys, which select only an import that is committed and not acknowledged
+                part_layout:
+                  type: integer
+                  description: The key selects an uploading import only if that has the same value
                 resume_published:
                   type: boolean
                   default: false

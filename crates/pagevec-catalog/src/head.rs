@@ -52,6 +52,9 @@ pub struct Head<S, I> {
     /// Job id and number of conflicting rows found, for the most recent imports that were refused, oldest first.
     #[serde(default)]
     pub refused_imports: VecDeque<(u64, u64)>,
+    /// The job ids of the most recent uploads that an equal import has ended, and of that import, oldest first.
+    #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
+    pub superseded_imports: VecDeque<(u64, u64)>,
     /// The most recent published imports with a resume key that no client has acknowledged, oldest first.
     #[serde(default)]
     pub unacknowledged_imports: VecDeque<PublishedImport>,
@@ -312,6 +315,7 @@ impl<S, I> Default for Head<S, I> {
             import_commits: VecDeque::new(),
             finished_imports: VecDeque::new(),
             refused_imports: VecDeque::new(),
+            superseded_imports: VecDeque::new(),
             unacknowledged_imports: VecDeque::new(),
             unidentified_import_ms: None,
             publications: VecDeque::new(),
@@ -372,6 +376,18 @@ impl<S, I> Head<S, I> {
     pub fn record_refused_import(&mut self, job_id: u64, conflict_count: u64) {
         self.jobs.retain(|job| job.id != job_id);
         append_to_history(&mut self.refused_imports, (job_id, conflict_count), REFUSAL_HISTORY_LENGTH);
+    }
+
+    /// Ends the import `job_id`, whose clients then follow the import `successor_id`.
+    pub fn record_superseded_import(&mut self, job_id: u64, successor_id: u64) {
+        self.jobs.retain(|job| job.id != job_id);
+        append_to_history(&mut self.superseded_imports, (job_id, successor_id), REFUSAL_HISTORY_LENGTH);
+    }
+
+    /// Returns the id of the last import that has superseded `job_id`, or else `job_id`.
+    pub fn resolve_import_id(&self, job_id: u64) -> u64 {
+        (self.superseded_imports.iter())
+            .fold(job_id, |id, &(ended_id, successor_id)| if id == ended_id { successor_id } else { id })
     }
 
     /// Retains the `resume_key` of the import `job_id`, which this version publishes.

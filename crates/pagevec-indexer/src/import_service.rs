@@ -92,6 +92,7 @@ impl ImportService {
         // The result of a repeated idempotency key has precedence.
         let mut may_resume =
             request.resume_key.is_some() && identity.is_none_or(|identity| identity.key_hash.is_none());
+        let mut conflict_count = 0;
         loop {
             if may_resume
                 && let Some(job_id) =
@@ -101,7 +102,11 @@ impl ImportService {
             }
             let control = Control::BeginImport(request.clone());
             match self.catalog.commit_client.commit_keyed_control(name, control, identity).await {
-                Err(error) if error.code == ErrorCode::Conflict => may_resume = true,
+                // The conflict persists if the committer's build ignores `part_layout`.
+                Err(error) if error.code == ErrorCode::Conflict && conflict_count < MAX_ATTEMPT_COUNT => {
+                    may_resume = true;
+                    conflict_count += 1;
+                }
                 result => return Ok(result?.get_job_id()),
             }
         }
@@ -260,9 +265,10 @@ impl ImportService {
         }
     }
 
-    /// Returns the progress of an import, or the error that ended it.
+    /// Returns the progress of an import or of the one that has superseded it, or the error that ended it.
     pub async fn get_import(&self, name: &str, job_id: u64) -> Result<ImportStatus> {
         let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+        let job_id = head.resolve_import_id(job_id);
         if let Some(version) = head.find_import_version(job_id) {
             return Ok(ImportStatus::Done { version });
         }

@@ -29,6 +29,9 @@ pub type Run = pagevec_catalog::Run<RunInfo>;
 pub struct ImportState {
     /// Lets a restarted client find its import.
     pub resume_key: Option<u128>,
+    /// Distinguishes the uploads with one `resume_key` whose clients divide the rows into different parts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part_layout: Option<u64>,
     /// See [`pagevec_catalog::PublishedImport::is_awaited`].
     #[serde(default)]
     pub is_awaited: bool,

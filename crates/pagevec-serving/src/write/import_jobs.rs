@@ -22,6 +22,9 @@ pub struct ImportRequest {
     pub resume_key: Option<u128>,
     /// Whether that also applies to a published import that no client has acknowledged.
     pub resumes_published: bool,
+    /// If set, an uploading import is resumed only if it has this [`ImportState::part_layout`].
+    #[serde(default)]
+    pub part_layout: Option<u64>,
 }
 
 impl ImportRequest {
@@ -30,9 +33,10 @@ impl ImportRequest {
         let resume_key = self.resume_key?;
         let published = (head.unacknowledged_imports.iter())
             .find(|import| self.resumes_published && import.resume_key == resume_key);
-        let has_key =
-            |id: &u64| find_import(head, *id).is_ok_and(|import| import.resume_key == self.resume_key);
-        head.jobs.iter().map(|job| job.id).find(has_key).or(published.map(|import| import.id))
+        let open = list_equal_imports(head, resume_key).find(|(_, import)| {
+            import.commit.is_some() || self.part_layout.is_none() || self.part_layout == import.part_layout
+        });
+        open.map(|(job_id, _)| job_id).or(published.map(|import| import.id))
     }
 
     /// Opens the import in `head`. Fails with `Conflict` if the request resumes one.
@@ -40,17 +44,45 @@ impl ImportRequest {
         if let Some(job_id) = self.find_resumed_import(head) {
             return Err(Error::new(ErrorCode::Conflict, format!("import {job_id} has the same resume_key")));
         }
-        let Self { declaration, filterable_names, resume_key, resumes_published: is_awaited } = self.clone();
+        let Self { declaration, filterable_names, resume_key, resumes_published: is_awaited, part_layout } =
+            self.clone();
         if let Some(schema) = &head.schema {
             WriteRequest { filterable_names, ..Default::default() }.conform(Some(schema))?;
         }
         begin_import(
             head,
-            ImportState { resume_key, is_awaited, declaration, ..Default::default() },
+            ImportState { resume_key, part_layout, is_awaited, declaration, ..Default::default() },
             now_ms,
             limits,
         )
     }
+}
+
+fn list_equal_imports(head: &Head, resume_key: u128) -> impl Iterator<Item = (u64, &ImportState)> {
+    head.jobs.iter().filter_map(move |job| match &job.kind {
+        JobKind::Import(import) if import.resume_key == Some(resume_key) => Some((job.id, import)),
+        _ => None,
+    })
+}
+
+/// Ends the other uploads with the resume key of `job_id`. A second publication would undo the writes after the first.
+fn supersede_equal_uploads(head: &mut Head, job_id: u64, now_ms: u64) -> Result<()> {
+    let Some(resume_key) = find_import(head, job_id)?.resume_key else { return Ok(()) };
+    let uploads =
+        list_equal_imports(head, resume_key).filter(|(id, import)| *id != job_id && import.commit.is_none());
+    for upload_id in Vec::from_iter(uploads.map(|(id, _)| id)) {
+        head.record_superseded_import(upload_id, job_id);
+        discard_import(head, now_ms);
+    }
+    Ok(())
+}
+
+/// Fails if the schemas of the import `job_id` do not fit in `head`, even without the other uploads of its input.
+pub(super) fn admit_import_schemas(head: &mut Head, job_id: u64, now_ms: u64) -> Result<()> {
+    check_job_bytes(head).or_else(|_| {
+        supersede_equal_uploads(head, job_id, now_ms)?;
+        check_job_bytes(head)
+    })
 }
 
 fn find_import_mut(head: &mut Head, job_id: u64) -> Result<&mut ImportState> {
@@ -68,7 +100,7 @@ pub(super) fn find_uploading_import(head: &mut Head, job_id: u64) -> Result<&mut
 
 pub(super) fn begin_import(head: &mut Head, import: ImportState, now_ms: u64, limits: &Limits) -> Result<()> {
     add_client_job(head, JobKind::Import(import), now_ms, limits)?;
-    check_job_bytes(head)
+    admit_import_schemas(head, head.version, now_ms)
 }
 
 /// Gives the uploading import `job_id` its position among the writes, and returns it.
@@ -101,6 +133,7 @@ pub(super) fn commit_import(
     };
     *find_import_mut(head, job_id)? = ImportState { schema: Some(schema), commit: Some(commit), ..import };
     head.record_import_commit(job_id, part_count, conflict_policy == ConflictPolicy::Replace);
+    supersede_equal_uploads(head, job_id, now_ms)?;
     merge_pending_schemas(head)?;
     check_job_bytes(head)?;
     head.jobs.iter_mut().filter(|job| job.id == job_id).for_each(|job| job.expires_at_ms = None);

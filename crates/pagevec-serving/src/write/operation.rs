@@ -9,7 +9,9 @@ use serde::{Deserialize, Serialize};
 
 use super::copy_jobs::CopyChange;
 use super::idempotency::Repetition;
-use super::import_jobs::{ImportRequest, commit_client_import, discard_import, find_uploading_import};
+use super::import_jobs::{
+    ImportRequest, admit_import_schemas, commit_client_import, discard_import, find_uploading_import,
+};
 use super::retention::RetentionChange;
 use crate::limits::Limits;
 use crate::state::{
@@ -198,7 +200,7 @@ impl Control {
                         .get_or_insert(hashes.clone())
                         .retain(|hash| hashes.contains(hash));
                 }
-                check_job_bytes(head)?;
+                admit_import_schemas(head, *job_id, now_ms)?;
             }
             Self::CommitImport { job_id, part_count, conflict_policy } => {
                 commit_client_import(head, *job_id, *part_count, *conflict_policy, now_ms)?;
@@ -225,8 +227,8 @@ impl Control {
             }
             Self::AcknowledgeImport { job_id } => {
                 // Each import that began without `resumes_published` can add an entry with the same key.
-                let imports = &mut head.unacknowledged_imports;
-                let key = imports.iter().find(|import| import.id == *job_id).map(|import| import.resume_key);
+                let (job_id, imports) = (head.resolve_import_id(*job_id), &mut head.unacknowledged_imports);
+                let key = imports.iter().find(|import| import.id == job_id).map(|import| import.resume_key);
                 imports.retain(|import| Some(import.resume_key) != key);
             }
             Self::BeginExport { snapshot_name, copy_destination, output_key } => {
@@ -455,6 +457,7 @@ mod tests {
             };
             head.record_publication(publication, Some(version));
             head.record_refused_import(version, 1 << 21);
+            head.record_superseded_import(version, version);
             head.record_import_commit(version, 1 << 20, true);
             head.record_resume_key(version, u128::MAX, true);
             receipts.record(receipt, usize::MAX);

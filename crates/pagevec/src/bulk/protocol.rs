@@ -71,6 +71,9 @@ pub struct BeginImportRequest {
     /// Other keys of the same input. They select only an import that is committed and not acknowledged.
     #[serde(default)]
     pub earlier_resume_keys: Vec<String>,
+    /// Identifies a division into parts. If set, the key selects an uploading import only if that has the same value.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub part_layout: Option<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -56,7 +56,14 @@ async fn begin_import(
     request: Request,
 ) -> Result<Response, ApiError> {
     let (
-        BeginImportRequest { distance_metric, schema, resume_key, resume_published, earlier_resume_keys },
+        BeginImportRequest {
+            distance_metric,
+            schema,
+            resume_key,
+            resume_published,
+            earlier_resume_keys,
+            part_layout,
+        },
         identity,
     ) = attempt.parse_request(&state, request).await?;
     let request = ImportRequest {
@@ -64,6 +71,7 @@ async fn begin_import(
         declaration: WireSchema { distance_metric, schema }.parse_update()?,
         resume_key: resume_key.map(hash_key),
         resumes_published: resume_published,
+        part_layout,
     };
     let service = state.node.get_import_service();
     let earlier_keys: Vec<_> = earlier_resume_keys.into_iter().map(hash_key).collect();

@@ -33,10 +33,13 @@ const ENCODING_OVERHEAD_BYTES: usize = 64;
 const IMPLICIT_IDS_ADVICE: &str = "The files have no id column, so their ids are row numbers from 0. Pass a \
     --first-id above the namespace's ids to add the rows, --first-id 0 to replace rows, or --id-column";
 
-/// The job has a part with other rows than this command has read, and was therefore cancelled.
+/// The job has a part with other rows than this command has read for it.
 #[derive(Debug, thiserror::Error)]
-#[error("the uploaded part {0} has other rows than the files give now")]
-pub struct PartMismatch(u32);
+#[error("an uploaded part has other rows than the files give now")]
+pub struct PartMismatch {
+    /// Identifies how this command divides the rows.
+    pub part_layout: u64,
+}
 
 pub struct ImportJob {
     pool: NodePool,
@@ -44,6 +47,8 @@ pub struct ImportJob {
     /// The schema that this command began the job with.
     initial_schema: Schema,
     max_part_bytes: usize,
+    /// Whether the job is shared only with commands that divide the rows in the same way.
+    has_part_layout: bool,
     pub history: ImportHistory,
     /// Why the import may replace no row, and the remedy. `None` if it may.
     pub conflict_advice: Option<&'static str>,
@@ -57,6 +62,7 @@ impl ImportJob {
         initial_schema: Schema,
         resume_key: String,
         earlier_resume_keys: Vec<String>,
+        part_layout: Option<u64>,
     ) -> anyhow::Result<Self> {
         let WireSchema { distance_metric, schema } = WireSchema::new(&initial_schema);
         let request = BeginImportRequest {
@@ -65,6 +71,7 @@ impl ImportJob {
             resume_key: Some(resume_key),
             resume_published: true,
             earlier_resume_keys,
+            part_layout,
         };
         let path = format!("{namespace_path}/imports");
         let BeginImportResponse { import_id, max_part_bytes, history } =
@@ -83,6 +90,7 @@ impl ImportJob {
             path,
             initial_schema,
             max_part_bytes,
+            has_part_layout: part_layout == Some(max_part_bytes as u64),
             history: history.unwrap_or_default(),
             conflict_advice: None,
         })
@@ -115,7 +123,8 @@ impl ImportJob {
         let upload = async {
             let (request, row_count) =
                 self.upload_parts(parts, &stored_parts, total_bytes, concurrency).await?;
-            self.post_action("commit", &request).await.map(|()| row_count)
+            self.post_action("commit", &request).await.map_err(|error| self.classify_refusal(error))?;
+            Ok(row_count)
         };
         match upload.await {
             Ok(row_count) => {
@@ -188,30 +197,39 @@ impl ImportJob {
             && let stored = self.pool.get_json::<PartResponse>(&path).await?
             && let Some(digest) = &stored.digest
         {
-            ensure!(*digest == format_digest(xxh3_128(&body)), PartMismatch(part_index));
+            ensure!(*digest == format_digest(xxh3_128(&body)), self.create_mismatch_error());
             return Ok(stored);
         }
-        let response = match self.pool.put_bytes(&path, body).await {
-            // The error code is the same as for invalid rows.
-            Err(error)
-                if has_status(&error, 400)
-                    && format!("{error:#}").contains("is already stored with other rows") =>
-            {
-                bail!(PartMismatch(part_index))
-            }
-            response => response?,
-        };
+        let response =
+            self.pool.put_bytes(&path, body).await.map_err(|error| self.classify_refusal(error))?;
         serde_json::from_slice(&response).with_context(|| format!("cannot decode the response of {path}"))
+    }
+
+    fn create_mismatch_error(&self) -> anyhow::Error {
+        PartMismatch { part_layout: self.max_part_bytes as u64 }.into()
+    }
+
+    /// Converts a refusal that is due to the stored parts into a [`PartMismatch`]. Its code is that of invalid rows.
+    fn classify_refusal(&self, error: anyhow::Error) -> anyhow::Error {
+        let message = format!("{error:#}");
+        let is_mismatch = has_status(&error, 400)
+            && (message.contains("is already stored with other rows")
+                || message.contains("parts are stored"));
+        if is_mismatch { self.create_mismatch_error() } else { error }
     }
 
     /// Succeeds if the request was refused because an earlier attempt or an equal command has committed the job.
     /// Invalid input cancels an uncommitted job. Any other failure leaves it for the same command to resume.
     async fn handle_failure(&self, error: anyhow::Error) -> anyhow::Result<()> {
-        if is_refusal(&error)
+        if (is_refusal(&error) || error.is::<PartMismatch>())
             && let Ok(ImportState::Building { .. } | ImportState::Done { .. }) = self.get_state().await
         {
             eprint_line!("resuming: the import is already committed");
             return Ok(());
+        }
+        // A command with other limits may still be uploading to the job.
+        if error.is::<PartMismatch>() && !self.has_part_layout {
+            return Err(error);
         }
         if !(error.is::<InvalidFile>()
             || error.is::<PartMismatch>()

@@ -77,13 +77,16 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
     if let Some(mismatch) = find_log_mismatch(&arguments.files, &files, &arguments.connection).await? {
         return Err(mismatch.create_error(has_committed_import(&arguments, &files, &pool).await?));
     }
-    let job = match upload_files(&arguments, &files, &pool).await {
-        Err(error) if error.is::<PartMismatch>() => {
-            eprint_line!("starting again: {}", error.root_cause());
-            upload_files(&arguments, &files, &pool).await?
+    let mut outcome = upload_files(&arguments, &files, &pool, None).await;
+    // The first mismatch selects the job with this command's layout, and the second one has cancelled that job.
+    for _ in 0..2 {
+        if let Some(mismatch) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<PartMismatch>())
+        {
+            eprint_line!("starting again: {mismatch}");
+            outcome = upload_files(&arguments, &files, &pool, Some(mismatch.part_layout)).await;
         }
-        job => job?,
-    };
+    }
+    let job = outcome?;
     let version = job.wait_until_published().await?;
     // The acknowledgment may take effect, so from here on no signal or failure must make the caller repeat the command.
     let stop_signal = listen_for_stop()?;
@@ -122,7 +125,7 @@ async fn has_committed_import(
         stream => stream?.partition_values,
     };
     let (resume_key, earlier_keys) = compute_resume_keys(arguments, files, &partition_values);
-    let job = ImportJob::begin(pool.clone(), namespace_path, schema, resume_key, earlier_keys).await?;
+    let job = ImportJob::begin(pool.clone(), namespace_path, schema, resume_key, earlier_keys, None).await?;
     let ImportState::Uploading { parts, .. } = job.get_state().await? else { return Ok(true) };
     if parts.is_empty() {
         job.abort_upload().await?;
@@ -135,6 +138,7 @@ async fn upload_files(
     arguments: &ImportArguments,
     files: &[InputFile],
     pool: &NodePool,
+    part_layout: Option<u64>,
 ) -> anyhow::Result<ImportJob> {
     let namespace_path = &arguments.transfer.format_namespace_path();
     let current_schema = get_current_schema(pool, namespace_path).await?;
@@ -156,7 +160,14 @@ async fn upload_files(
     let (resume_key, earlier_keys) = compute_resume_keys(arguments, files, &partition_values);
     let begin_job = || {
         let schema = first_part.schema.clone();
-        ImportJob::begin(pool.clone(), namespace_path, schema, resume_key.clone(), earlier_keys.clone())
+        ImportJob::begin(
+            pool.clone(),
+            namespace_path,
+            schema,
+            resume_key.clone(),
+            earlier_keys.clone(),
+            part_layout,
+        )
     };
     let mut job = begin_job().await?;
     // Each of the keys can have such an import.

@@ -33,11 +33,11 @@ pub async fn put_object(endpoint: &str, key: &str, body: Vec<u8>) {
     Reply::receive(request.body(body)).await.expect_success();
 }
 
-async fn get_metadata(api: &Api) -> Json {
+pub async fn get_metadata(api: &Api) -> Json {
     api.get_path("/v2/namespaces/docs/metadata").await.expect_success()
 }
 
-async fn count_rows(api: &Api) -> Json {
+pub async fn count_rows(api: &Api) -> Json {
     api.count_rows("docs").await.body["aggregations"]["count"].take()
 }
 
