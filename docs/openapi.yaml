@@ -230,6 +230,26 @@ paths:
                   import_id: {type: integer}
                   max_part_bytes: {type: integer, description: The decoded size up to which this node accepts any binary part}
         default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/imports/find:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    post:
+      operationId: findCommittedImport
+      summary: Find a committed, unacknowledged import by its resume key
+      x-access: read-only
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [resume_keys]
+              properties: {resume_keys: {type: array, items: {type: string}}}
+      responses:
+        "200":
+          description: The id of the import, or null
+          content: {application/json: {schema: {type: object, properties: {import_id: {type: [integer, "null"]}}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/imports/{job_id}:
     parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
     get:
@@ -378,7 +398,16 @@ paths:
       x-access: read-write
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
       requestBody:
-        content: {application/json: {schema: {type: object, additionalProperties: false, properties: {snapshot: {type: string}}}}}
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                snapshot: {type: string}
+                output_key: {type: string, description: Releases the open exports with the same key}
+                shares_output: {type: boolean, default: false, description: Keeps those exports}
+                omit_description: {type: boolean, default: false, description: The response has only export_id}
       responses:
         "200": {$ref: "#/components/responses/Export"}
         default: {$ref: "#/components/responses/Error"}

@@ -12,9 +12,9 @@ another resume key, so that following it undid later deletes.
 size. A list of single files still selects a subset. Before a refusal, the command looks for a committed import of the same files. If
 there is one, the message says so, and advises against importing them again.
 
-**Limit.** A copy that drops the empty `_spark_metadata/` cannot be told from batch output. A file in an `added` list of Databricks may be missing, because its vacuum deletes files, and no real log was available.
+**Limit.** A copy that drops the empty `_spark_metadata/` cannot be told from batch output.
 
-**Cost.** A refusal in an existing namespace opens and aborts a job.
+**Cost.** One request for each refusal.
 
 **Test.** `a_missing_streamed_file_fails_the_import_of_each_directory_that_includes_it`, `files_of_an_uncommitted_first_batch_are_refused`,
 `a_streamed_file_with_another_size_than_in_the_log_is_refused`, `a_refusal_advises_no_other_file_list_if_the_files_are_already_imported`.

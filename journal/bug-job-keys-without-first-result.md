@@ -17,9 +17,11 @@ copy the result of that publication, while the head lists it.
 
 The export is not fixed. Its response has a schema, which no record can hold, and a stored description would need a retention of
 its own. The repetition opens no second export. Describing the current version instead would be a wrong answer.
+With `omit_description`, which `pagevec export` sends, the result is only the job id, and is repeated. For the full response, an object would keep the attribute
+names of a deleted namespace for an hour, and a list in the head cannot hold an hour of schemas of up to 64 KiB. Neither was built.
 
 ## Test
 
 `the_key_of_a_resumed_import_repeats_its_id_after_the_import_has_ended` and
 `a_key_that_format_3_recorded_with_the_import_id_repeats_the_result_of_its_copy`.
-`the_key_of_a_released_export_repeats_its_result` is expected to fail.
+`the_key_of_a_released_export_repeats_a_result_without_a_description` passes, and `the_key_of_a_released_export_repeats_its_result` is expected to fail.

@@ -6,11 +6,11 @@
 
 **Cause.** A new export releases the job with its `output_key`, which it took for that of a killed command.
 
-**Fix.** The lock on a hidden file shows that a local command still runs. A second export to a file then sends no key, and both complete. A directory
+**Fix.** The lock on a hidden file shows that a local command still runs. A second export to a file then sends `shares_output`, and both complete. A directory
 can hold only one export, so the second is refused before it opens a job.
 
 **Limit.** A bucket has no such lock. There the later command still takes over, unless a file exists, from which it resumes.
 
-**Cost.** The job of a second export that gets SIGKILL stays until it expires or is deleted.
+**Failed attempt.** At first the second export sent no key. A model tester of import and export showed that nothing then released its job after SIGKILL.
 
-**Test.** `a_second_export_to_a_local_output_does_not_fail_the_running_one`.
+**Test.** `a_second_export_to_a_local_output_does_not_fail_the_running_one`, `an_export_releases_the_jobs_of_concurrent_killed_ones`.

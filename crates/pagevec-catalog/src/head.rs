@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ArtifactId, IdempotencyArchive, Pin};
 
-const HISTORY_LENGTH: usize = 64;
+pub(crate) const HISTORY_LENGTH: usize = 64;
 /// As many as a namespace can have open imports.
 const REFUSAL_HISTORY_LENGTH: usize = 16;
 
@@ -61,6 +61,9 @@ pub struct Head<S, I> {
     /// See [`Self::find_unidentified_import_ms`]. `None` until the first publication in format 5.
     #[serde(default)]
     pub unidentified_import_ms: Option<u64>,
+    /// A lower bound on the ids of each of those imports that have a row in `index`. If it is `None`, `publications` give it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unidentified_row_count: Option<u64>,
     /// The most recent index publications, oldest first.
     pub publications: VecDeque<Publication>,
     /// Wall-clock time from which an indexer has work to do, or `None` if the namespace is settled.
@@ -318,6 +321,7 @@ impl<S, I> Default for Head<S, I> {
             superseded_imports: VecDeque::new(),
             unacknowledged_imports: VecDeque::new(),
             unidentified_import_ms: None,
+            unidentified_row_count: None,
             publications: VecDeque::new(),
             maintenance_due_ms: None,
             log_only_until_ms: None,
@@ -401,22 +405,6 @@ impl<S, I> Head<S, I> {
         let unacknowledged = self.unacknowledged_imports.iter().map(|import| (import.id, import.version));
         let mut imports = self.finished_imports.iter().copied().chain(unacknowledged);
         imports.find(|(id, _)| *id == job_id).map(|(_, version)| version)
-    }
-
-    /// Returns a wall-clock time at or after each publication of an import by formats 1 to 3, which discarded its resume
-    /// key, or 0 without one.
-    pub fn find_unidentified_import_ms(&self) -> u64 {
-        self.unidentified_import_ms.unwrap_or_else(|| {
-            let is_identified = |job_id| {
-                self.import_commits.iter().any(|(id, ..)| *id == job_id)
-                    || self.unacknowledged_imports.iter().any(|import| import.id == job_id)
-            };
-            let Some((_, version)) = self.finished_imports.iter().rfind(|(id, _)| !is_identified(*id)) else {
-                return 0;
-            };
-            let publication = self.publications.iter().find(|publication| publication.version >= *version);
-            publication.map_or(self.updated_at_ms, |publication| publication.time_ms)
-        })
     }
 
     /// Returns whether the client of the published import `job_id` may have finished, and the rows may have changed since.

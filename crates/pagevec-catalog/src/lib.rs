@@ -22,6 +22,7 @@ mod receipts;
 mod recovery;
 mod retention;
 mod tombstones;
+mod unidentified_imports;
 pub mod version_1;
 
 pub use creation_markers::{

@@ -99,23 +99,30 @@ impl ExportService {
         snapshot_name: Option<String>,
         identity: Option<WriteIdentity>,
     ) -> Result<ExportDescription> {
-        self.replace_export(name, snapshot_name, None, identity).await
-    }
-
-    /// Like [`Self::begin_export`], and releases an open export with the same `output_key`.
-    pub async fn replace_export(
-        &self,
-        name: &str,
-        snapshot_name: Option<String>,
-        output_key: Option<u128>,
-        identity: Option<WriteIdentity>,
-    ) -> Result<ExportDescription> {
-        let control = Control::BeginExport { snapshot_name, copy_destination: None, output_key };
+        let control = Control::BeginExport {
+            snapshot_name,
+            copy_destination: None,
+            output_key: None,
+            shares_output: false,
+        };
         self.open_export(name, control, identity).await
     }
 
-    /// Commits `control`, which is a [`Control::BeginExport`], and describes its export.
-    pub(crate) async fn open_export(
+    /// Commits `control`, which is a [`Control::BeginExport`]. Returns the job id, and the pinned version if the job is
+    /// known to be live.
+    pub async fn pin_version(
+        &self,
+        name: &str,
+        control: Control,
+        identity: Option<WriteIdentity>,
+    ) -> Result<(u64, Option<u64>)> {
+        let namespace = self.namespaces.open(name)?;
+        let job_id = self.catalog.commit_client.commit_keyed_control(name, control, identity).await?.version;
+        Ok((job_id, self.find_pin(&namespace, job_id).await.ok().map(|pin| pin.version)))
+    }
+
+    /// Like [`Self::pin_version`], and loads the version to describe its export.
+    pub async fn open_export(
         &self,
         name: &str,
         control: Control,

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagevec_catalog::{
-    PublicationKind, WriteIdentity, get_epoch, get_nonce, list_artifacts, make_artifact_id,
-};
+use pagevec_catalog::{WriteIdentity, get_epoch, get_nonce, list_artifacts, make_artifact_id};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{RowBatch, Schema, WriteRequest};
@@ -54,23 +52,9 @@ pub struct ImportHistory {
     pub is_ambiguous: bool,
     /// See [`Head::find_unidentified_import_ms`].
     pub unidentified_import_ms: u64,
-    /// Whether the namespace has lost as many rows as one of those imports added, so that none of its ids may be left.
+    /// See [`Head::may_have_deleted_import`].
     #[serde(default)]
     pub may_have_deleted_import: bool,
-}
-
-/// See [`ImportHistory::may_have_deleted_import`]. The row counts of the retained publications are the only evidence.
-fn may_have_deleted_import(head: &Head) -> bool {
-    let unidentified_import_ms = head.find_unidentified_import_ms();
-    let mut deleted_count: u64 = head.log.iter().map(|entry| u64::from(entry.delete_count)).sum();
-    head.publications.iter().enumerate().rev().any(|(index, publication)| {
-        let previous_count = index.checked_sub(1).map_or(0, |index| head.publications[index].row_count);
-        let is_deleted = publication.kind == PublicationKind::Import
-            && publication.time_ms <= unidentified_import_ms
-            && deleted_count >= publication.row_count.saturating_sub(previous_count).max(1);
-        deleted_count += previous_count.saturating_sub(publication.row_count);
-        is_deleted
-    })
 }
 
 /// Accepts the parts of imports, and commits them.
@@ -146,7 +130,7 @@ impl ImportService {
         Ok(ImportHistory {
             is_ambiguous: head.is_import_ambiguous(job_id),
             unidentified_import_ms: head.find_unidentified_import_ms(),
-            may_have_deleted_import: may_have_deleted_import(&head),
+            may_have_deleted_import: head.may_have_deleted_import(),
         })
     }
 

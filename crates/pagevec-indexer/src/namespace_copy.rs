@@ -226,6 +226,7 @@ impl NamespaceCopy<'_> {
             snapshot_name: None,
             copy_destination: Some(self.name.to_owned()),
             output_key: None,
+            shares_output: false,
         };
         let export = match self.export_service.open_export(self.source, control, None).await {
             Err(error) if error.code == ErrorCode::JobNotFound => {

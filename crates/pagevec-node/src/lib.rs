@@ -19,7 +19,7 @@ pub use pagevec_indexer::{
 };
 pub use pagevec_serving::state::ConflictPolicy;
 pub use pagevec_serving::{
-    BatchOutcome, CountOutcome, DeletionOutcome, FoundRow, GroupCount, GroupCountRequest, GroupKey,
+    BatchOutcome, Control, CountOutcome, DeletionOutcome, FoundRow, GroupCount, GroupCountRequest, GroupKey,
     GroupLimit, IdempotencyLimits, ImportRequest, Limits, LookupOutcome, LookupRequest, MemoryClass,
     MemoryPool, MemoryPoolConfig, MemoryReservation, NamespaceDescription, NamespacePage, PurgeStatus,
     QueryOutcome, QueryPermit, QueryStatistics, ReadQuota, ReadRequest, ReadResult, RetentionService,

@@ -109,6 +109,9 @@ pub enum Control {
         copy_destination: Option<String>,
         /// See [`Pin::output_key`].
         output_key: Option<u128>,
+        /// Whether the open exports with that key remain.
+        #[serde(default)]
+        shares_output: bool,
     },
     /// Revokes an import or an export.
     EndJob {
@@ -231,7 +234,7 @@ impl Control {
                 let key = imports.iter().find(|import| import.id == job_id).map(|import| import.resume_key);
                 imports.retain(|import| Some(import.resume_key) != key);
             }
-            Self::BeginExport { snapshot_name, copy_destination, output_key } => {
+            Self::BeginExport { snapshot_name, copy_destination, output_key, shares_output } => {
                 let pin = match snapshot_name {
                     Some(snapshot_name) => Pin {
                         name: None,
@@ -242,7 +245,7 @@ impl Control {
                     None => return Err(create_missing_namespace_error(name)),
                 };
                 let pin = Pin { copy_destination: copy_destination.clone(), output_key: *output_key, ..pin };
-                if output_key.is_some() {
+                if output_key.is_some() && !shares_output {
                     head.jobs.retain(|job| job.get_pin().is_none_or(|pin| pin.output_key != *output_key));
                 }
                 add_client_job(head, JobKind::Pin(pin), now_ms, limits)?;
@@ -330,6 +333,10 @@ impl IndexChange {
         if self.discards_rows {
             head.discarded_at_ms = Some(now_ms);
         }
+        head.record_unidentified_deletes(
+            self.flushed_version,
+            self.import_id.is_some() && self.discards_rows,
+        );
         head.index = Some(self.index);
         head.log.retain(|entry| get_epoch(entry.id) > self.flushed_version);
         for job in &mut head.jobs {

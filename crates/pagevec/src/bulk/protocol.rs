@@ -125,6 +125,11 @@ pub enum ImportState {
     },
 }
 
+#[derive(Debug, Serialize, Deserialize)]
+pub struct ExportId {
+    pub export_id: u64,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ExportResponse {
     pub export_id: u64,

@@ -7,7 +7,9 @@ use axum::routing::{get, post};
 use axum::{Json, Router};
 use bytes::Bytes;
 use pagevec_index::RowBatch;
-use pagevec_node::{Error, ErrorCode, ExportDescription, ImportRequest, ImportStatus, MemoryReservation};
+use pagevec_node::{
+    Control, Error, ErrorCode, ExportDescription, ImportRequest, ImportStatus, MemoryReservation,
+};
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
@@ -22,6 +24,7 @@ use crate::wire::{UpsertRows, parse_json};
 pub fn create_routes() -> Router<ApiState> {
     Router::new()
         .route("/v1/namespaces/{namespace}/imports", post(begin_import))
+        .route("/v1/namespaces/{namespace}/imports/find", post(find_committed_import))
         .route("/v1/namespaces/{namespace}/imports/{job_id}", get(get_import).delete(cancel_import))
         .route(
             "/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}",
@@ -92,6 +95,24 @@ async fn begin_import(
     };
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
     Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes, history })))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FindImportRequest {
+    resume_keys: Vec<String>,
+}
+
+async fn find_committed_import(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+    request: Request,
+) -> Result<Json<JsonValue>, ApiError> {
+    let (FindImportRequest { resume_keys }, _reservation) =
+        state.read_body(request).await?.parse(parse_json).await?;
+    let keys = Vec::from_iter(resume_keys.into_iter().map(hash_key));
+    let import_id = state.node.get_import_service().find_committed_import(&namespace, &keys).await?;
+    Ok(Json(json!({"import_id": import_id})))
 }
 
 fn hash_key(key: String) -> u128 {
@@ -290,6 +311,11 @@ fn describe_export(export: ExportDescription) -> Json<ExportResponse> {
 struct BeginExportRequest {
     snapshot: Option<String>,
     output_key: Option<String>,
+    #[serde(default)]
+    shares_output: bool,
+    /// Loading the version can fail or take long, and only a client with the job id can release the export then.
+    #[serde(default)]
+    omit_description: bool,
 }
 
 /// Needs write access, because an export delays erasure and takes one of the namespace's job slots.
@@ -300,16 +326,20 @@ async fn begin_export(
     request: Request,
 ) -> Result<Response, ApiError> {
     let audit_subject = AuditSubject::from_request(&request);
-    let (BeginExportRequest { snapshot, output_key }, identity) =
+    let (BeginExportRequest { snapshot, output_key, shares_output, omit_description }, identity) =
         attempt.parse_request(&state, request).await?;
     if let Some(snapshot_name) = &snapshot {
         audit_subject.snapshot.get_or_init(|| snapshot_name.clone());
     }
-    let export = state
-        .node
-        .get_export_service()
-        .replace_export(&namespace, snapshot, output_key.map(hash_key), identity)
-        .await?;
+    let (service, output_key) = (state.node.get_export_service(), output_key.map(hash_key));
+    let control =
+        Control::BeginExport { snapshot_name: snapshot, copy_destination: None, output_key, shares_output };
+    if omit_description {
+        let (job_id, version) = service.pin_version(&namespace, control, identity).await?;
+        let details = AuditDetails { job_id: Some(job_id), version, ..AuditDetails::default() };
+        return Ok(details.attach_to(Json(ExportId { export_id: job_id })));
+    }
+    let export = service.open_export(&namespace, control, identity).await?;
     let details = AuditDetails { job_id: Some(export.job_id), ..AuditDetails::from_version(export.version) };
     Ok(details.attach_to(describe_export(export)))
 }

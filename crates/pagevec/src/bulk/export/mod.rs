@@ -15,7 +15,8 @@ use std::time::Instant;
 
 use anyhow::{Context, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use indicatif::ProgressBar;
 use pagevec_index::RowBatch;
 use reqwest::Method;
@@ -29,9 +30,9 @@ use super::bucket::split_bucket_url;
 use super::formats::read_manifest;
 use super::input::InputFile;
 use super::manifest::{ExportFileName, compute_checksum_patch};
-use super::node_pool::{NodePool, TransferArguments, is_not_found};
+use super::node_pool::{CLEANUP_TIMEOUT, NodePool, TransferArguments, is_not_found};
 use super::progress::{PARTS_TEMPLATE, start_progress_bar};
-use super::protocol::ExportResponse;
+use super::protocol::{ExportId, ExportResponse};
 use super::{run_blocking, run_until_stopped};
 use crate::cli::{ConnectionArguments, listen_for_stop};
 use crate::output::{eprint_line, print_line};
@@ -81,11 +82,9 @@ async fn export_to_file(
     path: PathBuf,
 ) -> anyhow::Result<(ExportJob, usize)> {
     let (file, temporary_path) = create_hidden_file(&path, &path)?.into_parts();
-    // The key would release the job of the running command.
-    let output_key =
-        Some(identify_local_output(&path)?).filter(|_| !has_other_export(&temporary_path, &path, &path));
-    let job = ExportJob::open(pool, transfer, snapshot, output_key, None).await?;
-    let outcome = run_until_stopped(listen_for_stop()?, async {
+    let output = (identify_local_output(&path)?, has_other_export(&temporary_path, &path, &path));
+    let job = ExportJob::open(pool, transfer, snapshot, output, None).await?;
+    let outcome = run_until_stopped(job.stop_signal.clone(), async {
         let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;
         run_blocking(move || {
             let (offset, checksum) =
@@ -116,7 +115,7 @@ async fn export_to_directory(
     let parse_job_id = |name: &String| name.strip_prefix(&name_prefix)?.split('-').next()?.parse().ok();
     let job_id =
         existing_files.keys().next().map(|name| parse_job_id(name).context(NOT_RESUMABLE)).transpose()?;
-    let job = match ExportJob::open(pool, transfer, snapshot, Some(directory.identify_output()?), job_id)
+    let job = match ExportJob::open(pool, transfer, snapshot, (directory.identify_output()?, false), job_id)
         .await
     {
         Err(error) if job_id.is_some() && is_not_found(&error) => return Err(error.context(NOT_RESUMABLE)),
@@ -158,7 +157,7 @@ async fn export_to_directory(
             Ok(row_count)
         });
     let row_counts: Vec<usize> = match run_until_stopped(
-        listen_for_stop()?,
+        job.stop_signal.clone(),
         writes.buffer_unordered(PARALLEL_FILE_COUNT).try_collect(),
     )
     .await
@@ -209,30 +208,58 @@ struct ExportJob {
     export: ExportResponse,
     concurrency: usize,
     progress: ProgressBar,
+    stop_signal: StopSignal,
+}
+
+type StopSignal = Shared<BoxFuture<'static, ()>>;
+
+/// Posts `body` to `path`, and describes the new job. Releases it after a failure or `stop_signal`.
+async fn begin_export(
+    pool: &NodePool,
+    path: &str,
+    body: serde_json::Value,
+    stop_signal: &StopSignal,
+) -> anyhow::Result<ExportResponse> {
+    // Without the key, each attempt whose response is lost would leave a job open.
+    let key = rand::random::<u128>().to_string();
+    let request = pool.send_request(async |client| {
+        client.with_idempotency_key(&key).send_json(Method::POST, path, &body).await
+    });
+    // The release needs the job id, so the request outlasts a signal.
+    let cleanup_deadline = stop_signal.clone().then(|()| tokio::time::sleep(CLEANUP_TIMEOUT));
+    let ExportId { export_id } = run_until_stopped(cleanup_deadline, request).await?;
+    let job_path = format!("{path}/{export_id}");
+    let outcome = run_until_stopped(stop_signal.clone(), pool.get_json(&job_path)).await;
+    if outcome.is_err() {
+        pool.release_job(&job_path).await;
+    }
+    outcome
 }
 
 impl ExportJob {
-    /// Resumes the job `job_id`, or begins a new one. That releases the job of a killed command with `output_key`.
+    /// Resumes the job `job_id`, or begins a new one. That releases the jobs of killed commands with `output_key`,
+    /// unless this one `shares_output` with a running command.
     async fn open(
         pool: NodePool,
         transfer: &TransferArguments,
         snapshot: Option<String>,
-        output_key: Option<String>,
+        (output_key, shares_output): (String, bool),
         job_id: Option<u64>,
     ) -> anyhow::Result<Self> {
         let path = format!("{}/exports", transfer.format_namespace_path());
+        let stop_signal = listen_for_stop()?.boxed().shared();
         let export: ExportResponse = match job_id {
-            Some(job_id) => pool.get_json(&format!("{path}/{job_id}")).await?,
+            Some(job_id) => {
+                run_until_stopped(stop_signal.clone(), pool.get_json(&format!("{path}/{job_id}"))).await?
+            }
             None => {
-                // Without the key, each attempt whose response is lost would leave a job open.
-                let (key, body) = (
-                    rand::random::<u128>().to_string(),
-                    serde_json::json!({"snapshot": snapshot, "output_key": output_key}),
-                );
-                pool.send_request(async |client| {
-                    client.with_idempotency_key(&key).send_json(Method::POST, &path, &body).await
-                })
-                .await?
+                let body = serde_json::json!({
+                    "snapshot": snapshot,
+                    "output_key": output_key,
+                    "shares_output": shares_output,
+                    "omit_description": true,
+                });
+                begin_export(&pool, &path, body, &stop_signal).await?
             }
         };
         // An export of the current version pins the version before that of its job.
@@ -241,8 +268,9 @@ impl ExportJob {
             "the directory has an unfinished export of a snapshot: pass --snapshot"
         );
         if let Some(name) = snapshot.filter(|_| job_id.is_some()) {
+            let list_path = format!("{}/snapshots", transfer.format_namespace_path());
             let list: serde_json::Value =
-                pool.get_json(&format!("{}/snapshots", transfer.format_namespace_path())).await?;
+                run_until_stopped(stop_signal.clone(), pool.get_json(&list_path)).await?;
             let mut snapshots = list["snapshots"].as_array().into_iter().flatten();
             ensure!(
                 snapshots
@@ -259,6 +287,7 @@ impl ExportJob {
             export,
             concurrency: transfer.concurrency.get(),
             progress,
+            stop_signal,
         })
     }
 

@@ -81,6 +81,6 @@ pub fn is_spark_file(path: &str) -> bool {
     let is_file_number = |text: &str| {
         text.len() >= 4 && text.strip_prefix('c').is_some_and(|digits| digits.parse::<u32>().is_ok())
     };
-    let stem = name.split_once(".csv").map_or("", |(stem, _)| stem);
-    name.starts_with("part-") && stem.rsplit(['-', '.']).next().is_some_and(is_file_number)
+    let suffix = name.strip_prefix("part-").and_then(|name| name.rsplit('-').next());
+    suffix.is_some_and(|suffix| suffix.split('.').any(is_file_number))
 }

@@ -132,9 +132,9 @@ impl CommitLog {
             .is_some_and(|names| !names.contains(name))
     }
 
-    /// Returns the name and the writer's path of each current file of the streaming query, whose log is in
-    /// `log_directory`, that belongs in `directory` or below it.
-    fn list_streamed_files(&self, log_directory: &Directory, directory: &Directory) -> Vec<(&str, &str)> {
+    /// Returns the name and the writer's path of each current file of this log, which is in `log_directory`, that
+    /// belongs in `directory` or below it.
+    fn list_current_files(&self, log_directory: &Directory, directory: &Directory) -> Vec<(&str, &str)> {
         let (log_path, path) = (Path::new(&log_directory.1), Path::new(&directory.1));
         let partition = match path.strip_prefix(log_path) {
             _ if log_directory.0 != directory.0 => return Vec::new(),
@@ -143,8 +143,9 @@ impl CommitLog {
             Err(_) => return Vec::new(),
         };
         (self.stream_entries.iter().flatten())
-            .filter(|(name, entry)| entry.path.contains(&partition) && !self.removed_names.contains(*name))
             .map(|(name, entry)| (name.as_str(), entry.path.as_str()))
+            .chain(self.added_names.values().flatten().map(|name| (get_file_name(name), name.as_str())))
+            .filter(|(name, path)| path.contains(&partition) && !self.removed_names.contains(*name))
             .collect()
     }
 }
@@ -170,17 +171,52 @@ fn locate_argument(location: &str) -> anyhow::Result<Directory> {
     Ok((bucket_url, path.to_string_lossy().into_owned()))
 }
 
-/// Returns the name of `file`, its directory, and the parent of each partition directory from there on.
+/// Returns the name of `file`, its directory, and the parent of each partition directory from there on. With symbolic
+/// links, those of the canonical path precede those of the given one.
 fn locate_file(file: &InputFile) -> anyhow::Result<(String, Vec<Directory>)> {
     let (bucket_url, path) = split_location(&file.name)?;
-    let mut directories = Vec::new();
-    for directory in path.ancestors().skip(1).map(Path::to_string_lossy) {
-        directories.push((bucket_url.clone(), directory.to_string()));
-        if !get_file_name(&directory).contains('=') {
-            break;
+    let list_directories = |path: &Path| {
+        let parents = path.ancestors().skip(1).map(|parent| parent.to_string_lossy().into_owned());
+        let partition_count =
+            parents.clone().take_while(|parent| get_file_name(parent).contains('=')).count();
+        Vec::from_iter(parents.take(partition_count + 1).map(|parent| (bucket_url.clone(), parent)))
+    };
+    let mut directories = list_directories(&path);
+    if bucket_url.is_none() {
+        for (_, directory) in list_directories(&std::path::absolute(&*file.name)?) {
+            directories.push(locate_argument(&directory)?);
         }
     }
     Ok((get_file_name(&path.to_string_lossy()).to_owned(), directories))
+}
+
+/// Returns the directory whose log includes `path`, if there is one.
+fn find_log_owner(path: &Path) -> Option<&Path> {
+    let (name, parent) = (path.file_name()?.to_str()?, path.parent()?);
+    if parent.ends_with(STREAM_LOG_DIRECTORY) { parent.parent() } else { is_log_file(name).then_some(parent) }
+}
+
+/// Returns the directories with a log in or below `path`, which is local without a `bucket`. All their files may be lost.
+async fn find_log_directories(bucket: Option<&Bucket>, path: &str) -> anyhow::Result<BTreeSet<Directory>> {
+    let Some(bucket) = bucket else {
+        let entries = WalkDir::new(path).follow_links(true).min_depth(1).into_iter().flatten();
+        let owners =
+            BTreeSet::from_iter(entries.filter_map(|entry| Some(find_log_owner(entry.path())?.to_owned())));
+        return owners.iter().map(|owner| locate_argument(&owner.to_string_lossy())).collect();
+    };
+    let mut pages = std::pin::pin!(bucket.store.list_pages(path.into(), None, None, Priority::Background));
+    let mut directories = BTreeSet::new();
+    while let Some(page) = pages.next().await {
+        let entries = match page {
+            // A policy may permit listings of the input's own prefix only.
+            Err(StoreError::Configuration { .. }) => break,
+            entries => entries.with_context(|| format!("cannot list {}/{path}", bucket.url))?,
+        };
+        let owners = entries.iter().filter_map(|entry| find_log_owner(Path::new(&entry.key)));
+        directories
+            .extend(owners.map(|owner| (Some(bucket.url.to_string()), owner.to_string_lossy().into_owned())));
+    }
+    Ok(directories)
 }
 
 fn list_local_logs(directory: &str) -> anyhow::Result<LogListing> {
@@ -228,25 +264,12 @@ async fn list_bucket_logs(bucket: &Bucket, directory: &str) -> anyhow::Result<Lo
 }
 
 /// The difference between the files of an import and those that Spark has committed.
+#[derive(Debug, thiserror::Error)]
+#[error("{cause}; {remedy}:\n{}", Vec::from_iter(.paths.iter().map(String::as_str)).join("\n"))]
 pub struct LogMismatch {
     cause: &'static str,
     remedy: &'static str,
     paths: BTreeSet<String>,
-}
-
-impl LogMismatch {
-    /// The remedy changes the resume key. If the files have a committed import, it would thus undo later writes.
-    pub fn create_error(self, has_committed_import: bool) -> anyhow::Error {
-        let remedy = match has_committed_import {
-            true => {
-                "An interrupted command has already committed an import of this input as it is. Correct the rows \
-                of the following files by writes, or by an import of those files alone. Importing the other files \
-                again would undo later writes and deletes of their rows"
-            }
-            false => self.remedy,
-        };
-        anyhow::anyhow!("{}. {remedy}:\n{}", self.cause, Vec::from_iter(self.paths).join("\n"))
-    }
 }
 
 /// Finds the `files` that a commit log excludes, or else the files that it lists but the directories among `arguments`
@@ -257,11 +280,23 @@ pub async fn find_log_mismatch(
     connection: &ConnectionArguments,
 ) -> anyhow::Result<Option<LogMismatch>> {
     let locations: Vec<_> = files.iter().map(locate_file).collect::<anyhow::Result<_>>()?;
-    let directories = BTreeSet::from_iter(locations.iter().flat_map(|(_, directories)| directories));
+    let file_paths = BTreeSet::from_iter(files.iter().map(|file| &*file.name));
     let mut buckets = BTreeMap::new();
-    for url in BTreeSet::from_iter(directories.iter().filter_map(|(url, _)| url.as_ref())) {
-        buckets.insert(url, Bucket::open(url, connection)?);
+    for url in
+        BTreeSet::from_iter(arguments.iter().filter_map(|argument| Some(split_bucket_url(argument)?.0)))
+    {
+        buckets.insert(url.to_owned(), Bucket::open(url, connection)?);
     }
+    // The input includes every file in and below these.
+    let mut whole_directories = BTreeSet::new();
+    for argument in arguments.iter().filter(|argument| !file_paths.contains(argument.as_str())) {
+        let (url, path) = locate_argument(argument)?;
+        whole_directories.extend(find_log_directories(url.as_ref().map(|url| &buckets[url]), &path).await?);
+        whole_directories.insert((url, path));
+    }
+    let directories = BTreeSet::from_iter(
+        locations.iter().flat_map(|(_, directories)| directories).chain(&whole_directories),
+    );
     let reads = directories.into_iter().map(async |directory| {
         let listing = match directory {
             (Some(bucket_url), path) => list_bucket_logs(&buckets[bucket_url], path).await?,
@@ -282,19 +317,23 @@ pub async fn find_log_mismatch(
     if !excluded_paths.is_empty() {
         return Ok(Some(LogMismatch {
             cause: "Spark's commit log does not list the following files as current, or lists another size",
-            remedy: "If a task failed or they were overwritten, move them away or name only the other files. If they \
+            remedy: "if a task failed or they were overwritten, move them away or name only the other files. If they \
                 are truncated, copy them again. If their rows are valid, move them to a directory without the log, \
                 and name that too",
             paths: excluded_paths,
         }));
     }
     let names = BTreeSet::from_iter(locations.iter().map(|(name, _)| name.as_str()));
-    let file_paths = BTreeSet::from_iter(files.iter().map(|file| &*file.name));
     let mut missing_paths = BTreeSet::new();
-    for (log_directory, log) in logs.iter().filter(|(_, log)| log.stream_entries.is_some()) {
-        for argument in arguments.iter().filter(|argument| !file_paths.contains(argument.as_str())) {
-            let logged_files =
-                log.list_streamed_files(log_directory, &locate_argument(argument)?).into_iter();
+    for (&log_directory, log) in
+        logs.iter().filter(|(_, log)| log.stream_entries.is_some() || !log.added_names.is_empty())
+    {
+        let directories = match whole_directories.contains(log_directory) {
+            true => vec![log_directory],
+            false => whole_directories.iter().collect(),
+        };
+        for directory in directories {
+            let logged_files = log.list_current_files(log_directory, directory).into_iter();
             missing_paths.extend(
                 logged_files.filter(|(name, _)| !names.contains(name)).map(|(_, path)| path.to_owned()),
             );
@@ -302,7 +341,7 @@ pub async fn find_log_mismatch(
     }
     Ok((!missing_paths.is_empty()).then_some(LogMismatch {
         cause: "Spark's commit log lists the following files, which are missing from the input",
-        remedy: "Restore them. To import without their rows, name only the remaining files or the complete \
+        remedy: "restore them. To import without their rows, name only the remaining files or the complete \
             partitions, and not the directory of the log or `_spark_metadata`",
         paths: missing_paths,
     }))

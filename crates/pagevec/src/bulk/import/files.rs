@@ -13,6 +13,7 @@ use crate::bulk::input::InputFile;
 use crate::cli::ConnectionArguments;
 
 /// Returns the files in the order of `locations`. A directory stands for all files below it, in numeric order.
+/// The result still needs [`remove_markers`].
 pub async fn resolve_files(
     locations: &[String],
     connection: &ConnectionArguments,
@@ -31,11 +32,20 @@ pub async fn resolve_files(
         check_bucket_ancestors(bucket, key, &mut checked_urls).await?;
         files.extend(entries.iter().map(|entry| InputFile::from_object(bucket, entry)));
     }
-    // Such a file, like `DONE`, marks the end of a job. Among files without extensions, it can be a truncated one.
+    Ok(files)
+}
+
+/// Omits the files that mark the end of a job. Among files without extensions, an empty one like `DONE` can be truncated.
+pub fn remove_markers(files: &[InputFile]) -> Vec<InputFile> {
+    let mut files = remove_success_markers(files);
     if files.iter().all(|file| file.may_be_marker() || file.has_extension()) {
         files.retain(|file| !file.may_be_marker());
     }
-    Ok(files)
+    files
+}
+
+pub fn remove_success_markers(files: &[InputFile]) -> Vec<InputFile> {
+    files.iter().filter(|file| file.name.rsplit('/').next() != Some("_SUCCESS")).cloned().collect()
 }
 
 async fn resolve_key(bucket: &Bucket, location: &str, key: &str) -> anyhow::Result<Vec<ObjectEntry>> {
@@ -58,7 +68,7 @@ async fn resolve_key(bucket: &Bucket, location: &str, key: &str) -> anyhow::Resu
 /// Whether Spark, Hadoop or Dask wrote the file beside the data. The shell's expansion of `directory/*` includes these.
 fn is_job_marker(path: &str) -> bool {
     let name = path.trim_end_matches('/').rsplit('/').next().unwrap_or(path);
-    ["_SUCCESS", "_metadata", "_common_metadata", "_spark_metadata"].contains(&name)
+    ["_metadata", "_common_metadata", "_spark_metadata"].contains(&name)
         || name.ends_with(".crc")
         || is_log_file(name)
 }

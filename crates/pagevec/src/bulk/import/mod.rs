@@ -23,15 +23,16 @@ mod types;
 
 use std::time::Instant;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use pagevec_index::Schema;
+use serde_json::{Value as Json, json};
 
 use self::commit_logs::find_log_mismatch;
-use self::files::resolve_files;
+use self::files::{remove_markers, resolve_files};
 use self::job::{ImportJob, PartMismatch};
-use self::parts::{InvalidFile, PartStream, read_parts};
-use self::resume_keys::compute_resume_keys;
+use self::parts::{PartStream, read_parts};
+use self::resume_keys::{compute_resume_key, list_possible_keys};
 #[cfg(feature = "test-support")]
 pub use self::test_support::read_file_rows;
 use self::types::TypeOptions;
@@ -46,6 +47,9 @@ use crate::output::{eprint_line, print_line};
 const REIMPORT_ADVICE: &str = "An earlier release may have imported these files, and has not recorded whether \
     its command finished. If this command repeats an interrupted one, that import is complete. To import the files \
     again, which undoes later writes and deletes of their rows, pass --confirm-reimport";
+const COMMITTED_INPUT_ADVICE: &str = "An interrupted command has already committed an import of this input as it is. \
+    Correct the affected rows by writes. Importing the files again, also with other names or flags, would undo later \
+    writes and deletes of their rows";
 
 #[derive(Debug, clap::Args)]
 pub struct ImportArguments {
@@ -73,17 +77,19 @@ pub struct ImportArguments {
 pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
     let start_time = Instant::now();
     let files = resolve_files(&arguments.files, &arguments.connection).await?;
+    let (possible_keys, files) = (list_possible_keys(&arguments, &files), remove_markers(&files));
     let pool = NodePool::connect(&arguments.transfer).await?;
     if let Some(mismatch) = find_log_mismatch(&arguments.files, &files, &arguments.connection).await? {
-        return Err(mismatch.create_error(has_committed_import(&arguments, &files, &pool).await?));
+        return Err(explain_refusal(mismatch.into(), &arguments, &pool, &possible_keys).await);
     }
-    let mut outcome = upload_files(&arguments, &files, &pool, None).await;
+    let mut outcome = upload_files(&arguments, &files, &pool, &possible_keys, None).await;
     // The first mismatch selects the job with this command's layout, and the second one has cancelled that job.
     for _ in 0..2 {
         if let Some(mismatch) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<PartMismatch>())
         {
             eprint_line!("starting again: {mismatch}");
-            outcome = upload_files(&arguments, &files, &pool, Some(mismatch.part_layout)).await;
+            outcome =
+                upload_files(&arguments, &files, &pool, &possible_keys, Some(mismatch.part_layout)).await;
         }
     }
     let job = outcome?;
@@ -109,28 +115,23 @@ async fn get_current_schema(pool: &NodePool, namespace_path: &str) -> anyhow::Re
     }
 }
 
-/// Returns whether an equal command has committed an import of `files`, and has not acknowledged its publication.
-async fn has_committed_import(
+/// Returns `refusal`, unless an earlier release has accepted the input and committed it under one of `possible_keys`.
+/// The remedy, which follows the first semicolon, would then change the key, and so undo later writes.
+async fn explain_refusal(
+    refusal: anyhow::Error,
     arguments: &ImportArguments,
-    files: &[InputFile],
     pool: &NodePool,
-) -> anyhow::Result<bool> {
-    let namespace_path = &arguments.transfer.format_namespace_path();
-    let Some(schema) = get_current_schema(pool, namespace_path).await? else { return Ok(false) };
-    let ImportArguments { read_options, type_options, part_size, .. } = arguments;
-    let stream =
-        read_parts(files.to_vec(), read_options, type_options, Some(schema.clone()), *part_size as usize, 1);
-    let partition_values = match stream.await {
-        Err(error) if error.is::<InvalidFile>() => return Ok(false),
-        stream => stream?.partition_values,
+    possible_keys: &[String],
+) -> anyhow::Error {
+    let path = format!("{}/imports/find", arguments.transfer.format_namespace_path());
+    let warning = match pool.post_json::<Json>(&path, &json!({"resume_keys": possible_keys})).await {
+        Ok(response) if response["import_id"].is_null() => return refusal,
+        Ok(_) => COMMITTED_INPUT_ADVICE.to_owned(),
+        Err(error) => format!("cannot determine whether this input is already imported: {error:#}"),
     };
-    let (resume_key, earlier_keys) = compute_resume_keys(arguments, files, &partition_values);
-    let job = ImportJob::begin(pool.clone(), namespace_path, schema, resume_key, earlier_keys, None).await?;
-    let ImportState::Uploading { parts, .. } = job.get_state().await? else { return Ok(true) };
-    if parts.is_empty() {
-        job.abort_upload().await?;
-    }
-    Ok(false)
+    let message = format!("{refusal:#}");
+    let (summary, details) = message.split_at(message.find('\n').unwrap_or(message.len()));
+    anyhow!("{}{details}\n{warning}", summary.split_once("; ").map_or(summary, |(cause, _)| cause))
 }
 
 /// Begins or resumes the import, and returns once it is committed.
@@ -138,6 +139,7 @@ async fn upload_files(
     arguments: &ImportArguments,
     files: &[InputFile],
     pool: &NodePool,
+    possible_keys: &[String],
     part_layout: Option<u64>,
 ) -> anyhow::Result<ImportJob> {
     let namespace_path = &arguments.transfer.format_namespace_path();
@@ -145,19 +147,24 @@ async fn upload_files(
     let total_bytes = files.iter().map(|file| file.size).sum();
     let concurrency = arguments.transfer.concurrency.get();
     let ImportArguments { read_options, type_options, part_size, .. } = arguments;
-    let PartStream { mut parts, id_notice, partition_values } = read_parts(
-        files.to_vec(),
-        read_options,
-        type_options,
-        current_schema,
-        *part_size as usize,
-        concurrency,
-    )
-    .await?;
-
+    let read_first_part = async {
+        let mut stream = read_parts(
+            files.to_vec(),
+            read_options,
+            type_options,
+            current_schema,
+            *part_size as usize,
+            concurrency,
+        )
+        .await?;
+        anyhow::Ok((stream.parts.try_next().await?.context("the files have no rows")?, stream))
+    };
     // The first part supplies the dimension and the id type, and most mistakes show before a job exists.
-    let first_part = parts.try_next().await?.context("the files have no rows")?;
-    let (resume_key, earlier_keys) = compute_resume_keys(arguments, files, &partition_values);
+    let (first_part, PartStream { parts, id_notice, partition_values }) = match read_first_part.await {
+        Err(error) => return Err(explain_refusal(error, arguments, pool, possible_keys).await),
+        Ok(start) => start,
+    };
+    let resume_key = compute_resume_key(arguments, files, &partition_values);
     let begin_job = || {
         let schema = first_part.schema.clone();
         ImportJob::begin(
@@ -165,7 +172,7 @@ async fn upload_files(
             namespace_path,
             schema,
             resume_key.clone(),
-            earlier_keys.clone(),
+            possible_keys.to_vec(),
             part_layout,
         )
     };

@@ -31,14 +31,22 @@ fn list_pairs(path: &str) -> Vec<(&str, &str)> {
     pairs.filter(|(name, _)| !name.is_empty()).collect()
 }
 
+/// Returns the share of `file` in [`Partitions::noncanonical_values`].
+pub fn format_noncanonical_values(file: &InputFile) -> String {
+    let pairs = list_pairs(&file.name);
+    // The revision starts with the canonical path.
+    if pairs == list_pairs(&file.revision) {
+        String::new()
+    } else {
+        format!("{:?}", (&file.revision, &pairs))
+    }
+}
+
 impl Partitions {
     /// A column in `stored_names` is read from the file, with its nulls, and not from its path.
     pub fn add_file(&mut self, file: &InputFile, stored_names: &ColumnNames) -> anyhow::Result<()> {
         let (path, pairs) = (&file.name, list_pairs(&file.name));
-        // The revision starts with the canonical path.
-        if pairs != list_pairs(&file.revision) {
-            self.noncanonical_values += &format!("{:?}", (&file.revision, &pairs));
-        }
+        self.noncanonical_values += &format_noncanonical_values(file);
         let decode_text = |text| {
             let decoded = percent_decode_str(text).decode_utf8().map(String::from);
             decoded.with_context(|| format!("{path}: the percent-encoded text {text:?} is not UTF-8"))

@@ -7,44 +7,65 @@ use pagevec_index::SchemaUpdate;
 use sha2::{Digest, Sha256};
 
 use super::ImportArguments;
+use super::files::{remove_markers, remove_success_markers};
+use super::partitions::format_noncanonical_values;
 use crate::bulk::formats::ReadOptions;
 use crate::bulk::input::InputFile;
 
 /// Must not change, or a command would not find the import that an earlier release has committed.
 const KEY_VERSION: &str = "0.1.0";
 
-/// Returns the key of the files and the flags, and the keys that the releases of formats 1 to 3 derived from them.
-/// The rows also depend on the namespace's schema, so stored parts are compared.
-pub fn compute_resume_keys(
+/// Returns the key of the files and the flags. The rows also depend on the namespace's schema, so stored parts are compared.
+pub fn compute_resume_key(
     arguments: &ImportArguments,
     files: &[InputFile],
     partition_values: &str,
-) -> (String, Vec<String>) {
-    let compute_key = |flags: &str, files: &[InputFile], partition_values: &str| {
-        let mut hasher = Sha256::new_with_prefix(flags);
-        for file in files {
-            hasher.update(format!("{:?}", (&file.revision, file.size)));
+) -> String {
+    hash_input(&format_flags(arguments), files, partition_values)
+}
+
+/// Returns every key that any release can have derived from the flags and `listed_files`, which include the empty
+/// markers. It reads no file.
+pub fn list_possible_keys(arguments: &ImportArguments, listed_files: &[InputFile]) -> Vec<String> {
+    let (flags, earlier_flags, mut keys) =
+        (format_flags(arguments), format_earlier_flags(arguments), BTreeSet::new());
+    // Earlier releases read a marker as a file without rows.
+    for files in [listed_files.to_vec(), remove_success_markers(listed_files), remove_markers(listed_files)] {
+        // The partition values are omitted for an export, and by formats 1 to 3.
+        keys.insert(hash_input(
+            &flags,
+            &files,
+            &String::from_iter(files.iter().map(format_noncanonical_values)),
+        ));
+        // Format 1 listed each directory of a bucket in key order.
+        let mut files_in_key_order = files.clone();
+        for location in arguments.files.iter().filter(|location| location.ends_with('/')) {
+            let is_listed = |file: &InputFile| file.name.starts_with(location);
+            for directory in
+                files_in_key_order.chunk_by_mut(|left, right| is_listed(left) && is_listed(right))
+            {
+                directory.sort_by(|left, right| left.name.cmp(&right.name));
+            }
         }
-        hasher.update(partition_values);
-        BASE64_STANDARD.encode(hasher.finalize())
-    };
-    let ImportArguments { type_options, part_size, read_options, .. } = arguments;
-    let flags = format!("{:?}", (KEY_VERSION, type_options, part_size, read_options));
-    let key = compute_key(&flags, files, partition_values);
-    // No earlier release hashed `partition_values`. Format 3 differs in nothing else.
-    let mut earlier_flags = format_earlier_flags(arguments);
-    earlier_flags.extend((!partition_values.is_empty()).then_some(flags));
-    // Format 1 listed each directory of a bucket in key order.
-    let mut files_in_key_order = files.to_vec();
-    for location in arguments.files.iter().filter(|location| location.ends_with('/')) {
-        let is_listed = |file: &InputFile| file.name.starts_with(location);
-        for directory in files_in_key_order.chunk_by_mut(|left, right| is_listed(left) && is_listed(right)) {
-            directory.sort_by(|left, right| left.name.cmp(&right.name));
+        for flags in earlier_flags.iter().chain([&flags]) {
+            keys.extend([&files, &files_in_key_order].map(|files| hash_input(flags, files, "")));
         }
     }
-    let earlier_keys = (earlier_flags.iter())
-        .flat_map(|flags| [files, &files_in_key_order].map(|files| compute_key(flags, files, "")));
-    (key, BTreeSet::from_iter(earlier_keys).into_iter().collect())
+    keys.into_iter().collect()
+}
+
+fn hash_input(flags: &str, files: &[InputFile], partition_values: &str) -> String {
+    let mut hasher = Sha256::new_with_prefix(flags);
+    for file in files {
+        hasher.update(format!("{:?}", (&file.revision, file.size)));
+    }
+    hasher.update(partition_values);
+    BASE64_STANDARD.encode(hasher.finalize())
+}
+
+/// Returns the `Debug` text of the flags since format 3.
+fn format_flags(ImportArguments { type_options, part_size, read_options, .. }: &ImportArguments) -> String {
+    format!("{:?}", (KEY_VERSION, type_options, part_size, read_options))
 }
 
 /// Returns the `Debug` text of the flags in the releases of formats 1 and 2.

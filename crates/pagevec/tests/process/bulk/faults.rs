@@ -445,6 +445,54 @@ async fn a_repeated_command_finds_the_directory_import_of_format_1() {
     assert_eq!(line.unwrap().unwrap().unwrap(), "resuming: every part is already uploaded");
 }
 
+/// Writes `files` to `directory`, publishes the row 1 under the key that format 3 derived from them, and deletes it.
+async fn delete_earlier_import(api: &Api, directory: &Path, files: &[(&str, &str)]) {
+    let mut key_text = format_flags("excluded_columns: [], unnested_columns: [], no_quoting: false");
+    for (name, content) in files {
+        let path = directory.canonicalize().unwrap().join(name);
+        std::fs::write(&path, content).unwrap();
+        File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        key_text += &format!("{:?}", (format!("{}@0", path.display()), content.len()));
+    }
+    commit_earlier_import(api, &key_text, json!([{"id": 1, "vector": [1]}])).await;
+    wait_until("the import is published", async || count_rows(api).await == 1).await;
+    api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
+}
+
+#[tokio::test]
+async fn a_repeated_command_finds_an_import_whose_key_includes_an_empty_marker() {
+    for marker_name in ["DONE", "_SUCCESS"] {
+        let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+        let node = Node::start(&store, &[]).await;
+        delete_earlier_import(
+            &node.api,
+            directory.path(),
+            &[(marker_name, ""), ("rows.csv", "id,vector\n1,[1]")],
+        )
+        .await;
+        let mut command = create_import(&node.api, marker_name);
+        let message = expect_failure(command.arg("rows.csv").current_dir(directory.path())).await;
+        assert!(message.contains("--confirm-reimport"), "{message}");
+        assert_eq!(count_rows(&node.api).await, 0);
+    }
+}
+
+#[tokio::test]
+async fn refused_content_that_an_earlier_release_has_imported_gets_no_remedy() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let file = ("part-00000-a-c000.csv", "id,vector,path\n1,[1],\"a,\\\\b\"\n");
+    delete_earlier_import(&node.api, directory.path(), &[file]).await;
+    let mut command = create_import(&node.api, directory.path());
+    for is_imported in [true, false] {
+        let message = expect_failure(&mut command).await;
+        assert!(message.contains("backslash escape"), "{message}");
+        assert_eq!(message.contains("rename it"), !is_imported, "{message}");
+        assert_eq!(message.contains("already committed"), is_imported, "{message}");
+        command.args(["--format", "csv"]);
+    }
+}
+
 /// Sends the requests of an earlier release's command, whose resume key is the digest of `key_text`.
 async fn commit_earlier_import(api: &Api, key_text: &str, rows: Json) {
     let send = async |method, suffix: &str, body: Json| {
@@ -532,6 +580,90 @@ async fn a_repeated_export_releases_the_job_of_a_killed_one() {
     child.kill().await.unwrap();
     expect_success(&mut create_bulk_command("export", &node.api, "docs", &path)).await;
     assert!(!has_job().await, "the killed export has left its job");
+}
+
+#[tokio::test]
+async fn an_export_releases_the_jobs_of_concurrent_killed_ones() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, path) =
+        (Node::start(&store, &["--role", "query"]).await, directory.path().join("rows.parquet"));
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let proxy = start_refusing_proxy(&node.api, "/parts/0", StatusCode::BAD_GATEWAY).await;
+    let mut children = Vec::new();
+    for index in 0..2 {
+        children.push(
+            create_bulk_command("export", &proxy, "docs", &path).arg("--no-discovery").spawn().unwrap(),
+        );
+        let has_job = async || get_metadata(&node.api).await["open_export_ids"][index].is_u64();
+        wait_until("the export has begun", has_job).await;
+    }
+    for mut child in children {
+        child.kill().await.unwrap();
+    }
+    expect_success(&mut create_bulk_command("export", &node.api, "docs", &path)).await;
+    assert_eq!(get_metadata(&node.api).await["open_export_ids"], json!([]));
+}
+
+#[tokio::test]
+async fn an_export_whose_version_cannot_be_loaded_leaves_no_job() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    // The key of a pinned head has this nonce.
+    store.configure(|settings| {
+        (settings.corrupt_rate, settings.fault_key_substring) = (1.0, "fffffffffffffffe".into())
+    });
+    let mut command = create_bulk_command("export", &node.api, "docs", directory.path());
+    let message = expect_failure(command.args(["--retry-timeout", "0s"])).await;
+    assert!(message.contains("fffffffffffffffe"), "{message}");
+    assert_eq!(get_metadata(&node.api).await["open_export_ids"], json!([]));
+}
+
+#[tokio::test]
+async fn a_signal_while_an_export_is_opened_leaves_no_job() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let (arrival, release) = (Arc::new(Notify::new()), Arc::new(Notify::new()));
+    let signals = (arrival.clone(), release.clone());
+    let proxy = start_proxy(&node.api, move |request| {
+        let (arrival, release) = signals.clone();
+        async move {
+            let (path, response) = (request.path.clone(), request.forward().await);
+            if path.ends_with("/exports") {
+                arrival.notify_one();
+                release.notified().await;
+            }
+            if path.contains("/parts/") { std::future::pending().await } else { response }
+        }
+    })
+    .await;
+    let mut child = create_bulk_command("export", &proxy, "docs", directory.path())
+        .arg("--no-discovery")
+        .spawn()
+        .unwrap();
+    tokio::time::timeout(TIMEOUT, arrival.notified()).await.unwrap();
+    send_signal(&child, Signal::TERM);
+    release.notify_one();
+    assert!(!child.wait().await.unwrap().success());
+    assert_eq!(get_metadata(&node.api).await["open_export_ids"], json!([]));
+}
+
+#[tokio::test]
+async fn the_key_of_a_released_export_repeats_a_result_without_a_description() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let begin_export = async || {
+        let request = node.api.create_request(Method::POST, "/v1/namespaces/docs/exports");
+        let request = request.header("idempotency-key", "key").json(&json!({"omit_description": true}));
+        Reply::receive(request).await.expect_success()
+    };
+    let response = begin_export().await;
+    let path = format!("/v1/namespaces/docs/exports/{}", response["export_id"]);
+    Reply::receive(node.api.create_request(Method::DELETE, &path)).await.expect_success();
+    assert_eq!(begin_export().await, response);
+    assert_eq!(get_metadata(&node.api).await["open_export_ids"], json!([]));
 }
 
 #[tokio::test]

@@ -204,6 +204,31 @@ async fn a_refusal_advises_no_other_file_list_if_the_files_are_already_imported(
 }
 
 #[tokio::test]
+async fn a_logged_file_is_missing_even_if_its_directory_has_no_other() {
+    let batch = format_stream_batch("part-0-tid-1-lost.csv", 15);
+    for log in [
+        ("second/_spark_metadata/0", batch.as_str()),
+        ("second/_committed_1", r#"{"added":["part-0-tid-1-lost.csv"]}"#),
+    ] {
+        check_import(&[("first/a.csv", "id,vector\n1,[1]"), log], Err(&[])).await;
+        check_imported_ids(&[("second/part-0-tid-1-lost.csv", "id,vector\n1,[1]"), log], &[1]).await;
+    }
+}
+
+#[tokio::test]
+async fn the_log_applies_to_a_partition_behind_a_symbolic_link() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, get_path) = (Node::start(&store, &[]).await, |name| directory.path().join(name));
+    std::fs::create_dir_all(get_path("output/_spark_metadata")).unwrap();
+    std::fs::create_dir(get_path("moved")).unwrap();
+    std::fs::write(get_path("moved/part-1.csv"), "id,vector\n1,[1]").unwrap();
+    std::os::unix::fs::symlink(get_path("moved"), get_path("output/day=1")).unwrap();
+    let message =
+        expect_failure(&mut create_bulk_command("import", &node.api, "docs", get_path("output"))).await;
+    assert!(message.contains("commit log") && message.contains("part-1.csv"), "{message}");
+}
+
+#[tokio::test]
 async fn overwritten_and_uncommitted_files_of_databricks_jobs_are_refused() {
     let files = [
         ("part-0-tid-1-a.csv", "id,vector\n1,[1]"),

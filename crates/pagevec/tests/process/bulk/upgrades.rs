@@ -89,7 +89,6 @@ async fn repeating_an_import_of_format_3_whose_rows_are_all_deleted_keeps_the_de
 }
 
 #[tokio::test]
-#[should_panic(expected = "the deleted rows are back")]
 async fn repeating_an_import_of_format_3_keeps_deletes_that_new_rows_have_offset() {
     let cluster = UpgradedCluster::start_with_deletes(&[1]).await;
     cluster.wait_until_indexed().await;

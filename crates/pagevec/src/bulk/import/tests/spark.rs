@@ -56,7 +56,11 @@ async fn a_backslash_escape_in_a_csv_file_of_spark_is_refused() {
         [InputFile::from_bytes(name, format!("id,vector,text\n1,\"[1,2]\",{cell}\n").into())]
     };
     let uuid = "352ec82d-4b8e-4907-8332-dd22fe640f7a";
-    for name in [format!("out/part-00000-{uuid}-c000.csv"), format!("part-00000-{uuid}.c000.csv")] {
+    for name in [
+        format!("out/part-00000-{uuid}-c000.csv"),
+        format!("part-00000-{uuid}.c000.csv"),
+        format!("part-00000-{uuid}-c000.tsv"),
+    ] {
         // Spark writes these cells for `a,b\c`, `say "hi"` and `5"`.
         for cell in [r#""a,b\\c""#, r#""say \"hi\"""#, r#""5\"""#] {
             assert_refused(&create_file(&name, cell), "", "line 2: a quoted cell has a backslash escape")

@@ -2,7 +2,7 @@
 
 use super::misreads::{assert_refused, assert_rows};
 use super::*;
-use crate::bulk::import::files::resolve_files;
+use crate::bulk::import::files::{remove_markers, resolve_files};
 
 fn create_csv_file(text: &[u8]) -> [InputFile; 1] {
     [InputFile::from_bytes("rows.csv", text.to_vec().into())]
@@ -154,7 +154,7 @@ async fn a_job_directory_and_its_shell_expansion_give_the_same_rows() {
     .map(|(name, text)| (format!("{root}/{name}"), text));
     paths.iter().for_each(|(path, text)| std::fs::write(path, text).unwrap());
     for locations in [vec![root.clone()], paths.map(|(path, _)| path).to_vec()] {
-        let files = resolve_files(&locations, &connection).await.unwrap();
+        let files = remove_markers(&resolve_files(&locations, &connection).await.unwrap());
         assert_rows(&files, "", json!([{"id": 8, "day": 3}, {"id": 9, "day": 3}])).await;
     }
     std::fs::create_dir(format!("{root}/_delta_log")).unwrap();
