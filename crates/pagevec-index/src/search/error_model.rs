@@ -17,9 +17,7 @@ const ERROR_SCALE: f32 = 0.9;
 /// underestimated than overestimated, which shifts the posterior by up to this many standard errors.
 const DENSITY_EXPONENT: f32 = 12.0;
 const MAX_PRIOR_SHIFT: f32 = 0.6;
-/// The distances are *unresolved* if this many rows per neighbor were read and proved to be beyond the answer by less
-/// than [`UNRESOLVED_ERROR_FRACTION`] of their errors. The order of the estimates is then mostly noise.
-const UNRESOLVED_ROW_RATIO: usize = 3;
+/// A row is *unresolved* if it was read and proved to be beyond the answer by less than this fraction of its error.
 const UNRESOLVED_ERROR_FRACTION: f32 = 0.5;
 /// Tied copies have a standard deviation of up to 4 rounding tolerances, and the nearest of millions is 8 of those from
 /// the farthest that a search returns. The recall check counts any larger difference as a miss.
@@ -42,8 +40,9 @@ pub(super) struct ErrorModel {
     /// The difference up to which a squared distance equals that of the last row.
     pub tie_tolerance: f32,
     pub width: usize,
-    /// See [`UNRESOLVED_ROW_RATIO`].
-    is_unresolved: bool,
+    /// The [unresolved](UNRESOLVED_ERROR_FRACTION) rows per neighbor. From about 1 on, the order of the estimates is
+    /// increasingly noise, and the plan has assumed too small a cutoff.
+    unresolved_ratio: f32,
     /// The factor by which the codes understate their errors.
     error_factor: f32,
     /// The exact squared distance and the reported error of each candidate that is in the answer, less duplicates.
@@ -106,7 +105,7 @@ impl ErrorModel {
             } else {
                 0.0
             },
-            is_unresolved: unresolved_count / UNRESOLVED_ROW_RATIO >= width,
+            unresolved_ratio: unresolved_count as f32 / width as f32,
             neighbors,
             width,
             code_distances,
@@ -114,15 +113,14 @@ impl ErrorModel {
         }
     }
 
-    /// A further round doubles the latency, so only a clear miss starts one. If the distances are truncated, most queries
-    /// of a client miss, so a smaller one must.
+    /// A further round doubles the latency, so only a clear miss starts one. If the distances are truncated or
+    /// unresolved, most queries of a client miss, so a smaller one must.
     pub fn needs_resumption(&self, plan: &ReadPlan, step: usize, parameters: &SearchParameters) -> bool {
         let PlanStep { row_count, boundary, .. } = plan.steps[step];
-        let crowding = if boundary.is_truncated || self.is_unresolved {
-            compute_crowding(row_count, self.width)
-        } else {
-            1.0
-        };
+        let mut crowding = compute_crowding(row_count, self.width);
+        if !boundary.is_truncated {
+            crowding = (self.unresolved_ratio * self.unresolved_ratio).clamp(1.0, crowding);
+        }
         !self.is_sufficient(plan, step, parameters.min_hop_share / crowding, parameters)
     }
 

@@ -190,3 +190,26 @@ fn copies_just_behind_the_excluded_rows_are_found() {
     let recalls = [0.0, 1e-7, 1e-5, 1e-3].map(measure_recall);
     assert!(recalls.iter().all(|&recall| recall >= 0.95), "recalls behind excluded rows: {recalls:?}");
 }
+
+/// Seen from a variant, the near-duplicates differ by less than the errors of their codes.
+#[test]
+fn variants_find_their_nearest_rows_among_near_duplicates_in_several_runs() {
+    let mut random = StdRng::seed_from_u64(77);
+    let originals = Vec::from_iter((0..5).map(|_| draw_direction(&mut random, 96)));
+    let mut draw_row = |index: usize, noise| {
+        mix_vectors(&[(1.0, &originals[index % 5]), (noise, &draw_direction(&mut random, 96))])
+    };
+    let get_noise = |index: usize| match index % 99 {
+        0 => 0.3,
+        1..34 => 3e-3,
+        _ => 1e3,
+    };
+    let rows = Vec::from_iter((0..30_000).map(|index| draw_row(index, get_noise(index))));
+    let queries = Vec::from_iter((0..200).flat_map(|index| draw_row(index, 0.3)));
+    let mut model = Model { layout: Default::default(), ..Model::new(Metric::Cosine, 96) };
+    for (first_id, rows) in (0..).step_by(5_000).zip(rows.chunks(5_000)) {
+        model.add_run(first_id, &rows.concat());
+    }
+    let (recall, _) = model.measure_queries(&queries, &Default::default());
+    assert!(recall >= 0.97, "recall {recall}");
+}
