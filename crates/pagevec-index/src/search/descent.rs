@@ -46,6 +46,8 @@ pub(super) struct Descent<'a> {
     taken_run_count: usize,
     /// The segments of expanded runs that are not expanded themselves, with their routing distances.
     remaining_segments: Vec<(SegmentKey, f32)>,
+    /// The largest routing distance of a segment that was expanded for its rank.
+    max_segment_distance: f32,
     /// The runs that could hold a row equal to the query. The first expansion finds them, and expands them in full.
     pub covering_runs: Vec<u32>,
     pub segments: Vec<ExpandedSegment>,
@@ -70,6 +72,7 @@ impl<'a> Descent<'a> {
             pruner,
             taken_run_count: 0,
             remaining_segments: Vec::new(),
+            max_segment_distance: f32::NEG_INFINITY,
             covering_runs: Vec::new(),
             segments: Vec::new(),
             group_distances: Vec::new(),
@@ -89,10 +92,23 @@ impl<'a> Descent<'a> {
             list_smallest(self.remaining_segments.iter().map(|segment| segment.1).enumerate(), count);
         indexes.sort_unstable();
         let mut nearest = remove_indexes(&mut self.remaining_segments, &indexes);
+        self.max_segment_distance =
+            nearest.iter().map(|segment| segment.1).fold(self.max_segment_distance, f32::max);
         nearest
             .extend(self.remaining_segments.extract_if(.., |(key, _)| self.covering_runs.contains(&key.0)));
         nearest.iter().for_each(|&(key, _)| self.measure_groups(key));
         !nearest.is_empty()
+    }
+
+    /// Expands the near runs that the graph has not led to. Returns how many unexpanded segments are then nearer than
+    /// an expanded one, or 0 if all runs were already measured.
+    pub fn expand_missed_runs(&mut self) -> usize {
+        if self.nearest_runs.query.distances.len() == self.index.get_runs().len() {
+            return 0;
+        }
+        let missed_count = self.nearest_runs.measure_all_runs();
+        self.expand_runs(missed_count);
+        self.remaining_segments.iter().filter(|segment| segment.1 < self.max_segment_distance).count()
     }
 
     /// Measures the segments of the next `run_count` runs, and the first time those of the covering runs.

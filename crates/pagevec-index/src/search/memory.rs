@@ -81,6 +81,18 @@ impl MemoryIndex {
         region: &[u16],
         options: &RunOptions,
     ) -> Result<RunInfo, FormatError> {
+        let info = self.stage_run(rows, region, options)?;
+        self.publish_runs();
+        Ok(info)
+    }
+
+    /// Like [`Self::add_run`], but searches see the run only after [`Self::publish_runs`].
+    pub fn stage_run(
+        &mut self,
+        rows: &RowBatch,
+        region: &[u16],
+        options: &RunOptions,
+    ) -> Result<RunInfo, FormatError> {
         self.artifact_count += 1;
         let (id, parts) = (self.artifact_count, Mutex::new(&mut self.parts));
         let store_part = |part, bytes: Vec<u8>| {
@@ -100,12 +112,16 @@ impl MemoryIndex {
             segments,
             deleted: Arc::default(),
         });
+        Ok(info)
+    }
+
+    /// Updates the graph and the view, which takes time linear in the number of runs.
+    pub fn publish_runs(&mut self) {
         let linked_runs = self.runs.iter().filter(|run| !run.region.is_empty()).map(|run| &*run.top);
         self.graph = update_run_graph(&self.graph, &linked_runs.collect::<Vec<_>>()).into();
         let tops = self.runs.iter().map(|run| (run.top.clone(), &run.region[..])).collect();
         let view = IndexView::new(self.view.get_metric(), self.view.get_dimension(), tops);
         self.view = Arc::new(view.with_graph(&self.graph, []));
-        Ok(info)
     }
 
     /// Appends a log object.

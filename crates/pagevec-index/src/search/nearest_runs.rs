@@ -102,6 +102,8 @@ fn compute_distances(cell: CellDistance) -> (f32, f32) {
 pub(super) struct NearestRuns<'a> {
     pub query: RunQuery<'a>,
     frontier: Frontier,
+    /// The largest routing distance of a run that was taken.
+    max_taken_distance: f32,
 }
 
 impl<'a> NearestRuns<'a> {
@@ -115,7 +117,14 @@ impl<'a> NearestRuns<'a> {
             frontier.find_nearest(&mut query, layer, width);
         }
         frontier.add_nodes(&mut query, loaded.nodes.len() as u32..node_runs.len() as u32);
-        Self { query, frontier }
+        Self { query, frontier, max_taken_distance: f32::NEG_INFINITY }
+    }
+
+    /// Measures all remaining runs, and returns how many of them are nearer than a run that was taken.
+    pub fn measure_all_runs(&mut self) -> usize {
+        let node_count = self.query.index.graph.node_runs.len() as u32;
+        self.frontier.add_nodes(&mut self.query, 0..node_count);
+        self.frontier.list_candidates().filter(|node| node.get_distance() < self.max_taken_distance).count()
     }
 
     /// Returns the next `count` runs, nearest first, or all that remain.
@@ -124,9 +133,11 @@ impl<'a> NearestRuns<'a> {
         let mut nearest = self.frontier.take_nearest(&mut self.query, 0, count, DISTANCE_FACTOR);
         if nearest.len() < count {
             // Pruning does not guarantee a path to every node.
-            self.frontier.add_nodes(&mut self.query, 0..node_runs.len() as u32);
+            self.measure_all_runs();
             nearest.extend(self.frontier.take_nearest(&mut self.query, 0, count - nearest.len(), 1.0));
         }
+        self.max_taken_distance =
+            nearest.iter().map(|node| node.get_distance()).fold(self.max_taken_distance, f32::max);
         nearest.into_iter().filter_map(|node| node_runs[node.get_index() as usize]).collect()
     }
 }

@@ -93,6 +93,11 @@ impl<'a> Router<'a> {
         probe_distance: Option<f32>,
         parameters: &SearchParameters,
     ) -> Vec<Visit> {
+        // The graph suffices for the entry segments, but can miss a topic of a query that lies between several.
+        let missed_count = self.descent.expand_missed_runs();
+        if missed_count > 0 {
+            self.expand_segments(self.descent.segments.len() + missed_count);
+        }
         // The neighbors of a query for more rows are spread more widely than those of the first step.
         let spread = (rank / get_step_width(0) as f32).sqrt();
         let min_density = parameters.widen_scan(extra_effort).min_group_density / spread;
@@ -132,7 +137,12 @@ impl<'a> Router<'a> {
 
     /// Expands enough segments to choose `chosen_count` among them. Returns whether it has added any.
     fn expand_ahead(&mut self, chosen_count: usize) -> bool {
-        if !self.descent.expand_segments(count_expansions(chosen_count)) {
+        self.expand_segments(count_expansions(chosen_count))
+    }
+
+    /// Like [`Descent::expand_segments`], and updates the expected fractions.
+    fn expand_segments(&mut self, segment_count: usize) -> bool {
+        if !self.descent.expand_segments(segment_count) {
             return false;
         }
         let Descent { segments, group_distances, group_row_counts: row_counts, .. } = &mut self.descent;

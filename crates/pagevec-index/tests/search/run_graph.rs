@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
+use futures::executor::block_on;
 use pagevec_index::build::LayoutOptions;
 use pagevec_index::{
     Attributes, Basis, DEFAULT_EFFORT, GraphNode, IndexView, MemoryIndex, Metric, RowBatch, RunOptions,
-    RunTop, trace_descent, update_run_graph, write_run,
+    RunTop, Search, SearchParameters, trace_descent, update_run_graph, write_run,
 };
 
 use crate::model::{create_request, draw_uniform, get_integer_id};
@@ -190,4 +191,49 @@ fn a_search_finds_rows_of_base_runs_small_runs_and_the_root() {
         let hits = index.search(create_request(vector, 1), DEFAULT_EFFORT).unwrap().hits;
         assert_eq!(get_integer_id(&hits[0].id), id);
     }
+}
+
+/// Each query lies between a topic of 250 runs and, mostly, one of two.
+#[test]
+fn a_query_between_topics_finds_the_same_rows_with_and_without_the_graph() {
+    const TOPIC_COUNT: u64 = 500;
+    const LARGE_TOPIC_COUNT: u64 = 4;
+    const DIMENSION: usize = 64;
+    fn draw_vectors(seed: u64, count: usize, topics: &[u64]) -> Vec<f32> {
+        let mut vectors = draw_uniform(1 << 20 | seed, count, DIMENSION, 0.0, 0.1);
+        let centers = topics.iter().map(|&topic| draw_uniform(topic, 1, DIMENSION, 0.0, 1.0));
+        for offsets in centers.chain([draw_uniform(TOPIC_COUNT + seed, 1, DIMENSION, 0.0, 0.1)]) {
+            vectors.iter_mut().zip(offsets.iter().cycle()).for_each(|(value, offset)| *value += offset);
+        }
+        vectors
+    }
+    static INDEX: LazyLock<MemoryIndex> = LazyLock::new(|| {
+        let mut index = MemoryIndex::new(Metric::EuclideanSquared, DIMENSION);
+        let layout = LayoutOptions { copy_count: 0, ..Default::default() };
+        let options = RunOptions { layout, ..Default::default() };
+        for run in 0..2_000 {
+            let topic = run % if run < 1_000 { LARGE_TOPIC_COUNT } else { TOPIC_COUNT };
+            let mut rows = RowBatch::new(DIMENSION);
+            for (id, vector) in (16 * run..).zip(draw_vectors(run, 16, &[topic]).chunks(DIMENSION)) {
+                rows.push(id.into(), vector, Attributes::default());
+            }
+            index.stage_run(&rows, &[run as u16], &options).unwrap();
+        }
+        index.publish_runs();
+        index
+    });
+    let flat_view = Arc::new(IndexView::clone(INDEX.get_view()).with_graph(&Arc::default(), []));
+    let count_misses = |seed: u64| {
+        let request =
+            create_request(&draw_vectors(seed, 1, &[seed % LARGE_TOPIC_COUNT, seed % TOPIC_COUNT]), 10);
+        let mut parameters = SearchParameters::new(&request, DEFAULT_EFFORT);
+        // A run of 16 rows stands for one of 131,072. Otherwise the router would expand most runs anyway.
+        parameters.min_group_density *= 8_192.0;
+        let [expected, actual] = [&flat_view, INDEX.get_view()].map(|view| {
+            let mut search = Search::with_parameters(view.clone(), request.clone(), parameters);
+            block_on(search.run(INDEX.get_log(), &*INDEX)).unwrap().hits
+        });
+        actual.iter().filter(|hit| hit.distance > expected[9].distance).count()
+    };
+    assert_eq!((10_000..10_100).map(count_misses).sum::<usize>(), 0);
 }
