@@ -66,6 +66,15 @@ pub trait SearchBackend: Sync {
         Ok(())
     }
 
+    /// Records that the candidates of the running search can take `byte_count` bytes in all, until it ends. The error
+    /// ends the search.
+    fn reserve_candidate_memory(
+        &self,
+        _byte_count: usize,
+    ) -> impl Future<Output = Result<(), Self::Error>> + Send {
+        async { Ok(()) }
+    }
+
     /// Returns whether run `run_index` may have deleted positions. If it has none, a row that was read
     /// without being a candidate needs no confirmation from its owner, which saves a stage.
     fn may_have_deletes(&self, _run_index: u32) -> bool {

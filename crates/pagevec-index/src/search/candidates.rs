@@ -6,11 +6,14 @@ use smallvec::SmallVec;
 
 use super::context::Context;
 use super::log_scan::LogScan;
-use super::pool::{Boundary, Pool, PoolRow, RowEstimate};
+use super::pool::{Boundary, Pool, PoolRow, RowEstimate, compute_step_capacity};
 use super::protocol::{Candidate, RowKey};
 use super::steps::{find_step, get_step_width};
 use super::{LogMask, ScanQuery, SearchBackend, SearchOutput, Traversal};
 use crate::Extent;
+
+/// A candidate is also in a reply, in a pool and in the cover of a plan. Its scored record is charged when it is read.
+const BYTES_PER_CANDIDATE: usize = 3 * size_of::<StepRow>();
 
 /// The traversals that a search keeps for a later run on a newer log.
 #[derive(Debug, Default)]
@@ -182,12 +185,20 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
     async fn resume_traversal(&mut self, step: usize) -> Result<usize, B::Error> {
         let last_step = match self.traversal_index {
             Some(index) if step < self.cache.0[index].1.steps.len() => return Ok(index),
-            Some(_) => {
+            Some(index) => {
                 // A plan that reads all current candidates is about as wide as they are many. But the replies can grow
                 // in proportion to the width.
                 let row_count = self.candidates.len();
                 let max_growth = (self.query.parameters.get_max_rescan_row_count() / row_count.max(1)).max(2);
-                find_step((2 * row_count).min(get_step_width(step).saturating_mul(max_growth)))
+                let last_step =
+                    find_step((2 * row_count).min(get_step_width(step).saturating_mul(max_growth))).max(step);
+                // The replies of concurrent searches must not arrive before their memory is reserved.
+                let growth = self.sum_capacities(last_step + 1)
+                    / self.sum_capacities(self.cache.0[index].1.steps.len());
+                let expected_count = (growth * row_count as f32) as usize;
+                self.reserve_memory(expected_count.min(self.query.parameters.get_max_rescan_row_count()))
+                    .await?;
+                last_step
             }
             None => self.context.last_step,
         };
@@ -201,6 +212,24 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
         let new_rows =
             log_scan.pool.sort_rows().iter().filter(|row| self.candidates.insert(row.key, None).is_none());
         new_rows.for_each(|row| self.pool.insert_row(row.key, row.estimate));
+        let reply_row_count: usize = runs.steps.iter().map(|step| step.candidates.len()).sum();
+        let row_count = reply_row_count + log_scan.pool.sort_rows().len();
+        self.reserve_memory(row_count).await?;
         Ok(*self.traversal_index.insert(index))
+    }
+
+    /// Returns the most candidates that one segment returns in the first `step_count` steps.
+    fn sum_capacities(&self, step_count: usize) -> f32 {
+        let base_count = self.query.parameters.base_candidate_count;
+        (0..step_count)
+            .map(|step| compute_step_capacity(step, self.context.get_width(step), base_count) as f32)
+            .sum()
+    }
+
+    /// The first `base_candidate_count` candidates are exempt, so that a full memory pool refuses no ordinary search.
+    /// The reservation also covers a later scan in batches, since a batch has fewer candidates than the search had before.
+    async fn reserve_memory(&self, candidate_count: usize) -> Result<(), B::Error> {
+        let charged_count = candidate_count.saturating_sub(self.query.parameters.base_candidate_count);
+        self.context.backend.reserve_candidate_memory(charged_count * BYTES_PER_CANDIDATE).await
     }
 }

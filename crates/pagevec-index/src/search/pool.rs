@@ -19,6 +19,11 @@ pub(super) const EXTRA_ROW_COUNT: usize = 30;
 /// This many noisy copies beyond the width are candidates if they may equal the query, so that it finds its own row.
 const EXTRA_COPY_COUNT: usize = 256;
 
+/// Returns the most candidates that `step` takes from one pool.
+pub(super) fn compute_step_capacity(step: usize, width: usize, base_candidate_count: usize) -> usize {
+    width.max(get_step_width(step)).saturating_mul(2).saturating_add(base_candidate_count)
+}
+
 /// What a scan knows about the squared distance of a row.
 #[derive(Clone, Copy, Debug, Pod, Zeroable, Serialize, Deserialize)]
 #[repr(C)]
@@ -231,8 +236,7 @@ impl Pool {
 
     /// Returns the candidates within `max_bound` that `step` adds for the `width` nearest rows.
     pub fn take_candidates(&mut self, step: usize, width: usize, max_bound: f32) -> (Vec<PoolRow>, Boundary) {
-        let max_count =
-            width.max(get_step_width(step)).saturating_mul(2).saturating_add(self.base_candidate_count);
+        let max_count = compute_step_capacity(step, width, self.base_candidate_count);
         let (bound, is_exhaustive) = (self.find_bound(width).min(max_bound), self.is_exhaustive);
         let (mut rows, mut boundary) = (Vec::new(), Boundary { bound, ..Boundary::default() });
         let all_rows = self.group_duplicates().flat_map(|rows| rows.iter_mut().enumerate());

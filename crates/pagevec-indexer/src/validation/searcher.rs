@@ -132,12 +132,7 @@ impl<'a> CandidateSearcher<'a> {
             let _permits = permits.await.expect("the semaphore is never closed");
             self.validator.environment.count_event_if(true, "validation search");
             let reads = &ReadSet::new(self.artifacts.clone());
-            let backend = Backend {
-                segments: &self.validator.segment_client,
-                run_set: &self.index.run_set,
-                first_run_index: 0,
-                reads,
-            };
+            let backend = Backend::new(&self.validator.segment_client, &self.index.run_set, reads);
             let (mut search, log) = (create_search(self.index.view.clone()), LogView::default());
             let result = match allows_batches {
                 true => search.run(&log, &backend).await.map(Some),

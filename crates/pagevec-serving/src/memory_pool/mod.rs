@@ -269,6 +269,11 @@ impl MemoryReservation {
         self.grant.byte_count
     }
 
+    /// See [`MemoryPool::get_max_reservation_bytes`].
+    pub fn get_max_byte_count(&self) -> usize {
+        self.pool.get_max_reservation_bytes()
+    }
+
     /// Raises the share to `byte_count` bytes, or fails at once: holders that waited could deadlock.
     pub fn grow_to(&mut self, byte_count: usize) -> Result<()> {
         let Self { pool, grant, request_token } = self;

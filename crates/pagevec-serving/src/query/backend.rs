@@ -16,7 +16,7 @@ use pagevec_storage::{Priority, retry_on_corruption};
 use parking_lot::Mutex;
 use scopeguard::ScopeGuard;
 
-use super::quota::ReadQuota;
+use super::quota::{CandidateCharge, ReadQuota};
 use super::read_memo::ReadMemo;
 use super::shared_round::RoundTicket;
 use super::stages::{Stage, enter_stage};
@@ -183,11 +183,18 @@ impl ReadSet {
 
 /// Runs the scans and reads of a search on one manifest.
 pub struct Backend<'a> {
-    pub segments: &'a SegmentClient,
-    pub run_set: &'a RunSet,
-    /// The index in `run_set` of the first run of the search's view. Probes search only the runs being added.
-    pub first_run_index: usize,
-    pub reads: &'a ReadSet,
+    segments: &'a SegmentClient,
+    run_set: &'a RunSet,
+    reads: &'a ReadSet,
+    candidate_charge: tokio::sync::Mutex<CandidateCharge>,
+}
+
+impl<'a> Backend<'a> {
+    /// The memory of the search's candidates stays charged to the quota of `reads` until the backend is dropped.
+    pub fn new(segments: &'a SegmentClient, run_set: &'a RunSet, reads: &'a ReadSet) -> Self {
+        let candidate_charge = CandidateCharge::new(reads.quota.clone()).into();
+        Self { segments, run_set, reads, candidate_charge }
+    }
 }
 
 impl SearchBackend for Backend<'_> {
@@ -204,7 +211,7 @@ impl SearchBackend for Backend<'_> {
         }
         let _stage = enter_stage(Stage::Subquery);
         let _guard = self.reads.lock_stage().await;
-        self.segments.scan(self.run_set, self.first_run_index, query, tasks).await
+        self.segments.scan(self.run_set, query, tasks).await
     }
 
     async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
@@ -249,8 +256,14 @@ impl SearchBackend for Backend<'_> {
         self.reads.quota.charge_bytes(byte_count)
     }
 
+    async fn reserve_candidate_memory(&self, byte_count: usize) -> Result<()> {
+        // A search that excludes others must not wait for their reads.
+        let leave_shared_round = || *self.reads.ticket.lock() = None;
+        self.candidate_charge.lock().await.grow_to(byte_count, leave_shared_round).await
+    }
+
     fn may_have_deletes(&self, run_index: u32) -> bool {
-        self.run_set.get_runs()[self.first_run_index + run_index as usize].deletes.get_count() > 0
+        self.run_set.get_runs()[run_index as usize].deletes.get_count() > 0
     }
 }
 

@@ -182,11 +182,6 @@ impl QueryService {
     }
 
     pub(super) fn create_backend<'a>(&'a self, snapshot: &'a Snapshot, reads: &'a ReadSet) -> Backend<'a> {
-        Backend {
-            segments: &self.segment_client,
-            run_set: &snapshot.index.run_set,
-            first_run_index: 0,
-            reads,
-        }
+        Backend::new(&self.segment_client, &snapshot.index.run_set, reads)
     }
 }

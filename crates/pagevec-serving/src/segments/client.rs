@@ -111,16 +111,14 @@ impl SegmentClient {
     }
 
     /// Executes `tasks` on the owners of their segments. The replies cover each task exactly once.
-    /// The run indexes of both count from `first_run_index`.
     pub async fn scan(
         &self,
         run_set: &RunSet,
-        first_run_index: usize,
         query: Arc<ScanQuery>,
         mut tasks: Vec<SegmentTask>,
     ) -> Result<Vec<ScanReply>> {
         let get_address = |task: &SegmentTask| SegmentAddress {
-            run_index: first_run_index + task.run_index as usize,
+            run_index: task.run_index as usize,
             segment_index: task.segment_index as usize,
         };
         let mut empty_reply = None;
@@ -137,13 +135,7 @@ impl SegmentClient {
         let mut replies = self.scatter(run_set, query, tasks).await?;
         if is_sampled {
             let visits = replies.iter().flat_map(ScanReply::list_visits).map(|(run, segment, code_count)| {
-                (
-                    SegmentAddress {
-                        run_index: first_run_index + run as usize,
-                        segment_index: segment as usize,
-                    },
-                    code_count,
-                )
+                (SegmentAddress { run_index: run as usize, segment_index: segment as usize }, code_count)
             });
             self.traffic_sampler.record_stage(run_set, &self.locator, visits);
         }

@@ -116,7 +116,7 @@ impl SearchBackend for TestNode {
     type Error = Error;
 
     async fn scan(&self, query: Arc<ScanQuery>, tasks: Vec<SegmentTask>) -> Result<Vec<ScanReply>> {
-        self.client.scan(&self.run_set, 0, query, tasks).await
+        self.client.scan(&self.run_set, query, tasks).await
     }
 
     async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {

@@ -148,3 +148,38 @@ async fn a_large_id_set_is_validated_and_applied_like_a_small_one() {
         send_lookup(-1).await.expect_error(400, "invalid_input", "id must be an unsigned integer");
     }
 }
+
+/// No code separates rows that differ only by rounding, so each search has all of them as candidates.
+#[tokio::test]
+async fn searches_among_noisy_copies_reserve_memory_for_their_candidates() {
+    const ROW_COUNT: u64 = 50_000;
+    let format_copy = |id: u64| {
+        let get_noise = |index: u64| xxhash_rust::xxh3::xxh3_64_with_seed(&index.to_le_bytes(), id) % 16;
+        let get_component =
+            |index: u64| f32::from_bits((1.0 + index as f32).to_bits() + get_noise(index) as u32);
+        format!("[{}]", join_items(16, |index| get_component(index).to_string()))
+    };
+    let store = start_store();
+    let flags = ["--request-memory", &format!("{POOL_MIB}MiB"), "--query-timeout", "120s", "--threads", "2"];
+    let node = start_node(&store, "query", POOL_MIB, &flags).await;
+    let _indexer = start_node(&store, "indexer", 1024, &["--threads", "2", "--flush-interval", "1s"]).await;
+    let rows = join_items(ROW_COUNT, |id| format!(r#"{{"id":{id},"vector":{}}}"#, format_copy(id)));
+    let write = format!(r#"{{"distance_metric":"euclidean_squared","upsert_rows":[{rows}]}}"#);
+    let request = node.api.create_request(Method::POST, "/v2/namespaces/docs").body(write);
+    wait_for_flush(&node.api, &Reply::receive(request).await.expect_success()["index_version"]).await;
+    let query = format!(r#"{{"rank_by":["vector","ANN",{}],"top_k":10}}"#, format_copy(ROW_COUNT));
+    let multi_query = format!(r#"{{"queries":[{}]}}"#, join_items(8, |_| query.clone()));
+    let is_answered = async |body: &str| {
+        let request =
+            node.api.create_request(Method::POST, "/v2/namespaces/docs/query").body(body.to_owned());
+        let status = request.send().await.unwrap().status().as_u16();
+        assert!([200, 429].contains(&status), "status {status}");
+        status == 200
+    };
+    let workload = async {
+        let is_any_answered = async || join_all((0..48).map(|_| is_answered(&query))).await.contains(&true);
+        wait_until("one of the concurrent searches is answered", is_any_answered).await;
+        wait_until("the multi-query is answered", async || is_answered(&multi_query).await).await;
+    };
+    enforce_memory_limit(&[&node], LIMIT_MIB, workload).await;
+}
