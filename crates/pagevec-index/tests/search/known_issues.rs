@@ -1,5 +1,9 @@
 //! Open bugs. Each test fails on its last assertion.
 
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::hard_queries::{create_model, draw_direction, mix_vectors};
 use super::*;
 
 /// The scan of enclosing blocks, which finds rows by their own vectors, exceeds this limit.
@@ -19,4 +23,87 @@ fn a_search_on_a_deleted_topic_takes_at_most_eight_reads() {
     let (model, queries) = super::unindexed_writes::create_model_with_deleted_topics();
     let (_, read_count) = model.measure_queries(&queries, &Default::default());
     assert!(read_count <= 8.0, "{read_count} reads per query");
+}
+
+#[test]
+#[should_panic(expected = "rows within the limit")]
+fn an_approximate_search_returns_every_row_within_its_distance_limit() {
+    let count_hits = |query| {
+        let request = create_request(query, 20);
+        let distance_limit = Some(SHARED.search_exactly(&request)[9].distance as f32);
+        SHARED.check_search(&SearchRequest { distance_limit, ..request }).0.hits.len()
+    };
+    let hit_count: usize = GENERATOR.generate_queries(700..800).chunks(DIMENSION).map(count_hits).sum();
+    assert!(hit_count >= 950, "the recall with distance_limit is only {hit_count} in 1000");
+    assert!(hit_count >= 1_000, "{hit_count} of 1000 rows within the limit are returned");
+}
+
+/// Five standard errors bound the error of a code only for a query that is independent of it.
+#[test]
+#[should_panic(expected = "the nearest row is missed")]
+fn an_exhaustive_search_is_exact_for_a_query_along_the_error_of_a_code() {
+    const DIMENSION: usize = 768;
+    let mut model = Model { basis: Some(None), ..Model::new(Metric::EuclideanSquared, DIMENSION) };
+    model.add_run(0, &draw_uniform(1, 500, DIMENSION, 0.0, 1.0));
+    let row = model.rows[&0].0.clone();
+    // The error of the estimate is linear in the query, so each axis yields one component of its gradient.
+    let estimate_distance = |axis: usize, offset: f32| {
+        let mut request =
+            SearchRequest { filter: Some(Filter::id_in(vec![0.into()])), ..create_request(&row, 1) };
+        request.vector[axis] += offset;
+        let mut search = Search::new(model.index.get_view().clone(), request, DEFAULT_EFFORT);
+        block_on(search.estimate_nearest_rows(model.index.get_log(), &model.index)).unwrap().rows[0]
+            .squared_distance
+    };
+    let gradient = Vec::from_iter(
+        (0..DIMENSION).map(|axis| estimate_distance(axis, 20.0) - estimate_distance(axis, -20.0)),
+    );
+    let direction = mix_vectors(&[(1.0, &gradient)]);
+    let move_row = |distance: f32| {
+        Vec::from_iter(row.iter().zip(&direction).map(|(value, step)| value + distance * step))
+    };
+    model.add_log(500, &move_row(20.1), &[]);
+    let request = SearchRequest { strategy: Strategy::Exhaustive, ..create_request(&move_row(10.0), 1) };
+    assert_eq!(model.search_exactly(&request)[0].id, 0);
+    assert!(model.check_search(&request).1 == 1.0, "the nearest row is missed");
+}
+
+/// Each row mixes one of 400 topics with one of 12,001 names. The queries stress a name.
+static SCATTERED_NEIGHBORS: LazyLock<(Model, Vec<Vec<f32>>)> = LazyLock::new(|| {
+    let mut random = StdRng::seed_from_u64(23);
+    let [topics, names] =
+        [400, 12_001].map(|count| Vec::from_iter((0..count).map(|_| draw_direction(&mut random, 128))));
+    let mut draw_vector = |index: usize, topic_weight: f32, name_weight: f32| {
+        let noise = draw_direction(&mut random, 128);
+        let (topic, name) = (&topics[index % topics.len()], &names[index % names.len()]);
+        mix_vectors(&[(topic_weight, topic), (0.5 * topic_weight, &noise), (name_weight, name)])
+    };
+    let rows = Vec::from_iter((0..120_000).map(|index| draw_vector(index, 1.0, 0.55)));
+    let queries = Vec::from_iter((120_000..120_040).map(|index| draw_vector(index, 0.35, 1.0)));
+    (create_model(Metric::Cosine, &rows), queries)
+});
+
+#[test]
+#[should_panic(expected = "scattered neighbors have a recall")]
+fn neighbors_that_share_only_a_name_are_found_in_a_larger_index() {
+    let (model, queries) = &*SCATTERED_NEIGHBORS;
+    let (recall, _) = model.measure_queries(&queries.concat(), &Default::default());
+    assert!(recall >= 0.95, "scattered neighbors have a recall of {recall}");
+}
+
+/// Until the recall check has compared a query with every run, it takes the neighbors from such a search.
+#[test]
+#[should_panic(expected = "the ground truth has a recall")]
+fn a_search_with_ten_more_effort_levels_gives_exact_ground_truth() {
+    let (model, queries) = &*SCATTERED_NEIGHBORS;
+    let measure_recall = |query: &Vec<f32>| {
+        let request = create_request(query, 10);
+        let hits = model.index.search(request.clone(), DEFAULT_EFFORT + 10).unwrap().hits;
+        pagevec_dataset::compute_recall(
+            &model.search_exactly(&request),
+            hits.iter().map(|hit| hit.distance.into()),
+        )
+    };
+    let recall = queries.iter().map(measure_recall).sum::<f64>() / queries.len() as f64;
+    assert!(recall == 1.0, "the ground truth has a recall of {recall}");
 }

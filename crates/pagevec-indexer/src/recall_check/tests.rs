@@ -413,3 +413,20 @@ fn a_class_just_below_its_target_gets_the_smallest_boost() {
     let boost = run_check(&searcher, DEFAULT_SETTINGS, Calibration).unwrap().settings.boost;
     assert_eq!([0.3, 0.52].map(|alignment| boost.compute_extra_effort(alignment)), [8, 0]);
 }
+
+/// A known issue. Of the queries after the first 16, one in ten has no answer.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a lucky sample")]
+async fn a_slow_check_refuses_an_index_whose_first_queries_pass() {
+    let latency = Some(Duration::from_secs(7));
+    let searcher = &ModelSearcher { latency, failure_period: Some(10), ..create_searcher(|_, _| 1.0) };
+    let mut queries = create_queries(16);
+    queries.retain(|query| ![0.0, 10.0].contains(&query.exact.vector[1]));
+    let run_slow_check = async |deadline| {
+        let check = RecallCheck { searcher, queries: &queries, row_count: 50_000, deadline };
+        check.choose_settings(DEFAULT_SETTINGS, Rows).await
+    };
+    run_slow_check(None).await.unwrap_err();
+    let result = run_slow_check(Some(Instant::now() + Duration::from_secs(1))).await;
+    assert!(result.is_err(), "a lucky sample has passed: {result:?}");
+}
