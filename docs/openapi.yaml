@@ -535,7 +535,7 @@ paths:
   /readyz:
     get:
       operationId: checkReadiness
-      summary: Succeed once the node has loaded its share of the index, unless it is stopping or has lost store access that other nodes have
+      summary: Succeed once the node has loaded its share of the index, unless it is stopping, is on the smaller side of a partition, or has lost store access that other nodes have
       x-access: public
       security: []
       responses:
@@ -875,7 +875,7 @@ components:
         is_settled: {type: boolean, description: "Indexing, compaction and garbage collection have nothing to do now"}
         open_import_ids: {type: array, items: {type: integer}}
         open_export_ids: {type: array, items: {type: integer}}
-        erased_through_version: {type: integer, description: No object holds a row that was deleted up to this version}
+        erased_through_version: {type: integer, description: No object holds a row that was deleted or overwritten up to this version}
         purge:
           type: object
           properties:
