@@ -15,6 +15,16 @@ const EXCLUDED_ID_COUNT: u64 = 100_000;
 
 #[tokio::test(start_paused = true)]
 async fn owner_receives_no_large_filter_before_it_has_the_memory() {
+    check_filters_wait_for_memory(MemoryClass::Filter).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn coordinator_sends_no_large_filter_before_it_has_the_memory() {
+    check_filters_wait_for_memory(MemoryClass::SentFilter).await;
+}
+
+/// Requires that no large filter is sent while reservations of `class` fill every node's pool.
+async fn check_filters_wait_for_memory(class: MemoryClass) {
     let deployment = Deployment::new();
     let nodes =
         join_all([1, 3, 4, 5].map(|seed| deployment.start_node(seed, Role::Query, MEMORY_BYTES))).await;
@@ -40,9 +50,9 @@ async fn owner_receives_no_large_filter_before_it_has_the_memory() {
     let pools = Vec::from_iter(nodes.iter().map(|node| node.get_memory_pool()));
     let reservations = join_all(pools.iter().map(|pool| async {
         // Only the express region can grant a reservation beside the largest one.
-        let mut reservations = vec![pool.wait_for_bytes(MemoryClass::Filter, usize::MAX).await];
+        let mut reservations = vec![pool.wait_for_bytes(class, usize::MAX).await];
         while pool.get_capacity_bytes() - pool.get_used_bytes() >= 8 << 20 {
-            reservations.push(pool.wait_for_bytes(MemoryClass::Filter, 1 << 20).await);
+            reservations.push(pool.wait_for_bytes(class, 1 << 20).await);
         }
         reservations
     }))

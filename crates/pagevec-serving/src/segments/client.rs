@@ -32,6 +32,7 @@ use super::subquery::{
     MaskedSelect, MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem, SubqueryReply,
 };
 use super::traffic::{CODES_PER_TASK, TrafficSampler};
+use crate::memory_pool::MemoryClass;
 use crate::search_waits::mark_search_sheddable;
 
 const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -419,6 +420,9 @@ impl<O: Operation> Scatter<'_, O> {
             if is_failover || self.operation.is_long() { FAILOVER_RESPONSE_TIMEOUT } else { Duration::ZERO };
         if self.filter_bytes > MAX_UNRESERVED_FILTER_BYTES && !cluster.is_local(member) {
             let (lease_id, filter_bytes) = (loader.store.get_environment().draw_u64(), self.filter_bytes);
+            // The message to each owner has its own copy of the filter.
+            let _memory =
+                loader.memory_pool.wait_for_bytes(MemoryClass::SentFilter, filter_bytes).boxed().await;
             return Box::pin(call_under_lease(
                 cluster,
                 member,
