@@ -130,6 +130,12 @@ impl Ledger {
         used_bytes == 0 || used_bytes + byte_count <= capacity.general_bytes
     }
 
+    /// Like [`Self::fits_general_region`], but without the classes that always proceed, and so release their memory.
+    pub fn fits_beside_requests(&self, capacity: Capacity, byte_count: usize) -> bool {
+        let request_bytes: usize = self.general_bytes[..MemoryClass::ExportPart as usize].iter().sum();
+        request_bytes + byte_count <= capacity.general_bytes
+    }
+
     pub fn may_exceed_capacity(&self, class: MemoryClass) -> bool {
         class >= MemoryClass::ExportPart && self.general_bytes[class as usize] == 0
     }

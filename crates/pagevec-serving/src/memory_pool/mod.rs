@@ -298,6 +298,23 @@ impl MemoryReservation {
         Ok(())
     }
 
+    /// Like [`Self::grow_to`], but waits like [`MemoryPool::reserve_bytes`] if that cannot deadlock: if all bodies
+    /// and results, the queued ones too, leave room for `byte_count` bytes.
+    pub async fn wait_for_growth(&mut self, byte_count: usize) -> Result<()> {
+        let Err(error) = self.grow_to(byte_count) else { return Ok(()) };
+        let can_wait = self.pool.update_state(|state, capacity| {
+            let waiters = state.queues[..MemoryClass::ExportPart as usize].iter().flatten();
+            let queued_bytes: usize = waiters.map(|waiter| waiter.byte_count).sum();
+            state.ledger.fits_beside_requests(capacity, queued_bytes + byte_count)
+        });
+        if !can_wait {
+            return Err(error);
+        }
+        let mut replacement = self.pool.reserve_bytes(self.grant.class, byte_count).await?;
+        std::mem::swap(&mut self.grant, &mut replacement.grant);
+        Ok(())
+    }
+
     /// Like [`Self::grow_to`], but instead of failing, releases the share and waits like [`MemoryPool::reserve_bytes`].
     /// It never exceeds the capacity, since a long-lived holder would keep that right from all other requests.
     pub async fn grow_or_wait(mut self, byte_count: usize) -> Result<Self> {

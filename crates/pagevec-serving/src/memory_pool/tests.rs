@@ -167,3 +167,18 @@ async fn a_retained_reservation_waits_to_grow_and_leaves_the_overcommit_to_reque
     drop(request);
     assert_eq!(growth.await.unwrap().get_byte_count(), 20 * MIB);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_body_waits_to_grow_for_filters_but_not_for_other_bodies() {
+    let pool = create_pool(0);
+    let [mut overcommitted, mut queued, mut refused] =
+        [(); 3].map(|()| try_reserve(&pool, MemoryClass::Body, 8 * MIB).unwrap());
+    let filter = try_reserve(&pool, MemoryClass::Filter, 24 * MIB).unwrap();
+    assert_eq!(overcommitted.wait_for_growth(14 * MIB).now_or_never(), Some(Ok(())));
+    let mut growth = queued.wait_for_growth(14 * MIB).boxed();
+    assert_eq!((&mut growth).now_or_never(), None);
+    assert_eq!(refused.wait_for_growth(14 * MIB).now_or_never(), Some(Err(create_overload_error())));
+    drop(filter);
+    assert_eq!(growth.now_or_never(), Some(Ok(())));
+    assert_eq!((queued.get_byte_count(), pool.get_used_bytes()), (14 * MIB, 36 * MIB));
+}

@@ -177,7 +177,9 @@ async fn put_import_part(
     let (rows, mut reservation) =
         state.read_body(request).await?.parse(move |bytes| decode_part(bytes, first_id)).await?;
     // The rows are encoded for the store.
-    reservation.resize_to(2 * rows.get_memory_bytes())?;
+    let byte_count = 2 * rows.get_memory_bytes();
+    reservation.wait_for_growth(byte_count).await?;
+    reservation.resize_to(byte_count)?;
     let row_count = rows.len();
     state.node.put_import_part(&namespace, job_id, part_index, rows).await?;
     Ok(AuditDetails::from_row_count(row_count)

@@ -195,15 +195,14 @@ impl RequestBody {
         self,
         parser: impl FnOnce(&[u8]) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<(T, MemoryReservation), ApiError> {
-        let Self { bytes, mut reservation, pool } = self;
+        let Self { bytes, reservation, pool } = self;
         if bytes.len() <= SMALL_BODY_BYTES {
             return Ok((parser(&bytes)?, reservation));
         }
-        let parse = move || {
-            reservation.grow_to(bytes.len() + estimate_parsed_bytes(&bytes))?;
-            Ok((parser(&bytes)?, reservation))
-        };
-        pool.run_function(parse).await
+        let estimate_bytes = move || Ok((bytes.len() + estimate_parsed_bytes(&bytes), bytes, reservation));
+        let (byte_count, bytes, mut reservation) = pool.run_function(estimate_bytes).await?;
+        reservation.wait_for_growth(byte_count).await?;
+        pool.run_function(move || Ok((parser(&bytes)?, reservation))).await
     }
 }
 

@@ -70,7 +70,7 @@ async fn answer_query(
     }
     let filters = query.requests.iter().filter_map(ReadRequest::get_filter);
     let filter_bytes: usize = filters.map(Filter::get_memory_bytes).sum();
-    body_reservation.grow_to(FILTER_COPY_COUNT * filter_bytes)?;
+    body_reservation.wait_for_growth(FILTER_COPY_COUNT * filter_bytes).await?;
     let resources = QueryResources::new(permit, body_reservation)
         .reserve_rows(state, namespace, row_count, dimension)
         .await?;

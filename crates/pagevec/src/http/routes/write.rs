@@ -32,7 +32,9 @@ pub async fn write_rows(
     let parse_body = move |bytes: &[u8]| Ok((parse_write(bytes)?, attempt.identify_write(bytes)));
     let ((write, identity), mut reservation) = state.read_body(request).await?.parse(parse_body).await?;
     // The write is encoded for the committer.
-    reservation.resize_to(2 * write.request.get_memory_bytes())?;
+    let byte_count = 2 * write.request.get_memory_bytes();
+    reservation.wait_for_growth(byte_count).await?;
+    reservation.resize_to(byte_count)?;
     if let Some(source) = &write.copy_source {
         principal.require_access(source, Access::ReadOnly)?;
         audit_subject.source.get_or_init(|| source.clone());
