@@ -11,9 +11,11 @@ use axum::http::header::CONTENT_ENCODING;
 use bytes::Bytes;
 use futures::StreamExt;
 use hyper::body::Body as _;
-use pagevec_node::{MemoryClass, MemoryPool, MemoryReservation};
+use pagevec_node::{ErrorCode, MemoryClass, MemoryPool, MemoryReservation};
 use tokio::time::{Instant, sleep_until};
 
+use super::read_buffers::MAX_UNCOUNTED_BODY_BYTES;
+use super::receive_limit::{ReceiveLimit, STALL_TIMEOUT};
 use super::{ApiError, Code, CodecPool};
 use crate::wire::estimate_parsed_bytes;
 
@@ -22,9 +24,9 @@ use crate::wire::estimate_parsed_bytes;
 const SMALL_BODY_BYTES: usize = 128 << 10;
 const INFLATE_STEP_BYTES: u64 = 1 << 20;
 const RECEIVE_TIMEOUT: Duration = Duration::from_secs(120);
-/// An upload is stalled after this long below the rate that `RECEIVE_TIMEOUT` requires. It then loses its
-/// reservation as soon as another request lacks memory.
-const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Each incomplete body without a reservation has up to `SMALL_BODY_BYTES`.
+const MAX_UNRESERVED_BODY_COUNT: usize = 1024;
+/// An upload is stalled after `STALL_TIMEOUT` below the rate that `RECEIVE_TIMEOUT` requires.
 const PROGRESS_STEP_COUNT: usize = (RECEIVE_TIMEOUT.as_secs() / STALL_TIMEOUT.as_secs()) as usize;
 
 fn check_body_size(description: &str, byte_count: usize, max_body_bytes: usize) -> Result<(), ApiError> {
@@ -40,12 +42,16 @@ pub struct BodyReader {
     max_body_bytes: usize,
     memory_pool: Arc<MemoryPool>,
     pool: CodecPool,
+    small_body_limit: ReceiveLimit,
+    /// Separate, because its holders can wait for `memory_pool`.
+    large_body_limit: ReceiveLimit,
 }
 
 impl BodyReader {
     /// `max_body_bytes` limits one body, before and after inflation; `memory_pool` limits their sum.
     pub fn new(max_body_bytes: usize, memory_pool: Arc<MemoryPool>, pool: CodecPool) -> Self {
-        Self { max_body_bytes, memory_pool, pool }
+        let [small_body_limit, large_body_limit] = [MAX_UNRESERVED_BODY_COUNT; 2].map(ReceiveLimit::new);
+        Self { max_body_bytes, memory_pool, pool, small_body_limit, large_body_limit }
     }
 
     /// Returns the size up to which a binary body, and its decoded form, are never refused as too large.
@@ -86,21 +92,27 @@ impl BodyReader {
         Ok(RequestBody { bytes: buffer.into(), reservation, pool: self.pool.clone() })
     }
 
-    /// Reserves `declared_bytes` only once more than `SMALL_BODY_BYTES` have arrived.
+    /// Reserves `declared_bytes` only once more than `SMALL_BODY_BYTES` have arrived. Until then, a permit
+    /// accounts for the body.
     async fn receive_bytes(
         &self,
         body: Body,
         declared_bytes: usize,
     ) -> Result<(Vec<u8>, MemoryReservation), ApiError> {
-        let mut buffer = Vec::with_capacity(declared_bytes.min(SMALL_BODY_BYTES));
+        let mut buffer = Vec::with_capacity(declared_bytes.min(MAX_UNCOUNTED_BODY_BYTES as usize));
         let mut reservation = self.memory_pool.create_reservation(MemoryClass::Body);
         let mut stream = body.into_data_stream();
         let (mut progress_time, mut next_progress_bytes) = (Instant::now(), SMALL_BODY_BYTES);
+        let limit =
+            if declared_bytes > SMALL_BODY_BYTES { &self.large_body_limit } else { &self.small_body_limit };
+        let mut permit = None;
         loop {
+            let permit_limit = permit.as_ref().map(|_| limit);
+            let is_evictable = permit.is_some() || buffer.len() > SMALL_BODY_BYTES;
             let chunk = tokio::select! {
                 biased;
                 chunk = stream.next() => chunk,
-                error = self.wait_for_eviction(progress_time), if buffer.len() > SMALL_BODY_BYTES => return Err(error),
+                error = self.wait_for_eviction(progress_time, permit_limit), if is_evictable => return Err(error),
             };
             let Some(chunk) = chunk else { return Ok((buffer, reservation)) };
             let chunk = chunk.map_err(|error| {
@@ -115,6 +127,11 @@ impl BodyReader {
                 reservation = self.reserve_body(total_bytes).await?;
                 reservation.grow_to(total_bytes)?;
                 buffer.reserve_exact(total_bytes - buffer.len());
+                permit = None;
+            } else if received_bytes > MAX_UNCOUNTED_BODY_BYTES as usize && permit.is_none() {
+                permit = Some(limit.acquire_permit().await);
+                progress_time = Instant::now();
+                buffer.reserve_exact(total_bytes.min(SMALL_BODY_BYTES) - buffer.len());
             }
             buffer.extend_from_slice(&chunk);
             if received_bytes > next_progress_bytes {
@@ -129,12 +146,23 @@ impl BodyReader {
         Ok(self.memory_pool.reserve_bytes(MemoryClass::Body, byte_count * 5 / 2).await?)
     }
 
-    async fn wait_for_eviction(&self, progress_time: Instant) -> ApiError {
+    /// `permit_limit` is set if the body has a permit of that limit instead of a reservation.
+    async fn wait_for_eviction(
+        &self,
+        progress_time: Instant,
+        permit_limit: Option<&ReceiveLimit>,
+    ) -> ApiError {
         sleep_until(progress_time + STALL_TIMEOUT).await;
-        let error = self.memory_pool.wait_for_contention().await;
+        let cause = match permit_limit {
+            Some(limit) => {
+                limit.wait_for_contention().await;
+                format!("this node is receiving its limit of {MAX_UNRESERVED_BODY_COUNT} bodies")
+            }
+            None => self.memory_pool.wait_for_contention().await.to_string(),
+        };
         ApiError::new(
-            Code::Node(error.code),
-            format!("the request body stalled for over {STALL_TIMEOUT:?}, and {error}"),
+            Code::Node(ErrorCode::Overloaded),
+            format!("the request body stalled for over {STALL_TIMEOUT:?}, and {cause}"),
         )
     }
 }
@@ -209,7 +237,7 @@ impl RequestBody {
 #[cfg(test)]
 mod tests {
     use futures::{FutureExt, stream};
-    use pagevec_node::{ErrorCode, MemoryPoolConfig};
+    use pagevec_node::MemoryPoolConfig;
     use pagevec_storage::PageCache;
 
     use super::*;
@@ -253,6 +281,19 @@ mod tests {
                 Ok((4 << 20) + 10 * bytes_per_second)
             };
             assert_eq!(upload.await.unwrap().map_err(|error| error.code), expected);
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn stalled_bodies_without_a_reservation_are_evicted_only_beyond_their_limit() {
+        let reader = Arc::new(create_reader(8 << 20, 8 << 20));
+        for excess_count in [0, 1] {
+            let uploads =
+                (0..MAX_UNRESERVED_BODY_COUNT + excess_count).map(|_| start_upload(&reader, 20_000, 1));
+            let results = futures::future::try_join_all(uploads).await.unwrap();
+            assert_eq!(results.last().unwrap().as_ref().ok(), Some(&20_010));
+            let error_code = results.into_iter().find_map(Result::err).map(|error| error.code);
+            assert_eq!(error_code, (excess_count > 0).then_some(Code::Node(ErrorCode::Overloaded)));
         }
     }
 

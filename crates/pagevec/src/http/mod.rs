@@ -13,6 +13,7 @@ mod log_limiter;
 mod metric_descriptions;
 mod query_observer;
 mod read_buffers;
+mod receive_limit;
 mod response;
 mod result_memory;
 mod routes;

@@ -26,7 +26,7 @@ use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
 use tokio_rustls::rustls::{ServerConfig, crypto};
 
-use super::read_buffers::{BufferAccount, MAX_GROWN_BUFFER_COUNT};
+use super::read_buffers::{BufferAccount, BufferLimits};
 
 const LISTEN_BACKLOG: u32 = 4096;
 const MAX_CONNECTION_COUNT: usize = 32_768;
@@ -72,7 +72,7 @@ pub async fn serve_connections(
 ) {
     let connections = GracefulShutdown::new();
     let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
-    let buffer_permits = Arc::new(Semaphore::new(MAX_GROWN_BUFFER_COUNT));
+    let buffer_limits = BufferLimits::default();
     let accept = async {
         while let Ok(permit) = permits.clone().acquire_owned().await {
             let stream = match listener.accept().await.and_then(|(stream, _)| configure_stream(stream)) {
@@ -84,7 +84,7 @@ pub async fn serve_connections(
                 }
             };
             let (tls, router, watcher) = (tls.clone(), router.clone(), connections.watcher());
-            let buffer = BufferAccount::new(buffer_permits.clone());
+            let buffer = BufferAccount::new(buffer_limits.clone());
             tokio::spawn(async move {
                 let _permit = permit;
                 let Some(tls) = tls else { return serve_connection(stream, router, watcher, buffer).await };
@@ -120,7 +120,7 @@ async fn serve_connection(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     router: Router,
     watcher: Watcher,
-    buffer: BufferAccount,
+    buffer: Arc<BufferAccount>,
 ) {
     let (router, stream) = (TowerToHyperService::new(router), buffer.count_received_bytes(stream));
     let service = hyper::service::service_fn(move |request: hyper::Request<Incoming>| {
