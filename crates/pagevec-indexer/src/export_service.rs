@@ -2,6 +2,7 @@
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -22,8 +23,9 @@ use crate::patched_rows::PatchedRows;
 use crate::source::{Source, SourceReader};
 use crate::term::CatalogClient;
 
-/// An export that is unused for this time yields its memory to other requests, before those time out.
-const MIN_IDLE_TIME: Duration = Duration::from_secs(2);
+/// An export that is unused for this time yields its memory to other requests, before those time out. So does one that
+/// has been loaded for this time, if a request cannot fit beside the exports.
+const MIN_RETENTION_TIME: Duration = Duration::from_secs(2);
 
 /// A pinned version, divided into parts. Clients resume by part index, so the division of a job must not change with
 /// the release.
@@ -36,7 +38,9 @@ struct Export {
     /// has none, and its patched rows stay in the parts of `sources`.
     patched_rows: Vec<PatchedRows>,
     last_use: Mutex<Instant>,
-    _memory: MemoryReservation,
+    /// Overlapping part requests must not keep an evicted export loaded.
+    is_evicted: AtomicBool,
+    memory: MemoryReservation,
 }
 
 /// The export of a namespace that this node served last, while its job is live.
@@ -45,17 +49,32 @@ type CachedExport = Mutex<Option<Arc<Export>>>;
 /// The exports of a namespace that are cached or in use, by job id. A load holds the lock.
 type LoadedExports = tokio::sync::Mutex<BTreeMap<u64, Weak<Export>>>;
 
-/// Drops `export` from the cache of `namespace` once this node has seen its job end, or if it is idle while
-/// `memory_pool` is full.
-async fn evict_ended_export(namespace: Weak<Namespace>, export: Weak<Export>, memory_pool: Arc<MemoryPool>) {
-    while export.strong_count() > 0 {
+/// Drops `export` from the cache of `namespace` once this node has seen its job end, or if it must yield its memory.
+/// `retained_bytes` is the sum of the reservations of the exports that have not been evicted.
+async fn evict_ended_export(
+    namespace: Weak<Namespace>,
+    export: Weak<Export>,
+    memory_pool: Arc<MemoryPool>,
+    retained_bytes: Arc<AtomicUsize>,
+) {
+    let Some(byte_count) = export.upgrade().map(|export| export.memory.get_byte_count()) else { return };
+    let load_time = Instant::now();
+    retained_bytes.fetch_add(byte_count, Ordering::Relaxed);
+    loop {
         let is_contended = timeout(Duration::from_secs(1), memory_pool.wait_for_contention()).await.is_ok();
-        let Some(namespace) = namespace.upgrade() else { return };
-        namespace.get_state::<CachedExport>().lock().take_if(|export| {
-            export.has_ended(&namespace.get_newest_head())
-                || is_contended && export.last_use.lock().elapsed() >= MIN_IDLE_TIME
-        });
+        let (Some(namespace), Some(export)) = (namespace.upgrade(), export.upgrade()) else { break };
+        let is_idle = export.last_use.lock().elapsed() >= MIN_RETENTION_TIME;
+        let blocks_request = || {
+            load_time.elapsed() >= MIN_RETENTION_TIME
+                && export.memory.blocks_queued_request(retained_bytes.load(Ordering::Relaxed))
+        };
+        if export.has_ended(&namespace.get_newest_head()) || is_contended && (is_idle || blocks_request()) {
+            export.is_evicted.store(true, Ordering::Relaxed);
+            namespace.get_state::<CachedExport>().lock().take_if(|cached| Arc::ptr_eq(cached, &export));
+            break;
+        }
     }
+    retained_bytes.fetch_sub(byte_count, Ordering::Relaxed);
 }
 
 impl Export {
@@ -89,6 +108,7 @@ pub struct ExportService {
     pub(crate) query_service: Arc<QueryService>,
     pub(crate) reader: SourceReader,
     pub(crate) memory_pool: Arc<MemoryPool>,
+    pub(crate) retained_bytes: Arc<AtomicUsize>,
 }
 
 impl ExportService {
@@ -241,12 +261,14 @@ impl ExportService {
             return Ok(export);
         }
         let mut loaded_exports = namespace.get_state::<LoadedExports>().lock().await;
-        loaded_exports.retain(|_, export| export.strong_count() > 0);
+        loaded_exports.retain(|_, export| {
+            export.upgrade().is_some_and(|export| !export.is_evicted.load(Ordering::Relaxed))
+        });
         if let Some(export) = loaded_exports.get(&job_id).and_then(Weak::upgrade) {
             return Ok(export);
         }
         let head = Arc::new(pin.read_head(&self.catalog.store, &namespace.name).await?);
-        let (snapshot, _memory) = self.catalog.snapshot_cache.load_retained_version(namespace, head).await?;
+        let (snapshot, memory) = self.catalog.snapshot_cache.load_retained_version(namespace, head).await?;
         // Only formats 1 and 2 pin the version of the job itself. They served each log entry as one part.
         if pin.version == job_id && Source::list_log(&snapshot).any(|source| source.extents.len() > 1) {
             let message = format!(
@@ -265,13 +287,22 @@ impl ExportService {
             Vec::new()
         };
         let last_use = Mutex::new(Instant::now());
-        let export = Arc::new(Export { job_id, snapshot, sources, patched_rows, last_use, _memory });
+        let export = Arc::new(Export {
+            job_id,
+            snapshot,
+            sources,
+            patched_rows,
+            last_use,
+            is_evicted: false.into(),
+            memory,
+        });
         loaded_exports.insert(job_id, Arc::downgrade(&export));
         *namespace.get_state::<CachedExport>().lock() = Some(export.clone());
         self.cluster.spawn(evict_ended_export(
             Arc::downgrade(namespace),
             Arc::downgrade(&export),
             self.memory_pool.clone(),
+            self.retained_bytes.clone(),
         ));
         Ok(export)
     }

@@ -74,6 +74,7 @@ impl Indexer {
                 query_service: serving.query_service.clone(),
                 reader: reader.clone(),
                 memory_pool: serving.memory_pool.clone(),
+                retained_bytes: Arc::default(),
             },
             recall_service: RecallService {
                 store: store.clone(),

@@ -224,3 +224,23 @@ async fn exports_whose_logs_fill_the_pool_can_read_their_parts() {
     let row_count: usize = join_all(parts).await.into_iter().map(|rows| rows.unwrap().len()).sum();
     assert_eq!(row_count as u64, 1 + LARGE_ROW_COUNT);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_running_export_yields_its_memory_to_a_request_that_does_not_fit_beside_it() {
+    let deployment = Deployment::start().await;
+    let (node, pool) = (deployment.get_node(0), deployment.get_node(0).get_memory_pool());
+    let deletes = (1..300_000).map(pagevec_index::RowId::Integer).collect();
+    node.write(NAME, WriteRequest { deletes, ..WriteRequest::default() }).await.unwrap();
+    let export = node.begin_export(NAME).await.unwrap();
+    assert!(pool.get_used_bytes() as u64 > POOL_BYTES / 32, "the log fits the express region");
+    let read_parts = async |delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        let start_time = tokio::time::Instant::now();
+        while start_time.elapsed() < Duration::from_secs(7) {
+            assert_eq!(node.get_export_part(NAME, export.job_id, 0).await.unwrap().len(), 1);
+        }
+    };
+    let reserve_pool =
+        async { pool.reserve_bytes(MemoryClass::Body, pool.get_max_reservation_bytes()).await.map(drop) };
+    assert_eq!(join(join_all([0, 15, 30, 45].map(read_parts)), reserve_pool).await.1, Ok(()));
+}

@@ -274,6 +274,14 @@ impl MemoryReservation {
         self.pool.get_max_reservation_bytes()
     }
 
+    /// Returns whether a request waits for the region of this reservation, and cannot fit beside `retained_bytes`.
+    pub fn blocks_queued_request(&self, retained_bytes: usize) -> bool {
+        let free_bytes = self.pool.get_max_reservation_bytes().saturating_sub(retained_bytes);
+        let queues = &self.pool.state.lock().queues[..MemoryClass::ExportPart as usize];
+        self.grant.region == Region::General
+            && queues.iter().flatten().any(|waiter| waiter.byte_count > free_bytes)
+    }
+
     /// Raises the share to `byte_count` bytes, or fails at once: holders that waited could deadlock.
     pub fn grow_to(&mut self, byte_count: usize) -> Result<()> {
         let Self { pool, grant, request_token } = self;
