@@ -1,12 +1,14 @@
-# A namespace is visible without rows while its first import builds
+# A namespace was visible without rows while its first import built
 
 **Found by.** A model tester of import and export.
 
-**Symptom.** Between the commit and the publication, queries and exports succeed with no rows. Before the commit they get 404.
+**Symptom.** Between the commit and the publication, queries and exports succeeded with no rows. Before the commit they got 404.
 
 **Cause.** The commit [creates the namespace](bug-import-schema.md), so that later writes can be ordered after the import.
 
-**Open.** Answering 404 while the head is provisional was designed and not built. Deletes must be accepted in that time, so a query would get 404 after an
-acknowledged write, which the promise check counts as a lost namespace. The empty answers are exact for their version.
+**Fix.** Queries, exports and copies get 404 while the head is provisional and has had no write. An acknowledged write ends that, even a delete, because
+a later 404 would look like the loss of the namespace. A copy is a write request too, so its destination is still readable, and empty, while it builds.
 
-**Test.** Expected to fail: `a_namespace_is_not_queried_before_its_first_import_is_published`.
+**Cost.** A client that polls a count during the build must accept 404.
+
+**Test.** `a_namespace_is_not_queried_before_its_first_import_is_published`.

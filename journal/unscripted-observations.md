@@ -17,7 +17,11 @@ Model testers of imports, stores and upgrades reported these without a reproduct
 | Back-to-back imports suspend compaction | Not reproduced. With four replacing imports always open for 150 s beside writes, on 20,000 rows, the last 64 publications had 1 to 5 runs. Compactions start when an import ends, and the next one freezes runs only after its build. In `a_queue_of_replacing_imports_does_not_suspend_compaction`, 60 queued imports beside writes reach 13 runs |
 | A committed import with a lost object blocks later ones | Fixed: `bug-import-with-lost-object-never-ends.md` |
 | An export stalls on a paused indexer | Not reproduced in one run of a later build: 6.2 s against 5.3 s. The code still waits up to 120 s for a node that pauses within a request |
+| The recall check reads 15 to 46 GB for 8,000 near-identical vectors with 4 KB of text | A later build read 2.3 GB for the whole import, against 0.5 GB for ordinary vectors, in one run with 128 dimensions |
+| Dictionary-encoded text takes too much memory | Reproduced and fixed: `bug-dictionary-text-memory.md` |
+| MinIO without file descriptors lists no keys | Reproduced, and partly fixed: `bug-store-omits-listed-objects.md` |
+| A gateway's 200 acknowledges a PUT | Not if it has a body: `status_200_with_another_body_ends_no_listing_and_confirms_no_write` |
+| A heartbeat key is too long for MinIO | Reproduced on a later build: a node starts with 141 bytes of addresses and zone, and exits with the store's error at 161. Advertise an IP address |
+| A single file cannot have over 32,767 parts | Not run, since that takes about 1 TB. By its source, the Parquet writer accepts 2^31 row groups |
 
-Not tried: the recall of one keyword on unconverted runs of 0.1.0, the reads of the recall check on near-identical vectors with long texts, the memory
-of dictionary-encoded text, a file of over 32,767 parts, MinIO without file descriptors, a 200 from a gateway for a PUT, long heartbeat keys on MinIO, and
-Azure and GCS themselves.
+Not tried: the recall of one keyword on unconverted runs of 0.1.0, and Azure and GCS themselves.

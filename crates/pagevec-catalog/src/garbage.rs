@@ -145,10 +145,14 @@ impl GarbageCollector {
         };
         let (artifacts, kept_count) = list_artifacts(store, namespace, 0, is_garbage).await?;
         let proven_version = get_proven_version(max_id).max(read_marker_version(store, namespace).await?);
-        let (previous, now) = (std::mem::take(&mut self.artifacts), Instant::now());
+        // Known garbage remains, because a store can omit objects from a listing.
+        let retirement_time = Instant::now();
         for (id, keys) in artifacts {
-            let retirement_time = previous.get(&id).map_or(now, |artifact| artifact.retirement_time);
-            self.artifacts.insert(id, RetiredArtifact { retirement_time, keys });
+            let artifact =
+                self.artifacts.entry(id).or_insert(RetiredArtifact { retirement_time, keys: Vec::new() });
+            artifact.keys.extend(keys);
+            artifact.keys.sort();
+            artifact.keys.dedup();
         }
         let has_undecided_log = get_epoch(max_id) > retained.version;
         Ok(ListingStatistics { kept_count, has_undecided_log, proven_version })

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use futures::TryStreamExt;
 use pagevec_storage::{
-    ObjectVersion, Priority, Store, StoreError, SwapError, retry_on_corruption, seal, unseal_upgrading,
+    ObjectVersion, Priority, Store, StoreError, SwapError, read_format_version, retry_on_corruption, seal,
+    unseal_upgrading,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -43,7 +44,12 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
                     copy_object_version: None,
                 });
             };
-            let (head, receipts) = unseal_upgrading::<version_1::HeadObject, _>(&key, &bytes)?;
+            let (head, mut receipts) =
+                unseal_upgrading::<version_1::HeadObject, HeadContent<S, I>>(&key, &bytes)?;
+            // Format 2 had only one such request, the deletion, and recorded it.
+            if matches!(read_format_version(&bytes), Some(1 | 3)) {
+                receipts.idempotency.unrecorded_through_ms = Some(store.get_environment().get_unix_time_ms());
+            }
             Ok(Self { head, receipts, object_version: Some(object_version), copy_object_version: None })
         })
         .await

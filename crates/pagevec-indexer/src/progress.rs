@@ -50,8 +50,8 @@ struct FailedAttempt {
     import_id: u64,
     error: Error,
     time: Instant,
-    /// The time of the first of the consecutive attempts that have failed in this way.
-    first_time: Instant,
+    /// The sum of the intervals between the consecutive failures of this kind, each up to [`FAILURE_LIFETIME`].
+    duration: Duration,
     /// One failure can come from an object that a publication has retired, or from corruption in transit.
     is_repeated: bool,
 }
@@ -68,10 +68,11 @@ impl ImportFailure {
                     && (error.code == ErrorCode::Internal || last.error == *error)
             });
             let time = Instant::now();
-            let first_time = last.as_ref().filter(|_| is_repeated).map_or(time, |last| last.first_time);
-            *last = Some(FailedAttempt { import_id, error: error.clone(), time, first_time, is_repeated });
+            let duration = (last.as_ref().filter(|_| is_repeated))
+                .map_or(Duration::ZERO, |last| last.duration + (time - last.time).min(FAILURE_LIFETIME));
+            *last = Some(FailedAttempt { import_id, error: error.clone(), time, duration, is_repeated });
             if error.code != ErrorCode::Internal {
-                return time - first_time;
+                return duration;
             }
         }
         Duration::ZERO
@@ -101,4 +102,18 @@ pub struct GetImportProgress {
 impl Rpc for GetImportProgress {
     const METHOD: &'static str = "indexer.get_import_progress";
     type Reply = ImportProgressReply;
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn the_time_between_two_distant_failures_does_not_count() {
+        let (failure, error) = (ImportFailure::default(), Error::new(ErrorCode::CorruptData, "damaged part"));
+        for (interval_s, expected_s) in [(0, 0), (1, 1), (3 * 24 * 3600, 61)] {
+            tokio::time::sleep(Duration::from_secs(interval_s)).await;
+            assert_eq!(failure.record_error(1, &error).as_secs(), expected_s);
+        }
+    }
 }

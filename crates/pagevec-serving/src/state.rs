@@ -176,6 +176,20 @@ pub fn create_missing_namespace_error(name: &str) -> Error {
     Error::new(ErrorCode::NamespaceNotFound, format!("namespace {name:?} does not exist"))
 }
 
+/// Fails if the namespace `name` exists only for unpublished imports and has had no write. A reader would take it for empty.
+/// A copy is a write request, so it makes its destination readable.
+pub fn check_readable_namespace(name: &str, head: &Head) -> Result<(), Error> {
+    if head.is_provisional
+        && head.log.is_empty()
+        && head.index.is_none()
+        && list_copies(head).next().is_none()
+    {
+        let message = format!("namespace {name:?} does not exist until its first import is published");
+        return Err(Error::new(ErrorCode::NamespaceNotFound, message));
+    }
+    Ok(())
+}
+
 /// Returns the section of a log object that query nodes keep in memory.
 pub fn get_log_index_extent(entry: &LogEntry) -> Extent {
     Extent { artifact_id: entry.id, part: 0, offset: 0, length: entry.index_length }

@@ -64,6 +64,8 @@ pub struct Version {
     pub has_committed_import: bool,
     /// Whether only the commit of an import has created the namespace, which then has no row and no attribute.
     pub lacks_attributes: bool,
+    /// Whether neither a write, a snapshot nor a publication has followed that commit. Reads then find no namespace.
+    pub awaits_first_import: bool,
 }
 
 #[derive(Default)]
@@ -325,6 +327,9 @@ impl Model {
                     && head.schema.as_ref().is_some_and(|schema| schema.attributes.is_empty())
                     && (next.lacks_attributes
                         || namespace.head.schema.is_none() && list_committed_imports(&head).next().is_some()),
+                awaits_first_import: head.is_provisional
+                    && head.log.is_empty()
+                    && (next.awaits_first_import || namespace.head.schema.is_none()),
                 has_committed_import: list_committed_imports(&head).next().is_some(),
                 ..next
             },

@@ -507,14 +507,24 @@ async fn one_live_id_in_any_page_of_deleted_ones_is_a_conflict() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the namespace is visible without its rows")]
 async fn a_namespace_is_not_queried_before_its_first_import_is_published() {
-    let deployment = start_without_indexer().await;
+    let mut deployment = start_without_indexer().await;
     let node = &deployment.node;
-    let job_id = upload_import(node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
+    let rows = create_upsert(0..5, 1.0).upserts;
+    let search = pagevec_index::SearchRequest { vector: vec![1.0; rows.dimension], ..Default::default() };
+    let job_id = upload_import(node, SchemaUpdate::default(), &[rows]).await;
     node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
-    let count = node.count(NAME, None).await.map(|outcome| outcome.count).map_err(|error| error.code);
-    assert_eq!(count, Err(ErrorCode::NamespaceNotFound), "the namespace is visible without its rows");
+    let errors = [
+        node.count(NAME, None).await.err(),
+        node.query(NAME, search).await.err(),
+        node.get_export_service().begin_export(NAME, None, None).await.err(),
+    ];
+    let codes = errors.map(|error| error.map(|error| error.code));
+    assert_eq!(codes, [Some(ErrorCode::NamespaceNotFound); 3], "the namespace is visible without its rows");
+    node.write(NAME, create_delete(0)).await.unwrap();
+    assert_eq!(node.count(NAME, None).await.expect("a write was acknowledged").count, 0);
+    start_indexer(&mut deployment).await;
+    assert_eq!(deployment.count_rows().await, 4);
 }
 
 #[tokio::test(start_paused = true)]

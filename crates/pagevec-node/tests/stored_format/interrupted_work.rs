@@ -4,8 +4,10 @@
 //! before the imports and copies began, and their query node was killed. A row is `{id, vector: [id, revision], revision,
 //! number: id}`. Each test describes its namespaces.
 
+use std::time::Duration;
+
 use pagevec_index::WriteRequest;
-use pagevec_node::WriteIdentity;
+use pagevec_node::{ErrorCode, WriteIdentity};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::*;
@@ -133,4 +135,32 @@ async fn a_transferring_copy_of_format_3_is_repeated_with_a_new_key() {
         create_identity(&deployment, "transferring", "new", r#"{"copy_from_namespace":"source-b"}"#);
     node.copy_namespace("transferring", "source-b", identity).await.unwrap();
     check_revisions(&node, "transferring", 3, &[(1, 1), (2, 1), (3, 1), (4, 1)]).await;
+}
+
+/// Format 3 stored no record of a restore, a release, a copy or a deletion without a key.
+#[tokio::test(start_paused = true)]
+async fn a_keyless_retry_is_not_executed_if_format_3_may_have_committed_it_without_a_record() {
+    for (version, expected) in [(3, Err(ErrorCode::OutcomeUnknown)), (4, Ok(()))] {
+        let deployment = load_deployment(version).await;
+        let node = deployment.start_query_node().await;
+        let create_retry = |body| {
+            Some(WriteIdentity {
+                key_hash: None,
+                is_retry: true,
+                ..create_identity(&deployment, "keyed", "", body)
+            })
+        };
+        let delete_namespace = async |body| {
+            let result = node.get_retention_service().delete_namespace("keyed", create_retry(body)).await;
+            result.map(drop).map_err(|error| error.code)
+        };
+        // Writes have records, and this one replaces the head of the earlier format.
+        let write = WriteRequest { deletes: vec![1.into()], ..WriteRequest::default() };
+        node.write_with_identity("keyed", write, create_retry("write")).await.unwrap();
+        assert_eq!(delete_namespace("deletion").await, expected, "format {version}");
+        if expected.is_err() {
+            tokio::time::sleep(Duration::from_secs(3601)).await;
+            assert_eq!(delete_namespace("deletion").await, Ok(()));
+        }
+    }
 }

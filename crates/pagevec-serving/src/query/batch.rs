@@ -108,7 +108,7 @@ impl QueryService {
         requests: &[ReadRequest],
         reads: &BatchReads,
     ) -> Result<BatchOutcome> {
-        let confirmation = pin!(self.snapshot_cache.confirm_snapshot(namespace));
+        let confirmation = pin!(self.confirm_readable_snapshot(namespace));
         let (confirmed, outcome) = match known {
             Some(known) => {
                 let reader = VersionReader { service: self, namespace, snapshot: &known, reads };

@@ -129,7 +129,7 @@ impl QueryService {
         offset: usize,
         reads: &ReadSet,
     ) -> Result<(Arc<Snapshot>, SearchOutput)> {
-        let confirmation = self.snapshot_cache.confirm_snapshot(namespace);
+        let confirmation = self.confirm_readable_snapshot(namespace);
         // A request that the known schema refuses may still be valid at the confirmed version.
         let mut speculation = match known {
             Some(known) => self.create_search(&known, request.clone(), offset).await.ok().zip(Some(known)),

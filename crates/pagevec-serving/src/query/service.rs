@@ -15,10 +15,11 @@ use super::backend::ReadSet;
 use super::deadline::{compute_deadline, set_query_deadline};
 use crate::indexer_notifier::IndexerNotifier;
 use crate::memory_pool::MemoryPool;
-use crate::namespace::NamespaceRegistry;
+use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::request::QueryStatistics;
 use crate::segments::SegmentClient;
 use crate::snapshot::{Snapshot, SnapshotCache};
+use crate::state::check_readable_namespace;
 
 /// The times that a query starts again because an object of its version was collected.
 const MAX_RESTART_COUNT: usize = 3;
@@ -48,6 +49,16 @@ impl QueryService {
     pub fn admit_query(&self) -> Result<QueryPermit> {
         self.store.check_admission()?;
         self.admission.admit_query(&self.cluster)
+    }
+
+    /// Returns the current version, unless [`check_readable_namespace`] fails for it.
+    pub(super) async fn confirm_readable_snapshot(
+        &self,
+        namespace: &Arc<Namespace>,
+    ) -> Result<Arc<Snapshot>> {
+        let snapshot = self.snapshot_cache.confirm_snapshot(namespace).await?;
+        check_readable_namespace(&namespace.name, &snapshot.head)?;
+        Ok(snapshot)
     }
 
     /// Runs a read within the query timeout. It starts again on the current version if it meets corrupt

@@ -20,7 +20,7 @@ use tokio::sync::oneshot;
 use super::copy_jobs::{CopyChecker, create_result_record};
 use super::delete_matcher::DeleteMatcher;
 use super::group::{Group, GroupFootprint, Proposal};
-use super::idempotency::IdempotencyStore;
+use super::idempotency::{IdempotencyStore, Repetition};
 use super::import_reconciler::ImportReconciler;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
@@ -182,7 +182,7 @@ impl Committer {
         namespace.observe_published_version(request.min_version);
         if let (Operation::FindRepetition, Some(identity)) = (&*request.operation, request.identity) {
             let stored = self.head_reader.read_stored_head(&namespace).await?;
-            let repetition = self.idempotency_store.find_repetition(&namespace, &stored, identity).await?;
+            let repetition = self.find_repetition(&namespace, &stored, &request.operation, identity).await?;
             return Ok(repetition
                 .map_or(CommitReply::Committed(Committed::from_record(0, 0, None)), CommitReply::Repeated));
         }
@@ -320,6 +320,24 @@ impl Committer {
         }
     }
 
+    /// Like [`IdempotencyStore::find_repetition`], and accounts for the records that earlier formats lack.
+    async fn find_repetition(
+        &self,
+        namespace: &Namespace,
+        stored: &StoredHead,
+        operation: &Operation,
+        identity: WriteIdentity,
+    ) -> Result<Option<Repetition>> {
+        let window_start_ms =
+            identity.arrival_time_ms.saturating_sub(self.limits.idempotency.retention.as_millis() as u64);
+        let may_lack_record = identity.is_retry
+            && identity.key_hash.is_none()
+            && matches!(operation, Operation::Control(_) | Operation::FindRepetition)
+            && stored.receipts.idempotency.unrecorded_through_ms >= Some(window_start_ms);
+        let repetition = self.idempotency_store.find_repetition(namespace, stored, identity).await?;
+        Ok(repetition.or(may_lack_record.then_some(Repetition::Evicted)))
+    }
+
     /// Answers and removes the requests of `waiting` that `stored` shows to be possible repetitions. If a lookup
     /// fails and `is_cached` is set, returns the error: a stale head can reference a collected archive.
     async fn remove_repetitions(
@@ -338,7 +356,8 @@ impl Committer {
                 (None, _) => Ok(None),
                 (Some(identity), Some(error)) if identity.may_be_repetition() => Err(error.clone()),
                 (Some(identity), _) => {
-                    self.idempotency_store.find_repetition(namespace, stored, identity).await
+                    let operation = waiting[index].request.operation.clone();
+                    self.find_repetition(namespace, stored, &operation, identity).await
                 }
             };
             let operation = &waiting[index].request.operation;

@@ -15,8 +15,8 @@ use super::import_jobs::{
 use super::retention::RetentionChange;
 use crate::limits::Limits;
 use crate::state::{
-    ConflictPolicy, Head, ImportState, JobKind, create_missing_job_error, create_missing_namespace_error,
-    find_import, find_snapshot, list_committed_imports,
+    ConflictPolicy, Head, ImportState, JobKind, check_readable_namespace, create_missing_job_error,
+    create_missing_namespace_error, find_import, find_snapshot, list_committed_imports,
 };
 
 /// These bound the size of the head. An import holds two schemas, and one import of the largest schema fits.
@@ -241,7 +241,10 @@ impl Control {
                         has_patch_parts: true,
                         ..find_snapshot(name, head, snapshot_name)?.1.clone()
                     },
-                    None if head.schema.is_some() => Pin::new(version - 1, None, now_ms),
+                    None if head.schema.is_some() => {
+                        check_readable_namespace(name, head)?;
+                        Pin::new(version - 1, None, now_ms)
+                    }
                     None => return Err(create_missing_namespace_error(name)),
                 };
                 let pin = Pin { copy_destination: copy_destination.clone(), output_key: *output_key, ..pin };

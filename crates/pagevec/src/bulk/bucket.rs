@@ -91,7 +91,7 @@ impl Bucket {
 /// Lists the objects in `directory` and its subdirectories, in key order.
 pub async fn list_directory(store: &Store, directory: &str) -> anyhow::Result<Vec<ObjectEntry>> {
     let directory = directory.trim_end_matches('/');
-    let entries = store.list(directory, None, None, Priority::Background).await?;
+    let entries = list_confirmed_entries(store, directory).await?;
     let parents: BTreeSet<&Path> =
         entries.iter().flat_map(|entry| Path::new(&entry.key).ancestors().skip(1)).collect();
     // The S3 console stores a directory as an empty object `name/`, which the client lists without the slash. EMR
@@ -110,6 +110,24 @@ pub async fn list_directory(store: &Store, directory: &str) -> anyhow::Result<Ve
         }
     }
     Ok(objects)
+}
+
+/// Lists `directory` until two consecutive listings have the same keys. MinIO omits the
+/// directories that it cannot open, without an error.
+async fn list_confirmed_entries(store: &Store, directory: &str) -> anyhow::Result<Vec<ObjectEntry>> {
+    const MAX_LISTING_COUNT: usize = 5;
+    let mut previous_keys = None;
+    for _ in 0..MAX_LISTING_COUNT {
+        let entries = store.list(directory, None, None, Priority::Background).await?;
+        let keys = Some(BTreeSet::from_iter(entries.iter().map(|entry| entry.key.clone())));
+        if keys == previous_keys {
+            return Ok(entries);
+        }
+        previous_keys = keys;
+    }
+    anyhow::bail!(
+        "{MAX_LISTING_COUNT} consecutive listings disagree: files are being added or removed, or the store omits some"
+    )
 }
 
 /// Distinguishes the empty object `key` from the marker `key/`.

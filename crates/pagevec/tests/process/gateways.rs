@@ -1,8 +1,8 @@
 //! Gateways in front of the store that repeat or change requests.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use axum::body::{Body, Bytes};
@@ -45,16 +45,24 @@ async fn start_server(router: axum::Router) -> String {
     url
 }
 
-/// Returns the command of a node whose requests to `store` go through `handle_request`.
-async fn start_gateway<F: Future<Output = Response<Bytes>> + Send>(
+/// Returns the URL of a server whose requests to `store` go through `handle_request`.
+async fn start_store_proxy<F: Future<Output = Response<Bytes>> + Send>(
     store: &TestStore,
     handle_request: impl FnOnce(Request) -> F + Clone + Send + Sync + 'static,
-) -> Command {
+) -> String {
     let store_api = Api::new(&store.get_endpoint());
     let serve_request = move |head: Parts, body: Bytes| async move {
         handle_request(Request { store_api, target: head.uri.to_string(), head, body }).await.map(Body::from)
     };
-    let url = start_server(axum::Router::new().fallback(serve_request)).await;
+    start_server(axum::Router::new().fallback(serve_request)).await
+}
+
+/// Returns the command of a node that uses [`start_store_proxy`].
+async fn start_gateway<F: Future<Output = Response<Bytes>> + Send>(
+    store: &TestStore,
+    handle_request: impl FnOnce(Request) -> F + Clone + Send + Sync + 'static,
+) -> Command {
+    let url = start_store_proxy(store, handle_request).await;
     let mut command = create_command();
     command.args(["serve", "--store", "s3://pagevec/test", "--endpoint", &url, "--listen", "127.0.0.1:0"]);
     command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), ("PAGEVEC_LOG", "warn")]);
@@ -249,4 +257,87 @@ async fn check_damaged_reads(query: serde_json::Value) {
         node.api.post_body("docs/query", query).await.expect_success()["rows"].as_array().unwrap().len(),
         30
     );
+}
+
+/// Returns the listing of `request` without the keys that contain `substring`, as MinIO omits the directories that it
+/// cannot open for lack of file descriptors.
+async fn omit_listed_keys(request: &Request, substring: &str) -> Response<Bytes> {
+    let body = String::from_utf8(request.forward_to_store().await.into_body().into()).unwrap();
+    let entries = body.split_inclusive("</Contents>").map(|text| match text.split_once("<Contents>") {
+        Some((header, entry)) if entry.contains(substring) => header,
+        _ => text,
+    });
+    Response::new(String::from_iter(entries).into())
+}
+
+#[tokio::test]
+async fn one_listing_that_omits_a_directory_does_not_truncate_an_import() {
+    let (store, has_listed) = (start_store(), Arc::new(AtomicBool::new(false)));
+    let node = Node::start(&store, &[]).await;
+    for name in ["first", "second"] {
+        let path = format!("/pagevec/input/{name}/rows.jsonl");
+        let request = Api::new(&store.get_endpoint()).create_request(Method::PUT, &path);
+        Reply::receive(request.body("[1]")).await.expect_success();
+    }
+    let endpoint = start_store_proxy(&store, move |request| async move {
+        match request.target.contains("list-type") && !has_listed.swap(true, Ordering::SeqCst) {
+            true => omit_listed_keys(&request, "second").await,
+            false => request.forward_to_store().await,
+        }
+    })
+    .await;
+    let mut command = create_command();
+    command.args(["import", "--url", &node.api.url, "--namespace", "docs", "--endpoint", &endpoint]);
+    command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
+    let output = command.arg("s3://pagevec/input/").output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(node.api.count_rows("docs").await.expect_success()["aggregations"]["count"], 2);
+}
+
+#[tokio::test]
+async fn a_purge_deletes_a_flushed_log_object_that_listings_omit() {
+    purge_unlisted_object(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the purged row is still stored")]
+async fn a_purge_deletes_an_uncommitted_upload_that_listings_omit() {
+    purge_unlisted_object(true).await;
+}
+
+/// Purges a row while listings omit its log object, or an uncommitted copy of that object if `is_orphan` is set.
+async fn purge_unlisted_object(is_orphan: bool) {
+    let (store, log_path) = (start_store(), Arc::new(OnceLock::new()));
+    let hidden_path = log_path.clone();
+    let hide_log_object = move |request: Request| async move {
+        if request.head.method == Method::PUT
+            && request.target.contains("/n-docs/")
+            && hidden_path.get().is_none()
+        {
+            let path = hidden_path.get_or_init(|| match is_orphan {
+                // A key ends with a nonce of 16 digits and the part.
+                true => format!("{}{:016x}-0", &request.target[..request.target.len() - 18], 7),
+                false => request.target.clone(),
+            });
+            Reply::receive(request.store_api.create_request(Method::PUT, path).body(request.body.clone()))
+                .await
+                .expect_success();
+        }
+        match hidden_path.get().filter(|_| request.target.contains("list-type")) {
+            Some(path) => omit_listed_keys(&request, path.rsplit('/').next().unwrap()).await,
+            None => request.forward_to_store().await,
+        }
+    };
+    let node = Node::spawn(start_gateway(&store, hide_log_object).await.args(["--gc-grace", "3s"])).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
+    let purge = node.api.create_request(Method::POST, "/v1/namespaces/docs/purge").json(&json!({}));
+    let version = Reply::receive(purge).await.expect_success()["index_version"].as_u64().unwrap();
+    wait_until("the purge is complete", async || {
+        let metadata = node.api.get_path("/v2/namespaces/docs/metadata").await.expect_success();
+        metadata["erased_through_version"].as_u64() >= Some(version)
+    })
+    .await;
+    let request = Api::new(&store.get_endpoint()).create_request(Method::GET, log_path.get().unwrap());
+    assert_eq!(request.send().await.unwrap().status(), 404, "the purged row is still stored");
 }

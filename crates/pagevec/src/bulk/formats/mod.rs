@@ -13,6 +13,7 @@ mod json_rows;
 mod matrix;
 mod options;
 mod parquet;
+mod parquet_batches;
 mod quote_checker;
 mod read_ahead;
 mod spark;

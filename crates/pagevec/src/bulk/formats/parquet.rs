@@ -3,17 +3,15 @@
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
-use arrow_array::RecordBatch;
-use arrow_schema::{ArrowError, DataType, Field, TimeUnit};
-use pagevec_index::{SchemaUpdate, Value};
-use parquet::arrow::arrow_reader::{
-    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
-};
+use arrow_schema::{DataType, Field, TimeUnit};
+use pagevec_index::SchemaUpdate;
+use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use parquet::arrow::{ProjectionMask, parquet_to_arrow_schema};
 use parquet::basic::Type as PhysicalType;
-use parquet::file::metadata::{FileMetaData, ParquetMetaData, RowGroupMetaData};
+use parquet::file::metadata::FileMetaData;
 use serde::Deserialize;
 
+use super::parquet_batches::read_batches;
 use super::read_ahead::ReadAheadSource;
 use super::spark::SparkMetadata;
 use super::table_layout::{TableLayout, list_leaf_fields};
@@ -132,17 +130,7 @@ fn create_tasks(
         return Ok(Box::new(std::iter::once(Ok(task))));
     }
     let projection = ProjectionMask::leaves(footer.parquet_schema(), layout.used_leaves.iter().copied());
-    let mut reader = plan_reads(&metadata, &projection, chunk_bytes).into_iter().flat_map(move |read| {
-        let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(source.clone(), footer.clone())
-            .with_projection(projection.clone())
-            .with_batch_size(read.row_count.div_ceil(read.byte_count.div_ceil(chunk_bytes).max(1)).max(1))
-            .with_row_groups(read.group_indexes)
-            .build();
-        reader.map_or_else(
-            |error| Box::new(std::iter::once(Err(error.into()))) as Batches,
-            |reader| Box::new(reader),
-        )
-    });
+    let mut reader = read_batches(source, footer, projection, chunk_bytes);
     let mut next_row = 0;
     Ok(Box::new(std::iter::from_fn(move || {
         let first_row = next_row;
@@ -163,48 +151,6 @@ fn create_tasks(
         Some(Ok(Box::new(move || Ok(Chunk { input_bytes, ..layout.convert_batch(batch, first_row)? }))
             as ChunkTask))
     })))
-}
-
-type Batches = Box<dyn Iterator<Item = Result<RecordBatch, ArrowError>> + Send>;
-
-/// Consecutive row groups that fit into one chunk, or one row group that is divided into chunks.
-struct RowGroupRead {
-    group_indexes: Vec<usize>,
-    row_count: usize,
-    /// The estimated size of the decoded rows.
-    byte_count: usize,
-}
-
-fn plan_reads(
-    metadata: &ParquetMetaData,
-    projection: &ProjectionMask,
-    chunk_bytes: usize,
-) -> Vec<RowGroupRead> {
-    let mut reads = Vec::<RowGroupRead>::new();
-    for (index, group) in metadata.row_groups().iter().enumerate() {
-        let row_count = group.num_rows().max(0) as usize;
-        let byte_count = estimate_row_bytes(group, projection).saturating_mul(row_count);
-        match reads.last_mut() {
-            Some(read) if read.byte_count.saturating_add(byte_count) <= chunk_bytes => {
-                read.group_indexes.push(index);
-                read.row_count += row_count;
-                read.byte_count += byte_count;
-            }
-            _ => reads.push(RowGroupRead { group_indexes: vec![index], row_count, byte_count }),
-        }
-    }
-    reads
-}
-
-fn estimate_row_bytes(group: &RowGroupMetaData, projection: &ProjectionMask) -> usize {
-    let columns = group.columns().iter().enumerate().filter(|(index, _)| projection.leaf_included(*index));
-    let sizes = columns.map(|(_, column)| {
-        let value_bytes =
-            column.unencoded_byte_array_data_bytes().unwrap_or(0).max(column.uncompressed_size());
-        let bytes = value_bytes.max(column.num_values().saturating_mul(4)) / group.num_rows().max(1);
-        bytes.max(0) as usize + size_of::<(String, Value)>()
-    });
-    sizes.fold(0, usize::saturating_add).max(1)
 }
 
 #[derive(Deserialize)]

@@ -12,6 +12,7 @@ use arrow_array::{ArrayRef, RecordBatch, StringArray};
 use futures::TryStreamExt;
 use pagevec_index::{RowBatch, RowId};
 use parquet::arrow::ArrowWriter;
+use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use serde_json::{Value as Json, json};
 
 use super::parts::{InvalidFile, read_parts};
@@ -267,4 +268,25 @@ async fn a_failed_read_is_not_invalid_input() {
         let error = stream.parts.map_ok(drop).try_collect::<()>().await.unwrap_err();
         assert!(!error.is::<InvalidFile>(), "{error:#}");
     }
+}
+
+/// DuckDB writes such files.
+#[tokio::test]
+async fn dictionary_encoded_text_without_size_statistics_gives_parts_of_the_requested_size() {
+    const CHUNK_BYTES: usize = 1 << 16;
+    let texts = (0..2000).map(|row| if row < 1000 { row.to_string() } else { "x".repeat(2000) });
+    let columns =
+        [("vector", StringArray::from(vec!["[1]"; 2000])), ("text", StringArray::from_iter_values(texts))];
+    let batch =
+        RecordBatch::try_from_iter(columns.map(|(name, array)| (name, Arc::new(array) as ArrayRef))).unwrap();
+    let properties = WriterProperties::builder().set_statistics_enabled(EnabledStatistics::None).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(&batch).unwrap();
+    let file = InputFile::from_bytes("rows.parquet", writer.into_inner().unwrap().into());
+    let (options, types) = Default::default();
+    let stream = read_parts(vec![file], &options, &types, None, CHUNK_BYTES, 2).await.unwrap();
+    let parts: Vec<_> = stream.parts.map_ok(|part| part.rows).try_collect().await.unwrap();
+    let sizes = Vec::from_iter(parts.iter().map(|rows| rows.encode().len()));
+    assert!(sizes.len() < 100 && sizes.iter().all(|size| *size < 3 * CHUNK_BYTES), "{sizes:?}");
+    assert!(parts.into_iter().flat_map(|rows| rows.ids).eq((0..2000).map(RowId::Integer)));
 }
