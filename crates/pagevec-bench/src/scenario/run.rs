@@ -22,8 +22,6 @@ use crate::testbed::{SetupFigures, Testbed, TestbedOptions};
 /// The brief's latency limit.
 pub const P99_LIMIT_MS: f64 = 300.0;
 const MIN_RECALL: f64 = 0.95;
-/// Beam search has no recall guarantee. It reaches about 0.94 for recently written rows in the small version.
-const MIN_BEAM_WRITTEN_ROW_RECALL: f64 = 0.9;
 /// A p99 is normal if it is at most this multiple of the p99 before the fault.
 const NORMAL_P99_FACTOR: f64 = 1.5;
 const EVENT_TIMEOUT: Duration = Duration::from_secs(300);
@@ -262,15 +260,7 @@ impl Run {
                 (MIN_SCORED_ANSWER_COUNT as f64, f64::INFINITY),
                 true,
             );
-            let is_beam = self.options.load.query.strategy.as_deref() == Some("beam");
-            let has_lower_limit = self.is_small && is_beam && class == QueryClass::WrittenRow;
-            let minimum = if has_lower_limit { MIN_BEAM_WRITTEN_ROW_RECALL } else { MIN_RECALL };
-            self.add_requirement(
-                &format!("recall of {class:?} queries"),
-                recall.mean,
-                (minimum, f64::INFINITY),
-                true,
-            );
+            self.add_requirement(&format!("recall of {class:?} queries"), recall.mean, recall_range, true);
         }
         if let Some((_, recall)) = report.find_worst_publication() {
             self.add_requirement("lowest recall of a publication", recall.mean, recall_range, !self.is_small);
