@@ -14,7 +14,7 @@ use pagevec_index::{
 use tokio::time::{Instant, timeout_at};
 
 pub use self::measurement::compute_strict_recall;
-use self::measurement::{Measurement, Sample};
+use self::measurement::{EXTRA_EFFORT_STEP, MAX_EXTRA_EFFORT, Measurement, Sample};
 use crate::validation::{QueryClass, RECALL_DEPTH, ValidationQuery};
 
 /// No index is published if stored rows are below this recall. Another class below it raises an alarm.
@@ -24,6 +24,8 @@ const NEAR_EXHAUSTIVE_EFFORT: u8 = 32;
 /// Below this recall the target is more than `LARGE_EFFORT_STEP` levels away.
 const LARGE_STEP_RECALL: f64 = 0.85;
 const LARGE_EFFORT_STEP: u8 = 4;
+/// Effort that is raised for another class than stored rows must remove this share of its misses. A step usually removes a quarter.
+const MIN_MISS_REDUCTION: f64 = 0.05;
 /// Queries run in batches of this size, until the mean is decisive.
 const BATCH_QUERY_COUNT: usize = 64;
 /// Queries that run at once. So many are measured even after the deadline, as in the smallest namespaces.
@@ -166,10 +168,14 @@ impl<S: Searcher> RecallCheck<'_, S> {
                     self.raise_boost(DERIVED_KINDS, DERIVED_LIMITS, &mut settings, &rows, scope).await?;
                 let filtered =
                     self.raise_boost(FILTERED_KINDS, ROW_LIMITS, &mut settings, &rows, scope).await?;
-                Result::<_>::Ok((settings.boost, derived, filtered))
+                Result::<_>::Ok((settings, derived, filtered))
             };
             match run_until_deadline(self.deadline, extension).await {
-                Some(result) => (settings.boost, derived_recalls, filtered_recalls) = result?,
+                Some(result) => (settings, derived_recalls, filtered_recalls) = result?,
+                // The unmeasured classes may need the effort that stored rows do not.
+                None if previous.boost.max_extra_effort >= MAX_EXTRA_EFFORT => {
+                    (scope, settings.effort) = (CheckScope::Rows, effort)
+                }
                 None => scope = CheckScope::Rows,
             }
         }
@@ -252,7 +258,8 @@ impl<S: Searcher> RecallCheck<'_, S> {
         Ok(())
     }
 
-    /// Raises the boost of `settings` as far as `kinds` need it for `limits`, and returns their recalls with it.
+    /// Raises the boost of `settings` as far as `kinds` need it for `limits`, and returns their recalls with it. If the largest
+    /// boost is too little, as when their alignments equal those of rows, it raises the effort while that helps.
     async fn raise_boost(
         &self,
         kinds: [QueryKind; 2],
@@ -263,13 +270,31 @@ impl<S: Searcher> RecallCheck<'_, S> {
     ) -> Result<[Option<f64>; 2]> {
         let thresholds = rows.list_alignment_thresholds();
         let (mut minimum, mut threshold) = limits.get_initial_limits(scope);
+        let mut previous_attempt = None;
         loop {
             let measurements =
                 try_join_all(kinds.map(|kind| self.measure_class(kind, *settings, threshold, None))).await?;
             let mut failures = measurements.iter().filter(|measurement| measurement.is_below(minimum));
-            match failures.find_map(|failure| failure.raise_boost(settings.boost, &thresholds)) {
-                Some(boost) => settings.boost = boost,
-                None => return Ok([0, 1].map(|index| measurements[index].compute_mean())),
+            let recalls = [0, 1].map(|index| measurements[index].compute_mean());
+            let lowest_recall = recalls.into_iter().flatten().fold(1.0, f64::min);
+            if let Some((required_recall, previous_settings, previous_recalls)) = previous_attempt.take()
+                && lowest_recall < required_recall
+            {
+                *settings = previous_settings;
+                return Ok(previous_recalls);
+            }
+            if let Some(boost) = failures.find_map(|failure| failure.raise_boost(settings.boost, &thresholds))
+            {
+                settings.boost = boost;
+            } else if lowest_recall < minimum
+                && settings.boost.max_extra_effort >= MAX_EXTRA_EFFORT
+                && settings.effort + EXTRA_EFFORT_STEP + MAX_EXTRA_EFFORT < MAX_EFFORT
+            {
+                let required_recall = lowest_recall + MIN_MISS_REDUCTION * (1.0 - lowest_recall);
+                previous_attempt = Some((required_recall, *settings, recalls));
+                settings.effort += EXTRA_EFFORT_STEP;
+            } else {
+                return Ok(recalls);
             }
             (minimum, threshold) = (limits.target, limits.target);
         }

@@ -14,11 +14,11 @@ const DECISIVE_ERROR_MULTIPLE: f64 = 3.0;
 const MIN_STANDARD_DEVIATION: f64 = 0.07;
 /// The alignment threshold takes these quantiles of the stored rows' alignments, in turn.
 const THRESHOLD_QUANTILES: [f64; 4] = [0.05, 0.12, 0.25, 0.5];
-const EXTRA_EFFORT_STEP: u8 = 2;
+pub(super) const EXTRA_EFFORT_STEP: u8 = 2;
 /// An index that needs any extra effort gets this much, since some queries are harder than every class: those whose
 /// neighbors share only a name with them.
 const MIN_EXTRA_EFFORT: u8 = 8;
-const MAX_EXTRA_EFFORT: u8 = 16;
+pub(super) const MAX_EXTRA_EFFORT: u8 = 16;
 /// From this recall on, a class gets only the smallest boost, since a larger one also slows ordinary queries.
 const SAFE_RECALL: f64 = 0.965;
 /// More extra effort helps a query that gets at least this fraction of it.

@@ -414,6 +414,24 @@ fn a_class_just_below_its_target_gets_the_smallest_boost() {
     assert_eq!([0.3, 0.52].map(|alignment| boost.compute_extra_effort(alignment)), [8, 0]);
 }
 
+#[test]
+fn a_class_that_the_largest_boost_misses_raises_the_effort_while_that_helps() {
+    for (miss_factor, is_repairable) in [(0.85f64, true), (1.0, false)] {
+        let get_recall = |class, effort: u8| match class {
+            Mean => 1.0 - 0.08 * miss_factor.powi((effort - DEFAULT_EFFORT).into()),
+            _ => 0.99,
+        };
+        let searcher = ModelSearcher { min_derived_alignment: 0.5, ..create_searcher(get_recall) };
+        let RecallReport { settings, mean_query_recall, .. } =
+            run_check(&searcher, DEFAULT_SETTINGS, Calibration).unwrap();
+        assert_eq!(mean_query_recall >= Some(0.98), is_repairable, "{mean_query_recall:?}");
+        assert_eq!(settings.effort > DEFAULT_EFFORT, is_repairable, "{settings:?}");
+        for scope in [AllClasses, Calibration] {
+            assert_eq!(run_check(&searcher, settings, scope).unwrap().settings.effort, settings.effort);
+        }
+    }
+}
+
 /// A known issue. Of the queries after the first 16, one in ten has no answer.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "a lucky sample")]
