@@ -13,6 +13,6 @@ The other indexers then [look for its namespaces](bug-silent-leader-is-replaced-
 
 **Cost.** While the fault lasts, the node and three peers transfer up to 8 MiB each way every 5 s.
 
-**Not covered.** A fault that begins above 8 MiB, and a policy that denies one node only the uploads under the data prefixes.
+[Further faults](bug-probes-miss-store-faults.md) needed other probes.
 
 **Tests.** `leading_indexer_whose_data_transfers_fail_is_replaced`, `leading_indexer_whose_large_uploads_fail_is_replaced_and_unready_until_they_succeed`.

@@ -59,6 +59,8 @@ pub struct StoreFaults {
     pub read_only_nodes: Vec<usize>,
     /// The node whose reads of objects fail. Its listings succeed.
     pub write_only_node: Option<usize>,
+    /// A node, and those of its requests that fail with 403.
+    pub denied_requests: Option<(usize, RequestFilter)>,
     /// A node, and the size in bytes above which its uploads fail.
     pub upload_limit: Option<(usize, usize)>,
 }
@@ -170,6 +172,13 @@ impl Bucket {
         {
             sleep(delay).await;
             return Err(create_server_error());
+        }
+        if faults
+            .denied_requests
+            .is_some_and(|(index, is_match)| index == node && is_match(node, access, key))
+        {
+            sleep(Duration::from_millis(5)).await;
+            return Err(StoreError::Configuration { message: "injected 403".to_owned() });
         }
         let draw = |probability| probability > 0.0 && self.random.draw_bool(probability);
         let draw_latency =

@@ -167,6 +167,7 @@ impl Simulation {
         let draw_rate = || self.random.choose(&[0.0, 0.0, 0.01, 0.1]);
         StoreFaults {
             write_only_node: None,
+            denied_requests: None,
             upload_limit: None,
             response_delay: Duration::ZERO,
             error_rate: draw_rate(),

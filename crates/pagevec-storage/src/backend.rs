@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, PutPayload, UpdateVersion};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -80,8 +80,8 @@ impl Backend {
         Ok(Some((response.bytes().await.map_err(|error| classify_error(key, &error))?, version)))
     }
 
-    pub async fn put(&self, key: &str, bytes: Bytes) -> Result<(), StoreError> {
-        let result = self.client.put(&self.resolve_key(key)?, bytes.into()).await;
+    pub async fn put(&self, key: &str, payload: PutPayload) -> Result<(), StoreError> {
+        let result = self.client.put(&self.resolve_key(key)?, payload).await;
         result.map(drop).map_err(|error| classify_error(key, &error))
     }
 

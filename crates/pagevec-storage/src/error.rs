@@ -28,6 +28,11 @@ impl StoreError {
         matches!(self, Self::Corrupt { .. })
     }
 
+    /// Returns true if the request was denied, has failed or has timed out, which can affect a single node.
+    pub(crate) fn is_access_failure(&self) -> bool {
+        matches!(self, Self::Unavailable { .. } | Self::Configuration { .. })
+    }
+
     /// Returns true if the same request may succeed after a delay.
     pub fn is_transient(&self) -> bool {
         matches!(self, Self::Throttled { .. } | Self::Unavailable { .. })

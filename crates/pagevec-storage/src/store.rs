@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::{Bytes, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use object_store::ObjectStore;
+use object_store::{ObjectStore, PutPayload};
 use parking_lot::Mutex;
 
 use crate::backend::{Backend, ListCursor};
@@ -21,10 +21,10 @@ const PARALLEL_CHUNK_COUNT: usize = 8;
 /// The [`FailedTransfer::byte_count`] of a [`Store::get`], whose size is unknown.
 const ASSUMED_OBJECT_BYTES: u64 = 64 << 10;
 
-/// A read or an unconditional write that was denied, or was still unavailable after its retries.
+/// A read or a write that was denied, or was still unavailable after its retries.
 pub struct FailedTransfer {
     pub key: String,
-    /// At most [`RequestSizes::range_chunk_bytes`].
+    /// The size of the largest request of the transfer.
     pub byte_count: u64,
 }
 
@@ -137,7 +137,7 @@ impl Store {
         if range.is_empty() {
             return Ok(Bytes::new());
         }
-        let byte_count = range.end - range.start;
+        let byte_count = (range.end - range.start).min(self.0.sizes.range_chunk_bytes);
         let request = RangeRequest { key: key.into(), range, priority };
         let result =
             self.0.range_cache.get_or_read(request, |request| self.clone().read_chunks(request)).await;
@@ -145,8 +145,7 @@ impl Store {
     }
 
     fn record_failure(&self, key: &str, byte_count: u64, error: &StoreError) {
-        let byte_count = byte_count.min(self.0.sizes.range_chunk_bytes);
-        if let StoreError::Unavailable { .. } | StoreError::Configuration { .. } = error {
+        if error.is_access_failure() {
             let mut last = self.0.failed_transfer.lock();
             let byte_count = last.as_ref().map_or(byte_count, |last| last.byte_count.max(byte_count));
             *last = Some(FailedTransfer { key: key.to_owned(), byte_count });
@@ -158,23 +157,34 @@ impl Store {
         self.0.failed_transfer.lock().take()
     }
 
-    /// Returns whether `byte_count` bytes can be written to `key` and read again. Throttling is no failure.
+    /// Returns whether `byte_count` bytes can be written to `key`, and one range chunk of them be read again.
+    /// Throttling is no failure, nor is a concurrent probe that has replaced or deleted `key`.
     pub async fn probe_transfer(&self, key: &str, byte_count: u64) -> bool {
         let StoreState { backend, scheduler, sizes, .. } = &*self.0;
-        let byte_count = byte_count.min(sizes.range_chunk_bytes);
-        let bytes = Bytes::from(vec![0; byte_count as usize]);
-        let create_request = |operation| Request { operation, key, byte_count, priority: Priority::Head };
+        let byte_count = byte_count.max(1);
+        let read_byte_count = byte_count.min(sizes.range_chunk_bytes);
+        // The chunks of the payload share one buffer, so a probe of any size needs no further memory.
+        let chunk = Bytes::from(vec![0; read_byte_count as usize]);
+        let offsets = (0..byte_count).step_by(chunk.len());
+        let payload: PutPayload = offsets
+            .map(|offset| chunk.slice(..(byte_count - offset).min(read_byte_count) as usize))
+            .collect();
+        let create_request =
+            |operation, byte_count| Request { operation, key, byte_count, priority: Priority::Head };
         let transfer = async {
-            scheduler.execute(create_request(Operation::Put), || backend.put(key, bytes.clone())).await?;
-            scheduler.execute(create_request(Operation::Get), || backend.get(key)).await
+            let upload = || backend.put(key, payload.clone());
+            scheduler.execute(create_request(Operation::Put, byte_count), upload).await?;
+            let download = || backend.get_range(key, 0..read_byte_count);
+            scheduler.execute(create_request(Operation::Get, read_byte_count), download).await
         };
-        matches!(transfer.await, Ok(_) | Err(StoreError::Throttled { .. }))
+        !transfer.await.is_err_and(|error| error.is_access_failure())
     }
 
-    /// Returns whether an uncached range read of `key` gets a definite response, which can be that it is absent.
+    /// Returns whether an uncached range read of `key` is permitted and gets a definite response, which can be that it is absent.
     pub async fn probe_object(&self, key: &str) -> bool {
         let request = RangeRequest { key: key.into(), range: 0..1, priority: Priority::Head };
-        !self.clone().read_chunks(request).await.is_err_and(|error| error.is_transient())
+        let result = self.clone().read_chunks(request).await;
+        !result.is_err_and(|error| error.is_transient() || error.is_access_failure())
     }
 
     async fn read_chunks(
@@ -231,7 +241,8 @@ impl Store {
     /// Writes an object unconditionally. A retried or hedged attempt can be applied after this call returns.
     pub async fn put(&self, key: &str, bytes: Bytes, priority: Priority) -> Result<(), StoreError> {
         let request = Request { operation: Operation::Put, key, byte_count: bytes.len() as u64, priority };
-        let result = self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await;
+        let result =
+            self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone().into())).await;
         result.inspect_err(|error| self.record_failure(key, bytes.len() as u64, error))
     }
 
@@ -245,7 +256,8 @@ impl Store {
     ) -> Result<(), StoreError> {
         let byte_count = bytes.len() as u64 * slowdown_factor;
         let request = Request { operation: Operation::Put, key, byte_count, priority: Priority::Background };
-        let result = self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone())).await;
+        let result =
+            self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone().into())).await;
         result.inspect_err(|error| self.record_failure(key, bytes.len() as u64, error))
     }
 
@@ -266,7 +278,8 @@ impl Store {
             let result = self.0.backend.swap(key, bytes.clone(), expected).await;
             Ok(result.inspect_err(|error| is_refused.store(!error.may_take_effect, Ordering::Relaxed))?)
         };
-        match self.0.scheduler.execute(request, attempt).await {
+        let result = self.0.scheduler.execute(request, attempt).await;
+        match result.inspect_err(|error| self.record_failure(key, byte_count, error)) {
             Ok(Some(version)) => SwapOutcome::Applied(version),
             Ok(None) => SwapOutcome::Conflict,
             Err(error) if is_refused.load(Ordering::Relaxed) => SwapOutcome::Refused(error),

@@ -1,10 +1,12 @@
 //! The behavior that the protocol requires of a store, checked against each available one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use pagevec_storage::Priority::{Background, Head, Query};
 use pagevec_storage::{
     Credentials, Environment, ObjectVersion, S3Settings, Store, StoreConfig, StoreError, SwapOutcome,
@@ -234,4 +236,15 @@ async fn range_reads_follow_redirects_between_shards() {
         assert_eq!(store.get_range(&key, 1..3, Query).await.unwrap(), "bc");
     }
     assert!(servers.iter().all(|server| server.get_stats().total.read_count > 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn transfer_probe_succeeds_although_a_concurrent_one_deletes_its_object() {
+    let config = ThrottleConfig { wait_get_per_call: Duration::from_millis(20), ..ThrottleConfig::default() };
+    let store = Store::new(Arc::new(ThrottledStore::new(InMemory::new(), config)), Environment::simulated(1));
+    let deletion = async {
+        tokio::time::sleep(config.wait_get_per_call / 2).await;
+        store.delete(vec!["probe".to_owned()]).await.unwrap();
+    };
+    assert!(tokio::join!(biased; store.probe_transfer("probe", 1000), deletion).0);
 }

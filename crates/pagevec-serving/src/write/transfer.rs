@@ -4,12 +4,13 @@
 //! the committer has answered. If the committer cannot call it, it leases that memory and then sends the write. See
 //! `journal/bug-forwarded-writes.md`.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use pagevec_catalog::{RequestStatus, WriteIdentity};
-use pagevec_cluster::{Cluster, Member, NodeId, Rpc};
+use pagevec_cluster::{Cluster, Member, NodeId, Role, Rpc};
 use pagevec_error::{Error, ErrorCode, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -24,6 +25,8 @@ use crate::lease::{LeaseTable, SENDER_RESPONSE_TIMEOUT, call_with_renewals};
 use crate::memory_pool::MemoryReservation;
 use crate::namespace::Namespace;
 use crate::state::StoredHead;
+
+const DISCONNECTION_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// A [`Commit`] of a write, without that write.
 #[derive(Clone, Serialize, Deserialize)]
@@ -104,8 +107,33 @@ impl CommitSender {
         sender
     }
 
-    /// Makes one attempt of `request`, with the errors of [`Cluster::call`].
+    /// Makes one attempt of `request`, with the errors of [`Cluster::call`]. A `committer` that has lost the store and
+    /// been replaced counts as unreachable, because it would answer only after its store requests have timed out.
     pub(super) async fn send_commit(
+        &self,
+        committer: &Member,
+        request: Commit,
+        timeout: Duration,
+    ) -> Result<CommitReply> {
+        let (cluster, name) = (&self.cluster, request.namespace.clone());
+        let is_replaced = || {
+            cluster.is_disconnected(committer)
+                && cluster.elect(&name, Role::Query).is_some_and(|member| !cluster.is_disconnected(&member))
+        };
+        let mut call = pin!(self.call_committer(committer, request, timeout));
+        loop {
+            match tokio::time::timeout(DISCONNECTION_POLL_INTERVAL, &mut call).await {
+                Ok(reply) => return reply,
+                Err(_) if is_replaced() => {
+                    let message = format!("the committer {} has lost the store", committer.http_address);
+                    return Err(Error::new(ErrorCode::NodeUnreachable, message));
+                }
+                Err(_) => {}
+            }
+        }
+    }
+
+    async fn call_committer(
         &self,
         committer: &Member,
         request: Commit,

@@ -32,6 +32,29 @@ fn committer_without_the_store_is_replaced_until_it_reconnects() {
 }
 
 #[test]
+fn no_write_fails_after_the_detection_delay_while_the_requests_of_the_committer_stall() {
+    // The stall begins at different times of the heartbeat interval.
+    for delay_seconds in [0, 2, 4] {
+        run_scenario(Topology::default(), async |simulation| {
+            let committer = find_committer(&simulation).await;
+            sleep(Duration::from_secs(delay_seconds)).await;
+            let _interceptions: Vec<_> =
+                (0..1000).map(|_| simulation.intercept(move |node, _, _| node == committer)).collect();
+            let start = Instant::now();
+            let send_write = async |id: u64| {
+                sleep(Duration::from_millis(250 * id)).await;
+                let write = simulation.generate_upserts(SHAPE, [id]);
+                let result = simulation.write(id as usize % QUERY_NODES.end, NAME, SHAPE, write).await;
+                let (end_time, max_end_time) = (start.elapsed(), DETECTION_DELAY + Duration::from_secs(1));
+                assert!(end_time <= DETECTION_DELAY || result.is_ok(), "{result:?} after {end_time:?}");
+                assert!(end_time <= max_end_time, "write {id} has ended after {end_time:?}");
+            };
+            futures::future::join_all((1..=36).map(send_write)).await;
+        });
+    }
+}
+
+#[test]
 fn publication_does_not_wait_for_a_query_node_without_the_store() {
     run_scenario(Topology::default(), async |simulation| {
         let committer = find_committer(&simulation).await;
@@ -253,13 +276,26 @@ fn leading_indexer_whose_data_transfers_fail_is_replaced() {
 
 #[test]
 fn leading_indexer_whose_large_uploads_fail_is_replaced_and_unready_until_they_succeed() {
-    run_scenario(Topology::default(), async |simulation| {
+    check_replacement_after_failed_uploads(Topology::default(), 100);
+}
+
+#[test]
+fn leading_indexer_whose_uploads_fail_only_above_the_size_of_a_range_chunk_is_replaced() {
+    let mut topology = Topology::default();
+    topology.request_sizes.range_chunk_bytes = 500;
+    check_replacement_after_failed_uploads(topology, 500);
+}
+
+fn check_replacement_after_failed_uploads(topology: Topology, max_upload_bytes: usize) {
+    run_scenario(topology, async |simulation| {
         let (leader, ()) = futures::join!(find_leader(&simulation), index_rows(&simulation, 0, 0..20));
         let is_ready = async || simulation.call_node(leader, async |node| Ok(node.is_ready())).await.unwrap();
         // The scans of all heads that follow the start of an indexer have ended.
         sleep(Duration::from_secs(60)).await;
-        simulation
-            .set_store_faults(StoreFaults { upload_limit: Some((leader, 100)), ..StoreFaults::default() });
+        simulation.set_store_faults(StoreFaults {
+            upload_limit: Some((leader, max_upload_bytes)),
+            ..StoreFaults::default()
+        });
         for start in [40, 60, 80] {
             upsert_rows(&simulation, 0, start..start + 20).await;
             sleep(Duration::from_secs(60)).await;
@@ -269,6 +305,59 @@ fn leading_indexer_whose_large_uploads_fail_is_replaced_and_unready_until_they_s
         simulation.set_store_faults(StoreFaults::default());
         sleep(DETECTION_DELAY).await;
         assert!(is_ready().await);
+    });
+}
+
+/// Deletes rows through a healthy node while the committer has the faults that `create_faults` returns for its index.
+fn check_replacement_of_committer(create_faults: fn(usize) -> StoreFaults) {
+    run_scenario(Topology::default(), async |simulation| {
+        let committer = find_committer(&simulation).await;
+        let sender = choose_other_query_node(committer);
+        for id in 1..100 {
+            upsert_rows(&simulation, sender, id..id + 1).await;
+        }
+        simulation.set_store_faults(create_faults(committer));
+        let start = Instant::now();
+        for id in 0..40 {
+            let is_due = start.elapsed() > 2 * DETECTION_DELAY;
+            let result = simulation.write(sender, NAME, SHAPE, Write::from_deletes(id..id + 1)).await;
+            assert!(!is_due || result.is_ok(), "{result:?} after {:?}", start.elapsed());
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(list_unready_nodes(&simulation).await, [committer]);
+        simulation.set_store_faults(StoreFaults::default());
+        sleep(DETECTION_DELAY).await;
+        assert_eq!(list_unready_nodes(&simulation).await, [0; 0]);
+    });
+}
+
+#[test]
+fn committer_that_can_upload_log_objects_but_not_the_larger_head_is_replaced() {
+    check_replacement_of_committer(|node| StoreFaults {
+        upload_limit: Some((node, 2000)),
+        ..StoreFaults::default()
+    });
+}
+
+#[test]
+fn committer_that_is_denied_the_data_or_the_head_is_replaced() {
+    check_replacement_of_committer(|node| StoreFaults {
+        denied_requests: Some((node, |_, _, key| is_data_key(key))),
+        ..StoreFaults::default()
+    });
+    check_replacement_of_committer(|node| StoreFaults {
+        denied_requests: Some((node, |_, _, key| key.starts_with("head"))),
+        ..StoreFaults::default()
+    });
+}
+
+/// A known issue: the probe of a key only reads it, and that of a size writes under another prefix.
+#[test]
+#[should_panic(expected = "injected 403")]
+fn committer_that_is_denied_only_uploads_of_data_is_replaced() {
+    check_replacement_of_committer(|node| StoreFaults {
+        denied_requests: Some((node, |_, access, key| access == Access::Put && is_data_key(key))),
+        ..StoreFaults::default()
     });
 }
 
