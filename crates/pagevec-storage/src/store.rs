@@ -345,6 +345,11 @@ impl Store {
         self.0.scheduler.check_admission()
     }
 
+    /// Returns whether a read of a query has timed out, and no read that began after it has succeeded.
+    pub fn has_timed_out_reads(&self) -> bool {
+        self.0.scheduler.has_timed_out_reads()
+    }
+
     /// Call immediately before a query's first read round. Refuses the whole round if any of `keys` has a
     /// throttled prefix with a full queue, so that no read is spent on a query that cannot finish.
     pub fn check_read_admission(&self, keys: impl IntoIterator<Item: AsRef<str>>) -> Result<(), StoreError> {

@@ -18,10 +18,16 @@ use self::outcomes::Outcomes;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// The definition of the scenarios: 1.5 times the p99 of `baseline`, and at most 300 ms.
+const MAX_NORMAL_P99_MS: u128 = 300;
+
+/// The definition of the scenarios: 1.5 times the p99 of `baseline`, and at most [`MAX_NORMAL_P99_MS`].
+fn compute_max_normal_p99_ms(baseline: &Outcomes) -> u128 {
+    (baseline.compute_percentile_ms(99) * 3 / 2).min(MAX_NORMAL_P99_MS)
+}
+
 #[track_caller]
 fn assert_normal_service(outcomes: &Outcomes, baseline: &Outcomes) {
-    let max_p99_ms = (baseline.compute_percentile_ms(99) * 3 / 2).min(300);
+    let max_p99_ms = compute_max_normal_p99_ms(baseline);
     assert_eq!(baseline.count_failures() + outcomes.count_failures(), 0, "{baseline}\n{outcomes}");
     assert!(outcomes.compute_percentile_ms(99) <= max_p99_ms, "{baseline}\n{outcomes}");
 }

@@ -16,14 +16,35 @@ use object_store::{
 };
 use pagevec_storage::Environment;
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 pub const NORMAL_LATENCY_MS: Range<u64> = 20..80;
 /// The segments here have a few kilobytes. Each loads in the time that 60 MB take at 1 Gbit/s.
 const SEGMENT_TRANSFER_TIME: Duration = Duration::from_millis(500);
+/// On the shared link, the records of a query take about 100 KB, as with 128 dimensions.
+const RECORD_SIZE_FACTOR: u64 = 12;
 
 /// Node indexes by the key and the offset of a range.
 type RangeReaders = BTreeMap<(Path, u64), Vec<usize>>;
+
+/// The link that all query nodes share, as in the test store: a cancelled transfer keeps its slot in the queue.
+#[derive(Default)]
+pub struct SharedLink {
+    /// `None` is unlimited.
+    pub bytes_per_second: Option<f64>,
+    pub transferred_bytes: u64,
+    idle_time: Option<Instant>,
+}
+
+impl SharedLink {
+    /// Returns the end of the transfer, unless the bandwidth is unlimited.
+    fn enqueue_bytes(&mut self, byte_count: u64) -> Option<Instant> {
+        self.transferred_bytes += byte_count;
+        let duration = Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second?);
+        self.idle_time = Some(self.idle_time.max(Some(Instant::now()))? + duration);
+        self.idle_time
+    }
+}
 
 pub struct Bucket {
     objects: InMemory,
@@ -31,6 +52,7 @@ pub struct Bucket {
     pub latency_ms: Mutex<Range<u64>>,
     /// The time for which a byte of records occupies the link of its node.
     pub transfer_time_per_byte: Mutex<Duration>,
+    pub shared_link: Mutex<SharedLink>,
     /// Range reads of keys that contain one of these strings never complete.
     pub stalled_key_patterns: Mutex<Vec<String>>,
     pub segment_load_count: AtomicUsize,
@@ -46,6 +68,7 @@ impl Bucket {
             random,
             latency_ms: Mutex::new(NORMAL_LATENCY_MS),
             transfer_time_per_byte: Mutex::default(),
+            shared_link: Mutex::default(),
             stalled_key_patterns: Mutex::default(),
             segment_load_count: AtomicUsize::new(0),
             range_readers: Mutex::new(Some(BTreeMap::new())),
@@ -132,7 +155,14 @@ impl ObjectStore for StoreLink {
             }
             self.transfer_range((location.clone(), range.start), range.end - range.start).await;
         }
-        self.bucket.objects.get_opts(location, options).await
+        let scale = if location.as_ref().contains("/n-") { RECORD_SIZE_FACTOR } else { 1 };
+        let result = self.bucket.objects.get_opts(location, options).await?;
+        let byte_count = scale * (result.range.end - result.range.start);
+        let end = self.node_index.and_then(|_| self.bucket.shared_link.lock().enqueue_bytes(byte_count));
+        if let Some(end) = end {
+            sleep_until(end).await;
+        }
+        Ok(result)
     }
 
     fn delete_stream(&self, locations: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {

@@ -14,7 +14,7 @@ use pagevec_error::{Error, ErrorCode, Result};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
-use self::latency_trend::LatencyTrend;
+use self::latency_trend::{LatencyTrend, MAX_QUEUED_LATENCY};
 use crate::run_queue::RunQueueMonitor;
 use crate::search_waits::{get_search_waits, track_search};
 
@@ -140,6 +140,14 @@ impl Admission {
         .await
     }
 
+    /// Records that a read has timed out. After slow reads that is evidence, seconds before its search fails.
+    pub fn record_read_timeout(&self) {
+        let (mut state, now) = (self.state.lock(), Instant::now());
+        if state.latency_trend.has_slow_reads() {
+            state.record_read_queue(now, now);
+        }
+    }
+
     async fn wait_for_shedding(&self) -> Error {
         sleep(SHEDDING_AGE).await;
         let cause = loop {
@@ -171,6 +179,13 @@ impl State {
         self.arrival_count = 0;
     }
 
+    fn record_read_queue(&mut self, now: Instant, slow_since: Instant) {
+        self.record_evidence(now);
+        self.latency_trend.record_read_queue();
+        self.has_remote_evidence = true;
+        self.slow_since = Some(slow_since);
+    }
+
     /// Up to `min_limit` queries are spared, so that some finish even if all are slow.
     fn should_shed(&self) -> bool {
         self.limit.is_finite() && self.has_evidence(Instant::now()) && self.running_count > self.min_limit
@@ -189,18 +204,25 @@ impl State {
             }
             let is_slow = self.has_remote_evidence && 2 * interval.slow_count > interval.search_count;
             self.slow_since = is_slow.then(|| self.slow_since.unwrap_or(now));
+            if is_slow && self.latency_trend.has_slow_reads() {
+                self.latency_trend.record_read_queue();
+            }
         }
         if !has_failed {
             self.last_success = Some(now);
-            if latency < TARGET_LATENCY {
+            if self.limit < SMALL_CLUSTER_MIN_LIMIT as f64
+                && latency <= MAX_QUEUED_LATENCY
+                && self.latency_trend.is_recovering(read_latency)
+            {
+                // A stall of the store leaves a limit of 1, and a queue of reads that recurs is noticed at once.
+                self.limit += 1.0;
+            } else if latency < TARGET_LATENCY {
                 // Doubling alone would leave a small limit within the variation of random arrivals for seconds.
                 self.limit += 1.0 / self.limit;
             }
         } else if read_latency >= SHEDDING_AGE && self.last_success < Some(now - read_latency) {
             // While all reads time out, lifting the limit gains no success. The next search may take as long to fail.
-            self.record_evidence(now);
-            self.has_remote_evidence = true;
-            self.slow_since = Some(now + latency);
+            self.record_read_queue(now, now + latency);
         }
     }
 
@@ -209,7 +231,8 @@ impl State {
         self.arrival_count = self.arrival_count.saturating_add(1);
         self.finished_count *= (-elapsed.div_duration_f64(TARGET_LATENCY)).exp();
         if self.slow_since.take_if(|start| now - *start >= DRAIN_TIMEOUT).is_some() {
-            (self.last_evidence, self.latency_trend) = (None, LatencyTrend::default());
+            self.last_evidence = None;
+            self.latency_trend.accept_read_latency();
         }
         if has_local_queue || self.has_evidence(now) && 2.0 * self.running_count as f64 > self.limit {
             self.record_evidence(now);
@@ -221,7 +244,10 @@ impl State {
         } else {
             self.limit * elapsed.div_duration_f64(DOUBLING_DURATION).exp2()
         };
-        self.limit = limit.max(self.finished_count).max(self.min_limit as f64);
+        // A link to the store may carry fewer than `min_limit` queries per node.
+        let is_draining_reads = self.slow_since.is_some() && self.latency_trend.has_read_queue();
+        let min_limit = if is_draining_reads { 1 } else { self.min_limit };
+        self.limit = limit.max(self.finished_count).max(min_limit as f64);
     }
 }
 

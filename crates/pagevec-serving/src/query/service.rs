@@ -48,6 +48,9 @@ impl QueryService {
     /// Admits one query, or refuses it because the node or the store is overloaded.
     pub fn admit_query(&self) -> Result<QueryPermit> {
         self.store.check_admission()?;
+        if self.store.has_timed_out_reads() {
+            self.admission.record_read_timeout();
+        }
         self.admission.admit_query(&self.cluster)
     }
 

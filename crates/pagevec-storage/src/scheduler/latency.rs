@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tokio::time::Instant;
+
 use crate::{HedgePolicy, LatencyTracker};
 
 const HEDGE_POLICY: HedgePolicy = HedgePolicy {
@@ -15,7 +17,11 @@ const BYTES_PER_SECOND: f64 = 90e6;
 
 /// Tracks the latency of store requests, less the transfer time of their bodies.
 #[derive(Default)]
-pub(super) struct TransferLatencyTracker(LatencyTracker);
+pub(super) struct TransferLatencyTracker {
+    latency: LatencyTracker,
+    /// When a request first exceeded its hedge delay, unless an attempt has ended within its own since.
+    overdue_since: Option<Instant>,
+}
 
 fn estimate_transfer_time(byte_count: u64) -> Duration {
     Duration::from_secs_f64(byte_count as f64 / BYTES_PER_SECOND)
@@ -23,11 +29,21 @@ fn estimate_transfer_time(byte_count: u64) -> Duration {
 
 impl TransferLatencyTracker {
     pub fn get_hedge_delay(&self, byte_count: u64) -> Duration {
-        self.0.compute_hedge_delay(&HEDGE_POLICY)
+        self.latency.compute_hedge_delay(&HEDGE_POLICY)
             + estimate_transfer_time(byte_count).mul_f64(HEDGE_POLICY.latency_multiplier)
     }
 
     pub fn record_latency(&mut self, latency: Duration, byte_count: u64) {
-        self.0.record_latency(latency.saturating_sub(estimate_transfer_time(byte_count)));
+        self.latency.record_latency(latency.saturating_sub(estimate_transfer_time(byte_count)));
+    }
+
+    pub fn record_timely_attempt(&mut self) {
+        self.overdue_since = None;
+    }
+
+    /// Records that the request that began at `start` has exceeded its hedge delay. Returns whether all attempts have
+    /// been late since before `start`. A hedge would then be late too, and lengthen the queue of a saturated link.
+    pub fn record_overdue_request(&mut self, start: Instant) -> bool {
+        *self.overdue_since.get_or_insert_with(Instant::now) < start
     }
 }

@@ -46,6 +46,10 @@ struct State {
     write_latency: TransferLatencyTracker,
     retry_budget: Budget,
     hedge_budget: Budget,
+    /// The latest start of a read that has succeeded.
+    last_successful_read_start: Option<Instant>,
+    /// The latest start of a query's read that has timed out.
+    last_timed_out_read_start: Option<Instant>,
 }
 
 impl State {
@@ -63,6 +67,8 @@ impl Scheduler {
             write_latency: TransferLatencyTracker::default(),
             retry_budget: Budget::new(0.5, 100.0),
             hedge_budget: Budget::new(0.1, 20.0),
+            last_successful_read_start: None,
+            last_timed_out_read_start: None,
         };
         Self {
             environment,
@@ -172,7 +178,7 @@ impl Scheduler {
             self.state.lock().select_latency_tracker(request).get_hedge_delay(request.byte_count);
         let trigger = async {
             sleep_until(start + hedge_delay).await;
-            if !self.try_start_hedge(request) {
+            if !self.try_start_hedge(request, start) {
                 std::future::pending().await
             }
         };
@@ -187,9 +193,10 @@ impl Scheduler {
         result
     }
 
-    fn try_start_hedge(&self, request: &Request) -> bool {
+    fn try_start_hedge(&self, request: &Request, start: Instant) -> bool {
         let mut state = self.state.lock();
-        let is_allowed = !state.rate_limits.get_or_insert(request, Instant::now()).is_active()
+        let is_allowed = !state.select_latency_tracker(request).record_overdue_request(start)
+            && !state.rate_limits.get_or_insert(request, Instant::now()).is_active()
             && state.hedge_budget.try_spend();
         self.telemetry.hedges.increment(is_allowed.into());
         is_allowed
@@ -201,7 +208,7 @@ impl Scheduler {
         attempt: impl Future<Output = Result<T, StoreError>>,
     ) -> Result<T, StoreError> {
         self.telemetry.record_attempt(request);
-        let attempt_timeout = request.compute_attempt_timeout();
+        let (start, attempt_timeout) = (Instant::now(), request.compute_attempt_timeout());
         let result = timeout(attempt_timeout, attempt).await.unwrap_or_else(|_| {
             Err(StoreError::Unavailable { message: format!("{request} timed out after {attempt_timeout:?}") })
         });
@@ -214,17 +221,32 @@ impl Scheduler {
                 self.telemetry.throttled_attempts.increment(1);
             }
             Err(StoreError::Unavailable { .. }) => {
+                if request.priority == Priority::Query && now - start >= attempt_timeout {
+                    state.last_timed_out_read_start = state.last_timed_out_read_start.max(Some(start));
+                }
                 state.admission.record_failure(now);
                 self.telemetry.failed_attempts.increment(1);
             }
             _ => {
                 state.rate_limits.get_or_insert(request, now).record_response(now, false);
+                let tracker = state.select_latency_tracker(request);
+                if now - start <= tracker.get_hedge_delay(request.byte_count) {
+                    tracker.record_timely_attempt();
+                }
+                if request.operation == Operation::Get {
+                    state.last_successful_read_start = state.last_successful_read_start.max(Some(start));
+                }
                 state.admission.record_success();
                 state.retry_budget.record_success();
                 state.hedge_budget.record_success();
             }
         }
         result
+    }
+
+    pub fn has_timed_out_reads(&self) -> bool {
+        let state = self.state.lock();
+        state.last_timed_out_read_start > state.last_successful_read_start
     }
 
     pub fn check_admission(&self) -> Result<(), StoreError> {

@@ -171,6 +171,25 @@ async fn hedges_stay_within_their_budget_when_most_reads_are_slow() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn reads_are_not_hedged_while_all_attempts_are_late() {
+    let (scheduler, attempt_count) = (Scheduler::new(Environment::simulated(1)), Mutex::new(0));
+    let count_attempts = async |latency_ms| {
+        let request =
+            Request { operation: Operation::Get, key: "0/part", byte_count: 1, priority: Priority::Query };
+        let attempt = || async {
+            *attempt_count.lock() += 1;
+            sleep(Duration::from_millis(latency_ms)).await;
+            Ok(())
+        };
+        scheduler.execute(request, attempt).await.unwrap();
+        std::mem::take(&mut *attempt_count.lock())
+    };
+    for (latency_ms, expected_count) in [(500, 2), (500, 1), (500, 1), (50, 1), (500, 2)] {
+        assert_eq!(count_attempts(latency_ms).await, expected_count);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn throttling_at_half_the_demand_keeps_goodput_and_recovers() {
     for (node_count, prefix_count) in [(1, 32), (10, 32), (40, 32), (10, 1), (40, 4)] {
         let allowed_query_rate = 1000.0;

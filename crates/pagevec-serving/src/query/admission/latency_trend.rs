@@ -8,16 +8,23 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::TARGET_LATENCY;
+
 /// An interval has at least this duration and this number of searches.
 const MIN_INTERVAL_DURATION: Duration = Duration::from_millis(100);
 const MIN_INTERVAL_SEARCH_COUNT: u32 = 5;
+/// An interval of this duration ends with fewer searches. Otherwise the reads of a node with a few queries per second
+/// would time out before it has seen them grow.
+const MAX_INTERVAL_DURATION: Duration = Duration::from_millis(400);
 /// A search that takes longer is slow.
-const MAX_QUEUED_LATENCY: Duration = Duration::from_millis(450);
+pub const MAX_QUEUED_LATENCY: Duration = Duration::from_millis(450);
 /// Refusals by replicas and timeouts concern every search once this many in a row were slow.
 const MIN_SLOW_STREAK_LENGTH: u32 = 32;
 const HISTORY_DURATION: Duration = Duration::from_secs(10);
 /// Reads are queued if their latency has grown by this much, and by a quarter, beyond its largest step.
 const MAX_UNQUEUED_GROWTH: Duration = Duration::from_millis(300);
+/// For this long after a queue of reads has drained, slow reads are evidence without a growth.
+const RECURRENCE_PERIOD: Duration = Duration::from_secs(30);
 
 /// The searches of one interval.
 #[derive(Default)]
@@ -35,6 +42,14 @@ pub struct LatencyTrend {
     history: VecDeque<(Instant, Duration)>,
     interval: Interval,
     slow_streak_length: u32,
+    /// Whether reads have been slow under a limit, and not fast since.
+    has_read_queue: bool,
+    /// The lowest entry of `history` when `has_read_queue` began, other than as a recurrence.
+    unqueued_latency: Duration,
+    /// When `has_read_queue` last ended.
+    drained_at: Option<Instant>,
+    /// The entry of `history` whose latency refusals have not lowered.
+    accepted: Option<(Instant, Duration)>,
 }
 
 impl LatencyTrend {
@@ -52,8 +67,9 @@ impl LatencyTrend {
         self.slow_streak_length = if is_slow { self.slow_streak_length.saturating_add(1) } else { 0 };
         interval.slow_count += u32::from(is_slow);
         interval.failed_count += u32::from(has_failed);
-        if interval.search_count < MIN_INTERVAL_SEARCH_COUNT
-            || self.history.back().is_some_and(|&(end, _)| now - end < MIN_INTERVAL_DURATION)
+        let duration = self.history.back().map(|&(end, _)| now - end);
+        if interval.search_count < MIN_INTERVAL_SEARCH_COUNT && duration < Some(MAX_INTERVAL_DURATION)
+            || duration.is_some_and(|duration| duration < MIN_INTERVAL_DURATION)
         {
             return None;
         }
@@ -63,8 +79,53 @@ impl LatencyTrend {
         self.history.push_back((now, quartile));
         let interval = std::mem::take(&mut self.interval);
         let has_full_queue = interval.failed_count > 0 && self.slow_streak_length >= MIN_SLOW_STREAK_LENGTH;
-        let has_growing_queue = interval.slow_count == interval.search_count && self.has_read_latency_grown();
-        Some((interval, has_full_queue || has_growing_queue))
+        if self.has_read_queue && self.is_unqueued(quartile) {
+            (self.has_read_queue, self.drained_at, self.accepted) = (false, Some(now), None);
+        }
+        let has_growing_queue = self.slow_streak_length
+            >= interval.search_count.max(MIN_INTERVAL_SEARCH_COUNT)
+            && self.has_read_latency_grown();
+        let has_recurring_queue = self.has_slow_reads() && self.has_drained_recently();
+        let is_accepted = (self.accepted)
+            .is_some_and(|(end, latency)| now - end < RECURRENCE_PERIOD && quartile <= latency * 5 / 4);
+        Some((interval, has_full_queue || (has_growing_queue || has_recurring_queue) && !is_accepted))
+    }
+
+    /// Returns whether three quarters of the reads of the last interval were slow.
+    pub fn has_slow_reads(&self) -> bool {
+        self.history.back().is_some_and(|&(_, latency)| latency > MAX_QUEUED_LATENCY)
+    }
+
+    /// Records that reads are slow while a limit is in force.
+    pub fn record_read_queue(&mut self) {
+        if !self.has_read_queue && !self.has_drained_recently() {
+            self.unqueued_latency =
+                self.history.iter().map(|&(_, latency)| latency).min().unwrap_or_default();
+        }
+        self.has_read_queue = true;
+    }
+
+    pub fn has_read_queue(&self) -> bool {
+        self.has_read_queue
+    }
+
+    /// Returns whether a queue of reads has drained recently, and a search with `read_latency` has met no new one.
+    pub fn is_recovering(&self, read_latency: Duration) -> bool {
+        self.has_drained_recently() && self.is_unqueued(read_latency)
+    }
+
+    fn is_unqueued(&self, read_latency: Duration) -> bool {
+        read_latency < (self.unqueued_latency * 3 / 2).clamp(TARGET_LATENCY, MAX_QUEUED_LATENCY)
+    }
+
+    fn has_drained_recently(&self) -> bool {
+        self.drained_at.is_some_and(|time| time.elapsed() < RECURRENCE_PERIOD)
+    }
+
+    /// Makes only a further growth evidence. The history stays, because other nodes may have kept a queue from draining.
+    pub fn accept_read_latency(&mut self) {
+        (self.interval, self.slow_streak_length, self.has_read_queue) = Default::default();
+        self.accepted = self.history.back().copied();
     }
 
     fn has_read_latency_grown(&self) -> bool {
