@@ -72,3 +72,15 @@ async fn no_successful_query_takes_a_second_while_a_tenth_of_the_nodes_is_replac
     let (outcomes, ()) = tokio::join!(biased; fleet.send_queries(RATE_PER_NODE * node_count, 12), joins);
     assert_every_second_meets_the_limit(&outcomes.await);
 }
+
+/// A known issue: only its assigned nodes load a segment, and they keep it until their heartbeats expire.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "queries fail until the silent replicas expire")]
+async fn queries_succeed_within_seconds_while_all_replicas_of_a_segment_are_silent() {
+    let fleet = Fleet::start(8, Traffic::Uniform).await;
+    fleet.bucket.find_only_replicas(2).into_iter().for_each(|index| fleet.lose_machine(index));
+    let outcomes = fleet.send_queries(8 * RATE_PER_NODE, EXPIRY_SECONDS + 2).await.await;
+    assert_eq!(outcomes.select_seconds(EXPIRY_SECONDS..).count_failures(), 0, "{outcomes}");
+    let failure_count = outcomes.select_seconds(RELOAD_SECONDS..).count_failures();
+    assert_eq!(failure_count, 0, "queries fail until the silent replicas expire: {outcomes}");
+}

@@ -325,3 +325,25 @@ async fn a_namespace_of_few_segments_gains_its_second_replica_when_nodes_are_add
         fleet.stop_nodes((0..3).chain([INDEXER_INDEX]));
     }
 }
+
+/// A known issue: while the indexer publishes, small nodes load the same segments thousands of times in the background.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "segments are reloaded")]
+async fn growth_to_the_capacity_loads_each_segment_a_few_times() {
+    const STEP_ROW_COUNT: u64 = 2000;
+    let mut row_count = 8 * STEP_ROW_COUNT;
+    let fleet = start_fleet(6, 400_000, row_count, 8000).await;
+    let initial_load_count = fleet.sum_counter(ALL_LOADS);
+    while get_capacity_ratio(&fleet) < 0.95 {
+        let load_count = fleet.sum_counter(ALL_LOADS);
+        fleet.flush_rows(row_count..row_count + STEP_ROW_COUNT).await;
+        fleet.wait_for_rebalancing().await;
+        row_count += STEP_ROW_COUNT;
+        let (count, ratio) = (fleet.sum_counter(ALL_LOADS) - load_count, get_capacity_ratio(&fleet));
+        println!("{count} loads at {ratio:.2} of the capacity, {initial_load_count} for the import");
+        assert!(
+            count <= 10.0 * initial_load_count,
+            "segments are reloaded: {count} loads at {ratio:.2} of the capacity"
+        );
+    }
+}

@@ -472,6 +472,21 @@ async fn a_lost_run_that_a_peer_holds_keeps_no_joining_node_unready() {
     assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
 }
 
+/// A known issue: placement ignores which segments a node could load, and nodes get them only from the store.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the last holder has released a lost segment")]
+async fn the_segments_of_a_lost_object_stay_available_after_a_node_has_joined() {
+    let fixture = Fixture::new(2.0, 1).await;
+    let nodes = fixture.start_warm_nodes(1).await;
+    let keys = RUNS[0].parts.keys().map(|&part| format_part_key(NAMESPACE, 1, part)).collect();
+    fixture.store.delete(keys).await.unwrap();
+    let expected = nodes[0].search(0, Strategy::Exhaustive).await.unwrap();
+    let _joined_node = fixture.start_node(1, Role::Query).await;
+    sleep(Duration::from_secs(60)).await;
+    let result = nodes[0].search(0, Strategy::Exhaustive).await;
+    assert_eq!(result.expect("the last holder has released a lost segment"), expected);
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_exhaustive_search_fails_soon_after_all_replicas_fall_silent() {
     let fixture = Fixture::new(2.0, 2).await;
