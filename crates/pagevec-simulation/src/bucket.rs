@@ -61,6 +61,8 @@ pub struct StoreFaults {
     pub write_only_node: Option<usize>,
     /// A node, and those of its requests that fail with 403.
     pub denied_requests: Option<(usize, RequestFilter)>,
+    /// A node, and the size in bytes above which its downloads are always damaged.
+    pub intact_download_limit: Option<(usize, usize)>,
     /// A node, and the size in bytes above which its uploads fail.
     pub upload_limit: Option<(usize, usize)>,
 }
@@ -257,9 +259,11 @@ impl Bucket {
         Some(receiver)
     }
 
-    /// Returns `bytes`, with one bit inverted at the corruption rate.
-    pub fn transmit(&self, bytes: Bytes) -> Bytes {
-        if bytes.is_empty() || !self.random.draw_bool(self.faults.lock().corruption_rate) {
+    /// Returns `bytes`, with one bit inverted at the corruption rate, or above the `intact_download_limit` of `node`.
+    pub fn transmit(&self, node: usize, bytes: Bytes) -> Bytes {
+        let limit = self.faults.lock().intact_download_limit;
+        let exceeds_limit = limit.is_some_and(|(index, max_bytes)| index == node && bytes.len() > max_bytes);
+        if bytes.is_empty() || !exceeds_limit && !self.random.draw_bool(self.faults.lock().corruption_rate) {
             return bytes;
         }
         let mut corrupted = bytes.to_vec();

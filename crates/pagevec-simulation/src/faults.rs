@@ -168,6 +168,7 @@ impl Simulation {
         StoreFaults {
             write_only_node: None,
             denied_requests: None,
+            intact_download_limit: None,
             upload_limit: None,
             response_delay: Duration::ZERO,
             error_rate: draw_rate(),

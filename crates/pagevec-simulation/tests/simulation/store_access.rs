@@ -361,6 +361,23 @@ fn committer_that_is_denied_only_uploads_of_data_is_replaced() {
     });
 }
 
+/// A known issue: a failed checksum starts no probe, and a probe does not compare the bytes that it reads.
+#[test]
+#[should_panic(expected = "no other indexer has flushed the log")]
+fn leading_indexer_whose_large_downloads_are_damaged_is_replaced() {
+    run_scenario(Topology::default(), async |simulation| {
+        let (leader, ()) = futures::join!(find_leader(&simulation), index_rows(&simulation, 0, 0..20));
+        sleep(Duration::from_secs(60)).await;
+        simulation.set_store_faults(StoreFaults {
+            intact_download_limit: Some((leader, 100)),
+            ..StoreFaults::default()
+        });
+        upsert_rows(&simulation, 0, 40..60).await;
+        sleep(Duration::from_secs(100)).await;
+        assert!(simulation.get_head(NAME).log.is_empty(), "no other indexer has flushed the log");
+    });
+}
+
 #[test]
 fn namespace_that_no_node_can_read_keeps_no_node_unready() {
     run_scenario(Topology::default(), async |simulation| {
