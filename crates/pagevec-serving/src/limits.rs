@@ -84,16 +84,14 @@ impl Default for Limits {
 /// Bounds on the idempotency records of one namespace.
 #[derive(Clone, Debug)]
 pub struct IdempotencyLimits {
-    /// How long committers must have known an archive, by their monotonic clocks, before one drops it.
+    /// How long committers must have known an archive, by their monotonic clocks, before one drops it. A keyless retry
+    /// fails if a record that is younger than this has been evicted.
     pub retention: Duration,
-    /// A retry fails if a record that is younger than this has been evicted. It covers the SDKs' default of four
-    /// retries, each after a timeout of 60 s.
-    pub retry_window: Duration,
     /// Number of records at which those in the head object move to an archive.
     pub max_inline_record_count: usize,
     /// Number of records at which an archive is no longer extended.
     pub max_archive_record_count: usize,
-    /// Number of archives of keyless records above which the oldest is evicted.
+    /// Number of archives of keyless records that are never evicted. Further ones use the capacity that keys leave.
     pub max_archive_count: usize,
     /// Number of unexpired archives of keyed records at which new keys are refused. A committer with little memory
     /// lowers it, but not below `max_archive_count`.
@@ -104,7 +102,6 @@ impl Default for IdempotencyLimits {
     fn default() -> Self {
         Self {
             retention: Duration::from_secs(3600),
-            retry_window: Duration::from_secs(300),
             max_inline_record_count: 256,
             max_archive_record_count: 16_384,
             max_archive_count: 64,

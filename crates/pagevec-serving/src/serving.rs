@@ -163,7 +163,7 @@ impl Serving {
             head_reader: head_reader.clone(),
             snapshot_cache: snapshot_cache.clone(),
             query_service: query_service.clone(),
-            retry_window: limits.idempotency.retry_window,
+            retry_window: limits.idempotency.retention,
         };
         let commit_client = Arc::new(CommitClient {
             sender: CommitSender::new(cluster.clone(), limits.max_inline_write_bytes),

@@ -70,7 +70,9 @@ async fn control_operations_have_a_bounded_reserve_of_keys() {
 
 #[tokio::test(start_paused = true)]
 async fn archives_of_format_3_leave_a_small_committer_its_capacity() {
-    let mut deployment = Deployment::start().await;
+    // Format 3 kept only `max_archive_count` archives.
+    let mut deployment =
+        Deployment::start_with_config(|config| config.limits.idempotency.max_keyed_archive_count = 0).await;
     deployment.node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
     deployment.send_unrelated_writes(1000..1100).await;
     // With archives of this size, the memory limits the capacity to `max_archive_count`.

@@ -23,7 +23,6 @@ use tokio::time::sleep;
 const NAME: &str = "documents";
 const LIMITS: IdempotencyLimits = IdempotencyLimits {
     retention: Duration::from_secs(600),
-    retry_window: Duration::from_secs(100),
     max_inline_record_count: 4,
     max_archive_record_count: 8,
     max_archive_count: 4,
@@ -322,14 +321,30 @@ async fn the_retry_of_a_refused_write_commits_unless_recent_records_were_evicted
         deployment.send_write(create_upsert(id..id + 1, 1.0), deployment.create_identity(None, id, true))
     };
     send_retry(1).await.unwrap();
-    deployment.send_unrelated_writes(1000..1025).await;
+    deployment.send_unrelated_writes(1000..1065).await;
     send_retry(2).await.unwrap();
     deployment.send_unrelated_writes(2000..2025).await;
-    assert_eq!(deployment.list_archive_keys().await.len(), LIMITS.max_archive_count);
+    assert_eq!(
+        deployment.list_archive_keys().await.len(),
+        LIMITS.max_archive_count + LIMITS.max_keyed_archive_count
+    );
     assert_eq!(send_retry(1).await, Err(ErrorCode::OutcomeUnknown));
-    sleep(LIMITS.retry_window).await;
+    sleep(LIMITS.retention).await;
     send_retry(3).await.unwrap();
     assert_eq!(deployment.count_rows().await, 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_retry_whose_record_was_evicted_keeps_a_delete() {
+    let deployment = Deployment::start().await;
+    let send_upsert = |is_retry| {
+        deployment.send_write(create_upsert(1..2, 1.0), deployment.create_identity(None, 1, is_retry))
+    };
+    send_upsert(false).await.unwrap();
+    deployment.node.write(NAME, create_delete(1)).await.unwrap();
+    deployment.send_unrelated_writes(1000..1100).await;
+    sleep(LIMITS.retention - Duration::from_secs(30)).await;
+    assert_eq!((send_upsert(true).await, deployment.count_rows().await), (Err(ErrorCode::OutcomeUnknown), 0));
 }
 
 #[tokio::test(start_paused = true)]

@@ -139,8 +139,17 @@ impl IdempotencyStore {
         let archives = self.load_archives(namespace, &archives).await?;
         let records = (archives.iter().flat_map(|archive| archive.find_records(lookup_hash)))
             .chain(inline.records.iter().filter(|record| record.lookup_hash == lookup_hash));
-        let window_start_ms = identity.arrival_time_ms.saturating_sub(limits.retry_window.as_millis() as u64);
+        let window_start_ms = identity.arrival_time_ms.saturating_sub(limits.retention.as_millis() as u64);
         Ok(classify_attempt(identity, records, inline.evicted_through_ms >= Some(window_start_ms)))
+    }
+
+    fn get_max_keyed_archive_count(&self) -> usize {
+        let limits = &self.limits;
+        let archive_bytes = limits.max_archive_record_count * size_of::<IdempotencyRecord>();
+        let memory_bytes = self.page_loader.cache.get_usage().capacity_bytes / KEYED_MEMORY_DIVISOR;
+        (memory_bytes as usize / archive_bytes)
+            .max(limits.max_archive_count)
+            .min(limits.max_keyed_archive_count)
     }
 
     /// Fails if the successor of `base` has no capacity for a new key. No key is dropped before its retention ends.
@@ -152,11 +161,7 @@ impl IdempotencyStore {
         is_control: bool,
     ) -> Result<()> {
         let limits = &self.limits;
-        let archive_bytes = limits.max_archive_record_count * size_of::<IdempotencyRecord>();
-        let memory_bytes = self.page_loader.cache.get_usage().capacity_bytes / KEYED_MEMORY_DIVISOR;
-        let max_count = (memory_bytes as usize / archive_bytes)
-            .max(limits.max_archive_count)
-            .min(limits.max_keyed_archive_count);
+        let max_count = self.get_max_keyed_archive_count();
         let get_remaining_time =
             |archive: &IdempotencyArchive| self.get_remaining_retention(namespace, archive.id);
         let archives = Vec::from_iter(
@@ -280,7 +285,8 @@ impl IdempotencyStore {
         }
         let is_keyless = |archive: &IdempotencyArchive| !archive.may_hold_records(true);
         let keyless_count = archives.iter().filter(|archive| is_keyless(archive)).count();
-        let excess_count = keyless_count.saturating_sub(limits.max_archive_count);
+        let unused_count = self.get_max_keyed_archive_count().saturating_sub(archives.len() - keyless_count);
+        let excess_count = keyless_count.saturating_sub(limits.max_archive_count + unused_count);
         for evicted in archives.extract_if(.., |archive| is_keyless(archive)).take(excess_count) {
             inline.evicted_through_ms = inline.evicted_through_ms.max(Some(evicted.time_ms));
         }
