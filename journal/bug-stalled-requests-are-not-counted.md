@@ -13,7 +13,8 @@ The peaks were then 527 and 832 MiB, in one run each of a debug build.
 
 **Cost.** Thousands of stalled requests delay others of over 16 KiB, by calculation 2 s per 1,024.
 
-**Remaining.** Each of up to 32,768 connections can hold 8 KiB of headers and 16 KiB of a body without a permit.
+**Remaining.** Each of up to 32,768 connections can hold 8 KiB of headers and 16 KiB of a body without a permit. 800 of them took 44 MiB. Permits for those would let
+stalled connections delay ordinary queries. `test_connections_that_stall_in_small_bodies_stay_within_the_headroom` is an expected failure.
 
 **Tests.** `large_headers_wait_for_a_permit_and_evict_stalled_headers`, `a_body_grows_only_a_counted_buffer`,
 `stalled_bodies_without_a_reservation_are_evicted_only_beyond_their_limit`.

@@ -1,8 +1,9 @@
-"""Memory that idle connections retain."""
+"""Memory that idle and stalled connections retain."""
 
 import contextlib
 import http.client
 
+import pytest
 from local_cluster import SETUP_TIMEOUT_S, build_upserts, poll_condition
 
 
@@ -30,4 +31,29 @@ def test_idle_connections_release_the_buffers_of_large_headers(cluster):
         if not poll_condition(lambda: node.read_memory_mib() - initial_mib <= limit_mib, 5):
             raise IdleConnectionsRetainedBuffers(
                 f"{connection_count} idle connections retain {node.read_memory_mib() - initial_mib} MiB"
+            )
+
+
+class StalledBodiesExceededHeadroom(Exception):
+    pass
+
+
+@pytest.mark.xfail(raises=StalledBodiesExceededHeadroom, strict=True)
+def test_connections_that_stall_in_small_bodies_stay_within_the_headroom(cluster):
+    """Allows each connection its share of 1 GiB at the limit of 32,768 connections."""
+    connection_count = 800
+    limit_mib = 1024 * connection_count / 32_768
+    node = cluster.start_node("query", memory_mib=128)
+    node.write_rows(build_upserts([0], [[1, 2]]))
+    node.count_rows()
+    initial_mib = node.read_memory_mib()
+    headers = {"content-type": "application/json", "content-length": "16001", "cookie": "x" * 7000}
+    with contextlib.ExitStack() as connections:
+        for _ in range(connection_count):
+            connection = http.client.HTTPConnection("127.0.0.1", node.port, timeout=SETUP_TIMEOUT_S)
+            connections.callback(connection.close)
+            connection.request("POST", "/v2/namespaces/docs/query", b" " * 16_000, headers)
+        if poll_condition(lambda: node.read_memory_mib() - initial_mib > limit_mib, 30):
+            raise StalledBodiesExceededHeadroom(
+                f"{connection_count} stalled connections hold {node.read_memory_mib() - initial_mib} MiB"
             )
