@@ -9,7 +9,7 @@
 **Fix.** The sender first acquires a lease on the memory, and renews it every 500 ms until the reply. It expires 2 s after the last renewal. The lease also
 tracks the base version.
 
-**Cost.** Two new calls, and one more round trip in that case. A committer of an earlier build lacks them, and gets the write as before. So the protocol version is unchanged.
+**Cost.** Two new calls, and one more round trip in that case.
 
 **Tests.** `node_that_accepts_no_connection_sends_a_large_write_once_and_into_reserved_memory`, `lease_of_a_silent_sender_expires`,
 `lease_lasts_for_a_transfer_of_several_seconds`.

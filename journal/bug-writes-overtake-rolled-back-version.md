@@ -9,8 +9,7 @@
 
 **Fix.** A node lists the artifacts and reads the marker before its first commit to a namespace, beside the upload of the log object.
 
-**Still open.** Queries serve the older version until that write. A node that has committed before does not list again, so it misses the rollback of
-another committer's versions that it has not seen. Only a listing before every commit would find that: 33 more requests per write.
+That covers neither queries nor later commits, for which [the marker now has the version of each write](bug-rollback-of-both-objects-loses-one-write.md).
 
 **Cost.** 32 LISTs and one GET for the first commit after a node opens a namespace.
 

@@ -3,8 +3,9 @@
 //! A marker is stored before the first copy of a head, and never deleted. Namespaces of format 1 have none, so a
 //! missing marker counts only after [`backfill_creation_markers`] has completed once.
 //!
-//! It holds a published version, or is empty. Garbage collection stores it again before it deletes the artifacts
-//! whose epochs prove that version. A delayed PUT can lower the version, which only makes it prove less.
+//! It holds a published version, or is empty. A committer stores it beside the head for each change by a client, and
+//! garbage collection raises it before it deletes the artifacts whose epochs prove that version. A failed or delayed
+//! PUT can leave a lower version, which only makes it prove less.
 
 use std::collections::BTreeSet;
 
@@ -34,7 +35,7 @@ pub async fn write_creation_marker(store: &Store, namespace: &str, version: u64)
 }
 
 /// Returns the version in the marker of `namespace`, or 0 if the marker is missing, empty or corrupt.
-pub(crate) async fn read_marker_version(store: &Store, namespace: &str) -> Result<u64, StoreError> {
+pub async fn read_marker_version(store: &Store, namespace: &str) -> Result<u64, StoreError> {
     let decode = |key: &str, bytes: &[u8]| if bytes.is_empty() { Ok(0) } else { unseal(key, bytes) };
     let (version, _) = read_replaceable(store, &format_marker_key(namespace), Priority::Head, decode).await?;
     Ok(version.unwrap_or(0))

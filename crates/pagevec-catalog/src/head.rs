@@ -79,6 +79,9 @@ pub struct Head<S, I> {
     /// are listed once more before their erasure deadline. `None` after that listing.
     #[serde(default)]
     pub discarded_at_ms: Option<u64>,
+    /// Wall-clock time since which garbage collection has been failing.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub collection_failure_ms: Option<u64>,
     /// The idempotency records that have left the head object, oldest first.
     #[serde(default)]
     pub idempotency_archives: Vec<IdempotencyArchive>,
@@ -326,6 +329,7 @@ impl<S, I> Default for Head<S, I> {
             maintenance_due_ms: None,
             log_only_until_ms: None,
             unlisted_since_ms: None,
+            collection_failure_ms: None,
             discarded_at_ms: None,
             idempotency_archives: Vec::new(),
             deleted_at_ms: None,

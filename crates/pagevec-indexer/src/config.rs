@@ -106,7 +106,7 @@ impl IndexerConfig {
 
     /// Returns the age of a delete by which the rewrite of its run is due. The other half of the deadline is for
     /// the rewrite and the collection.
-    pub(crate) fn get_erasure_delay_ms(&self) -> u64 {
+    pub fn get_erasure_delay_ms(&self) -> u64 {
         self.erasure_deadline.as_millis() as u64 / 2
     }
 }

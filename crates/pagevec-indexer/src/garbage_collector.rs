@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_catalog::{
-    ArtifactId, GarbageCollector, ListingStatistics, PinCache, Retained, write_creation_marker,
+    ArtifactId, GarbageCollector, ListingStatistics, PinCache, Retained, read_marker_version,
+    write_creation_marker,
 };
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_serving::Control;
@@ -74,6 +75,8 @@ struct PassState {
     pins: PinCache,
     /// The id of each job that retained objects in the last pass, and the version through which those are erased.
     job_versions: Vec<(u64, u64)>,
+    /// Number of objects that the last pass deleted.
+    deleted_count: usize,
 }
 
 /// The progress of a listing, and of the deletion of all garbage that it finds.
@@ -104,6 +107,8 @@ pub struct GcSchedule {
     /// The next value of [`Head::unlisted_since_ms`]. `None` once the term has to end with a listing.
     unlisted_since_ms: Option<u64>,
     full_collection: Option<FullCollection>,
+    /// The next value of [`Head::collection_failure_ms`].
+    failure_ms: Option<u64>,
 }
 
 impl GcSchedule {
@@ -131,6 +136,7 @@ impl GcSchedule {
             min_listing_time: now,
             last_listing: None,
             full_collection: None,
+            failure_ms: head.collection_failure_ms,
             unlisted_since_ms: (cause == TermCause::Writes && !is_listing_due).then_some(first_write_ms),
         }
     }
@@ -167,6 +173,10 @@ impl GcSchedule {
 
     pub fn get_unlisted_since_ms(&self) -> Option<u64> {
         self.unlisted_since_ms
+    }
+
+    pub fn get_failure_ms(&self) -> Option<u64> {
+        self.failure_ms
     }
 
     fn is_listed_at(&self, version: u64) -> bool {
@@ -267,9 +277,16 @@ impl GcSchedule {
         if pass.result.is_err() {
             // Only a later listing finds what this pass has missed.
             self.request_listing();
+            self.failure_ms.get_or_insert(self.term.catalog.store.get_environment().get_unix_time_ms());
         } else if let Ok(Some(listing)) = pass.result {
             self.last_listing = Some((pass.position, listing));
             self.min_listing_time = now + LISTING_INTERVAL_PER_OBJECT * listing.kept_count as u32;
+        }
+        // A pass also succeeds while all garbage is in its grace period.
+        let has_collected =
+            pass.state.deleted_count > 0 || pass.state.collector.list_retirement_times().next().is_none();
+        if pass.result.is_ok() && self.last_listing.is_some() && has_collected {
+            self.failure_ms = None;
         }
         match self.full_collection {
             Some(FullCollection::Listing) if matches!(pass.result, Ok(Some(_))) => {
@@ -293,6 +310,7 @@ impl PassState {
         is_in_progress: impl Fn(ArtifactId) -> bool,
     ) -> Result<Option<ListingStatistics>> {
         let (store, name) = (&term.catalog.store, &term.namespace.name);
+        self.deleted_count = 0;
         self.job_versions = self.pins.resolve_pins(store, name, &mut retained, find_erased_version).await?;
         // The epoch of an import has its parts, and the log objects of the swaps that lost to its registration.
         self.job_versions.extend(retained.get_job_ids().iter().map(|&job_id| (job_id, job_id - 1)));
@@ -313,9 +331,11 @@ impl PassState {
                 if read_stored_head(term, retained.version).await?.find_job(term.id).is_none() {
                     return Ok(None);
                 }
-                write_creation_marker(store, name, retained.version).await?;
-                let deleted_count = self.collector.delete_expired(store, &retained, grace).await?;
-                metrics::counter!("pagevec_collected_objects_total").increment(deleted_count as u64);
+                if read_marker_version(store, name).await? < retained.version {
+                    write_creation_marker(store, name, retained.version).await?;
+                }
+                self.deleted_count = self.collector.delete_expired(store, &retained, grace).await?;
+                metrics::counter!("pagevec_collected_objects_total").increment(self.deleted_count as u64);
             }
         }
         Ok(listing)

@@ -79,8 +79,8 @@ impl ImportService {
         let mut conflict_count = 0;
         loop {
             if may_resume
-                && let Some(job_id) =
-                    request.find_resumed_import(&*self.catalog.head_reader.confirm_head(&namespace).await?)
+                && let Some(job_id) = request
+                    .find_resumed_import(&*self.catalog.head_reader.confirm_durable_head(&namespace).await?)
             {
                 return self.record_resumed_import(name, job_id, identity).await;
             }
@@ -115,7 +115,7 @@ impl ImportService {
         if resume_keys.is_empty() {
             return Ok(None);
         }
-        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+        let head = self.catalog.head_reader.confirm_durable_head(&self.namespaces.open(name)?).await?;
         Ok(resume_keys.iter().find_map(|&key| {
             let request =
                 ImportRequest { resume_key: Some(key), resumes_published: true, ..Default::default() };
@@ -210,7 +210,9 @@ impl ImportService {
         let result = store_summary.await;
         // If the import has ended during the upload, its objects may have been collected, and a purge completed.
         let head = self.catalog.head_reader.confirm_head(&namespace).await;
-        if head.as_ref().is_ok_and(|head| head.find_job(job_id).is_none()) {
+        let has_ended =
+            |head: &Result<Arc<Head>>| head.as_ref().is_ok_and(|head| head.find_job(job_id).is_none());
+        if has_ended(&head) && has_ended(&self.catalog.head_reader.confirm_durable_head(&namespace).await) {
             artifacts.store.delete(vec![key.clone(), artifacts.format_key(id, SUMMARY_PART)]).await?;
         }
         let has_new_schema = |head: Arc<Head>| {

@@ -215,6 +215,12 @@ impl Scheduler {
             return Ok(None);
         }
         self.start_gc_pass(&head, manifest, is_flush_pending);
+        let time_ms = self.gc_schedule.get_failure_ms();
+        if time_ms != head.collection_failure_ms {
+            self.term
+                .commit_control(Control::RecordCollectionFailure { job_id: self.term.id, time_ms })
+                .await?;
+        }
         let wake_times = [backoff_end, flush_time, self.gc_schedule.get_start_time(head.version)];
         Ok(Some(wake_times.into_iter().flatten().fold(now + MAX_SLEEP, Instant::min)))
     }

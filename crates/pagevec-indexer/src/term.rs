@@ -52,12 +52,7 @@ impl Term {
     }
 
     pub async fn confirm_head(&self) -> Result<Arc<Head>> {
-        loop {
-            let head = self.catalog.head_reader.confirm_head(&self.namespace).await?;
-            if self.catalog.head_reader.wait_for_durability(&self.namespace, &head).await? {
-                return Ok(head);
-            }
-        }
+        self.catalog.head_reader.confirm_durable_head(&self.namespace).await
     }
 
     /// Returns the loaded snapshot, which may be stale, if it is durable and belongs to this term.

@@ -195,7 +195,12 @@ impl Node {
         let RunDeletions { row_count, oldest_time_ms } = run_deletions.unwrap_or_default();
         // Only the flush finds the rows that an entry overwrites. The first entry of an empty namespace has none.
         let overwriting_entries = head.log.iter().skip(usize::from(head.get_manifest_id().is_none()));
-        let deletion_times_ms = overwriting_entries.map(|entry| entry.time_ms).chain(oldest_time_ms);
+        // The uncollected runs were rewritten at most the erasure delay after their deletes.
+        let uncollected_ms = head
+            .collection_failure_ms
+            .map(|time_ms| time_ms.saturating_sub(config.indexer.get_erasure_delay_ms()));
+        let deletion_times_ms =
+            overwriting_entries.map(|entry| entry.time_ms).chain(oldest_time_ms).chain(uncollected_ms);
         let (publication, proof) = (head.publications.back(), &head.purge.proof);
         NamespaceHealth {
             recall: publication.and_then(|publication| publication.recall),

@@ -1,7 +1,8 @@
 //! Telling whether a version has reached the head object.
 //!
 //! Until then, the loss of the copy removes the version, and another commit reuses its number. Maintenance turns
-//! version numbers into deletions of log entries and objects, so it uses only such *durable* versions.
+//! version numbers into deletions of log entries and objects, so it uses only such *durable* versions. So does each
+//! acknowledgement.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +43,16 @@ pub fn is_durable_head(namespace: &Namespace, head: &Head) -> bool {
 }
 
 impl HeadReader {
+    /// Like [`Self::confirm_head`], but returns a durable version.
+    pub async fn confirm_durable_head(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
+        loop {
+            let head = self.confirm_head(namespace).await?;
+            if self.wait_for_durability(namespace, &head).await? {
+                return Ok(head);
+            }
+        }
+    }
+
     /// Waits until `head` is durable. Returns false if this node finds a later version, and cannot tell whether that
     /// descends from `head`.
     pub async fn wait_for_durability(

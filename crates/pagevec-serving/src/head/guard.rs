@@ -31,7 +31,7 @@ use crate::state::{Head, HeadPair, ImportState, StoredHead, list_import_parts};
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a query waits for the head once it has the copy, or the reverse. MinIO blocks the reads of an object while
 /// it waits for the body of a conditional PUT, also if the sender is lost.
-const SECOND_OBJECT_TIMEOUT: Duration = Duration::from_millis(750);
+pub const SECOND_OBJECT_TIMEOUT: Duration = Duration::from_millis(750);
 /// Spaces a node's listings of the artifacts while the head does not answer.
 const LISTING_DELAY: ReadDelay = ReadDelay::AfterPreviousStart(Duration::from_millis(250));
 const LOG_INTERVAL: Duration = Duration::from_secs(60);

@@ -5,6 +5,7 @@ mod delta;
 mod durability;
 mod fresh_read;
 mod guard;
+mod marker_check;
 mod reader;
 mod repair;
 mod stored;

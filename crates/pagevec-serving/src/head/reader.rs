@@ -21,6 +21,7 @@ use super::delta::{HeadDelta, KnownHead};
 use super::durability::{is_durable_head, record_durable_head};
 use super::fresh_read::{FreshRead, ReadDelay};
 use super::guard::{HeadGuard, HeadRead};
+use super::marker_check::{get_observation_time, record_observation_time};
 use super::stored::{get_newest_stored_head, observe_stored_head};
 use crate::election::Election;
 use crate::fallback::race_with_fallback;
@@ -52,6 +53,8 @@ struct ReadHead {
     known: KnownHead,
     /// The read fails if the head is older than this.
     min_version: u64,
+    /// The [`get_observation_time`] of `min_version`.
+    observation_ms: u64,
     fleet_time_ms: u64,
 }
 
@@ -61,6 +64,8 @@ struct HeadReply {
     delta: Option<HeadDelta>,
     /// Whether only the copy may hold that head.
     is_pending: bool,
+    /// The [`get_observation_time`] of that head.
+    observation_ms: u64,
     fleet_time_ms: u64,
 }
 
@@ -84,9 +89,9 @@ pub struct HeadReader {
     pub(super) cluster: Arc<Cluster>,
     pub(super) store: Store,
     namespaces: Arc<NamespaceRegistry>,
-    election: Arc<Election>,
+    pub(super) election: Arc<Election>,
     indexer_notifier: Arc<IndexerNotifier>,
-    guard: HeadGuard,
+    pub(super) guard: HeadGuard,
 }
 
 impl HeadReader {
@@ -114,6 +119,8 @@ impl HeadReader {
         metrics::counter!("pagevec_head_calls_served_total").increment(1);
         let namespace = self.namespaces.open(&request.namespace)?;
         namespace.observe_published_version(request.min_version);
+        record_observation_time(&namespace, request.observation_ms);
+        let start_ms = self.election.get_fleet_time_ms();
         let mut head = self.join_head_read(&namespace).await?;
         if request.known.conflicts_with_head(&head) {
             record_ambiguous_version(&namespace, head.version);
@@ -122,7 +129,8 @@ impl HeadReader {
         let delta = (head.version > request.known.version)
             .then(|| HeadDelta::new(Head::clone(&head), &request.known));
         let is_pending = !is_durable_head(&namespace, &head);
-        Ok(HeadReply { delta, is_pending, fleet_time_ms: self.election.get_fleet_time_ms() })
+        let observation_ms = get_observation_time(&namespace).min(start_ms);
+        Ok(HeadReply { delta, is_pending, observation_ms, fleet_time_ms: self.election.get_fleet_time_ms() })
     }
 
     /// Returns the cached head object, if a swap may start from it without a checked read.
@@ -169,17 +177,20 @@ impl HeadReader {
         let request = ReadHead {
             namespace: namespace.name.clone(),
             known: KnownHead::new(&known),
+            observation_ms: get_observation_time(namespace),
             min_version: namespace.get_min_version(),
             fleet_time_ms: self.election.get_fleet_time_ms(),
         };
-        let HeadReply { delta, is_pending, fleet_time_ms } =
+        let HeadReply { delta, is_pending, observation_ms, fleet_time_ms } =
             self.cluster.call_if_responsive(member, request, CALL_TIMEOUT).await?;
         self.election.observe_fleet_time(fleet_time_ms);
         let head = delta.map(|delta| delta.restore_head(&known).into()).unwrap_or(known);
         if !is_pending {
             record_durable_head(namespace, &head);
         }
-        self.replace_ambiguous_head(namespace, observe_committed_head(namespace, head)).await
+        let head = observe_committed_head(namespace, head);
+        record_observation_time(namespace, observation_ms);
+        self.replace_ambiguous_head(namespace, head).await
     }
 
     async fn join_fallback_read(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<Arc<Head>> {
@@ -200,7 +211,7 @@ impl HeadReader {
     }
 
     async fn read_head(self: Arc<Self>, namespace: Arc<Namespace>) -> Result<Arc<Head>> {
-        let head = match self.guard.read_committed_head(&namespace).await? {
+        let head = match self.read_head_and_marker(&namespace).await? {
             HeadRead::Pair(pair) => {
                 if !pair.is_synchronized() {
                     self.schedule_repair(&namespace, pair.get_newest_head().version);

@@ -39,29 +39,29 @@ impl From<Error> for SwapFailure {
 #[derive(Default)]
 struct RollbackCheck(AtomicBool);
 
-/// Returns whether `head` has a client's change to `base`, and no log object that proves its version.
+/// Returns whether `head` has a client's change to `base`.
 fn needs_marker_update(base: &Head, head: &Head) -> bool {
     let [base_jobs, jobs] = [base, head].map(|head| {
         head.jobs.iter().map(|job| &job.kind).filter(|kind| !matches!(kind, JobKind::Maintenance { .. }))
     });
     base.version > 0
-        && head.log.last().is_none_or(|entry| get_epoch(entry.id) != head.version)
-        && (base.schema != head.schema
+        && (head.log.last().is_some_and(|entry| get_epoch(entry.id) == head.version)
+            || base.schema != head.schema
             || base.updated_at_ms != head.updated_at_ms
             || base.purge.requested_version != head.purge.requested_version
             || base_jobs.ne(jobs))
 }
 
 impl HeadReader {
-    /// Returns whether both objects still hold `base`. For version 0 and for this node's first commit, no other object
-    /// may prove a later version.
+    /// Returns whether both objects still hold `base`, and the marker has no later version. For version 0 and for this
+    /// node's first commit, no artifact may prove one either.
     /// The swap of the copy cannot notice a lost head, nor on MinIO a deleted copy, and would commit a write that
     /// must be refused.
     pub(crate) async fn is_current_base(&self, namespace: &Namespace, base: &Head) -> Result<bool> {
         let check_artifacts = async {
             let is_checked = &namespace.get_state::<RollbackCheck>().0;
             if base.version > 0 && is_checked.load(Ordering::SeqCst) {
-                return Ok(true);
+                return Ok(self.observe_marker_version(namespace).await? <= base.version);
             }
             let proven_version = find_proven_version(&self.store, &namespace.name, base.version).await?;
             namespace.observe_published_version(proven_version);

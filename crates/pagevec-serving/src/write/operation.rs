@@ -131,6 +131,11 @@ pub enum Control {
         job_id: u64,
         proof: ErasureProof,
     },
+    /// Sets [`Head::collection_failure_ms`] for the maintenance job `job_id`.
+    RecordCollectionFailure {
+        job_id: u64,
+        time_ms: Option<u64>,
+    },
     /// Changes only the version, which makes every uploaded and uncommitted log object garbage.
     Advance,
     /// Ends the maintenance job, provided that nothing has happened since `expected_version`. `due_ms` is the time
@@ -277,6 +282,10 @@ impl Control {
                     proof.erased_through_version.max(head.purge.proof.erased_through_version);
                 head.purge.proof = ErasureProof { erased_through_version, ..proof.clone() };
             }
+            Self::RecordCollectionFailure { job_id, time_ms } => {
+                head.find_job(*job_id).ok_or_else(|| create_missing_job_error(*job_id))?;
+                head.collection_failure_ms = *time_ms;
+            }
             Self::Advance | Self::ResumeImport { .. } => {}
             Self::Settle { expected_version, due_ms, discarded_at_ms, unlisted_since_ms } => {
                 if version != expected_version + 1 {
@@ -285,7 +294,7 @@ impl Control {
                 }
                 head.jobs.retain(|job| !is_maintenance(job));
                 (head.maintenance_due_ms, head.discarded_at_ms) = (*due_ms, *discarded_at_ms);
-                head.unlisted_since_ms = *unlisted_since_ms;
+                (head.unlisted_since_ms, head.collection_failure_ms) = (*unlisted_since_ms, None);
                 if !head.log.is_empty() {
                     head.log_only_until_ms = head.maintenance_due_ms.replace(0).or(Some(u64::MAX));
                 }

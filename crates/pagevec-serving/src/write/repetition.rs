@@ -141,7 +141,7 @@ impl RepetitionResolver {
         executed_version: u64,
     ) -> Result<Option<Committed>> {
         let Operation::Write(request) = operation else { return Ok(None) };
-        let head = self.query_service.run_read(|| self.head_reader.confirm_head(namespace)).await?;
+        let head = self.query_service.run_read(|| self.head_reader.confirm_durable_head(namespace)).await?;
         if head.schema.is_none() || has_import_after(&head, executed_version) {
             return Ok(None);
         }

@@ -111,6 +111,7 @@ fn delete_namespace(name: &str, head: &mut Head, now_ms: u64) -> Result<()> {
         version: head.version,
         jobs: head.list_snapshots().map(|(_, job, _)| job.clone()).collect(),
         maintenance_due_ms: head.maintenance_due_ms,
+        collection_failure_ms: head.collection_failure_ms,
         discarded_at_ms: Some(now_ms),
         deleted_at_ms: Some(now_ms),
         purge: head.purge.clone(),

@@ -24,14 +24,26 @@ async fn request_delete(simulation: &Simulation, index: usize, id: u64) -> Resul
     result.map(|outcome| outcome.version).map_err(|error| error.code)
 }
 
+fn is_head_swap(_: usize, access: Access, key: &str) -> bool {
+    access == Access::Swap && key == format_head_key(NAME)
+}
+
+fn follows_copy_swap(node: usize, access: Access, key: &str) -> bool {
+    is_head_swap(node, access, key) || (access == Access::Put && key.starts_with("created/"))
+}
+
 /// Leaves version 1 with 4 rows in the head. Node `reader` has served version 2 with 5 rows, which only the lost copy
 /// held. The other nodes are restarted.
-async fn lose_served_version(simulation: &Arc<Simulation>, reader: usize, is_deleted: bool) {
+async fn lose_served_version(
+    simulation: &Arc<Simulation>,
+    reader: usize,
+    is_deleted: bool,
+    is_failing: fn(usize, Access, &str) -> bool,
+) {
     let copy_key = format_head_copy_key(NAME);
     upsert_rows(simulation, 0, 0..4).await;
     let old_copy = simulation.get_object(&copy_key).filter(|_| !is_deleted);
-    let is_head_swap = |_, access, _: &str| access == Access::Swap;
-    let failing_requests = Some((is_head_swap as _, Duration::from_millis(30)));
+    let failing_requests = Some((is_failing, Duration::from_millis(30)));
     simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
     simulation.write(0, NAME, SHAPE, simulation.generate_upserts(SHAPE, [50])).await.unwrap_err();
     assert_eq!(simulation.count_rows(reader, NAME, None).await, Ok(5));
@@ -49,11 +61,22 @@ async fn lose_served_version(simulation: &Arc<Simulation>, reader: usize, is_del
 fn query_includes_a_delete_that_reuses_the_version_of_a_lost_copy() {
     for (reader, is_deleted) in QUERY_NODES.flat_map(|index| [(index, false), (index, true)]) {
         run_scenario(create_query_topology(), async |simulation| {
-            lose_served_version(&simulation, reader, is_deleted).await;
+            lose_served_version(&simulation, reader, is_deleted, follows_copy_swap).await;
             simulation.pause_node(reader);
             assert_eq!(request_delete(&simulation, choose_other_query_node(reader), 0).await, Ok(2));
             simulation.resume_node(reader);
             assert_eq!(request_count(&simulation, reader).await, Ok(3));
+        });
+    }
+}
+
+#[test]
+fn marker_keeps_a_commit_from_replacing_a_served_version_of_a_lost_copy() {
+    for is_deleted in [false, true] {
+        run_scenario(create_query_topology(), async |simulation| {
+            lose_served_version(&simulation, 0, is_deleted, is_head_swap).await;
+            simulation.pause_node(0);
+            assert_eq!(request_delete(&simulation, 1, 0).await, Err(ErrorCode::HeadLost));
         });
     }
 }
@@ -63,7 +86,7 @@ fn query_includes_a_delete_that_reuses_the_version_of_a_lost_copy() {
 #[should_panic(expected = "the loss of the copy fails a query: HeadLost")]
 fn queries_continue_after_the_loss_of_a_version_that_only_the_copy_held() {
     run_scenario(create_query_topology(), async |simulation| {
-        lose_served_version(&simulation, 0, true).await;
+        lose_served_version(&simulation, 0, true, is_head_swap).await;
         request_count(&simulation, 0).await.expect("the loss of the copy fails a query");
     });
 }
@@ -87,9 +110,6 @@ async fn stop_commits_during_term(simulation: &Simulation) {
 }
 
 fn fail_requests_after_copy_swap(simulation: &Simulation) {
-    let follows_copy_swap = |_, access, key: &str| {
-        access == Access::Swap || (access == Access::Put && key.starts_with("created/"))
-    };
     let failing_requests = Some((follows_copy_swap as _, Duration::from_secs(30)));
     simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
 }
@@ -172,6 +192,40 @@ fn snapshot_whose_release_was_lost_with_the_copy_keeps_its_objects_and_blocks_a_
             assert_eq!(purge.blocking_snapshot_names, ["hold"]);
         });
     }
+}
+
+#[test]
+fn repeated_upload_keeps_the_part_of_an_import_whose_cancellation_was_lost_with_the_copy() {
+    run_scenario(create_leader_topology(), async |simulation| {
+        index_rows(&simulation, 0, 0..20).await;
+        simulation.pause_node(LEADER);
+        let rows = simulation.generate_upserts(SHAPE, 20..30).upserts;
+        let job_id = upload_import(&simulation, &[&rows]).await;
+        let upload = simulation.intercept(|_, access, key| access == Access::Swap && is_data_key(key));
+        let commit_and_cancel = async {
+            let _upload = upload.await;
+            simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+            fail_requests_after_copy_swap(&simulation);
+            timeout(Duration::from_secs(1), simulation.cancel_job(0, NAME, job_id)).await.unwrap_err();
+        };
+        _ = futures::join!(simulation.put_import_part(1, NAME, (job_id, 0), SHAPE, &rows), commit_and_cancel);
+        replace_uncompleted_version(&simulation, 1).await;
+        assert_eq!(request_count(&simulation, 0).await, Ok(29));
+    });
+}
+
+#[test]
+fn resumed_import_returns_no_job_that_only_the_copy_holds() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..4).await;
+        fail_requests_after_copy_swap(&simulation);
+        for _ in 0..2 {
+            let request = simulation
+                .call_node(0, async |node| node.begin_import(NAME, Default::default(), Some(1)).await);
+            let code = request.await.unwrap_err().code;
+            assert!(matches!(code, ErrorCode::OutcomeUnknown | ErrorCode::StoreUnavailable), "{code:?}");
+        }
+    });
 }
 
 #[test]
@@ -261,7 +315,8 @@ fn first_write_after_a_restart_notices_a_rollback_of_both_objects() {
     run_scenario(create_query_topology(), async |simulation| {
         upsert_rows(&simulation, 0, 0..4).await;
         let old_objects =
-            [format_head_key(NAME), format_head_copy_key(NAME)].map(|key| (simulation.get_object(&key), key));
+            [format_head_key(NAME), format_head_copy_key(NAME), format!("created/{NAME}!marker")]
+                .map(|key| (simulation.get_object(&key), key));
         delete_rows(&simulation, 0..1).await;
         delete_rows(&simulation, 1..2).await;
         for (bytes, key) in old_objects {

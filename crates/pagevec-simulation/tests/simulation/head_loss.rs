@@ -218,18 +218,64 @@ fn recovery_without_a_current_copy_must_be_explicit() {
     });
 }
 
+/// Deletes the row 0 through node `index`, and then restores the earlier content of the head, its copy and `other_keys`.
+async fn roll_back_delete(simulation: &Simulation, index: usize, other_keys: &[String]) {
+    let keys = [&[format_head_key(NAME), format_head_copy_key(NAME)], other_keys].concat();
+    let old_objects = Vec::from_iter(keys.iter().map(|key| (key, simulation.get_object(key))));
+    simulation.write(index, NAME, SHAPE, Write::from_deletes([0])).await.unwrap();
+    for (key, bytes) in old_objects {
+        simulation.replace_object(key, bytes);
+    }
+}
+
+#[test]
+fn rollback_of_the_head_and_its_copy_by_one_version_is_noticed_after_a_restart() {
+    for is_copy_deleted in [false, true] {
+        run_scenario(create_query_topology(), async move |simulation| {
+            upsert_rows(&simulation, 0, 0..2).await;
+            roll_back_delete(&simulation, 0, &[]).await;
+            if is_copy_deleted {
+                simulation.replace_object(&format_head_copy_key(NAME), None);
+            }
+            restart_all_nodes(&simulation).await;
+            assert_eq!(simulation.count_rows(0, NAME, None).await.unwrap_err().code, ErrorCode::HeadLost);
+            simulation.disable_model();
+            assert_eq!(simulation.recover_head(NAME, true).await.unwrap().source_version, 1);
+            let outcome = simulation.call_node(0, async |node| node.count(NAME, None).await).await;
+            assert_eq!(outcome.unwrap().count, 2);
+        });
+    }
+}
+
+#[test]
+fn former_committer_notices_the_rollback_of_both_objects_by_a_version_that_it_has_not_seen() {
+    for is_query in [false, true] {
+        run_scenario(create_query_topology(), async move |simulation| {
+            let committer = find_committer(&simulation).await;
+            upsert_rows(&simulation, committer, 1..4).await;
+            simulation.assert_readable(NAME).await;
+            simulation.pause_node(committer);
+            // The other nodes stop calling it.
+            sleep(Duration::from_secs(10)).await;
+            roll_back_delete(&simulation, choose_other_query_node(committer), &[]).await;
+            QUERY_NODES.filter(|&index| index != committer).for_each(|index| simulation.kill_node(index));
+            simulation.resume_node(committer);
+            let result = match is_query {
+                true => simulation.count_rows(committer, NAME, None).await,
+                false => simulation.write(committer, NAME, SHAPE, Write::from_deletes([1])).await,
+            };
+            assert_eq!(result.unwrap_err().code, ErrorCode::HeadLost);
+        });
+    }
+}
+
 /// The bucket then equals that after a crash between the upload of a log object and its commit.
 #[test]
 #[should_panic(expected = "began at version 2 and reported 1")]
-fn rollback_of_the_head_and_its_copy_by_one_version_is_noticed_after_a_restart() {
+fn rollback_of_the_head_its_copy_and_the_marker_is_noticed_after_a_restart() {
     run_scenario(create_query_topology(), async |simulation| {
         upsert_rows(&simulation, 0, 0..2).await;
-        let old_objects =
-            [format_head_key(NAME), format_head_copy_key(NAME)].map(|key| (simulation.get_object(&key), key));
-        delete_rows(&simulation, 0..1).await;
-        for (bytes, key) in old_objects {
-            simulation.replace_object(&key, bytes);
-        }
+        roll_back_delete(&simulation, 0, &[format!("created/{NAME}!marker")]).await;
         restart_all_nodes(&simulation).await;
         assert_eq!(simulation.count_rows(0, NAME, None).await.unwrap_err().code, ErrorCode::HeadLost);
     });
@@ -239,6 +285,8 @@ fn rollback_of_the_head_and_its_copy_by_one_version_is_noticed_after_a_restart()
 fn check_queries_without_object(is_blocked: fn(usize, Access, &str) -> bool) {
     run_scenario(create_query_topology(), async |simulation| {
         upsert_rows(&simulation, 0, 0..4).await;
+        // The next read includes the marker.
+        sleep(Duration::from_secs(2)).await;
         let failing_requests = Some((is_blocked, Duration::from_secs(30)));
         simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
         for index in QUERY_NODES {
@@ -254,6 +302,11 @@ fn check_queries_without_object(is_blocked: fn(usize, Access, &str) -> bool) {
 #[test]
 fn queries_succeed_while_the_store_blocks_the_head() {
     check_queries_without_object(|_, _, key| key == format_head_key(NAME));
+}
+
+#[test]
+fn queries_succeed_while_the_store_blocks_the_marker() {
+    check_queries_without_object(|_, _, key| key.starts_with("created/"));
 }
 
 #[test]

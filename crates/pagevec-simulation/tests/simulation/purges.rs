@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use pagevec_simulation::{Topology, run_scenario};
+use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::import_order::{ROWS_PART, block_reads, fail_flushes, stop_import_publication, upload_import};
@@ -428,4 +428,41 @@ fn purge_erases_a_replaced_row_whose_id_has_a_logged_write() {
 #[test]
 fn purge_erases_a_replaced_row_whose_id_has_a_flushed_write() {
     check_purge_of_rewritten_row(true);
+}
+
+#[test]
+fn health_reports_a_late_erasure_while_the_store_refuses_deletes() {
+    let mut topology = Topology::default();
+    (topology.indexer.erasure_deadline, topology.indexer.gc_grace) =
+        (ERASURE_DEADLINE, Duration::from_secs(30));
+    run_scenario(topology, async |simulation| {
+        let read_age_seconds = async || {
+            let request = simulation.call_node(0, async |node| {
+                node.describe_namespace(NAME).await?;
+                node.get_namespace_health(NAME).await
+            });
+            request.await.unwrap().pending_erasure_age_seconds
+        };
+        simulation.write(0, NAME, SHAPE, generate_marker_rows(&simulation, 0..20, 7..8)).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        let is_deletion = |_, access, key: &str| access == Access::Delete && is_data_key(key);
+        let failing_requests = Some((is_deletion as _, Duration::from_millis(30)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        delete_rows(&simulation, 0..9).await;
+        sleep(ERASURE_DEADLINE).await;
+        // The next term begins with a grace period.
+        restart_all_nodes(&simulation).await;
+        for _ in 0..20 {
+            assert!(contains_marker(&simulation));
+            let age_seconds = read_age_seconds().await;
+            assert!(
+                age_seconds > ERASURE_DEADLINE.as_secs() * 3 / 4,
+                "the pending erasure is {age_seconds} s old"
+            );
+            sleep(Duration::from_secs(5)).await;
+        }
+        simulation.set_store_faults(StoreFaults::default());
+        simulation.wait_until_settled(NAME).await;
+        assert_eq!((contains_marker(&simulation), read_age_seconds().await), (false, 0));
+    });
 }

@@ -51,7 +51,7 @@ async fn list_names(simulation: &Simulation, prefix: &'static str, page_size: us
 }
 
 #[test]
-fn a_write_every_30_s_costs_at_most_15_requests() {
+fn a_write_every_30_s_costs_at_most_17_requests() {
     const WRITE_COUNT: u64 = 105;
     run_scenario(create_production_topology(), async |simulation| {
         let count_requests = create_request_counter(&simulation, |_, _| true);
@@ -61,7 +61,7 @@ fn a_write_every_30_s_costs_at_most_15_requests() {
         }
         let request_count = count_requests();
         println!("{request_count} requests for {WRITE_COUNT} writes");
-        assert!(request_count <= 15 * WRITE_COUNT);
+        assert!(request_count <= 17 * WRITE_COUNT);
         assert_eq!(count_publications(&simulation, PublicationKind::Flush), 3);
         simulation.assert_no_garbage(NAME);
         simulation.assert_readable(NAME).await;

@@ -1,0 +1,68 @@
+//! Detecting a rollback of both the head and its copy, from the version in the marker.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures::future::{Either, select};
+use pagevec_catalog::read_marker_version;
+use pagevec_error::Result;
+use pagevec_storage::StoreError;
+use tokio::time::timeout;
+
+use super::guard::{HeadRead, SECOND_OBJECT_TIMEOUT};
+use super::reader::HeadReader;
+use crate::namespace::Namespace;
+
+/// Head reads that are closer than this miss a version only if it is committed and rolled back within this time.
+const MAX_READ_GAP_MS: u64 = 1000;
+
+#[derive(Default)]
+struct ObservationTime(AtomicU64);
+
+/// Returns a fleet time such that [`Namespace::get_min_version`] covers each earlier acknowledgement, or 0.
+pub fn get_observation_time(namespace: &Namespace) -> u64 {
+    namespace.get_state::<ObservationTime>().0.load(Ordering::SeqCst)
+}
+
+pub fn record_observation_time(namespace: &Namespace, time_ms: u64) {
+    namespace.get_state::<ObservationTime>().0.fetch_max(time_ms, Ordering::SeqCst);
+}
+
+impl HeadReader {
+    /// Returns the version in the marker, and records that it has been published.
+    pub(super) async fn observe_marker_version(&self, namespace: &Namespace) -> Result<u64, StoreError> {
+        let start_ms = self.election.get_fleet_time_ms();
+        let version = read_marker_version(&self.store, &namespace.name).await?;
+        namespace.observe_published_version(version);
+        record_observation_time(namespace, start_ms);
+        Ok(version)
+    }
+
+    /// Reads the committed head, and after a gap in those reads also the marker. If the marker does not answer, the
+    /// head and its copy suffice, and the next read tries again.
+    pub(super) async fn read_head_and_marker(&self, namespace: &Arc<Namespace>) -> Result<HeadRead> {
+        let (start_ms, observation_ms) = (self.election.get_fleet_time_ms(), get_observation_time(namespace));
+        let read_head = Box::pin(self.guard.read_committed_head(namespace));
+        if observation_ms > 0 && start_ms.abs_diff(observation_ms) < MAX_READ_GAP_MS {
+            return read_head.await.inspect(|_| record_observation_time(namespace, start_ms));
+        }
+        let read_marker = pin!(async { self.observe_marker_version(namespace).await.unwrap_or(0) });
+        let (read, marker_version) = match select(read_head, read_marker).await {
+            Either::Left((read, read_marker)) => {
+                (read?, timeout(SECOND_OBJECT_TIMEOUT, read_marker).await.unwrap_or(0))
+            }
+            Either::Right((marker_version, read_head)) => (read_head.await?, marker_version),
+        };
+        let version = match &read {
+            HeadRead::Pair(pair) => pair.get_newest_head().version,
+            HeadRead::Single(head) => head.version,
+        };
+        // The marker may be of a version that was committed after the reads of both objects.
+        if marker_version > version {
+            Box::pin(self.guard.read_committed_head(namespace)).await
+        } else {
+            Ok(read)
+        }
+    }
+}
