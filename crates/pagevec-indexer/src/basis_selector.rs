@@ -22,7 +22,7 @@ const MAX_SAMPLED_RUN_COUNT: usize = 64;
 const ROWS_PER_TOLERATED_DELETE: u64 = 3;
 
 /// Returns whether the center of a basis may be the common vector of rows that `manifest` has deleted. The basis was
-/// trained on `row_count` rows, at a [`Manifest::total_delete_count`] of `delete_count`.
+/// trained on `row_count` distinct rows, at a [`Manifest::total_delete_count`] of `delete_count`.
 fn is_basis_stale(manifest: &Manifest, row_count: u64, delete_count: u64) -> bool {
     row_count > 0
         && manifest.total_delete_count.saturating_sub(delete_count) * ROWS_PER_TOLERATED_DELETE >= row_count
@@ -33,8 +33,13 @@ fn is_basis_stale(manifest: &Manifest, row_count: u64, delete_count: u64) -> boo
 pub fn mark_stale_bases(base: &Manifest, manifest: &mut Manifest, version: u64, time_ms: u64) {
     let list_stale_ids = |manifest: &Manifest| -> FxHashSet<_> {
         let infos = manifest.runs.iter().map(|run| &run.info);
-        let is_stale =
-            |info: &&RunInfo| is_basis_stale(manifest, info.basis_row_count, info.basis_delete_count);
+        let is_stale = |info: &&RunInfo| {
+            is_basis_stale(
+                manifest,
+                info.basis_row_count.saturating_sub(info.basis_duplicate_count),
+                info.basis_delete_count,
+            )
+        };
         infos.filter(is_stale).map(|info| info.id).collect()
     };
     let run_ids = &list_stale_ids(manifest) - &list_stale_ids(base);
@@ -52,12 +57,15 @@ pub struct TrainedBasis {
     /// Its [`Manifest::total_delete_count`].
     #[serde(default)]
     pub delete_count: u64,
+    /// See [`RunInfo::basis_duplicate_count`].
+    #[serde(default)]
+    pub duplicate_count: u64,
 }
 
 /// The state of one term.
 #[derive(Default)]
 pub struct BasisSelector {
-    /// The last basis that a job has trained, which may not be published yet.
+    /// The last basis that a job has trained on published rows, which may not be published yet.
     trained: parking_lot::Mutex<Option<TrainedBasis>>,
     training_mutex: tokio::sync::Mutex<()>,
 }
@@ -96,12 +104,19 @@ impl BasisSelector {
                 (0..index.tops.len()).step_by(index.tops.len().div_ceil(MAX_SAMPLED_RUN_COUNT).max(1));
             sample.sources.extend(run_indexes.map(|run_index| Source::from_run(index, run_index)));
             let metric = index.view.get_metric();
-            if let Some(basis) =
+            if let Some((basis, duplicate_fraction)) =
                 steps.call_worker(|header| TrainBasis { header, sample: sample.clone(), metric }).await?
             {
                 steps.artifacts.store.get_environment().count_event_if(true, "trained basis");
                 let delete_count = index.manifest.total_delete_count;
-                *self.trained.lock() = Some(TrainedBasis { basis: Arc::new(basis), row_count, delete_count });
+                let duplicate_count = (row_count as f64 * duplicate_fraction) as u64;
+                let trained =
+                    TrainedBasis { basis: Arc::new(basis), row_count, delete_count, duplicate_count };
+                // Rows that are never published, as those of a cancelled import, never count as deleted.
+                if added_row_count > 0 {
+                    return Ok(Some(trained));
+                }
+                *self.trained.lock() = Some(trained);
             }
         }
         Ok(self.find_newest_basis(index))
@@ -114,6 +129,7 @@ impl BasisSelector {
                 basis,
                 row_count: run.info.basis_row_count,
                 delete_count: run.info.basis_delete_count,
+                duplicate_count: run.info.basis_duplicate_count,
             })
         });
         let trained = self
@@ -123,7 +139,13 @@ impl BasisSelector {
             .filter(|trained| trained.basis.get_dimension() == index.view.get_dimension());
         published
             .chain(trained)
-            .filter(|trained| !is_basis_stale(&index.manifest, trained.row_count, trained.delete_count))
+            .filter(|trained| {
+                !is_basis_stale(
+                    &index.manifest,
+                    trained.row_count.saturating_sub(trained.duplicate_count),
+                    trained.delete_count,
+                )
+            })
             .max_by_key(|trained| trained.row_count)
     }
 }

@@ -108,6 +108,9 @@ struct BuildPlan {
     /// See [`RunInfo::basis_delete_count`].
     #[serde(default)]
     basis_delete_count: u64,
+    /// See [`RunInfo::basis_duplicate_count`].
+    #[serde(default)]
+    basis_duplicate_count: u64,
     /// See [`RunInfo::basis_version`].
     #[serde(default)]
     basis_version: u8,
@@ -197,8 +200,9 @@ impl RunBuilder {
             .basis_selector
             .select_basis(steps, index, sample, *added_row_count, self.config.min_basis_row_count)
             .await?;
-        let (basis_row_count, basis_delete_count) =
-            trained.as_ref().map_or((0, 0), |trained| (trained.row_count, trained.delete_count));
+        let (basis_row_count, basis_delete_count, basis_duplicate_count) = trained
+            .as_ref()
+            .map_or((0, 0, 0), |trained| (trained.row_count, trained.delete_count, trained.duplicate_count));
         let options = RunOptions {
             basis: trained.map(|trained| trained.basis),
             ..self.choose_run_options(input, &capacity)
@@ -210,6 +214,7 @@ impl RunBuilder {
             options,
             basis_row_count,
             basis_delete_count,
+            basis_duplicate_count,
             basis_version: Basis::VERSION,
             ground_truth,
         })
@@ -319,6 +324,7 @@ impl Build<'_> {
                 info: RunInfo {
                     basis_row_count,
                     basis_delete_count: self.plan.basis_delete_count,
+                    basis_duplicate_count: self.plan.basis_duplicate_count,
                     basis_version: self.plan.basis_version,
                     ..info
                 },

@@ -101,6 +101,9 @@ pub struct RunInfo {
     /// The manifest's `total_delete_count` at that time.
     #[serde(default)]
     pub basis_delete_count: u64,
+    /// The estimated part of `basis_row_count` that the training omitted as duplicates.
+    #[serde(default)]
+    pub basis_duplicate_count: u64,
     /// The [`Basis::VERSION`] that trained the run's basis, which the indexer sets.
     #[serde(default)]
     pub basis_version: u8,
@@ -254,6 +257,7 @@ pub async fn stream_run<F: Future<Output = ()>>(
         }),
         basis_row_count: 0,
         basis_delete_count: 0,
+        basis_duplicate_count: 0,
         basis_version: 0,
     }
 }

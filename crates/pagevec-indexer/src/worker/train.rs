@@ -50,11 +50,11 @@ pub struct TrainBasis {
 
 impl Rpc for TrainBasis {
     const METHOD: &'static str = "indexer.train_basis";
-    /// `None` if the sample has no live row.
-    type Reply = Option<Basis>;
+    /// The basis, and the fraction of the sample that it omits as duplicates. `None` if the sample has no live row.
+    type Reply = Option<(Basis, f64)>;
 }
 
-pub async fn train_basis(worker: Arc<Worker>, request: TrainBasis) -> Result<Option<Basis>> {
+pub async fn train_basis(worker: Arc<Worker>, request: TrainBasis) -> Result<Option<(Basis, f64)>> {
     let TrainBasis { header, sample: request @ SampleRequest { dimension, .. }, metric } = request;
     // Training copies the rows, and holds three matrices that are smaller than a full sample together.
     let row_bytes = 10 * dimension as u64;
@@ -62,11 +62,13 @@ pub async fn train_basis(worker: Arc<Worker>, request: TrainBasis) -> Result<Opt
         draw_sample(&worker, &header, request, Basis::MAX_SAMPLE_ROW_COUNT as u64, row_bytes).await?;
     let train = move || {
         let _memory = memory;
-        let is_empty = sample.is_empty();
+        let sample_length = sample.len();
         let distinct_vectors = select_distinct_vectors(&mut sample, dimension, 1);
         // The basis of the zero vector reveals nothing, and keeps each job from drawing another sample.
-        (!is_empty)
-            .then(|| Basis::train(distinct_vectors.unwrap_or(&vec![0.0; dimension]), dimension, metric))
+        (sample_length > 0).then(|| {
+            let basis = Basis::train(distinct_vectors.unwrap_or(&vec![0.0; dimension]), dimension, metric);
+            (basis, distinct_vectors.map_or(0.0, |vectors| 1.0 - vectors.len() as f64 / sample_length as f64))
+        })
     };
     Ok(worker.run_computation(&header, train).await)
 }

@@ -245,6 +245,10 @@ fn splitter_loses_the_mean_of_deleted_copies_by_the_erasure_deadline() {
 
 /// Returns the least distance from `vector` to the center of a basis in any object.
 fn measure_basis_distance(simulation: &Simulation, vector: &[f32]) -> f32 {
+    list_basis_distances(simulation, vector).into_iter().reduce(f32::min).expect("the namespace has a basis")
+}
+
+fn list_basis_distances(simulation: &Simulation, vector: &[f32]) -> Vec<f32> {
     const CENTER_FIELD: &[u8] = b"\x83\xa6center\xc5";
     let mut distances = Vec::new();
     for key in simulation.list_objects(NAME).keys() {
@@ -255,26 +259,20 @@ fn measure_basis_distance(simulation: &Simulation, vector: &[f32]) -> f32 {
             distances.push(offsets.map(|offset| offset * offset).sum::<f32>().sqrt());
         }
     }
-    distances.into_iter().reduce(f32::min).expect("the namespace has a basis")
+    distances
 }
 
 /// The copies differ by too much to count as one vector. The namespace grows before their deletion, so that other runs
 /// inherit the basis, and none of those has a delete.
 #[test]
 fn basis_loses_the_mean_of_deleted_copies_with_additive_noise() {
-    let shape = Shape { dimension: 64, ..SHAPE };
+    let shape = BASIS_SHAPE;
     for (has_purge, is_overwrite) in [(true, false), (false, false), (true, true), (false, true)] {
         let mut topology = Topology::default();
         (topology.indexer.max_run_row_count, topology.indexer.erasure_deadline) = (400, ERASURE_DEADLINE);
         topology.indexer.min_basis_row_count = 16;
         run_scenario(topology, async move |simulation| {
-            let vector = simulation.generate_upserts(shape, [0]).upserts[&0].vector.to_vec();
-            let norm = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
-            let mut write = simulation.generate_upserts(shape, 0..200);
-            for (_, row) in write.upserts.range_mut(..110) {
-                row.vector =
-                    row.vector.iter().zip(&vector).map(|(noise, value)| value + 0.1 * noise).collect();
-            }
+            let (write, vector, norm) = generate_noisy_copies(&simulation, 200, 110);
             for write in [write, simulation.generate_upserts(shape, 200..900)] {
                 simulation.write(0, NAME, shape, write).await.unwrap();
                 simulation.wait_until_settled(NAME).await;
@@ -296,6 +294,71 @@ fn basis_loses_the_mean_of_deleted_copies_with_additive_noise() {
             simulation.assert_readable(NAME).await;
         });
     }
+}
+
+const BASIS_SHAPE: Shape = Shape { dimension: 64, ..SHAPE };
+
+/// Returns the rows `0..row_count`, of which `0..copy_count` are noisy copies of one vector, with that vector and its norm.
+fn generate_noisy_copies(simulation: &Simulation, row_count: u64, copy_count: u64) -> (Write, Vec<f32>, f32) {
+    let vector = simulation.generate_upserts(BASIS_SHAPE, [0]).upserts[&0].vector.to_vec();
+    let norm = vector.iter().map(|value| value * value).sum::<f32>().sqrt();
+    let mut write = simulation.generate_upserts(BASIS_SHAPE, 0..row_count);
+    for (_, row) in write.upserts.range_mut(..copy_count) {
+        row.vector = row.vector.iter().zip(&vector).map(|(noise, value)| value + 0.1 * noise).collect();
+    }
+    (write, vector, norm)
+}
+
+#[test]
+fn basis_loses_the_mean_of_purged_copies_that_are_a_minority_beside_equal_rows() {
+    let mut topology = Topology::default();
+    (topology.indexer.max_run_row_count, topology.indexer.min_basis_row_count) = (1000, 16);
+    run_scenario(topology, async |simulation| {
+        let (mut write, vector, norm) = generate_noisy_copies(&simulation, 800, 110);
+        let common_vector = write.upserts[&200].vector.clone();
+        write.upserts.range_mut(200..).for_each(|(_, row)| row.vector = common_vector.clone());
+        for write in [write, Write::from_deletes(0..110)] {
+            simulation.write(0, NAME, BASIS_SHAPE, write).await.unwrap();
+            simulation.wait_until_settled(NAME).await;
+        }
+        wait_for_erasure(&simulation, simulation.purge_namespace(0, NAME).await.unwrap()).await;
+        let distance = measure_basis_distance(&simulation, &vector) / norm;
+        assert!(distance > 0.8, "a basis is {distance} of its norm from the deleted vector");
+    });
+}
+
+#[test]
+fn no_run_inherits_the_basis_of_a_cancelled_import() {
+    let mut topology = Topology::default();
+    (topology.indexer.max_run_row_count, topology.indexer.min_basis_row_count) = (1000, 16);
+    topology.indexer.gc_grace = Duration::from_secs(8);
+    run_scenario(topology, async |simulation| {
+        let write_rows = async |ids| {
+            simulation
+                .write(0, NAME, BASIS_SHAPE, simulation.generate_upserts(BASIS_SHAPE, ids))
+                .await
+                .unwrap()
+        };
+        write_rows(1000..1002).await;
+        simulation.wait_until_settled(NAME).await;
+        let (write, vector, norm) = generate_noisy_copies(&simulation, 200, 130);
+        let job_id = simulation.begin_import(0, NAME, BASIS_SHAPE).await.unwrap();
+        simulation.put_import_part(1, NAME, (job_id, 0), BASIS_SHAPE, &write.upserts).await.unwrap();
+        simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+        let upload_after_build = loop {
+            let upload =
+                simulation.intercept(|_, access, key| access == Access::Put && is_data_key(key)).await;
+            if list_basis_distances(&simulation, &vector).iter().any(|&distance| distance < 0.15 * norm) {
+                break upload;
+            }
+        };
+        simulation.cancel_job(0, NAME, job_id).await.unwrap();
+        drop(upload_after_build);
+        write_rows(1002..1100).await;
+        wait_for_erasure(&simulation, simulation.purge_namespace(0, NAME).await.unwrap()).await;
+        let distance = measure_basis_distance(&simulation, &vector) / norm;
+        assert!(distance > 0.8, "a basis is {distance} of its norm from the cancelled rows");
+    });
 }
 
 /// Pauses a committer during the upload of a row, purges that row through another, and lets the upload take effect.
