@@ -215,6 +215,10 @@ paths:
                 part_layout:
                   type: integer
                   description: The key selects an uploading import only if that has the same value
+                joined_import_ids:
+                  type: array
+                  items: {type: integer}
+                  description: The key selects a committed import among these, also after its acknowledgment
                 resume_published:
                   type: boolean
                   default: false
@@ -341,9 +345,9 @@ paths:
               properties:
                 part_count: {type: integer, minimum: 0}
                 on_conflict:
-                  description: With fail, an id that the namespace already has ends the import without any change
+                  description: With fail, an id that the namespace already has ends the import without any change. With fail_if_repeated, the commit also gets 400 if may_have_deleted_import holds
                   type: string
-                  enum: [replace, fail]
+                  enum: [replace, fail, fail_if_repeated]
                   default: replace
       responses:
         "200": {$ref: "#/components/responses/Status"}

@@ -98,6 +98,13 @@ pub enum ConflictPolicy {
     Replace,
     /// The import ends with an error, and none of its rows is published.
     Fail,
+    /// The commit is refused if [`Head::may_have_deleted_import`], and otherwise stores [`Self::Fail`].
+    FailIfRepeated,
+}
+
+impl ConflictPolicy {
+    /// The error message of a commit that [`Self::FailIfRepeated`] refuses.
+    pub const DELETED_IMPORT_MESSAGE: &str = "the rows of an earlier import may have been deleted";
 }
 
 impl ImportCommit {

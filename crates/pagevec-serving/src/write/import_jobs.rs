@@ -25,6 +25,9 @@ pub struct ImportRequest {
     /// If set, an uploading import is resumed only if it has this [`ImportState::part_layout`].
     #[serde(default)]
     pub part_layout: Option<u64>,
+    /// The imports that the client has shared before. A committed one is resumed, also after its acknowledgment.
+    #[serde(default)]
+    pub joined_import_ids: Vec<u64>,
 }
 
 impl ImportRequest {
@@ -36,7 +39,9 @@ impl ImportRequest {
         let open = list_equal_imports(head, resume_key).find(|(_, import)| {
             import.commit.is_some() || self.part_layout.is_none() || self.part_layout == import.part_layout
         });
-        open.map(|(job_id, _)| job_id).or(published.map(|import| import.id))
+        let mut joined_ids = self.joined_import_ids.iter().map(|&job_id| head.resolve_import_id(job_id));
+        let joined_id = joined_ids.find(|&job_id| is_import_committed(head, job_id).unwrap_or(false));
+        joined_id.or(open.map(|(job_id, _)| job_id)).or(published.map(|import| import.id))
     }
 
     /// Opens the import in `head`. Fails with `Conflict` if the request resumes one.
@@ -44,8 +49,14 @@ impl ImportRequest {
         if let Some(job_id) = self.find_resumed_import(head) {
             return Err(Error::new(ErrorCode::Conflict, format!("import {job_id} has the same resume_key")));
         }
-        let Self { declaration, filterable_names, resume_key, resumes_published: is_awaited, part_layout } =
-            self.clone();
+        let Self {
+            declaration,
+            filterable_names,
+            resume_key,
+            resumes_published: is_awaited,
+            part_layout,
+            ..
+        } = self.clone();
         if let Some(schema) = &head.schema {
             WriteRequest { filterable_names, ..Default::default() }.conform(Some(schema))?;
         }
@@ -56,6 +67,11 @@ impl ImportRequest {
             limits,
         )
     }
+}
+
+/// Returns true for a published import too, and fails for an unknown `job_id`.
+fn is_import_committed(head: &Head, job_id: u64) -> Result<bool> {
+    Ok(head.find_import_version(job_id).is_some() || find_import(head, job_id)?.commit.is_some())
 }
 
 fn list_equal_imports(head: &Head, resume_key: u128) -> impl Iterator<Item = (u64, &ImportState)> {
@@ -148,8 +164,7 @@ pub(super) fn commit_client_import(
     conflict_policy: ConflictPolicy,
     now_ms: u64,
 ) -> Result<()> {
-    let is_committed =
-        head.find_import_version(job_id).is_some() || find_import(head, job_id)?.commit.is_some();
+    let is_committed = is_import_committed(head, job_id)?;
     let requested = (job_id, part_count, conflict_policy == ConflictPolicy::Replace);
     let problem = match head.import_commits.iter().find(|(id, ..)| *id == job_id) {
         Some(&recorded @ (_, part_count, may_replace_rows)) if recorded != requested => {
@@ -159,6 +174,12 @@ pub(super) fn commit_client_import(
         _ if is_committed => return Ok(()),
         _ if find_import(head, job_id)?.copy.is_some() => {
             "belongs to a copy, which only its own request commits".into()
+        }
+        _ if conflict_policy == ConflictPolicy::FailIfRepeated => {
+            if head.may_have_deleted_import() {
+                return Err(Error::new(ErrorCode::InvalidInput, ConflictPolicy::DELETED_IMPORT_MESSAGE));
+            }
+            return commit_import(head, job_id, part_count, ConflictPolicy::Fail, now_ms).map(drop);
         }
         _ => return commit_import(head, job_id, part_count, conflict_policy, now_ms).map(drop),
     };

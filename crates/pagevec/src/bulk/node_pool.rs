@@ -245,6 +245,19 @@ impl NodePool {
         self.send_request(async |client| client.send_json(Method::POST, path, body).await).await
     }
 
+    /// Like [`Self::post_json`], with one new idempotency key for all attempts.
+    pub async fn post_keyed_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl serde::Serialize,
+    ) -> anyhow::Result<T> {
+        let key = rand::random::<u128>().to_string();
+        self.send_request(async |client| {
+            client.with_idempotency_key(&key).send_json(Method::POST, path, body).await
+        })
+        .await
+    }
+
     /// Like [`Self::post_json`], for a response without content.
     pub async fn post_action(&self, path: &str, body: &impl serde::Serialize) -> anyhow::Result<()> {
         self.post_json(path, body).await.map(|IgnoredAny| ())

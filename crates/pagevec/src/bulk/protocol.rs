@@ -74,6 +74,9 @@ pub struct BeginImportRequest {
     /// Identifies a division into parts. If set, the key selects an uploading import only if that has the same value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part_layout: Option<u64>,
+    /// See [`pagevec_node::ImportRequest::joined_import_ids`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub joined_import_ids: Vec<u64>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

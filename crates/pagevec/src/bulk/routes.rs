@@ -66,6 +66,7 @@ async fn begin_import(
             resume_published,
             earlier_resume_keys,
             part_layout,
+            joined_import_ids,
         },
         identity,
     ) = attempt.parse_request(&state, request).await?;
@@ -75,15 +76,22 @@ async fn begin_import(
         resume_key: resume_key.map(hash_key),
         resumes_published: resume_published,
         part_layout,
+        joined_import_ids,
     };
     let service = state.node.get_import_service();
     let earlier_keys: Vec<_> = earlier_resume_keys.into_iter().map(hash_key).collect();
-    let import_id = match service.find_committed_import(&namespace, &earlier_keys).await? {
-        Some(import_id) => service.record_resumed_import(&namespace, import_id, identity).await?,
-        None => service.begin_import(&namespace, request, identity).await?,
+    let (import_id, resumed_history) = match service.find_committed_import(&namespace, &earlier_keys).await? {
+        Some(committed_id) => {
+            // Recording the idempotency key changes the head, which would make the import ambiguous.
+            let history = service.describe_import_history(&namespace, committed_id).await?;
+            let import_id = service.record_resumed_import(&namespace, committed_id, identity).await?;
+            (import_id, (import_id == committed_id).then_some(history))
+        }
+        None => (service.begin_import(&namespace, request, identity).await?, None),
     };
     let max_part_bytes = get_max_part_bytes(&state);
     let history = match resume_published {
+        true if resumed_history.is_some() => resumed_history,
         // The import is open, so no error may deny that effect.
         true => Some(service.describe_import_history(&namespace, import_id).await.map_err(|error| {
             Error::new(

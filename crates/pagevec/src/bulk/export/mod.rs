@@ -221,10 +221,7 @@ async fn begin_export(
     stop_signal: &StopSignal,
 ) -> anyhow::Result<ExportResponse> {
     // Without the key, each attempt whose response is lost would leave a job open.
-    let key = rand::random::<u128>().to_string();
-    let request = pool.send_request(async |client| {
-        client.with_idempotency_key(&key).send_json(Method::POST, path, &body).await
-    });
+    let request = pool.post_keyed_json(path, &body);
     // The release needs the job id, so the request outlasts a signal.
     let cleanup_deadline = stop_signal.clone().then(|()| tokio::time::sleep(CLEANUP_TIMEOUT));
     let ExportId { export_id } = run_until_stopped(cleanup_deadline, request).await?;

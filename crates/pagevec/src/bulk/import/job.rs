@@ -12,6 +12,7 @@ use pagevec_node::{ConflictPolicy, ImportHistory};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::REIMPORT_ADVICE;
 use super::build_display::BuildDisplay;
 use super::builder::Part;
 use super::parts::InvalidFile;
@@ -38,12 +39,16 @@ const IMPLICIT_IDS_ADVICE: &str = "The files have no id column, so their ids are
 #[error("an uploaded part has other rows than the files give now")]
 pub struct PartMismatch {
     /// Identifies how this command divides the rows.
-    pub part_layout: u64,
+    part_layout: u64,
+    /// See [`ImportJob::joined_import_ids`].
+    joined_import_ids: Vec<u64>,
 }
 
 pub struct ImportJob {
     pool: NodePool,
     path: String,
+    /// The ids of this job and of those that the command has left after a [`PartMismatch`].
+    joined_import_ids: Vec<u64>,
     /// The schema that this command began the job with.
     initial_schema: Schema,
     max_part_bytes: usize,
@@ -52,6 +57,8 @@ pub struct ImportJob {
     pub history: ImportHistory,
     /// Why the import may replace no row, and the remedy. `None` if it may.
     pub conflict_advice: Option<&'static str>,
+    /// Whether the command may repeat an import whose resume key is lost.
+    pub may_be_repetition: bool,
 }
 
 impl ImportJob {
@@ -62,8 +69,9 @@ impl ImportJob {
         initial_schema: Schema,
         resume_key: String,
         earlier_resume_keys: Vec<String>,
-        part_layout: Option<u64>,
+        mismatch: Option<&PartMismatch>,
     ) -> anyhow::Result<Self> {
+        let part_layout = mismatch.map(|mismatch| mismatch.part_layout);
         let WireSchema { distance_metric, schema } = WireSchema::new(&initial_schema);
         let request = BeginImportRequest {
             distance_metric,
@@ -72,10 +80,14 @@ impl ImportJob {
             resume_published: true,
             earlier_resume_keys,
             part_layout,
+            joined_import_ids: mismatch
+                .map(|mismatch| mismatch.joined_import_ids.clone())
+                .unwrap_or_default(),
         };
         let path = format!("{namespace_path}/imports");
+        // A retry must get the job of the first attempt, even if an equal command has finished it meanwhile.
         let BeginImportResponse { import_id, max_part_bytes, history } =
-            pool.post_json(&path, &request).await?;
+            pool.post_keyed_json(&path, &request).await?;
         let path = format!("{path}/{import_id}");
         // Any node can get any part.
         let states = pool.get_json_from_each_node(&path).await;
@@ -88,11 +100,13 @@ impl ImportJob {
         Ok(Self {
             pool,
             path,
+            joined_import_ids: [request.joined_import_ids, vec![import_id]].concat(),
             initial_schema,
             max_part_bytes,
             has_part_layout: part_layout == Some(max_part_bytes as u64),
             history: history.unwrap_or_default(),
             conflict_advice: None,
+            may_be_repetition: false,
         })
     }
 
@@ -145,9 +159,10 @@ impl ImportJob {
     ) -> anyhow::Result<(CommitImportRequest, usize)> {
         let progress = &start_progress_bar("uploading", BYTES_TEMPLATE, total_bytes);
         let (mut schema, mut row_count) = (self.initial_schema.clone(), 0);
-        let mut on_conflict = self.conflict_advice.map_or(ConflictPolicy::Replace, |_| ConflictPolicy::Fail);
+        let mut on_conflict =
+            if self.may_be_repetition { ConflictPolicy::FailIfRepeated } else { ConflictPolicy::Replace };
         let batches = parts.and_then(|part| {
-            if part.has_implicit_ids {
+            if part.has_implicit_ids && on_conflict == ConflictPolicy::Replace {
                 on_conflict = ConflictPolicy::Fail;
             }
             row_count += part.rows.len();
@@ -206,12 +221,20 @@ impl ImportJob {
     }
 
     fn create_mismatch_error(&self) -> anyhow::Error {
-        PartMismatch { part_layout: self.max_part_bytes as u64 }.into()
+        PartMismatch {
+            part_layout: self.max_part_bytes as u64,
+            joined_import_ids: self.joined_import_ids.clone(),
+        }
+        .into()
     }
 
-    /// Converts a refusal that is due to the stored parts into a [`PartMismatch`]. Its code is that of invalid rows.
+    /// Converts a refusal that is due to the stored parts into a [`PartMismatch`], and adds the remedy to that of a
+    /// possible repetition. Both have the code of invalid rows.
     fn classify_refusal(&self, error: anyhow::Error) -> anyhow::Error {
         let message = format!("{error:#}");
+        if has_status(&error, 400) && message.contains(ConflictPolicy::DELETED_IMPORT_MESSAGE) {
+            return error.context(REIMPORT_ADVICE);
+        }
         let is_mismatch = has_status(&error, 400)
             && (message.contains("is already stored with other rows")
                 || message.contains("parts are stored"));

@@ -26,6 +26,7 @@ use std::time::Instant;
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use pagevec_index::Schema;
+use pagevec_node::ConflictPolicy;
 use serde_json::{Value as Json, json};
 
 use self::commit_logs::find_log_mismatch;
@@ -88,8 +89,7 @@ pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
         if let Some(mismatch) = outcome.as_ref().err().and_then(|error| error.downcast_ref::<PartMismatch>())
         {
             eprint_line!("starting again: {mismatch}");
-            outcome =
-                upload_files(&arguments, &files, &pool, &possible_keys, Some(mismatch.part_layout)).await;
+            outcome = upload_files(&arguments, &files, &pool, &possible_keys, Some(mismatch)).await;
         }
     }
     let job = outcome?;
@@ -140,7 +140,7 @@ async fn upload_files(
     files: &[InputFile],
     pool: &NodePool,
     possible_keys: &[String],
-    part_layout: Option<u64>,
+    mismatch: Option<&PartMismatch>,
 ) -> anyhow::Result<ImportJob> {
     let namespace_path = &arguments.transfer.format_namespace_path();
     let current_schema = get_current_schema(pool, namespace_path).await?;
@@ -173,7 +173,7 @@ async fn upload_files(
             schema,
             resume_key.clone(),
             possible_keys.to_vec(),
-            part_layout,
+            mismatch,
         )
     };
     let mut job = begin_job().await?;
@@ -188,19 +188,19 @@ async fn upload_files(
     }
     // Formats 1 to 3 have discarded the key of a published import. A repetition of one would replace its rows.
     let is_older = |file: &InputFile| file.modified_at_ms < job.history.unidentified_import_ms;
-    let may_be_repetition = files.iter().all(is_older) && !arguments.confirm_reimport;
-    if may_be_repetition && !first_part.has_implicit_ids {
+    job.may_be_repetition = files.iter().all(is_older) && !arguments.confirm_reimport;
+    if job.may_be_repetition && !first_part.has_implicit_ids {
         job.conflict_advice = Some(REIMPORT_ADVICE);
     }
     match job.get_state().await? {
         // No conflict would reveal the repetition of an import whose rows are all deleted.
-        ImportState::Uploading { parts, .. } if may_be_repetition && job.history.may_have_deleted_import => {
+        ImportState::Uploading { parts, .. }
+            if job.may_be_repetition && job.history.may_have_deleted_import =>
+        {
             if parts.is_empty() {
                 job.abort_upload().await?;
             }
-            bail!(
-                "nothing was imported: the rows of an earlier import may have been deleted\n{REIMPORT_ADVICE}"
-            )
+            bail!("nothing was imported: {}\n{REIMPORT_ADVICE}", ConflictPolicy::DELETED_IMPORT_MESSAGE)
         }
         ImportState::Uploading { parts: stored_parts, .. } => {
             let parts = futures::stream::iter([Ok(first_part)]).chain(parts);

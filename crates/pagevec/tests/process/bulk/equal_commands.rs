@@ -1,7 +1,9 @@
 //! Equal import commands that divide their rows into different parts.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
+use axum::http::StatusCode;
 use tokio::process::Child;
 use tokio::sync::{Notify, SetOnce};
 
@@ -74,4 +76,58 @@ async fn a_surplus_part_of_another_command_is_not_published() {
     Reply::receive(request.body(encode_rows(&[1.0; DIMENSION], DIMENSION))).await.expect_success();
     finish_blocked_import(import).await;
     assert_has_vectors(&node.api, "docs").await;
+}
+
+/// Delays the `POST /imports` with `request_index` of a second command, whose node has `node_arguments`, until the first
+/// command has finished and a row is deleted. With `drops_response`, the request takes effect before that, and gets 502.
+async fn assert_delayed_begin_keeps_delete(
+    node_arguments: &[&str],
+    request_index: usize,
+    drops_response: bool,
+) {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, second_node) = tokio::join!(Node::start(&store, &[]), Node::start(&store, node_arguments));
+    let path = write_vectors(directory.path());
+    let first = start_blocked_import(&node.api, &path, "/commit").await;
+    let (arrival, release) = (Arc::new(Notify::new()), Arc::new(SetOnce::new()));
+    let state = (arrival.clone(), release.clone(), Arc::new(AtomicUsize::new(0)));
+    let proxy = start_proxy(&second_node.api, move |request| {
+        let (arrival, release, request_count) = state.clone();
+        async move {
+            if !request.path.ends_with("/imports")
+                || request_count.fetch_add(1, Ordering::Relaxed) != request_index
+            {
+                return request.forward().await;
+            }
+            let delay = async {
+                arrival.notify_one();
+                release.wait().await;
+            };
+            if drops_response {
+                drop(request.forward().await);
+                delay.await;
+                return (StatusCode::BAD_GATEWAY, Default::default());
+            }
+            delay.await;
+            request.forward().await
+        }
+    })
+    .await;
+    let second = create_import(&proxy, &path).spawn().unwrap();
+    tokio::time::timeout(TIMEOUT, arrival.notified()).await.unwrap();
+    finish_blocked_import(first).await;
+    node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
+    finish_blocked_import((second, release)).await;
+    assert_eq!(count_rows(&node.api).await, ROW_COUNT - 1, "the deleted row is back");
+    assert_eq!(get_metadata(&node.api).await["open_import_ids"], json!([]));
+}
+
+#[tokio::test]
+async fn a_command_that_starts_again_follows_the_finished_import_that_it_has_left() {
+    assert_delayed_begin_keeps_delete(&["--max-body-size", "16KiB"], 1, false).await;
+}
+
+#[tokio::test]
+async fn a_retried_begin_follows_the_finished_import_of_its_first_attempt() {
+    assert_delayed_begin_keeps_delete(&[], 0, true).await;
 }

@@ -1,7 +1,7 @@
 //! An HTTP proxy in front of a node, through which a test observes and changes a command's requests.
 
 use axum::extract::Request;
-use axum::http::StatusCode;
+use axum::http::{HeaderValue, StatusCode};
 use bytes::Bytes;
 use reqwest::Method;
 
@@ -12,6 +12,7 @@ pub type ProxyResponse = (StatusCode, Bytes);
 pub struct ProxyRequest {
     pub method: Method,
     pub path: String,
+    idempotency_key: Option<HeaderValue>,
     body: Bytes,
     upstream: Api,
 }
@@ -22,8 +23,11 @@ impl ProxyRequest {
     }
 
     pub async fn forward(self) -> ProxyResponse {
-        let response =
-            self.upstream.create_request(self.method, &self.path).body(self.body).send().await.unwrap();
+        let mut request = self.upstream.create_request(self.method, &self.path).body(self.body);
+        if let Some(key) = self.idempotency_key {
+            request = request.header("idempotency-key", key);
+        }
+        let response = request.send().await.unwrap();
         (response.status(), response.bytes().await.unwrap())
     }
 }
@@ -37,8 +41,9 @@ pub async fn start_proxy<F: Future<Output = ProxyResponse> + Send>(
     let (api, upstream) = (Api::new(&format!("http://{}", listener.local_addr().unwrap())), upstream.clone());
     let router = axum::Router::new().fallback(async move |request: Request| {
         let (method, path) = (request.method().clone(), request.uri().to_string());
+        let idempotency_key = request.headers().get("idempotency-key").cloned();
         let body = axum::body::to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
-        handle(ProxyRequest { method, path, body, upstream }).await
+        handle(ProxyRequest { method, path, idempotency_key, body, upstream }).await
     });
     tokio::spawn(async { axum::serve(listener, router).await });
     api

@@ -4,7 +4,8 @@
 use std::fs::File;
 use std::time::{SystemTime, UNIX_EPOCH};
 
-use super::faults::put_object;
+use super::faults::{get_metadata, put_object};
+use super::proxy::start_proxy;
 use super::*;
 
 struct UpgradedCluster {
@@ -33,11 +34,15 @@ impl UpgradedCluster {
     }
 
     fn create_import(&self, ids: &[u64], modification_time: SystemTime) -> Command {
+        create_bulk_command("import", &self.node.api, "docs", self.write_rows(ids, modification_time))
+    }
+
+    fn write_rows(&self, ids: &[u64], modification_time: SystemTime) -> std::path::PathBuf {
         let path = self.directory.path().join("rows.json");
         let rows: Json = ids.iter().map(|id| json!({"id": id, "vector": [1, 2]})).collect();
         std::fs::write(&path, rows.to_string()).unwrap();
         File::open(&path).unwrap().set_modified(modification_time).unwrap();
-        create_bulk_command("import", &self.node.api, "docs", path)
+        path
     }
 
     async fn wait_until_indexed(&self) {
@@ -97,4 +102,25 @@ async fn repeating_an_import_of_format_3_keeps_deletes_that_new_rows_have_offset
     cluster.wait_until_indexed().await;
     cluster.create_import(&[1, 2], UNIX_EPOCH).output().await.unwrap();
     assert_eq!(cluster.list_ids().await, [7], "the deleted rows are back");
+}
+
+#[tokio::test]
+async fn repeating_an_import_of_format_3_keeps_deletes_that_directly_precede_its_commit() {
+    let cluster = UpgradedCluster::start_with_deletes(&[1]).await;
+    let api = cluster.node.api.clone();
+    let proxy = start_proxy(&cluster.node.api, move |request| {
+        let api = api.clone();
+        async move {
+            if request.path.ends_with("/commit") {
+                api.post_body("docs", json!({"deletes": [2]})).await.expect_success();
+            }
+            request.forward().await
+        }
+    })
+    .await;
+    let mut command = create_bulk_command("import", &proxy, "docs", cluster.write_rows(&[1, 2], UNIX_EPOCH));
+    let message = expect_failure(command.arg("--no-discovery")).await;
+    assert!(message.contains("--confirm-reimport"), "{message}");
+    assert!(cluster.list_ids().await.is_empty(), "the deleted rows are back");
+    assert_eq!(get_metadata(&cluster.node.api).await["open_import_ids"], json!([]));
 }
