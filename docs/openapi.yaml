@@ -212,6 +212,10 @@ paths:
                   type: array
                   items: {type: string}
                   description: Other keys, which select only an import that is committed and not acknowledged
+                legacy_resume_keys:
+                  type: array
+                  items: {type: string}
+                  description: Like earlier_resume_keys, but they select no import that is recorded with resume_published
                 part_layout:
                   type: integer
                   description: The key selects an uploading import only if that has the same value
@@ -414,6 +418,26 @@ paths:
                 omit_description: {type: boolean, default: false, description: The response has only export_id}
       responses:
         "200": {$ref: "#/components/responses/Export"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/namespaces/{namespace}/exports/find:
+    parameters: [$ref: "#/components/parameters/Namespace"]
+    post:
+      operationId: findExports
+      summary: Find the open exports with an output key
+      x-access: read-only
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [output_key]
+              properties: {output_key: {type: string}}
+      responses:
+        "200":
+          description: The ids of the exports
+          content: {application/json: {schema: {type: object, properties: {export_ids: {type: array, items: {type: integer}}}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/exports/{job_id}:
     parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]

@@ -8,7 +8,6 @@
 unrelated job: after a part mismatch, or as the retry after a lost response.
 
 **Fix.** The request has an idempotency key. After a mismatch it lists `joined_import_ids`, and the swap opens no job if one of them is committed.
-The history of a committed import is read before the key is recorded, since that change of the head would make it ambiguous.
 
 **Limit.** A command counts as running from its first `POST /imports` that takes effect. The head records the last 64 published imports.
 

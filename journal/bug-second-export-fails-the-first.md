@@ -6,7 +6,7 @@
 
 **Cause.** A new export releases the job with its `output_key`, which it took for that of a killed command.
 
-**Fix.** The lock on a hidden file shows that a local command still runs. A second export to a file then sends `shares_output`, and both complete. A directory
+**Fix.** The lock on a hidden file shows that a local command still runs. A second export to a file then releases no job, and both complete. A directory
 can hold only one export, so the second is refused before it opens a job.
 
 **Limit.** A bucket has no such lock. There the later command still takes over, unless a file exists, from which it resumes.

@@ -168,6 +168,16 @@ impl ExportService {
         }
     }
 
+    /// Returns the job ids of the open exports with `output_key`.
+    pub async fn find_exports(&self, name: &str, output_key: u128) -> Result<Vec<u64>> {
+        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+        let jobs = head
+            .jobs
+            .iter()
+            .filter(|job| job.get_pin().is_some_and(|pin| pin.output_key == Some(output_key)));
+        Ok(jobs.map(|job| job.id).collect())
+    }
+
     /// Describes a live export.
     pub async fn get_export(&self, name: &str, job_id: u64) -> Result<ExportDescription> {
         let export = self.load_export(&self.namespaces.open(name)?, job_id).await?;

@@ -110,18 +110,30 @@ impl ImportService {
         Ok(self.catalog.commit_client.commit_keyed_control(name, control, identity).await?.get_job_id())
     }
 
-    /// Returns the job id of an import with one of `resume_keys` that is committed and not acknowledged.
-    pub async fn find_committed_import(&self, name: &str, resume_keys: &[u128]) -> Result<Option<u64>> {
-        if resume_keys.is_empty() {
+    /// Returns the job id of an import with one of `resume_keys` that is committed and not acknowledged. One of
+    /// `legacy_keys` selects such an import only if no client awaits it.
+    pub async fn find_committed_import(
+        &self,
+        name: &str,
+        resume_keys: &[u128],
+        legacy_keys: &[u128],
+    ) -> Result<Option<u64>> {
+        if resume_keys.is_empty() && legacy_keys.is_empty() {
             return Ok(None);
         }
         let head = self.catalog.head_reader.confirm_durable_head(&self.namespaces.open(name)?).await?;
-        Ok(resume_keys.iter().find_map(|&key| {
+        let find_job_id = |&key: &u128| {
             let request =
                 ImportRequest { resume_key: Some(key), resumes_published: true, ..Default::default() };
             let is_uploading = |id| find_import(&head, id).is_ok_and(|import| import.commit.is_none());
             request.find_resumed_import(&head).filter(|&id| !is_uploading(id))
-        }))
+        };
+        let is_awaited = |id| {
+            find_import(&head, id).is_ok_and(|import| import.is_awaited)
+                || head.unacknowledged_imports.iter().any(|import| import.id == id && import.is_awaited)
+        };
+        let legacy_id = legacy_keys.iter().filter_map(find_job_id).find(|&id| !is_awaited(id));
+        Ok(resume_keys.iter().find_map(find_job_id).or(legacy_id))
     }
 
     /// Returns what the head leaves open about earlier imports of the input of `job_id`.
@@ -336,17 +348,28 @@ impl ImportService {
         self.catalog.commit_client.commit_job_control(name, Ok(Control::EndJob { job_id }), identity).await
     }
 
-    /// Like [`Self::cancel_job`], but fails if the job is an export.
+    /// Like [`Self::cancel_job`], but fails if the job is an export. For a superseded import, it cancels the successor.
     pub async fn cancel_import(
         &self,
         name: &str,
         job_id: u64,
         identity: Option<WriteIdentity>,
     ) -> Result<()> {
-        self.catalog
-            .commit_client
-            .commit_job_control(name, Ok(Control::CancelImport { job_id }), identity)
-            .await
+        let commit_cancellation = |job_id| {
+            self.catalog.commit_client.commit_job_control(
+                name,
+                Ok(Control::CancelImport { job_id }),
+                identity,
+            )
+        };
+        match commit_cancellation(job_id).await {
+            Err(error) if error.code == ErrorCode::JobNotFound => {
+                let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+                let successor_id = head.resolve_import_id(job_id);
+                if successor_id == job_id { Err(error) } else { commit_cancellation(successor_id).await }
+            }
+            result => result,
+        }
     }
 
     /// Cancels an import, and fails if it is committed.

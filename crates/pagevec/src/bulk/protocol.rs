@@ -71,6 +71,9 @@ pub struct BeginImportRequest {
     /// Other keys of the same input. They select only an import that is committed and not acknowledged.
     #[serde(default)]
     pub earlier_resume_keys: Vec<String>,
+    /// Like `earlier_resume_keys`, but they select no import for which the head records `resume_published`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub legacy_resume_keys: Vec<String>,
     /// Identifies a division into parts. If set, the key selects an uploading import only if that has the same value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part_layout: Option<u64>,
@@ -131,6 +134,11 @@ pub enum ImportState {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct ExportId {
     pub export_id: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FindExportsResponse {
+    pub export_ids: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

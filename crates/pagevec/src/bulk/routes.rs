@@ -35,6 +35,7 @@ pub fn create_routes() -> Router<ApiState> {
         .route("/v1/namespaces/{namespace}/imports/{job_id}/acknowledge", post(acknowledge_import))
         .route("/v1/namespaces/{namespace}/imports/{job_id}/commit", post(commit_import))
         .route("/v1/namespaces/{namespace}/exports", post(begin_export))
+        .route("/v1/namespaces/{namespace}/exports/find", post(find_exports))
         .route("/v1/namespaces/{namespace}/exports/{job_id}", get(get_export).delete(finish_export))
         .route("/v1/namespaces/{namespace}/exports/{job_id}/parts/{part_index}", get(get_export_part))
 }
@@ -65,6 +66,7 @@ async fn begin_import(
             resume_key,
             resume_published,
             earlier_resume_keys,
+            legacy_resume_keys,
             part_layout,
             joined_import_ids,
         },
@@ -80,18 +82,13 @@ async fn begin_import(
     };
     let service = state.node.get_import_service();
     let earlier_keys: Vec<_> = earlier_resume_keys.into_iter().map(hash_key).collect();
-    let (import_id, resumed_history) = match service.find_committed_import(&namespace, &earlier_keys).await? {
-        Some(committed_id) => {
-            // Recording the idempotency key changes the head, which would make the import ambiguous.
-            let history = service.describe_import_history(&namespace, committed_id).await?;
-            let import_id = service.record_resumed_import(&namespace, committed_id, identity).await?;
-            (import_id, (import_id == committed_id).then_some(history))
-        }
-        None => (service.begin_import(&namespace, request, identity).await?, None),
+    let legacy_keys: Vec<_> = legacy_resume_keys.into_iter().map(hash_key).collect();
+    let import_id = match service.find_committed_import(&namespace, &earlier_keys, &legacy_keys).await? {
+        Some(import_id) => service.record_resumed_import(&namespace, import_id, identity).await?,
+        None => service.begin_import(&namespace, request, identity).await?,
     };
     let max_part_bytes = get_max_part_bytes(&state);
     let history = match resume_published {
-        true if resumed_history.is_some() => resumed_history,
         // The import is open, so no error may deny that effect.
         true => Some(service.describe_import_history(&namespace, import_id).await.map_err(|error| {
             Error::new(
@@ -119,7 +116,7 @@ async fn find_committed_import(
     let (FindImportRequest { resume_keys }, _reservation) =
         state.read_body(request).await?.parse(parse_json).await?;
     let keys = Vec::from_iter(resume_keys.into_iter().map(hash_key));
-    let import_id = state.node.get_import_service().find_committed_import(&namespace, &keys).await?;
+    let import_id = state.node.get_import_service().find_committed_import(&namespace, &keys, &[]).await?;
     Ok(Json(json!({"import_id": import_id})))
 }
 
@@ -352,6 +349,23 @@ async fn begin_export(
     let export = service.open_export(&namespace, control, identity).await?;
     let details = AuditDetails { job_id: Some(export.job_id), ..AuditDetails::from_version(export.version) };
     Ok(details.attach_to(describe_export(export)))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct FindExportsRequest {
+    output_key: String,
+}
+
+async fn find_exports(
+    State(state): State<ApiState>,
+    ReadAccess(namespace): ReadAccess,
+    request: Request,
+) -> Result<Json<FindExportsResponse>, ApiError> {
+    let (FindExportsRequest { output_key }, _reservation) =
+        state.read_body(request).await?.parse(parse_json).await?;
+    let export_ids = state.node.get_export_service().find_exports(&namespace, hash_key(output_key)).await?;
+    Ok(Json(FindExportsResponse { export_ids }))
 }
 
 async fn get_export(

@@ -32,7 +32,7 @@ use super::input::InputFile;
 use super::manifest::{ExportFileName, compute_checksum_patch};
 use super::node_pool::{CLEANUP_TIMEOUT, NodePool, TransferArguments, is_not_found};
 use super::progress::{PARTS_TEMPLATE, start_progress_bar};
-use super::protocol::{ExportId, ExportResponse};
+use super::protocol::{ExportId, ExportResponse, FindExportsResponse};
 use super::{run_blocking, run_until_stopped};
 use crate::cli::{ConnectionArguments, listen_for_stop};
 use crate::output::{eprint_line, print_line};
@@ -75,6 +75,25 @@ pub async fn run_export(arguments: ExportArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Releases the jobs that killed commands have left with `output_key`, unless the output `has_running_command`.
+async fn release_abandoned_exports(
+    pool: &NodePool,
+    transfer: &TransferArguments,
+    output_key: &str,
+    has_running_command: impl FnOnce() -> bool,
+) -> anyhow::Result<()> {
+    let path = format!("{}/exports", transfer.format_namespace_path());
+    let FindExportsResponse { export_ids } =
+        pool.post_json(&format!("{path}/find"), &serde_json::json!({"output_key": output_key})).await?;
+    // A command locks its hidden file before it opens its job, so the check must follow the listing.
+    if !has_running_command() {
+        for export_id in export_ids {
+            pool.release_job(&format!("{path}/{export_id}")).await;
+        }
+    }
+    Ok(())
+}
+
 async fn export_to_file(
     pool: NodePool,
     transfer: &TransferArguments,
@@ -82,8 +101,11 @@ async fn export_to_file(
     path: PathBuf,
 ) -> anyhow::Result<(ExportJob, usize)> {
     let (file, temporary_path) = create_hidden_file(&path, &path)?.into_parts();
-    let output = (identify_local_output(&path)?, has_other_export(&temporary_path, &path, &path));
-    let job = ExportJob::open(pool, transfer, snapshot, output, None).await?;
+    let (output_key, stop_signal) = (identify_local_output(&path)?, listen_for_stop()?.boxed().shared());
+    let has_running_command = || has_other_export(&temporary_path, &path, &path);
+    let cleanup = release_abandoned_exports(&pool, transfer, &output_key, has_running_command);
+    run_until_stopped(stop_signal.clone(), cleanup).await?;
+    let job = ExportJob::open(pool, transfer, snapshot, (output_key, true), None, stop_signal).await?;
     let outcome = run_until_stopped(job.stop_signal.clone(), async {
         let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;
         run_blocking(move || {
@@ -115,9 +137,8 @@ async fn export_to_directory(
     let parse_job_id = |name: &String| name.strip_prefix(&name_prefix)?.split('-').next()?.parse().ok();
     let job_id =
         existing_files.keys().next().map(|name| parse_job_id(name).context(NOT_RESUMABLE)).transpose()?;
-    let job = match ExportJob::open(pool, transfer, snapshot, (directory.identify_output()?, false), job_id)
-        .await
-    {
+    let (output, stop_signal) = ((directory.identify_output()?, false), listen_for_stop()?.boxed().shared());
+    let job = match ExportJob::open(pool, transfer, snapshot, output, job_id, stop_signal).await {
         Err(error) if job_id.is_some() && is_not_found(&error) => return Err(error.context(NOT_RESUMABLE)),
         job => job?,
     };
@@ -234,17 +255,17 @@ async fn begin_export(
 }
 
 impl ExportJob {
-    /// Resumes the job `job_id`, or begins a new one. That releases the jobs of killed commands with `output_key`,
-    /// unless this one `shares_output` with a running command.
+    /// Resumes the job `job_id`, or begins a new one. That releases the other jobs with `output_key`,
+    /// unless this one `shares_output`.
     async fn open(
         pool: NodePool,
         transfer: &TransferArguments,
         snapshot: Option<String>,
         (output_key, shares_output): (String, bool),
         job_id: Option<u64>,
+        stop_signal: StopSignal,
     ) -> anyhow::Result<Self> {
         let path = format!("{}/exports", transfer.format_namespace_path());
-        let stop_signal = listen_for_stop()?.boxed().shared();
         let export: ExportResponse = match job_id {
             Some(job_id) => {
                 run_until_stopped(stop_signal.clone(), pool.get_json(&format!("{path}/{job_id}"))).await?

@@ -11,6 +11,7 @@ use pagevec_storage::{Priority, StoreError};
 use serde::Deserialize;
 use walkdir::WalkDir;
 
+use super::files::is_hidden_path;
 use crate::bulk::bucket::{Bucket, split_bucket_url};
 use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
@@ -190,18 +191,24 @@ fn locate_file(file: &InputFile) -> anyhow::Result<(String, Vec<Directory>)> {
     Ok((get_file_name(&path.to_string_lossy()).to_owned(), directories))
 }
 
-/// Returns the directory whose log includes `path`, if there is one.
-fn find_log_owner(path: &Path) -> Option<&Path> {
+/// Returns the directory whose log includes `path`, if there is one and an import of `root` does not skip it.
+fn find_log_owner<'a>(path: &'a Path, root: &str) -> Option<&'a Path> {
     let (name, parent) = (path.file_name()?.to_str()?, path.parent()?);
-    if parent.ends_with(STREAM_LOG_DIRECTORY) { parent.parent() } else { is_log_file(name).then_some(parent) }
+    let owner = if parent.ends_with(STREAM_LOG_DIRECTORY) {
+        parent.parent()
+    } else {
+        is_log_file(name).then_some(parent)
+    };
+    owner.filter(|owner| !owner.strip_prefix(root).is_ok_and(|path| is_hidden_path(&path.to_string_lossy())))
 }
 
 /// Returns the directories with a log in or below `path`, which is local without a `bucket`. All their files may be lost.
 async fn find_log_directories(bucket: Option<&Bucket>, path: &str) -> anyhow::Result<BTreeSet<Directory>> {
     let Some(bucket) = bucket else {
         let entries = WalkDir::new(path).follow_links(true).min_depth(1).into_iter().flatten();
-        let owners =
-            BTreeSet::from_iter(entries.filter_map(|entry| Some(find_log_owner(entry.path())?.to_owned())));
+        let owners = BTreeSet::from_iter(
+            entries.filter_map(|entry| Some(find_log_owner(entry.path(), path)?.to_owned())),
+        );
         return owners.iter().map(|owner| locate_argument(&owner.to_string_lossy())).collect();
     };
     let mut pages = std::pin::pin!(bucket.store.list_pages(path.into(), None, None, Priority::Background));
@@ -212,7 +219,7 @@ async fn find_log_directories(bucket: Option<&Bucket>, path: &str) -> anyhow::Re
             Err(StoreError::Configuration { .. }) => break,
             entries => entries.with_context(|| format!("cannot list {}/{path}", bucket.url))?,
         };
-        let owners = entries.iter().filter_map(|entry| find_log_owner(Path::new(&entry.key)));
+        let owners = entries.iter().filter_map(|entry| find_log_owner(Path::new(&entry.key), path));
         directories
             .extend(owners.map(|owner| (Some(bucket.url.to_string()), owner.to_string_lossy().into_owned())));
     }

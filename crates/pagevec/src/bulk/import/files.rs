@@ -110,15 +110,20 @@ pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
     paths.iter().map(|path| InputFile::from_path(path)).collect()
 }
 
+/// Spark and Hadoop leave markers, checksums and unfinished output beside the data.
+pub fn is_hidden_path(relative_path: &str) -> bool {
+    relative_path
+        .split('/')
+        .any(|name| name.starts_with('.') || (name.starts_with('_') && !name.contains('=')))
+}
+
 fn select_data_files<T>(
     directory: &str,
     mut entries: Vec<T>,
     get_relative_path: impl Fn(&T) -> &str,
 ) -> anyhow::Result<Vec<T>> {
     check_table_log(directory, entries.iter().flat_map(|entry| get_relative_path(entry).split('/')))?;
-    // Spark and Hadoop leave markers, checksums and unfinished output beside the data.
-    let is_hidden = |name: &str| name.starts_with('.') || (name.starts_with('_') && !name.contains('='));
-    entries.retain(|entry| !get_relative_path(entry).split('/').any(is_hidden));
+    entries.retain(|entry| !is_hidden_path(get_relative_path(entry)));
     ensure!(!entries.is_empty(), "{directory} has no files, apart from names that start with . or _");
     entries.sort_by(|left, right| {
         alphanumeric_sort::compare_str(get_relative_path(left), get_relative_path(right))

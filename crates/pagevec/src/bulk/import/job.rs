@@ -16,6 +16,7 @@ use super::REIMPORT_ADVICE;
 use super::build_display::BuildDisplay;
 use super::builder::Part;
 use super::parts::InvalidFile;
+use super::resume_keys::PossibleKeys;
 use crate::bulk::node_pool::{CLEANUP_TIMEOUT, NodePool, has_status, is_refusal};
 use crate::bulk::progress::{BYTES_TEMPLATE, start_progress_bar};
 use crate::bulk::protocol::{
@@ -46,6 +47,7 @@ pub struct PartMismatch {
 
 pub struct ImportJob {
     pool: NodePool,
+    imports_path: String,
     path: String,
     /// The ids of this job and of those that the command has left after a [`PartMismatch`].
     joined_import_ids: Vec<u64>,
@@ -68,7 +70,7 @@ impl ImportJob {
         namespace_path: &str,
         initial_schema: Schema,
         resume_key: String,
-        earlier_resume_keys: Vec<String>,
+        possible_keys: PossibleKeys,
         mismatch: Option<&PartMismatch>,
     ) -> anyhow::Result<Self> {
         let part_layout = mismatch.map(|mismatch| mismatch.part_layout);
@@ -78,17 +80,18 @@ impl ImportJob {
             schema,
             resume_key: Some(resume_key),
             resume_published: true,
-            earlier_resume_keys,
+            earlier_resume_keys: Vec::from_iter(possible_keys.exact_keys),
+            legacy_resume_keys: Vec::from_iter(possible_keys.legacy_keys),
             part_layout,
             joined_import_ids: mismatch
                 .map(|mismatch| mismatch.joined_import_ids.clone())
                 .unwrap_or_default(),
         };
-        let path = format!("{namespace_path}/imports");
+        let imports_path = format!("{namespace_path}/imports");
         // A retry must get the job of the first attempt, even if an equal command has finished it meanwhile.
         let BeginImportResponse { import_id, max_part_bytes, history } =
-            pool.post_keyed_json(&path, &request).await?;
-        let path = format!("{path}/{import_id}");
+            pool.post_keyed_json(&imports_path, &request).await?;
+        let path = format!("{imports_path}/{import_id}");
         // Any node can get any part.
         let states = pool.get_json_from_each_node(&path).await;
         let limits = states.into_iter().filter_map(|state| match state {
@@ -99,6 +102,7 @@ impl ImportJob {
         let max_part_bytes = max_part_bytes.saturating_sub(ENCODING_OVERHEAD_BYTES).min(MAX_UPLOAD_BYTES);
         Ok(Self {
             pool,
+            imports_path,
             path,
             joined_import_ids: [request.joined_import_ids, vec![import_id]].concat(),
             initial_schema,
@@ -261,16 +265,37 @@ impl ImportJob {
         {
             return Err(error.context("the import was interrupted; repeat the command to resume it"));
         }
-        let outcome = tokio::time::timeout(CLEANUP_TIMEOUT, self.abort_upload()).await;
+        let cleanup = async {
+            self.abort_upload().await?;
+            // Invalid input fails every command with this resume key.
+            if error.is::<InvalidFile>() { self.abort_previous_uploads().await } else { Ok(()) }
+        };
+        let outcome = tokio::time::timeout(CLEANUP_TIMEOUT, cleanup).await;
         match outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
             Ok(()) => Err(error.context("nothing was imported")),
-            Err(abort_error) => bail!("{error:#}\n{} was not cancelled: {abort_error:#}", self.path),
+            Err(abort_error) => bail!("{error:#}\nthe import was not cancelled: {abort_error:#}"),
         }
     }
 
     /// Cancels the import, and fails if it is committed.
     pub async fn abort_upload(&self) -> anyhow::Result<()> {
-        self.post_action("abort", &json!({})).await
+        self.abort_job(&self.path).await
+    }
+
+    /// Cancels the open imports that this command has left after a [`PartMismatch`].
+    async fn abort_previous_uploads(&self) -> anyhow::Result<()> {
+        for import_id in self.joined_import_ids.iter().rev().skip(1) {
+            match self.abort_job(&format!("{}/{import_id}", self.imports_path)).await {
+                Err(error) if !has_status(&error, 404) => return Err(error),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn abort_job(&self, path: &str) -> anyhow::Result<()> {
+        let outcome = self.pool.post_action(&format!("{path}/abort"), &json!({})).await;
+        outcome.with_context(|| format!("cannot abort {path}"))
     }
 
     pub async fn wait_until_published(&self) -> anyhow::Result<u64> {

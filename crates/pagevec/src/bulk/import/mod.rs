@@ -33,7 +33,7 @@ use self::commit_logs::find_log_mismatch;
 use self::files::{remove_markers, resolve_files};
 use self::job::{ImportJob, PartMismatch};
 use self::parts::{PartStream, read_parts};
-use self::resume_keys::{compute_resume_key, list_possible_keys};
+use self::resume_keys::{PossibleKeys, compute_resume_key, list_possible_keys};
 #[cfg(feature = "test-support")]
 pub use self::test_support::read_file_rows;
 use self::types::TypeOptions;
@@ -121,10 +121,11 @@ async fn explain_refusal(
     refusal: anyhow::Error,
     arguments: &ImportArguments,
     pool: &NodePool,
-    possible_keys: &[String],
+    possible_keys: &PossibleKeys,
 ) -> anyhow::Error {
     let path = format!("{}/imports/find", arguments.transfer.format_namespace_path());
-    let warning = match pool.post_json::<Json>(&path, &json!({"resume_keys": possible_keys})).await {
+    let resume_keys = &possible_keys.exact_keys | &possible_keys.legacy_keys;
+    let warning = match pool.post_json::<Json>(&path, &json!({"resume_keys": resume_keys})).await {
         Ok(response) if response["import_id"].is_null() => return refusal,
         Ok(_) => COMMITTED_INPUT_ADVICE.to_owned(),
         Err(error) => format!("cannot determine whether this input is already imported: {error:#}"),
@@ -139,7 +140,7 @@ async fn upload_files(
     arguments: &ImportArguments,
     files: &[InputFile],
     pool: &NodePool,
-    possible_keys: &[String],
+    possible_keys: &PossibleKeys,
     mismatch: Option<&PartMismatch>,
 ) -> anyhow::Result<ImportJob> {
     let namespace_path = &arguments.transfer.format_namespace_path();
@@ -172,7 +173,7 @@ async fn upload_files(
             namespace_path,
             schema,
             resume_key.clone(),
-            possible_keys.to_vec(),
+            possible_keys.clone().apply_partition_values(&partition_values),
             mismatch,
         )
     };

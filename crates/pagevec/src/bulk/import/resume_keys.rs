@@ -24,15 +24,33 @@ pub fn compute_resume_key(
     hash_input(&format_flags(arguments), files, partition_values)
 }
 
+/// The keys that an earlier command with the same input can have used.
+#[derive(Clone, Default)]
+pub struct PossibleKeys {
+    /// Keys that include the partition values of the paths as typed.
+    pub exact_keys: BTreeSet<String>,
+    /// Keys without those values, as for an export and in formats 1 to 3. The canonical paths have the same ones.
+    pub legacy_keys: BTreeSet<String>,
+}
+
+impl PossibleKeys {
+    /// Treats every key as exact if the input has no `partition_values` that differ from the canonical ones.
+    pub fn apply_partition_values(mut self, partition_values: &str) -> Self {
+        if partition_values.is_empty() {
+            self.exact_keys.append(&mut self.legacy_keys);
+        }
+        self
+    }
+}
+
 /// Returns every key that any release can have derived from the flags and `listed_files`, which include the empty
 /// markers. It reads no file.
-pub fn list_possible_keys(arguments: &ImportArguments, listed_files: &[InputFile]) -> Vec<String> {
+pub fn list_possible_keys(arguments: &ImportArguments, listed_files: &[InputFile]) -> PossibleKeys {
     let (flags, earlier_flags, mut keys) =
-        (format_flags(arguments), format_earlier_flags(arguments), BTreeSet::new());
+        (format_flags(arguments), format_earlier_flags(arguments), PossibleKeys::default());
     // Earlier releases read a marker as a file without rows.
     for files in [listed_files.to_vec(), remove_success_markers(listed_files), remove_markers(listed_files)] {
-        // The partition values are omitted for an export, and by formats 1 to 3.
-        keys.insert(hash_input(
+        keys.exact_keys.insert(hash_input(
             &flags,
             &files,
             &String::from_iter(files.iter().map(format_noncanonical_values)),
@@ -48,10 +66,10 @@ pub fn list_possible_keys(arguments: &ImportArguments, listed_files: &[InputFile
             }
         }
         for flags in earlier_flags.iter().chain([&flags]) {
-            keys.extend([&files, &files_in_key_order].map(|files| hash_input(flags, files, "")));
+            keys.legacy_keys.extend([&files, &files_in_key_order].map(|files| hash_input(flags, files, "")));
         }
     }
-    keys.into_iter().collect()
+    keys
 }
 
 fn hash_input(flags: &str, files: &[InputFile], partition_values: &str) -> String {

@@ -1,4 +1,4 @@
-//! Equal import commands that divide their rows into different parts.
+//! Overlapping commands with the same input or output.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -17,8 +17,16 @@ fn create_import(api: &Api, path: &Path) -> Command {
     command
 }
 
-/// Starts an import of `path`, and returns once it has sent a request with `suffix`. That waits until the cell is set.
 async fn start_blocked_import(api: &Api, path: &Path, suffix: &'static str) -> (Child, Arc<SetOnce<()>>) {
+    start_blocked_command(api, suffix, |proxy| create_import(proxy, path)).await
+}
+
+/// Starts a command, and returns once it has sent a request with `suffix`. That waits until the cell is set.
+async fn start_blocked_command(
+    api: &Api,
+    suffix: &'static str,
+    create_command: impl FnOnce(&Api) -> Command,
+) -> (Child, Arc<SetOnce<()>>) {
     let (arrival, release) = (Arc::new(Notify::new()), Arc::new(SetOnce::new()));
     let signals = (arrival.clone(), release.clone());
     let proxy = start_proxy(api, move |request| {
@@ -32,12 +40,12 @@ async fn start_blocked_import(api: &Api, path: &Path, suffix: &'static str) -> (
         }
     })
     .await;
-    let child = create_import(&proxy, path).args(["--concurrency", "1"]).spawn().unwrap();
+    let child = create_command(&proxy).args(["--concurrency", "1"]).spawn().unwrap();
     tokio::time::timeout(TIMEOUT, arrival.notified()).await.unwrap();
     (child, release)
 }
 
-async fn finish_blocked_import((child, release): (Child, Arc<SetOnce<()>>)) {
+async fn finish_blocked_command((child, release): (Child, Arc<SetOnce<()>>)) {
     release.set(()).unwrap();
     let output = tokio::time::timeout(TIMEOUT, child.wait_with_output()).await.unwrap().unwrap();
     assert!(output.status.success(), "{output:?}");
@@ -53,11 +61,11 @@ async fn equal_commands_with_different_limits_both_succeed_and_publish_once() {
         let first = start_blocked_import(&node.api, &path, suffix).await;
         let second = start_blocked_import(&small_node.api, &path, "/commit").await;
         let (faster, slower) = if is_second_faster { (second, first) } else { (first, second) };
-        finish_blocked_import(faster).await;
+        finish_blocked_command(faster).await;
         assert_has_vectors(&node.api, "docs").await;
         assert_eq!(get_metadata(&node.api).await["open_import_ids"], json!([]));
         node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
-        finish_blocked_import(slower).await;
+        finish_blocked_command(slower).await;
         assert_eq!(count_rows(&node.api).await, ROW_COUNT - 1, "the deleted row is back");
     };
     tokio::join!(
@@ -74,7 +82,7 @@ async fn a_surplus_part_of_another_command_is_not_published() {
     let import = start_blocked_import(&node.api, &write_vectors(directory.path()), "/commit").await;
     let request = node.api.create_request(Method::PUT, "/v1/namespaces/docs/imports/1/parts/50?first_id=0");
     Reply::receive(request.body(encode_rows(&[1.0; DIMENSION], DIMENSION))).await.expect_success();
-    finish_blocked_import(import).await;
+    finish_blocked_command(import).await;
     assert_has_vectors(&node.api, "docs").await;
 }
 
@@ -115,9 +123,9 @@ async fn assert_delayed_begin_keeps_delete(
     .await;
     let second = create_import(&proxy, &path).spawn().unwrap();
     tokio::time::timeout(TIMEOUT, arrival.notified()).await.unwrap();
-    finish_blocked_import(first).await;
+    finish_blocked_command(first).await;
     node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
-    finish_blocked_import((second, release)).await;
+    finish_blocked_command((second, release)).await;
     assert_eq!(count_rows(&node.api).await, ROW_COUNT - 1, "the deleted row is back");
     assert_eq!(get_metadata(&node.api).await["open_import_ids"], json!([]));
 }
@@ -130,4 +138,70 @@ async fn a_command_that_starts_again_follows_the_finished_import_that_it_has_lef
 #[tokio::test]
 async fn a_retried_begin_follows_the_finished_import_of_its_first_attempt() {
     assert_delayed_begin_keeps_delete(&[], 0, true).await;
+}
+
+#[tokio::test]
+async fn invalid_input_aborts_the_upload_that_the_command_has_left() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, small_node) =
+        tokio::join!(Node::start(&store, &[]), Node::start(&store, &["--max-body-size", "16KiB"]));
+    let (path, mut vectors) = (directory.path().join("rows.npy"), create_vectors().repeat(4));
+    *vectors.last_mut().unwrap() = f32::NAN;
+    std::fs::write(&path, encode_rows(&vectors, DIMENSION)).unwrap();
+    start_blocked_import(&node.api, &path, "/parts/1").await.0.kill().await.unwrap();
+    let message = expect_failure(create_import(&small_node.api, &path).args(["--concurrency", "1"])).await;
+    assert!(message.contains("starting again") && message.contains("nothing was imported"), "{message}");
+    assert_eq!(node.api.get_path("/v1/namespaces/docs/imports/1").await.status, 404);
+}
+
+#[tokio::test]
+async fn a_link_with_another_partition_value_does_not_resume_the_import_of_its_target() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let [target, link] = ["privilege=no", "privilege=yes"].map(|name| directory.path().join(name));
+    let path = write_vectors(&target);
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    start_blocked_import(&node.api, &path, "/acknowledge").await.0.kill().await.unwrap();
+    expect_success(&mut create_import(&node.api, &link.join(path.file_name().unwrap()))).await;
+    assert_eq!(list_rows(&node.api, "docs").await[0]["privilege"], "yes");
+}
+
+#[tokio::test]
+async fn cancelling_a_superseded_import_cancels_its_successor() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    let send_request = async |method, suffix: &str, body: Json| {
+        let request = node.api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}"));
+        Reply::receive(request.json(&body)).await.expect_success()
+    };
+    for part_layout in [1, 2] {
+        let body =
+            json!({"resume_key": "key", "part_layout": part_layout, "distance_metric": "cosine_distance"});
+        assert_eq!(send_request(Method::POST, "", body).await["import_id"], part_layout);
+    }
+    send_request(Method::PUT, "/2/parts/0", json!({"upsert_rows": [{"id": 1, "vector": [1]}]})).await;
+    send_request(Method::POST, "/2/commit", json!({"part_count": 1})).await;
+    Reply::receive(node.api.create_request(Method::DELETE, "/v1/namespaces/docs/imports/1"))
+        .await
+        .expect_success();
+    assert_eq!(node.api.get_path("/v1/namespaces/docs/imports/2").await.status, 404);
+}
+
+#[tokio::test]
+async fn a_delayed_export_keeps_the_job_of_a_later_export_to_its_file() {
+    for suffix in ["/exports", "/exports/find"] {
+        let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+        let node = Node::start(&store, &["--role", "query"]).await;
+        node.api.upsert_row("docs", 1).await.expect_success();
+        let create_export = |api: &Api| {
+            let mut command =
+                create_bulk_command("export", api, "docs", directory.path().join("rows.parquet"));
+            command.arg("--no-discovery");
+            command
+        };
+        let first = start_blocked_command(&node.api, suffix, create_export).await;
+        let second = start_blocked_command(&node.api, "/parts/0", create_export).await;
+        finish_blocked_command(first).await;
+        finish_blocked_command(second).await;
+    }
 }

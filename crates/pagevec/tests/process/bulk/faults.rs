@@ -445,8 +445,8 @@ async fn a_repeated_command_finds_the_directory_import_of_format_1() {
     assert_eq!(line.unwrap().unwrap().unwrap(), "resuming: every part is already uploaded");
 }
 
-/// Writes `files` to `directory`, publishes the row 1 under the key that format 3 derived from them, and deletes it.
-async fn delete_earlier_import(api: &Api, directory: &Path, files: &[(&str, &str)]) {
+/// Writes `files` to `directory`, and publishes the row 1 under the key that format 3 derived from them.
+async fn publish_earlier_import(api: &Api, directory: &Path, files: &[(&str, &str)]) {
     let mut key_text = format_flags("excluded_columns: [], unnested_columns: [], no_quoting: false");
     for (name, content) in files {
         let path = directory.canonicalize().unwrap().join(name);
@@ -456,6 +456,25 @@ async fn delete_earlier_import(api: &Api, directory: &Path, files: &[(&str, &str
     }
     commit_earlier_import(api, &key_text, json!([{"id": 1, "vector": [1]}])).await;
     wait_until("the import is published", async || count_rows(api).await == 1).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the partition value of the link is not imported")]
+async fn a_link_with_another_partition_value_does_not_resume_an_import_of_format_3() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let [target, link] = ["target", "privilege=yes"].map(|name| directory.path().join(name));
+    std::fs::create_dir(&target).unwrap();
+    std::os::unix::fs::symlink(&target, &link).unwrap();
+    publish_earlier_import(&node.api, &target, &[("rows.csv", "id,vector\n1,[1]")]).await;
+    expect_success(&mut create_import(&node.api, link)).await;
+    let rows = list_rows(&node.api, "docs").await;
+    assert_eq!(rows[0]["privilege"], "yes", "the partition value of the link is not imported");
+}
+
+/// Like [`publish_earlier_import`], and deletes the row.
+async fn delete_earlier_import(api: &Api, directory: &Path, files: &[(&str, &str)]) {
+    publish_earlier_import(api, directory, files).await;
     api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
 }
 

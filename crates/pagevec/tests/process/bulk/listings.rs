@@ -264,3 +264,16 @@ async fn an_export_accepts_a_prefix_with_an_empty_marker() {
     let mut command = create_bulk_command("export", &node.api, "docs", "s3://pagevec/backup");
     expect_success(allow_bucket_access(&mut command, &store)).await;
 }
+
+#[tokio::test]
+async fn commit_logs_in_skipped_directories_are_ignored() {
+    let content = "id,vector\n2,[1]";
+    let files = [
+        ("rows.csv", "id,vector\n1,[1]"),
+        ("_previous/part-1.csv", content),
+        ("_previous/_spark_metadata/0", &format_stream_batch("part-1.csv", content.len())),
+        (".snapshot/daily/part-2.csv", content),
+        (".snapshot/daily/_committed_7", r#"{"added": ["part-2.csv"]}"#),
+    ];
+    check_imported_ids(&files, &[1]).await;
+}
