@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt};
 use pagevec_storage::{Environment, ObjectEntry, Priority, Store, StoreError};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
@@ -88,10 +88,15 @@ impl Bucket {
     }
 }
 
-/// Lists the objects in `directory` and its subdirectories, in key order.
-pub async fn list_directory(store: &Store, directory: &str) -> anyhow::Result<Vec<ObjectEntry>> {
+/// Lists the objects in `directory` and its subdirectories, in key order. Those whose relative path `is_ignored` may
+/// change meanwhile.
+pub async fn list_directory(
+    store: &Store,
+    directory: &str,
+    is_ignored: fn(&str) -> bool,
+) -> anyhow::Result<Vec<ObjectEntry>> {
     let directory = directory.trim_end_matches('/');
-    let entries = list_confirmed_entries(store, directory).await?;
+    let entries = list_confirmed_entries(store, directory, is_ignored).await?;
     let parents: BTreeSet<&Path> =
         entries.iter().flat_map(|entry| Path::new(&entry.key).ancestors().skip(1)).collect();
     // The S3 console stores a directory as an empty object `name/`, which the client lists without the slash. EMR
@@ -114,12 +119,17 @@ pub async fn list_directory(store: &Store, directory: &str) -> anyhow::Result<Ve
 
 /// Lists `directory` until two consecutive listings have the same keys. MinIO omits the
 /// directories that it cannot open, without an error.
-async fn list_confirmed_entries(store: &Store, directory: &str) -> anyhow::Result<Vec<ObjectEntry>> {
+async fn list_confirmed_entries(
+    store: &Store,
+    directory: &str,
+    is_ignored: fn(&str) -> bool,
+) -> anyhow::Result<Vec<ObjectEntry>> {
     const MAX_LISTING_COUNT: usize = 5;
     let mut previous_keys = None;
     for _ in 0..MAX_LISTING_COUNT {
         let entries = store.list(directory, None, None, Priority::Background).await?;
-        let keys = Some(BTreeSet::from_iter(entries.iter().map(|entry| entry.key.clone())));
+        let compared_entries = entries.iter().filter(|entry| !is_ignored(&entry.key[directory.len()..]));
+        let keys = Some(BTreeSet::from_iter(compared_entries.map(|entry| entry.key.clone())));
         if keys == previous_keys {
             return Ok(entries);
         }
@@ -128,6 +138,34 @@ async fn list_confirmed_entries(store: &Store, directory: &str) -> anyhow::Resul
     anyhow::bail!(
         "{MAX_LISTING_COUNT} consecutive listings disagree: files are being added or removed, or the store omits some"
     )
+}
+
+/// Passes each object in `directory` whose key starts with `key_prefix` to `visit_entry`, at least once. It lists twice,
+/// because one listing can omit objects.
+pub async fn visit_entries(
+    bucket: &Bucket,
+    directory: &str,
+    key_prefix: Option<&str>,
+    mut visit_entry: impl FnMut(&ObjectEntry) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let has_prefix = |entry: &&ObjectEntry| key_prefix.is_none_or(|prefix| entry.key.starts_with(prefix));
+    for _ in 0..2 {
+        let pages =
+            bucket.store.list_pages(directory.into(), key_prefix.map(Into::into), None, Priority::Background);
+        let mut pages = std::pin::pin!(pages);
+        while let Some(page) = pages.next().await {
+            let entries = match page {
+                // A policy may permit listings of the input's own prefix only.
+                Err(StoreError::Configuration { .. }) => return Ok(()),
+                entries => entries.with_context(|| format!("cannot list {}/{directory}", bucket.url))?,
+            };
+            entries.iter().filter(has_prefix).try_for_each(&mut visit_entry)?;
+            if entries.last().is_some_and(|entry| !has_prefix(&entry)) {
+                break;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Distinguishes the empty object `key` from the marker `key/`.
@@ -139,8 +177,16 @@ async fn has_object(store: &Store, key: &str) -> Result<bool, StoreError> {
     }
 }
 
-/// Finds the size and version of one object, by listing from just before its key.
+/// Finds the size and version of one object. Only a second listing confirms its absence.
 pub async fn find_object(store: &Store, key: &str) -> anyhow::Result<Option<ObjectEntry>> {
+    match list_object(store, key).await? {
+        None => list_object(store, key).await,
+        entry => Ok(entry),
+    }
+}
+
+/// Lists from just before `key`.
+async fn list_object(store: &Store, key: &str) -> anyhow::Result<Option<ObjectEntry>> {
     let directory = key.rsplit_once('/').map_or("", |(parent, _)| parent);
     let mut start_after = key.to_owned();
     let last_character = start_after.pop().context("the key is empty")?;

@@ -270,14 +270,76 @@ async fn omit_listed_keys(request: &Request, substring: &str) -> Response<Bytes>
     Response::new(String::from_iter(entries).into())
 }
 
+async fn put_input_file(endpoint: &str, name: &str) {
+    let request = Api::new(endpoint).create_request(Method::PUT, &format!("/pagevec/input/{name}"));
+    Reply::receive(request.body("[1]")).await.expect_success();
+}
+
+fn create_import(node: &Node, endpoint: &str, name: &str) -> Command {
+    let mut command = create_command();
+    command.args(["import", "--url", &node.api.url, "--namespace", "docs", "--endpoint", endpoint]);
+    command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
+    command.arg(format!("s3://pagevec/input/{name}"));
+    command
+}
+
+#[tokio::test]
+async fn no_single_listing_hides_the_log_of_an_input() {
+    for (log_name, expected_message) in
+        [("_delta_log", "deleted and overwritten"), ("_spark_metadata", "commit log")]
+    {
+        let store = start_store();
+        let node = Node::start(&store, &[]).await;
+        put_input_file(&store.get_endpoint(), "day=1/rows.jsonl").await;
+        put_input_file(&store.get_endpoint(), &format!("{log_name}/0")).await;
+        for input_name in ["", "day=1"] {
+            for omitted_index in 0.. {
+                let listing_count = Arc::new(AtomicU32::new(0));
+                let counter = listing_count.clone();
+                let endpoint = start_store_proxy(&store, move |request| async move {
+                    let response = request.forward_to_store().await;
+                    let lists_log =
+                        String::from_utf8_lossy(response.body()).contains(&format!("{log_name}/0</Key>"));
+                    match lists_log && counter.fetch_add(1, Ordering::SeqCst) == omitted_index {
+                        true => omit_listed_keys(&request, log_name).await,
+                        false => response,
+                    }
+                })
+                .await;
+                let message = expect_failure(&mut create_import(&node, &endpoint, input_name)).await;
+                assert!(message.contains(expected_message), "{message}");
+                if listing_count.load(Ordering::SeqCst) <= omitted_index {
+                    assert!(omitted_index > 0, "no listing has included {log_name}");
+                    break;
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_import_succeeds_while_hidden_files_are_added() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    put_input_file(&store.get_endpoint(), "rows.jsonl").await;
+    let file_count = Arc::new(AtomicU32::new(0));
+    let endpoint = start_store_proxy(&store, move |request| async move {
+        let name = format!("_temporary/{}.jsonl", file_count.fetch_add(1, Ordering::SeqCst));
+        put_input_file(&request.store_api.url, &name).await;
+        request.forward_to_store().await
+    })
+    .await;
+    let output = create_import(&node, &endpoint, "").output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_eq!(node.api.count_rows("docs").await.expect_success()["aggregations"]["count"], 1);
+}
+
 #[tokio::test]
 async fn one_listing_that_omits_a_directory_does_not_truncate_an_import() {
     let (store, has_listed) = (start_store(), Arc::new(AtomicBool::new(false)));
     let node = Node::start(&store, &[]).await;
     for name in ["first", "second"] {
-        let path = format!("/pagevec/input/{name}/rows.jsonl");
-        let request = Api::new(&store.get_endpoint()).create_request(Method::PUT, &path);
-        Reply::receive(request.body("[1]")).await.expect_success();
+        put_input_file(&store.get_endpoint(), &format!("{name}/rows.jsonl")).await;
     }
     let endpoint = start_store_proxy(&store, move |request| async move {
         match request.target.contains("list-type") && !has_listed.swap(true, Ordering::SeqCst) {
@@ -286,10 +348,7 @@ async fn one_listing_that_omits_a_directory_does_not_truncate_an_import() {
         }
     })
     .await;
-    let mut command = create_command();
-    command.args(["import", "--url", &node.api.url, "--namespace", "docs", "--endpoint", &endpoint]);
-    command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
-    let output = command.arg("s3://pagevec/input/").output().await.unwrap();
+    let output = create_import(&node, &endpoint, "").output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_eq!(node.api.count_rows("docs").await.expect_success()["aggregations"]["count"], 2);
 }

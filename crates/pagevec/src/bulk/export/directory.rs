@@ -84,7 +84,7 @@ impl OutputDirectory {
                 }
             }
             Self::Remote { bucket, prefix, .. } => {
-                for entry in list_directory(&bucket.store, prefix).await? {
+                for entry in list_directory(&bucket.store, prefix, |_| false).await? {
                     let file = InputFile::from_object(bucket, &entry);
                     files.insert(entry.key[prefix.len()..].to_owned(), Ok(file));
                 }

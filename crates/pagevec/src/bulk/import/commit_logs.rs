@@ -7,12 +7,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use futures::{StreamExt, TryStreamExt};
-use pagevec_storage::{Priority, StoreError};
 use serde::Deserialize;
 use walkdir::WalkDir;
 
 use super::files::is_hidden_path;
-use crate::bulk::bucket::{Bucket, split_bucket_url};
+use crate::bulk::bucket::{Bucket, split_bucket_url, visit_entries};
 use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
 use crate::cli::ConnectionArguments;
@@ -211,18 +210,14 @@ async fn find_log_directories(bucket: Option<&Bucket>, path: &str) -> anyhow::Re
         );
         return owners.iter().map(|owner| locate_argument(&owner.to_string_lossy())).collect();
     };
-    let mut pages = std::pin::pin!(bucket.store.list_pages(path.into(), None, None, Priority::Background));
     let mut directories = BTreeSet::new();
-    while let Some(page) = pages.next().await {
-        let entries = match page {
-            // A policy may permit listings of the input's own prefix only.
-            Err(StoreError::Configuration { .. }) => break,
-            entries => entries.with_context(|| format!("cannot list {}/{path}", bucket.url))?,
-        };
-        let owners = entries.iter().filter_map(|entry| find_log_owner(Path::new(&entry.key), path));
+    visit_entries(bucket, path, None, |entry| {
+        let owner = find_log_owner(Path::new(&entry.key), path);
         directories
-            .extend(owners.map(|owner| (Some(bucket.url.to_string()), owner.to_string_lossy().into_owned())));
-    }
+            .extend(owner.map(|owner| (Some(bucket.url.to_string()), owner.to_string_lossy().into_owned())));
+        Ok(())
+    })
+    .await?;
     Ok(directories)
 }
 
@@ -244,29 +239,18 @@ fn list_local_logs(directory: &str) -> anyhow::Result<LogListing> {
 
 async fn list_bucket_logs(bucket: &Bucket, directory: &str) -> anyhow::Result<LogListing> {
     let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
-    let (first_key, mut listing) = (format!("{prefix}_"), LogListing::default());
-    let pages =
-        bucket.store.list_pages(directory.into(), Some(first_key.clone()), None, Priority::Background);
-    let mut pages = std::pin::pin!(pages);
-    while let Some(page) = pages.next().await {
-        let entries = match page {
-            // A policy may permit listings of the input's own prefix only.
-            Err(StoreError::Configuration { .. }) => break,
-            entries => entries.with_context(|| format!("cannot list {}/{directory}", bucket.url))?,
-        };
-        for entry in &entries {
-            let relative_path = &entry.key[prefix.len()..];
-            // The marker of a directory is listed without its slash, or has the suffix of EMR.
-            listing.has_stream_log |=
-                Path::new(relative_path.trim_end_matches("_$folder$")).starts_with(STREAM_LOG_DIRECTORY);
-            if is_log_file(relative_path) {
-                listing.files.insert(relative_path.to_owned(), InputFile::from_object(bucket, entry));
-            }
+    let (key_prefix, mut listing) = (format!("{prefix}_"), LogListing::default());
+    visit_entries(bucket, directory, Some(&key_prefix), |entry| {
+        let relative_path = &entry.key[prefix.len()..];
+        // The marker of a directory is listed without its slash, or has the suffix of EMR.
+        listing.has_stream_log |=
+            Path::new(relative_path.trim_end_matches("_$folder$")).starts_with(STREAM_LOG_DIRECTORY);
+        if is_log_file(relative_path) {
+            listing.files.insert(relative_path.to_owned(), InputFile::from_object(bucket, entry));
         }
-        if entries.last().is_some_and(|entry| !entry.key.starts_with(&first_key)) {
-            break;
-        }
-    }
+        Ok(())
+    })
+    .await?;
     Ok(listing)
 }
 

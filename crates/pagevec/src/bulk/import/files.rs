@@ -7,7 +7,7 @@ use pagevec_storage::ObjectEntry;
 use walkdir::WalkDir;
 
 use super::commit_logs::is_log_file;
-use super::table_logs::{check_bucket_ancestors, check_local_ancestors, check_table_log};
+use super::table_logs::{check_bucket_ancestors, check_local_ancestors, check_table_log, is_table_log};
 use crate::bulk::bucket::{Bucket, find_object, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
 use crate::cli::ConnectionArguments;
@@ -54,10 +54,13 @@ async fn resolve_key(bucket: &Bucket, location: &str, key: &str) -> anyhow::Resu
         true => find_object(&bucket.store, key).await.with_context(|| format!("cannot open {location}"))?,
         false => None,
     };
+    let is_ignored = |path: &str| is_hidden_path(path) && !path.split('/').any(is_table_log);
     // A listing shows the marker `name/` of a directory as the empty object `name`.
     let entries = match &object {
         Some(entry) if entry.size > 0 => Vec::new(),
-        _ => list_directory(&bucket.store, key).await.with_context(|| format!("cannot list {location}"))?,
+        _ => list_directory(&bucket.store, key, is_ignored)
+            .await
+            .with_context(|| format!("cannot list {location}"))?,
     };
     if may_be_object && entries.is_empty() {
         return Ok(vec![object.with_context(|| format!("cannot open {location}: there is no such object"))?]);

@@ -4,17 +4,19 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
-use futures::StreamExt;
-use pagevec_storage::{Priority, StoreError};
+use anyhow::bail;
 
-use crate::bulk::bucket::Bucket;
+use crate::bulk::bucket::{Bucket, visit_entries};
 
 const LOG_DIRECTORIES: [&str; 2] = ["_delta_log", ".hoodie"];
 
+pub fn is_table_log(name: &str) -> bool {
+    LOG_DIRECTORIES.contains(&name)
+}
+
 /// `names` are the components of the paths in `directory`.
 pub fn check_table_log<'a>(directory: &str, mut names: impl Iterator<Item = &'a str>) -> anyhow::Result<()> {
-    if let Some(name) = names.find(|name| LOG_DIRECTORIES.contains(name)) {
+    if let Some(name) = names.find(|name| is_table_log(name)) {
         refuse_table(&format!("{name} in {directory}"))?;
     }
     Ok(())
@@ -74,19 +76,10 @@ pub async fn check_bucket_ancestors(
         if !checked_urls.insert(url.clone()) {
             continue;
         }
-        let pages =
-            bucket.store.list_pages(directory.to_string_lossy().into(), None, None, Priority::Background);
-        let mut pages = std::pin::pin!(pages);
-        while let Some(page) = pages.next().await {
-            let entries = match page {
-                // A policy may permit listings of the input's own prefix only.
-                Err(StoreError::Configuration { .. }) => break,
-                entries => entries.with_context(|| format!("cannot list {url}"))?,
-            };
-            if entries.iter().any(|entry| entry.key.rsplit('/').next().is_some_and(is_log_name)) {
-                refuse_table(&url)?;
-            }
-        }
+        visit_entries(bucket, &directory.to_string_lossy(), None, |entry| {
+            if entry.key.rsplit('/').next().is_some_and(is_log_name) { refuse_table(&url) } else { Ok(()) }
+        })
+        .await?;
     }
     Ok(())
 }

@@ -273,13 +273,25 @@ async fn a_failed_read_is_not_invalid_input() {
 /// DuckDB writes such files.
 #[tokio::test]
 async fn dictionary_encoded_text_without_size_statistics_gives_parts_of_the_requested_size() {
+    assert_part_sizes_without_statistics(WriterProperties::builder()).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the part sizes differ from CHUNK_BYTES")]
+async fn delta_encoded_text_without_size_statistics_gives_parts_of_the_requested_size() {
+    let builder = WriterProperties::builder().set_dictionary_enabled(false);
+    assert_part_sizes_without_statistics(builder.set_encoding(parquet::basic::Encoding::DELTA_BYTE_ARRAY))
+        .await;
+}
+
+async fn assert_part_sizes_without_statistics(builder: parquet::file::properties::WriterPropertiesBuilder) {
     const CHUNK_BYTES: usize = 1 << 16;
     let texts = (0..2000).map(|row| if row < 1000 { row.to_string() } else { "x".repeat(2000) });
     let columns =
         [("vector", StringArray::from(vec!["[1]"; 2000])), ("text", StringArray::from_iter_values(texts))];
     let batch =
         RecordBatch::try_from_iter(columns.map(|(name, array)| (name, Arc::new(array) as ArrayRef))).unwrap();
-    let properties = WriterProperties::builder().set_statistics_enabled(EnabledStatistics::None).build();
+    let properties = builder.set_statistics_enabled(EnabledStatistics::None).build();
     let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
     writer.write(&batch).unwrap();
     let file = InputFile::from_bytes("rows.parquet", writer.into_inner().unwrap().into());
@@ -287,6 +299,9 @@ async fn dictionary_encoded_text_without_size_statistics_gives_parts_of_the_requ
     let stream = read_parts(vec![file], &options, &types, None, CHUNK_BYTES, 2).await.unwrap();
     let parts: Vec<_> = stream.parts.map_ok(|part| part.rows).try_collect().await.unwrap();
     let sizes = Vec::from_iter(parts.iter().map(|rows| rows.encode().len()));
-    assert!(sizes.len() < 100 && sizes.iter().all(|size| *size < 3 * CHUNK_BYTES), "{sizes:?}");
+    assert!(
+        sizes.len() < 100 && sizes.iter().all(|size| *size < 3 * CHUNK_BYTES),
+        "the part sizes differ from CHUNK_BYTES: {sizes:?}"
+    );
     assert!(parts.into_iter().flat_map(|rows| rows.ids).eq((0..2000).map(RowId::Integer)));
 }
