@@ -521,7 +521,7 @@ mod tests {
                 };
                 limits.idempotency.max_archive_count + limits.idempotency.max_keyed_archive_count + 2
             ];
-        for archive in &mut head.idempotency_archives[..limits.idempotency.max_archive_count] {
+        for archive in &mut head.idempotency_archives[2..] {
             archive.retry_filter = Some([u64::MAX; 4]);
             (archive.retry_version, archive.has_keys) = (version, Some(false));
         }

@@ -83,8 +83,8 @@ impl RepetitionResolver {
             }
             Repetition::Evicted => {
                 let message = format!(
-                    "this retry was not applied, and an earlier attempt may have taken effect: later writes have \
-                     evicted idempotency records of the last {:?}",
+                    "this retry was not applied, and an earlier attempt may have taken effect: after an upgrade or \
+                     many writes, idempotency records of the last {:?} are missing",
                     self.retry_window
                 );
                 Err(Error::new(ErrorCode::OutcomeUnknown, message))

@@ -52,8 +52,18 @@ async fn list_names(simulation: &Simulation, prefix: &'static str, page_size: us
 
 #[test]
 fn a_write_every_30_s_costs_at_most_17_requests() {
+    check_requests_per_sparse_write(17);
+}
+
+#[test]
+#[should_panic(expected = "requests exceed 15 per write")]
+fn a_write_every_30_s_costs_at_most_15_requests() {
+    check_requests_per_sparse_write(15);
+}
+
+fn check_requests_per_sparse_write(max_request_count: u64) {
     const WRITE_COUNT: u64 = 105;
-    run_scenario(create_production_topology(), async |simulation| {
+    run_scenario(create_production_topology(), async move |simulation| {
         let count_requests = create_request_counter(&simulation, |_, _| true);
         for id in 0..WRITE_COUNT {
             upsert_rows(&simulation, id as usize % 3, id..id + 1).await;
@@ -61,7 +71,10 @@ fn a_write_every_30_s_costs_at_most_17_requests() {
         }
         let request_count = count_requests();
         println!("{request_count} requests for {WRITE_COUNT} writes");
-        assert!(request_count <= 17 * WRITE_COUNT);
+        assert!(
+            request_count <= max_request_count * WRITE_COUNT,
+            "{request_count} requests exceed {max_request_count} per write"
+        );
         assert_eq!(count_publications(&simulation, PublicationKind::Flush), 3);
         simulation.assert_no_garbage(NAME);
         simulation.assert_readable(NAME).await;
