@@ -102,7 +102,7 @@ impl BodyReader {
         let mut buffer = Vec::with_capacity(declared_bytes.min(MAX_UNCOUNTED_BODY_BYTES as usize));
         let mut reservation = self.memory_pool.create_reservation(MemoryClass::Body);
         let mut stream = body.into_data_stream();
-        let (mut progress_time, mut next_progress_bytes) = (Instant::now(), SMALL_BODY_BYTES);
+        let (mut progress_time, mut next_progress_bytes) = (Instant::now(), 0);
         let limit =
             if declared_bytes > SMALL_BODY_BYTES { &self.large_body_limit } else { &self.small_body_limit };
         let mut permit = None;
@@ -128,6 +128,7 @@ impl BodyReader {
                 reservation.grow_to(total_bytes)?;
                 buffer.reserve_exact(total_bytes - buffer.len());
                 permit = None;
+                progress_time = Instant::now();
             } else if received_bytes > MAX_UNCOUNTED_BODY_BYTES as usize && permit.is_none() {
                 permit = Some(limit.acquire_permit().await);
                 progress_time = Instant::now();
@@ -294,6 +295,15 @@ mod tests {
             assert_eq!(results.last().unwrap().as_ref().ok(), Some(&20_010));
             let error_code = results.into_iter().find_map(Result::err).map(|error| error.code);
             assert_eq!(error_code, (excess_count > 0).then_some(Code::Node(ErrorCode::Overloaded)));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn steady_bodies_beyond_their_limit_are_not_evicted() {
+        let reader = Arc::new(create_reader(8 << 20, 8 << 20));
+        let uploads = (0..=MAX_UNRESERVED_BODY_COUNT).map(|_| start_upload(&reader, 20_000, 8_000));
+        for result in futures::future::try_join_all(uploads).await.unwrap() {
+            assert_eq!(result.ok(), Some(100_000));
         }
     }
 

@@ -44,6 +44,7 @@ pub(super) struct BufferAccount {
     /// Since the headers of the previous request were parsed. A parsed request lacks its whitespace.
     received_bytes: AtomicU64,
     previous_body_bytes: AtomicU64,
+    body_token: Arc<()>,
 }
 
 impl BufferAccount {
@@ -53,7 +54,13 @@ impl BufferAccount {
             persistent_permit: OnceLock::new(),
             received_bytes: 0.into(),
             previous_body_bytes: 0.into(),
+            body_token: Arc::default(),
         })
+    }
+
+    /// Returns a token that marks the connection's request as incomplete until it is dropped.
+    pub fn get_body_token(&self) -> Arc<()> {
+        self.body_token.clone()
     }
 
     /// Returns a stream that reports the bytes read from `stream` to this account, and reads only what it permits.
@@ -120,7 +127,8 @@ impl<S> CountingStream<S> {
                     Poll::Ready(()) => HeaderPermit::Evicted,
                 },
                 Some(HeaderPermit::Evicted) => {
-                    let message = format!("the request headers took over {STALL_TIMEOUT:?} to arrive");
+                    let message =
+                        format!("a request with large headers took over {STALL_TIMEOUT:?} to arrive");
                     return Poll::Ready(Err(io::Error::new(io::ErrorKind::TimedOut, message)));
                 }
             });
@@ -134,8 +142,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for CountingStream<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.account.count_unparsed_bytes() >= MAX_UNCOUNTED_READ_BYTES
-            && !self.account.try_acquire_persistent_permit()
+        let has_incomplete_body = Arc::strong_count(&self.account.body_token) > 1;
+        if (has_incomplete_body && self.header_permit.is_some())
+            || (self.account.count_unparsed_bytes() >= MAX_UNCOUNTED_READ_BYTES
+                && !self.account.try_acquire_persistent_permit())
         {
             ready!(self.poll_header_permit(context))?;
         }
@@ -215,6 +225,22 @@ mod tests {
         assert!((STALL_TIMEOUT..2 * STALL_TIMEOUT).contains(&start_time.elapsed()));
         assert_eq!(stalled_read.await.unwrap().unwrap_err().kind(), io::ErrorKind::TimedOut);
         assert!(timeout(10 * STALL_TIMEOUT, waiting.read_u8()).await.is_err(), "evicted without contention");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_with_large_headers_is_evicted_only_until_its_body_is_complete() {
+        for is_complete in [false, true] {
+            let (limits, mut buffer) = (create_limits(), vec![0; SENT_BYTES]);
+            let _permit = limits.persistent_buffers.try_acquire().unwrap();
+            let (mut holder, _client) = open_connection(&limits).await;
+            holder.read_exact(&mut buffer).await.unwrap();
+            holder.account.allows_keep_alive(Some(100));
+            let _token = (!is_complete).then(|| holder.account.get_body_token());
+            tokio::spawn(async move { holder.read_u8().await });
+            let (mut waiting, _client) = open_connection(&limits).await;
+            let result = timeout(2 * STALL_TIMEOUT, waiting.read_exact(&mut buffer)).await;
+            assert_eq!(result.is_err(), is_complete);
+        }
     }
 
     #[tokio::test]

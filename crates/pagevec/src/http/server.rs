@@ -125,7 +125,9 @@ async fn serve_connection(
     let (router, stream) = (TowerToHyperService::new(router), buffer.count_received_bytes(stream));
     let service = hyper::service::service_fn(move |request: hyper::Request<Incoming>| {
         let should_close = !buffer.allows_keep_alive(request.body().size_hint().upper());
-        router.call(request.map(|body| DiscardOnDrop(Some(body)))).map_ok(move |mut response| {
+        let wrap_body =
+            |body: Incoming| DiscardOnDrop((!body.is_end_stream()).then(|| (body, buffer.get_body_token())));
+        router.call(request.map(wrap_body)).map_ok(move |mut response| {
             if should_close {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
@@ -144,7 +146,8 @@ async fn serve_connection(
 
 /// A request body whose unread remainder is received and discarded. Without it, refusing a request
 /// early would reset the connection: the client could miss the status, and overload would cause reconnects.
-struct DiscardOnDrop(Option<Incoming>);
+/// It holds [`BufferAccount::get_body_token`] until the body ends.
+struct DiscardOnDrop(Option<(Incoming, Arc<()>)>);
 
 impl Body for DiscardOnDrop {
     type Data = Bytes;
@@ -154,7 +157,7 @@ impl Body for DiscardOnDrop {
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<hyper::Result<Frame<Bytes>>>> {
-        let Some(body) = &mut self.0 else { return Poll::Ready(None) };
+        let Some((body, _)) = &mut self.0 else { return Poll::Ready(None) };
         let frame = ready!(Pin::new(body).poll_frame(context));
         if !matches!(frame, Some(Ok(_))) {
             self.0 = None;
@@ -163,14 +166,15 @@ impl Body for DiscardOnDrop {
     }
 
     fn size_hint(&self) -> SizeHint {
-        self.0.as_ref().map_or_else(|| SizeHint::with_exact(0), Body::size_hint)
+        self.0.as_ref().map_or_else(|| SizeHint::with_exact(0), |(body, _)| body.size_hint())
     }
 }
 
 impl Drop for DiscardOnDrop {
     fn drop(&mut self) {
-        if let Some(mut body) = self.0.take().filter(|body| !body.is_end_stream()) {
+        if let Some((mut body, token)) = self.0.take().filter(|(body, _)| !body.is_end_stream()) {
             tokio::spawn(timeout(DISCARD_TIMEOUT, async move {
+                let _token = token;
                 while let Some(Ok(_)) =
                     std::future::poll_fn(|context| Pin::new(&mut body).poll_frame(context)).await
                 {
