@@ -17,6 +17,7 @@ use crate::keys::{ARTIFACT_KEY_END, parse_artifact_directory};
 /// Exists once every namespace with artifacts has a marker. A deletion of the markers by prefix removes it too.
 const BACKFILL_KEY: &str = "created/!complete";
 pub(crate) const MARKER_DIRECTORY: &str = "created";
+const MAX_SWAP_COUNT: u32 = 4;
 const BACKFILL_PAGE_SIZE: usize = 1000;
 
 fn format_marker_key(namespace: &str) -> String {
@@ -34,10 +35,33 @@ pub async fn write_creation_marker(store: &Store, namespace: &str, version: u64)
     store.put(&key, seal(&key, &version), Priority::Head).await
 }
 
+/// Like [`write_creation_marker`], but conditional, so that it never replaces a later version.
+pub async fn raise_marker_version(store: &Store, namespace: &str, version: u64) -> Result<(), StoreError> {
+    let key = format_marker_key(namespace);
+    let mut last_error = StoreError::Unavailable { message: format!("other nodes keep replacing {key}") };
+    for _ in 0..MAX_SWAP_COUNT {
+        let (stored_version, object_version) =
+            read_replaceable(store, &key, Priority::Head, decode_marker).await?;
+        if stored_version >= Some(version) {
+            return Ok(());
+        }
+        match store.swap(&key, seal(&key, &version), object_version.as_ref()).await.into_result() {
+            Ok(Some(_)) => return Ok(()),
+            Ok(None) => {}
+            Err(error) => last_error = error.cause,
+        }
+    }
+    Err(last_error)
+}
+
+fn decode_marker(key: &str, bytes: &[u8]) -> Result<u64, StoreError> {
+    if bytes.is_empty() { Ok(0) } else { unseal(key, bytes) }
+}
+
 /// Returns the version in the marker of `namespace`, or 0 if the marker is missing, empty or corrupt.
 pub async fn read_marker_version(store: &Store, namespace: &str) -> Result<u64, StoreError> {
-    let decode = |key: &str, bytes: &[u8]| if bytes.is_empty() { Ok(0) } else { unseal(key, bytes) };
-    let (version, _) = read_replaceable(store, &format_marker_key(namespace), Priority::Head, decode).await?;
+    let (version, _) =
+        read_replaceable(store, &format_marker_key(namespace), Priority::Head, decode_marker).await?;
     Ok(version.unwrap_or(0))
 }
 

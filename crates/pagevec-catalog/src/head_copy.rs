@@ -7,14 +7,13 @@
 use std::sync::Arc;
 
 use md5::{Digest, Md5};
-use pagevec_storage::{
-    ObjectVersion, Priority, Store, StoreError, SwapError, retry_on_corruption, seal, unseal,
-};
+use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, SwapError, retry_on_corruption, seal};
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::creation_markers::write_creation_marker;
+use crate::head_store::decode_head_content;
 use crate::{Head, HeadContent, Receipts, StoredHead, format_head_copy_key, format_head_key};
 
 /// Reads `key`, and returns its content unless it is missing or corrupt, and the token for replacing it.
@@ -22,7 +21,7 @@ pub(crate) async fn read_replaceable<T>(
     store: &Store,
     key: &str,
     priority: Priority,
-    decode: fn(&str, &[u8]) -> Result<T, StoreError>,
+    decode: impl Fn(&str, &[u8]) -> Result<T, StoreError>,
 ) -> Result<(Option<T>, Option<ObjectVersion>), StoreError> {
     let responses = Mutex::new(Vec::new());
     let result = retry_on_corruption(StoreError::is_corrupt, || async {
@@ -81,7 +80,9 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadCopy<
     /// Reads the copy of the head of `namespace`.
     pub async fn read(store: &Store, namespace: &str, priority: Priority) -> Result<Self, StoreError> {
         let key = format_head_copy_key(namespace);
-        let (content, object_version) = read_replaceable(store, &key, priority, unseal).await?;
+        let (content, object_version) =
+            read_replaceable(store, &key, priority, |key, bytes| decode_head_content(store, key, bytes))
+                .await?;
         let (head, receipts) = content.unwrap_or_default();
         Ok(Self { head, receipts, object_version })
     }

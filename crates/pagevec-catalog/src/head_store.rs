@@ -18,6 +18,21 @@ use crate::{Head, Receipts, version_1};
 /// The body of a head or of its copy.
 pub type HeadContent<S, I> = (Arc<Head<S, I>>, Receipts);
 
+/// Decodes a head or a copy of any format, and notes which idempotency records that format lacks.
+pub(crate) fn decode_head_content<S: DeserializeOwned, I: DeserializeOwned>(
+    store: &Store,
+    key: &str,
+    bytes: &[u8],
+) -> Result<HeadContent<S, I>, StoreError> {
+    let (head, mut receipts) = unseal_upgrading::<version_1::HeadObject, HeadContent<S, I>>(key, bytes)?;
+    // Format 2 had only one keyless request other than a write, the deletion, and recorded it.
+    if let Some(format_version @ (1 | 3)) = read_format_version(bytes) {
+        receipts.idempotency.unrecorded_through_ms = Some(store.get_environment().get_unix_time_ms());
+        receipts.idempotency.lacks_all_records = format_version == 1;
+    }
+    Ok((head, receipts))
+}
+
 /// The content of a head object as it was read or written, with the token for replacing it.
 #[derive(Clone, Debug)]
 pub struct StoredHead<S, I> {
@@ -44,20 +59,17 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
                     copy_object_version: None,
                 });
             };
-            let (head, mut receipts) =
-                unseal_upgrading::<version_1::HeadObject, HeadContent<S, I>>(&key, &bytes)?;
-            // Format 2 had only one such request, the deletion, and recorded it.
-            if matches!(read_format_version(&bytes), Some(1 | 3)) {
-                receipts.idempotency.unrecorded_through_ms = Some(store.get_environment().get_unix_time_ms());
-            }
+            let (head, receipts) = decode_head_content(store, &key, &bytes)?;
             Ok(Self { head, receipts, object_version: Some(object_version), copy_object_version: None })
         })
         .await
     }
 
     /// Returns the key of the tombstone of this head object, if the namespace does not exist in its version.
+    /// While its garbage collection fails it has none, so that listings read it.
     pub fn get_tombstone_key(&self, namespace: &str) -> Option<String> {
-        format_tombstone_key(namespace, self.object_version.as_ref().filter(|_| self.head.schema.is_none())?)
+        let has_tombstone = self.head.schema.is_none() && self.head.collection_failure_ms.is_none();
+        format_tombstone_key(namespace, self.object_version.as_ref().filter(|_| has_tombstone)?)
     }
 
     /// Returns `head` as a proposed successor of this head.

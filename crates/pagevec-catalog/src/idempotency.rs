@@ -108,6 +108,9 @@ pub struct InlineRecords {
     /// Wall-clock time up to which keyless requests other than writes may have been committed without a record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unrecorded_through_ms: Option<u64>,
+    /// Whether `unrecorded_through_ms` also applies to writes and to keyed requests, as after format 1.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_all_records: bool,
 }
 
 /// An artifact of one part, which holds a sorted list of records.

@@ -26,8 +26,8 @@ mod unidentified_imports;
 pub mod version_1;
 
 pub use creation_markers::{
-    backfill_creation_markers, list_names_with_artifacts, read_creation_marker, read_marker_version,
-    write_creation_marker,
+    backfill_creation_markers, list_names_with_artifacts, raise_marker_version, read_creation_marker,
+    read_marker_version, write_creation_marker,
 };
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;

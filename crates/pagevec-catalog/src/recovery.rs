@@ -4,16 +4,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, seal, unseal_upgrading};
+use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, seal};
 use rustc_hash::FxHashSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::creation_markers::{read_marker_version, write_creation_marker};
 use crate::head_copy::read_replaceable;
+use crate::head_store::decode_head_content;
 use crate::{
     ArtifactId, Head, HeadContent, JobKind, Manifest, Pin, format_head_copy_key, format_head_key,
-    format_part_key, get_epoch, get_nonce, list_artifacts, read_manifest, version_1,
+    format_part_key, get_epoch, get_nonce, list_artifacts, read_manifest,
 };
 
 /// A committer of formats 3 and 4 stored the head as an artifact with this nonce if it could not replace the copy.
@@ -78,9 +79,10 @@ struct HeadObject<S, I> {
 
 impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadObject<S, I> {
     async fn read_key(store: &Store, key: String) -> Result<Self, StoreError> {
-        let (content, object_version) =
-            read_replaceable(store, &key, Priority::Head, unseal_upgrading::<version_1::HeadObject, _>)
-                .await?;
+        let (content, object_version) = read_replaceable(store, &key, Priority::Head, |key, bytes| {
+            decode_head_content(store, key, bytes)
+        })
+        .await?;
         Ok(Self { key, content: content.unwrap_or_default(), object_version })
     }
 

@@ -9,8 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_catalog::{
-    ArtifactId, GarbageCollector, ListingStatistics, PinCache, Retained, read_marker_version,
-    write_creation_marker,
+    ArtifactId, GarbageCollector, ListingStatistics, PinCache, Retained, raise_marker_version,
 };
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_serving::Control;
@@ -331,9 +330,7 @@ impl PassState {
                 if read_stored_head(term, retained.version).await?.find_job(term.id).is_none() {
                     return Ok(None);
                 }
-                if read_marker_version(store, name).await? < retained.version {
-                    write_creation_marker(store, name, retained.version).await?;
-                }
+                raise_marker_version(store, name, retained.version).await?;
                 self.deleted_count = self.collector.delete_expired(store, &retained, grace).await?;
                 metrics::counter!("pagevec_collected_objects_total").increment(self.deleted_count as u64);
             }

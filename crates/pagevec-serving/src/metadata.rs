@@ -130,7 +130,8 @@ impl MetadataService {
     pub fn list_committed_namespaces(&self) -> Vec<Arc<Namespace>> {
         let mut namespaces = self.namespaces.list_open_namespaces();
         namespaces.retain(|namespace| {
-            namespace.get_newest_head().schema.is_some()
+            let head = namespace.get_newest_head();
+            (head.schema.is_some() || head.collection_failure_ms.is_some())
                 && self.cluster.is_local(&self.election.elect_committer(namespace))
         });
         namespaces

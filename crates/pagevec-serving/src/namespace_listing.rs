@@ -1,5 +1,7 @@
 //! Lists the namespaces that exist, and maintains the tombstones of the others.
 
+use std::sync::Arc;
+
 use futures::future::join_all;
 use pagevec_catalog::{ListedHead, list_heads, update_tombstones};
 use pagevec_cluster::Cluster;
@@ -7,7 +9,7 @@ use pagevec_error::Result;
 use pagevec_storage::{Priority, Store};
 
 use crate::request::NamespacePage;
-use crate::state::HeadPair;
+use crate::state::{Head, HeadPair};
 
 /// The heads that one LIST request returns.
 const LISTING_SIZE: usize = 1000;
@@ -57,7 +59,13 @@ pub async fn list_existing_namespaces<F: Future<Output = Result<HeadPair>>>(
                         page.errors.insert(listed.name.clone(), error);
                         (true, None)
                     }
-                    result => result?,
+                    result => {
+                        let (head, tombstone_key) = result?;
+                        if head.schema.is_none() && head.collection_failure_ms.is_some() {
+                            page.uncollected_names.push(listed.name.clone());
+                        }
+                        (head.schema.is_some(), tombstone_key)
+                    }
                 };
                 page.names.extend(exists.then(|| listed.name.clone()));
                 missing_keys.extend(tombstone_key);
@@ -73,17 +81,17 @@ pub async fn list_existing_namespaces<F: Future<Output = Result<HeadPair>>>(
     Ok(page)
 }
 
-/// Returns whether the namespace of `listed` exists, and the key of the tombstone that its head lacks.
+/// Returns the newest head of `listed`, and the key of the tombstone that it lacks.
 async fn read_listed_head<F: Future<Output = Result<HeadPair>>>(
     store: &Store,
     listed: &ListedHead,
     check_head: impl Fn(String, Option<HeadPair>) -> F,
-) -> Result<(bool, Option<String>)> {
+) -> Result<(Arc<Head>, Option<String>)> {
     let pair = match HeadPair::read(store, &listed.name, Priority::Query).await {
         Err(error) if error.is_transient() => return Err(error.into()),
         result => check_head(listed.name.clone(), result.ok()).await?,
     };
     let key = (pair.stored.get_tombstone_key(&listed.name))
         .filter(|key| !pair.is_copy_ahead() && listed.tombstone_key.as_ref() == Some(key));
-    Ok((pair.get_newest_head().schema.is_some(), key))
+    Ok((pair.get_newest_head().clone(), key))
 }

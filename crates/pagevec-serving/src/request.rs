@@ -263,6 +263,8 @@ pub struct NamespacePage {
     pub names: Vec<String>,
     /// The fault of each of `names` whose head is missing or unreadable.
     pub errors: BTreeMap<String, Error>,
+    /// The deleted namespaces in the range of this page whose garbage collection fails.
+    pub uncollected_names: Vec<String>,
     /// The cursor of the next page, if more names may follow.
     pub next_cursor: Option<String>,
 }

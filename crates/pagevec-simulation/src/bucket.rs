@@ -21,7 +21,7 @@ pub enum Access {
     Get,
     /// One page of a listing.
     List,
-    /// An unconditional write.
+    /// An unconditional write, or any write of a marker.
     Put,
     /// A conditional write.
     Swap,

@@ -66,6 +66,7 @@ impl ObjectStore for BucketClient {
         }
         let access = match options.mode {
             PutMode::Overwrite => Access::Put,
+            _ if path.starts_with("created/") => Access::Put,
             _ if path.starts_with("head-copies/") => Access::CopySwap,
             _ => Access::Swap,
         };

@@ -164,3 +164,45 @@ async fn a_keyless_retry_is_not_executed_if_format_3_may_have_committed_it_witho
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_retry_is_executed_if_format_1_may_have_committed_it() {
+    let (deployment, fixture) = (Deployment::load(1).await, &FIXTURES[0]);
+    let (node, name) = (deployment.start_query_node().await, fixture.name);
+    let create_attempt = |body, has_key, is_retry| {
+        let identity = create_identity(&deployment, name, body, body);
+        Some(WriteIdentity { key_hash: identity.key_hash.filter(|_| has_key), is_retry, ..identity })
+    };
+    let delete_row = async |identity| {
+        let write = WriteRequest { deletes: vec![fixture.create_id(1)], ..WriteRequest::default() };
+        node.write_with_identity(name, write, identity).await.err().map(|error| error.code)
+    };
+    // A new call replaces the head of format 1, and has a record for its retry.
+    for is_retry in [false, true] {
+        assert_eq!(delete_row(create_attempt("new", true, is_retry)).await, None);
+    }
+    for has_key in [false, true] {
+        assert_eq!(delete_row(create_attempt("old", has_key, true)).await, Some(ErrorCode::OutcomeUnknown));
+        let identity = create_attempt("deletion", has_key, true);
+        let result = node.get_retention_service().delete_namespace(name, identity).await;
+        assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::OutcomeUnknown));
+    }
+    tokio::time::sleep(Duration::from_secs(3601)).await;
+    assert_eq!(delete_row(create_attempt("old", false, true)).await, None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_keyless_retry_is_not_executed_after_a_recovery_from_a_copy_of_format_3() {
+    let deployment = load_deployment(3).await;
+    deployment.store.delete(vec![pagevec_catalog::format_head_key("keyed")]).await.unwrap();
+    let node = deployment.start_query_node().await;
+    pagevec_node::recover_head(&deployment.store, "keyed", true).await.unwrap();
+    let identity = WriteIdentity {
+        key_hash: None,
+        fingerprint: 1,
+        is_retry: true,
+        arrival_time_ms: deployment.store.get_environment().get_unix_time_ms(),
+    };
+    let result = node.get_retention_service().delete_namespace("keyed", Some(identity)).await;
+    assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::OutcomeUnknown));
+}

@@ -1,8 +1,7 @@
 //! Detecting a rollback of both the head and its copy, from the version in the marker.
 
-use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::future::{Either, select};
 use pagevec_catalog::read_marker_version;
@@ -19,6 +18,10 @@ const MAX_READ_GAP_MS: u64 = 1000;
 
 #[derive(Default)]
 struct ObservationTime(AtomicU64);
+
+/// Whether a read of the marker continues in the background after its timeout.
+#[derive(Default)]
+struct BackgroundRead(AtomicBool);
 
 /// Returns a fleet time such that [`Namespace::get_min_version`] covers each earlier acknowledgement, or 0.
 pub fn get_observation_time(namespace: &Namespace) -> u64 {
@@ -40,17 +43,32 @@ impl HeadReader {
     }
 
     /// Reads the committed head, and after a gap in those reads also the marker. If the marker does not answer, the
-    /// head and its copy suffice, and the next read tries again.
-    pub(super) async fn read_head_and_marker(&self, namespace: &Arc<Namespace>) -> Result<HeadRead> {
+    /// head and its copy suffice, and a late answer counts for the next read.
+    pub(super) async fn read_head_and_marker(
+        self: &Arc<Self>,
+        namespace: &Arc<Namespace>,
+    ) -> Result<HeadRead> {
         let (start_ms, observation_ms) = (self.election.get_fleet_time_ms(), get_observation_time(namespace));
         let read_head = Box::pin(self.guard.read_committed_head(namespace));
         if observation_ms > 0 && start_ms.abs_diff(observation_ms) < MAX_READ_GAP_MS {
             return read_head.await.inspect(|_| record_observation_time(namespace, start_ms));
         }
-        let read_marker = pin!(async { self.observe_marker_version(namespace).await.unwrap_or(0) });
+        let read_marker = Box::pin({
+            let (reader, namespace) = (self.clone(), namespace.clone());
+            async move { reader.observe_marker_version(&namespace).await.unwrap_or(0) }
+        });
         let (read, marker_version) = match select(read_head, read_marker).await {
-            Either::Left((read, read_marker)) => {
-                (read?, timeout(SECOND_OBJECT_TIMEOUT, read_marker).await.unwrap_or(0))
+            Either::Left((read, mut read_marker)) => {
+                let (read, result) = (read?, timeout(SECOND_OBJECT_TIMEOUT, &mut read_marker).await);
+                if result.is_err() && !namespace.get_state::<BackgroundRead>().0.swap(true, Ordering::SeqCst)
+                {
+                    let namespace = namespace.clone();
+                    self.cluster.spawn(async move {
+                        read_marker.await;
+                        namespace.get_state::<BackgroundRead>().0.store(false, Ordering::SeqCst);
+                    });
+                }
+                (read, result.unwrap_or(0))
             }
             Either::Right((marker_version, read_head)) => (read_head.await?, marker_version),
         };

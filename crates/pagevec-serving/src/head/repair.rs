@@ -4,6 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::join;
+use pagevec_catalog::raise_marker_version;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::SwapError;
 use tokio::time::sleep;
@@ -11,6 +13,7 @@ use tokio::time::sleep;
 use super::ambiguity::is_ambiguous_head;
 use super::reader::HeadReader;
 use super::stored::observe_stored_head;
+use super::swap::needs_marker_update;
 use crate::namespace::Namespace;
 use crate::state::{Head, HeadPair, StoredHead};
 
@@ -44,13 +47,31 @@ impl HeadReader {
         Err(last_error)
     }
 
+    /// Stores the version that only the copy of `pair` holds in the marker. Its committer may have stopped, or may
+    /// have received an error for its swap. Await it before a receipt acknowledges that version.
+    async fn repair_marker(&self, namespace: &Namespace, pair: &HeadPair) {
+        let head = &pair.copy.head;
+        // Only the swap of the head commits a recovery, or a proposal of formats 2 to 4.
+        if pair.is_copy_ahead()
+            && head.commits_in_copy
+            && head.recovered_version.is_none()
+            && needs_marker_update(&pair.stored.head, head)
+            && let Err(error) = raise_marker_version(&self.store, &namespace.name, head.version).await
+        {
+            tracing::warn!(%error, namespace = %namespace.name, "cannot store the version in the marker");
+        }
+    }
+
     /// Returns `None` if `pair` has been replaced, and must be read again.
     async fn prepare_swap_base(
         &self,
         namespace: &Namespace,
         pair: HeadPair,
     ) -> Result<Option<StoredHead>, SwapError> {
-        let Some(pair) = pair.prepare_swap(&self.store, &namespace.name).await? else { return Ok(None) };
+        let preparation = pair.clone().prepare_swap(&self.store, &namespace.name);
+        let Some(pair) = join(preparation, self.repair_marker(namespace, &pair)).await.0? else {
+            return Ok(None);
+        };
         let base = pair.get_swap_base().expect("both objects are prepared");
         if !is_ambiguous_head(namespace, &base.head) {
             return Ok(Some(base));
@@ -98,8 +119,11 @@ impl HeadReader {
     async fn repair_pair(self: &Arc<Self>, namespace: &Arc<Namespace>) -> Result<()> {
         let pair = self.read_head_pair(namespace).await?;
         let is_copy_ahead = pair.is_copy_ahead();
-        let repaired =
-            pair.synchronize_objects(&self.store, &namespace.name).await.map_err(|error| error.cause)?;
+        let synchronization = pair.clone().synchronize_objects(&self.store, &namespace.name);
+        let repaired = join(synchronization, self.repair_marker(namespace, &pair))
+            .await
+            .0
+            .map_err(|error| error.cause)?;
         if let Some(HeadPair { stored, .. }) = repaired.filter(|_| is_copy_ahead) {
             let version = stored.head.version;
             tracing::warn!(namespace = %namespace.name, version, "the head was one version behind its copy, and is rolled forward");

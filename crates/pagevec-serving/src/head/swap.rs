@@ -40,7 +40,7 @@ impl From<Error> for SwapFailure {
 struct RollbackCheck(AtomicBool);
 
 /// Returns whether `head` has a client's change to `base`.
-fn needs_marker_update(base: &Head, head: &Head) -> bool {
+pub(super) fn needs_marker_update(base: &Head, head: &Head) -> bool {
     let [base_jobs, jobs] = [base, head].map(|head| {
         head.jobs.iter().map(|job| &job.kind).filter(|kind| !matches!(kind, JobKind::Maintenance { .. }))
     });

@@ -330,9 +330,10 @@ impl Committer {
     ) -> Result<Option<Repetition>> {
         let window_start_ms =
             identity.arrival_time_ms.saturating_sub(self.limits.idempotency.retention.as_millis() as u64);
+        let is_keyless_control = identity.key_hash.is_none()
+            && matches!(operation, Operation::Control(_) | Operation::FindRepetition);
         let may_lack_record = identity.is_retry
-            && identity.key_hash.is_none()
-            && matches!(operation, Operation::Control(_) | Operation::FindRepetition)
+            && (is_keyless_control || stored.receipts.idempotency.lacks_all_records)
             && stored.receipts.idempotency.unrecorded_through_ms >= Some(window_start_ms);
         let repetition = self.idempotency_store.find_repetition(namespace, stored, identity).await?;
         Ok(repetition.or(may_lack_record.then_some(Repetition::Evicted)))

@@ -33,7 +33,7 @@ pub enum Repetition {
     Keyed(IdempotencyRecord),
     /// The attempt has no key, and a recorded request with its fingerprint can be another attempt of the same call.
     Ambiguous(EqualRequests),
-    /// The record of an earlier attempt may have been evicted.
+    /// The record of an earlier attempt may have been evicted, or an earlier format may have stored none.
     Evicted,
 }
 

@@ -248,6 +248,41 @@ fn rollback_of_the_head_and_its_copy_by_one_version_is_noticed_after_a_restart()
 }
 
 #[test]
+fn write_that_is_acknowledged_from_its_receipt_reaches_the_marker() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..2).await;
+        let swap = simulation.intercept(|_, access, _| access == Access::CopySwap);
+        let fail_applied_swap = async {
+            let mut swap = swap.await;
+            swap.fail_response();
+            swap.resume();
+        };
+        futures::join!(fail_applied_swap, roll_back_delete(&simulation, 0, &[]));
+        restart_all_nodes(&simulation).await;
+        assert_eq!(simulation.count_rows(0, NAME, None).await.unwrap_err().code, ErrorCode::HeadLost);
+    });
+}
+
+#[test]
+fn garbage_collection_does_not_lower_the_marker() {
+    run_scenario(Topology::default(), async |simulation| {
+        let key = format!("created/{NAME}!marker");
+        let read_version =
+            || pagevec_storage::unseal::<u64>(&key, &simulation.get_object(&key).unwrap()).unwrap();
+        let update = simulation.intercept(|node, access, key| {
+            INDEXERS.contains(&node) && access == Access::Put && key.ends_with("!marker")
+        });
+        upsert_rows(&simulation, 0, 0..20).await;
+        let update = update.await;
+        let version = simulation.write(0, NAME, SHAPE, Write::from_deletes([0])).await.unwrap();
+        assert_eq!(read_version(), version);
+        update.resume();
+        sleep(Duration::from_millis(50)).await;
+        assert!(read_version() >= version, "the marker is below version {version}");
+    });
+}
+
+#[test]
 fn former_committer_notices_the_rollback_of_both_objects_by_a_version_that_it_has_not_seen() {
     for is_query in [false, true] {
         run_scenario(create_query_topology(), async move |simulation| {
@@ -279,6 +314,46 @@ fn rollback_of_the_head_its_copy_and_the_marker_is_noticed_after_a_restart() {
         restart_all_nodes(&simulation).await;
         assert_eq!(simulation.count_rows(0, NAME, None).await.unwrap_err().code, ErrorCode::HeadLost);
     });
+}
+
+/// Rolls back the head and its copy, delays each read of the marker by 900 ms, and checks the query `query_index`.
+fn check_rollback_with_slow_marker(query_index: usize) {
+    run_scenario(Topology { roles: vec![Role::Query], ..Topology::default() }, async move |simulation| {
+        upsert_rows(&simulation, 0, 0..2).await;
+        roll_back_delete(&simulation, 0, &[]).await;
+        let delay_marker = async {
+            let mut delays = tokio::task::JoinSet::new();
+            loop {
+                let request = simulation.intercept(|_, _, key| key.ends_with("!marker")).await;
+                delays.spawn(async move {
+                    sleep(Duration::from_millis(900)).await;
+                    request.resume();
+                });
+            }
+        };
+        let run_queries = async {
+            restart_all_nodes(&simulation).await;
+            let count_rows = || simulation.call_node(0, async |node| node.count(NAME, None).await);
+            for _ in 0..query_index {
+                _ = count_rows().await;
+                sleep(Duration::from_secs(3)).await;
+            }
+            count_rows().await.err().map(|error| error.code)
+        };
+        let code = tokio::select! { biased; code = delay_marker => code, code = run_queries => code };
+        assert_eq!(code, Some(ErrorCode::HeadLost), "a query serves the rolled-back head");
+    });
+}
+
+#[test]
+fn slow_marker_reveals_a_rollback_once_it_has_answered() {
+    check_rollback_with_slow_marker(1);
+}
+
+#[test]
+#[should_panic(expected = "a query serves the rolled-back head")]
+fn slow_marker_reveals_a_rollback_to_the_first_query() {
+    check_rollback_with_slow_marker(0);
 }
 
 /// MinIO blocks the reads of an object while it waits for the body of a conditional PUT.

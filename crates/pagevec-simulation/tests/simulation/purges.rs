@@ -494,6 +494,52 @@ fn purge_erases_a_replaced_row_whose_id_has_a_flushed_write() {
 }
 
 #[test]
+fn deleted_namespace_is_reported_while_the_store_refuses_deletes() {
+    let mut topology = Topology::default();
+    (topology.indexer.erasure_deadline, topology.indexer.gc_grace) =
+        (ERASURE_DEADLINE, Duration::from_secs(30));
+    run_scenario(topology, async |simulation| {
+        let list_ages_seconds = async || {
+            let mut ages_seconds = Vec::new();
+            for index in QUERY_NODES {
+                let request = simulation.call_node(index, async |node| Ok(node.list_namespace_health()));
+                let reports = request.await.unwrap();
+                ages_seconds.extend(reports.iter().map(|(_, health)| health.pending_erasure_age_seconds));
+            }
+            ages_seconds
+        };
+        let list_uncollected_names = async || {
+            let request = simulation.call_node(0, async |node| node.list_namespaces("", None, 10).await);
+            let page = request.await.unwrap();
+            assert!(page.names.is_empty());
+            page.uncollected_names
+        };
+        simulation.write(0, NAME, SHAPE, generate_marker_rows(&simulation, 0..20, 7..8)).await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        let is_deletion = |_, access, key: &str| access == Access::Delete && is_data_key(key);
+        let failing_requests = Some((is_deletion as _, Duration::from_millis(30)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        simulation.delete_namespace(0, NAME).await.unwrap();
+        sleep(ERASURE_DEADLINE).await;
+        assert!(contains_marker(&simulation));
+        let ages_seconds = list_ages_seconds().await;
+        assert!(
+            matches!(ages_seconds[..], [age] if age > ERASURE_DEADLINE.as_secs() * 3 / 4),
+            "{ages_seconds:?}"
+        );
+        // The first listing must not store a tombstone.
+        for _ in 0..2 {
+            assert_eq!(list_uncollected_names().await, [NAME]);
+            sleep(Duration::from_secs(5)).await;
+        }
+        simulation.set_store_faults(StoreFaults::default());
+        sleep(ERASURE_DEADLINE).await;
+        assert!(!contains_marker(&simulation));
+        assert_eq!((list_ages_seconds().await, list_uncollected_names().await), (vec![], vec![]));
+    });
+}
+
+#[test]
 fn health_reports_a_late_erasure_while_the_store_refuses_deletes() {
     let mut topology = Topology::default();
     (topology.indexer.erasure_deadline, topology.indexer.gc_grace) =

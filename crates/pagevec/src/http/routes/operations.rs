@@ -78,6 +78,11 @@ pub async fn get_status(
             Err(error) => failed_namespaces.push(FailedNamespace::new(name, error)),
         }
     }
+    for name in page.uncollected_names {
+        let message =
+            "the namespace is deleted, but its garbage collection fails, so its rows may not be erased";
+        failed_namespaces.push(FailedNamespace::new(name, Error::new(ErrorCode::StoreUnavailable, message)));
+    }
     Ok(Json(Status {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         index_memory_bytes: node.get_index_memory_bytes(),
