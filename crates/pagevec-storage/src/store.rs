@@ -10,6 +10,7 @@ use object_store::{ObjectStore, PutPayload};
 use parking_lot::Mutex;
 
 use crate::backend::{Backend, ListCursor};
+use crate::corruption::record_reread;
 use crate::range_cache::{RangeCache, RangeRequest};
 use crate::scheduler::{Operation, Request, Scheduler};
 use crate::transport::TransportFactory;
@@ -21,7 +22,7 @@ const PARALLEL_CHUNK_COUNT: usize = 8;
 /// The [`FailedTransfer::byte_count`] of a [`Store::get`], whose size is unknown.
 const ASSUMED_OBJECT_BYTES: u64 = 64 << 10;
 
-/// A read or a write that was denied, or was still unavailable after its retries.
+/// A read or a write that was denied, or was still unavailable or corrupt after its retries.
 pub struct FailedTransfer {
     pub key: String,
     /// The size of the largest request of the transfer.
@@ -138,6 +139,7 @@ impl Store {
             return Ok(Bytes::new());
         }
         let byte_count = (range.end - range.start).min(self.0.sizes.range_chunk_bytes);
+        record_reread(self, key, byte_count);
         let request = RangeRequest { key: key.into(), range, priority };
         let result =
             self.0.range_cache.get_or_read(request, |request| self.clone().read_chunks(request)).await;
@@ -146,10 +148,14 @@ impl Store {
 
     fn record_failure(&self, key: &str, byte_count: u64, error: &StoreError) {
         if error.is_access_failure() {
-            let mut last = self.0.failed_transfer.lock();
-            let byte_count = last.as_ref().map_or(byte_count, |last| last.byte_count.max(byte_count));
-            *last = Some(FailedTransfer { key: key.to_owned(), byte_count });
+            self.record_failed_transfer(FailedTransfer { key: key.to_owned(), byte_count });
         }
+    }
+
+    pub(crate) fn record_failed_transfer(&self, FailedTransfer { key, byte_count }: FailedTransfer) {
+        let mut last = self.0.failed_transfer.lock();
+        let byte_count = last.as_ref().map_or(byte_count, |last| last.byte_count.max(byte_count));
+        *last = Some(FailedTransfer { key, byte_count });
     }
 
     /// Returns the last key and the largest size of the transfers that have failed since the previous call.
@@ -157,7 +163,7 @@ impl Store {
         self.0.failed_transfer.lock().take()
     }
 
-    /// Returns whether `byte_count` bytes can be written to `key`, and one range chunk of them be read again.
+    /// Returns whether `byte_count` bytes can be written to `key`, and one range chunk of them be read back unchanged.
     /// Throttling is no failure, nor is a concurrent probe that has replaced or deleted `key`.
     pub async fn probe_transfer(&self, key: &str, byte_count: u64) -> bool {
         let StoreState { backend, scheduler, sizes, .. } = &*self.0;
@@ -177,7 +183,10 @@ impl Store {
             let download = || backend.get_range(key, 0..read_byte_count);
             scheduler.execute(create_request(Operation::Get, read_byte_count), download).await
         };
-        !transfer.await.is_err_and(|error| error.is_access_failure())
+        match transfer.await {
+            Ok(bytes) => bytes.iter().all(|&byte| byte == 0),
+            Err(error) => !error.is_access_failure(),
+        }
     }
 
     /// Returns whether an uncached range read of `key` is permitted and gets a definite response, which can be that it is absent.
@@ -235,6 +244,9 @@ impl Store {
     ) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
         let request = Request { operation: Operation::Get, key, byte_count: 0, priority };
         let result = self.0.scheduler.execute(request, || self.0.backend.get(key)).await;
+        if let Ok(Some((bytes, _))) = &result {
+            record_reread(self, key, bytes.len() as u64);
+        }
         result.inspect_err(|error| self.record_failure(key, ASSUMED_OBJECT_BYTES, error))
     }
 

@@ -361,9 +361,7 @@ fn committer_that_is_denied_only_uploads_of_data_is_replaced() {
     });
 }
 
-/// A known issue: a failed checksum starts no probe, and a probe does not compare the bytes that it reads.
 #[test]
-#[should_panic(expected = "no other indexer has flushed the log")]
 fn leading_indexer_whose_large_downloads_are_damaged_is_replaced() {
     run_scenario(Topology::default(), async |simulation| {
         let (leader, ()) = futures::join!(find_leader(&simulation), index_rows(&simulation, 0, 0..20));
