@@ -358,20 +358,24 @@ fn slow_marker_reveals_a_rollback_to_the_first_query() {
 
 /// MinIO blocks the reads of an object while it waits for the body of a conditional PUT.
 fn check_queries_without_object(is_blocked: fn(usize, Access, &str) -> bool) {
-    run_scenario(create_query_topology(), async |simulation| {
-        upsert_rows(&simulation, 0, 0..4).await;
-        // The next read includes the marker.
-        sleep(Duration::from_secs(2)).await;
-        let failing_requests = Some((is_blocked, Duration::from_secs(30)));
-        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
-        for index in QUERY_NODES {
-            assert_eq!(
-                simulation.count_rows(index, NAME, None).await,
-                Ok(4),
-                "a blocked object fails a query"
-            );
-        }
-    });
+    for is_idle in [false, true] {
+        run_scenario(create_query_topology(), async |simulation| {
+            upsert_rows(&simulation, 0, 0..4).await;
+            if is_idle {
+                // The next read includes the marker.
+                sleep(Duration::from_secs(2)).await;
+            }
+            let failing_requests = Some((is_blocked, Duration::from_secs(30)));
+            simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+            for index in QUERY_NODES {
+                assert_eq!(
+                    simulation.count_rows(index, NAME, None).await,
+                    Ok(4),
+                    "a blocked object fails a query"
+                );
+            }
+        });
+    }
 }
 
 #[test]
