@@ -18,5 +18,5 @@ so the p99 depends on the number of publications in them, and the jobs that a sl
 One attempt restarted the search as soon as the node had loaded another index, without waiting for the query's own confirmation. The ratio then failed in 3 of the 48 runs of these four tests on seeds 0 to 11,
 against 1 without it, so it was dropped. Two options are untried. Searching the prepared index too doubles the work until its publication. Answering from the older index changes the version that a query sees.
 
-In `store_that_is_slow_at_any_load_causes_no_refusal`, that ratio is an expected failure that is not strict. Its other assertions hold as before.
-`latency_is_normal_after_a_slow_store_without_publications` asserts the ratio.
+`store_that_is_slow_at_any_load_causes_no_refusal` asserts the ratio. It holds on the default seed by chance, and any change of the code can alter that.
+`latency_is_normal_after_a_slow_store_on_every_seed` is expected to fail. Requesting a flush each second does not reproduce the failure on any of 32 seeds.

@@ -224,30 +224,48 @@ async fn sixty_slightly_overloaded_coordinators_keep_throughput_and_latency() {
     overload_replicas_of_sixty_coordinators(Fleet::start(60, Traffic::Uniform).await, 150).await.unwrap();
 }
 
-/// Asserts that no query fails, and returns the outcomes before and after each period of a slow store.
-async fn slow_down_store(fleet: &Fleet) -> Vec<(Outcomes, Outcomes)> {
+/// Returns the outcomes before, during and after each period of a slow store.
+async fn slow_down_store(fleet: &Fleet) -> Vec<[Outcomes; 3]> {
     let mut periods = Vec::new();
     for latency_ms in [400..401, 350..750, 1100..1300] {
         let set_fault = |is_slow| {
             *fleet.bucket.latency_ms.lock() = if is_slow { latency_ms.clone() } else { NORMAL_LATENCY_MS }
         };
-        let [before, during, after] = send_queries_around_fault(fleet, 120, 120, hold_fault(set_fault)).await;
-        for outcomes in [&before, &during, &after] {
-            assert_eq!(outcomes.count_failures(), 0, "{outcomes}");
-        }
-        assert!(after.compute_percentile_ms(99) <= MAX_NORMAL_P99_MS, "{after}");
-        periods.push((before, after));
+        periods.push(send_queries_around_fault(fleet, 120, 120, hold_fault(set_fault)).await);
     }
     periods
 }
 
-/// The p99 relative to that before the fault is a known issue on only some seeds, which any change of the code
-/// reshuffles, so its expected failure is not strict.
+async fn check_service_around_slow_store(fleet: &Fleet) {
+    for [before, during, after] in slow_down_store(fleet).await {
+        assert_eq!(during.count_failures(), 0, "{during}");
+        assert_normal_service(&after, &before);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn store_that_is_slow_at_any_load_causes_no_refusal() {
-    for (before, after) in slow_down_store(&Fleet::start(4, Traffic::Uniform).await).await {
-        if after.compute_percentile_ms(99) > compute_max_normal_p99_ms(&before) {
-            println!("expected failure: the p99 exceeds 1.5 times that before the fault: {before}\n{after}");
+    check_service_around_slow_store(&Fleet::start(4, Traffic::Uniform).await).await;
+}
+
+/// A known issue on about a tenth of the seeds: a search that overlaps a publication is repeated.
+#[test]
+#[should_panic(expected = "the p99 exceeds 1.5 times that before the fault")]
+fn latency_is_normal_after_a_slow_store_on_every_seed() {
+    const THREAD_COUNT: u64 = 16;
+    #[tokio::main(flavor = "current_thread", start_paused = true)]
+    async fn run_seed(seed: u64) -> Vec<[Outcomes; 3]> {
+        slow_down_store(&Fleet::start_with_seed(4, Traffic::Uniform, seed).await).await
+    }
+    for batch_index in 0..6 {
+        let seeds = batch_index * THREAD_COUNT..(batch_index + 1) * THREAD_COUNT;
+        let threads = Vec::from_iter(seeds.map(|seed| std::thread::spawn(move || run_seed(seed))));
+        let periods = Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()));
+        for [before, _, after] in periods {
+            assert!(
+                after.compute_percentile_ms(99) <= compute_max_normal_p99_ms(&before),
+                "the p99 exceeds 1.5 times that before the fault: {before}\n{after}"
+            );
         }
     }
 }
@@ -256,9 +274,7 @@ async fn store_that_is_slow_at_any_load_causes_no_refusal() {
 async fn latency_is_normal_after_a_slow_store_without_publications() {
     let fleet = Fleet::start(4, Traffic::Uniform).await;
     fleet.freeze_version();
-    for (before, after) in slow_down_store(&fleet).await {
-        assert_normal_service(&after, &before);
-    }
+    check_service_around_slow_store(&fleet).await;
 }
 
 /// Slows the machines `slow_indexes` down until queries are refused.
