@@ -19,7 +19,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use pagevec_catalog::{ArtifactId, IdempotencyRecord, LogEntry, Receipts, get_epoch, parse_head_key};
 use pagevec_index::LogIndex;
-use pagevec_serving::state::{Head, Manifest, find_import, get_log_index_extent, list_committed_imports};
+use pagevec_serving::state::{
+    Head, Manifest, find_import, get_log_index_extent, list_committed_imports, list_copies,
+};
 use pagevec_storage::{StoreError, unseal};
 
 pub use self::calls::{Attribution, Call, Mutation, RowCounts, Success, get_row_counts};
@@ -329,6 +331,10 @@ impl Model {
                         || namespace.head.schema.is_none() && list_committed_imports(&head).next().is_some()),
                 awaits_first_import: head.is_provisional
                     && head.log.is_empty()
+                    && head.index.is_none()
+                    && next.table.is_empty()
+                    && list_committed_imports(&head).next().is_some()
+                    && list_copies(&head).next().is_none()
                     && (next.awaits_first_import || namespace.head.schema.is_none()),
                 has_committed_import: list_committed_imports(&head).next().is_some(),
                 ..next

@@ -172,8 +172,15 @@ impl Simulation {
         get_version: impl FnOnce(&T) -> u64,
     ) -> Result<(T, Version)> {
         let first_version = self.with_namespace(name, |namespace| namespace.head.version);
-        let outcome =
-            read.await.inspect_err(|error| self.check_refusal(name, first_version, shape, error))?;
+        let outcome = read.await.inspect_err(|error| {
+            let awaits_import = error.code == pagevec_node::ErrorCode::NamespaceNotFound
+                && self.with_namespace(name, |namespace| {
+                    namespace.has_version(first_version, |version| version.awaits_first_import)
+                });
+            if !awaits_import {
+                self.check_refusal(name, first_version, shape, error);
+            }
+        })?;
         let version = get_version(&outcome);
         assert!(
             version >= first_version,

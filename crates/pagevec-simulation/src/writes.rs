@@ -165,9 +165,6 @@ impl Simulation {
     ) {
         let limits = &self.topology.limits;
         let is_justified = self.with_namespace(name, |namespace| match error.code {
-            ErrorCode::NamespaceNotFound if error.message.contains("its first import") => {
-                namespace.has_version(first_version, |version| version.awaits_first_import)
-            }
             ErrorCode::NamespaceNotFound => {
                 namespace.has_version(first_version, |version| version.shape.is_none())
             }
