@@ -56,7 +56,7 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.7, &mut indexer.max_deduplication_id_count, &[5, 20]);
     lower_setting(random, 0.5, &mut indexer.max_described_part_count, &[1, 2]);
     lower_setting(random, 0.5, &mut indexer.max_serial_prefetch_bytes, &[0]);
-    lower_setting(random, 0.6, &mut indexer.max_partition_input_bytes, &[1, 4000]);
+    lower_setting(random, 0.9, &mut indexer.max_partition_input_bytes, &[1, 4000]);
     lower_setting(random, 0.6, &mut indexer.partition_object_bytes, &[1, 500]);
     lower_setting(random, 0.5, &mut indexer.max_region_child_count, &[4]);
     lower_setting(random, 0.6, &mut indexer.min_basis_row_count, &[2, 40]);
