@@ -38,6 +38,7 @@ With real processes, the original script got 120 of 200 queries/s, and 16 nodes 
 `sixteen_nodes_keep_half_of_their_throughput_on_a_saturated_shared_link` and its variant for 52 nodes fail without the second fix. They replace an expected failure with real processes.
 
 **Cost.** After a stall of the store, a node starts from a limit of 1, and [refuses queries for some seconds](bug-query-limit-recovers-slowly.md). Successful queries on the saturated link take up to 5 s.
+The p99 after a slow store exceeded its limit on 2 of 8 seeds, and on 1 of 8 before.
 
 **A withdrawn change of a test.** The overload tests find the capacity in trials of 3 s. `FLEET_SEED=3` found 233 queries/s, although 212 to 226 hold for 10 s, and then misses the required throughput.
 A model reviewer judged that longer trials after the overload would ease the test, so it is unchanged.

@@ -68,6 +68,8 @@ pub struct Version {
     pub lacks_attributes: bool,
     /// Whether neither a write, a snapshot nor a publication has followed that commit. Reads then find no namespace.
     pub awaits_first_import: bool,
+    /// Whether the namespace is the destination of a copy, which makes it readable.
+    pub has_open_copy: bool,
 }
 
 #[derive(Default)]
@@ -334,8 +336,8 @@ impl Model {
                     && head.index.is_none()
                     && next.table.is_empty()
                     && list_committed_imports(&head).next().is_some()
-                    && list_copies(&head).next().is_none()
                     && (next.awaits_first_import || namespace.head.schema.is_none()),
+                has_open_copy: list_copies(&head).next().is_some(),
                 has_committed_import: list_committed_imports(&head).next().is_some(),
                 ..next
             },

@@ -175,7 +175,9 @@ impl Simulation {
         let outcome = read.await.inspect_err(|error| {
             let awaits_import = error.code == pagevec_node::ErrorCode::NamespaceNotFound
                 && self.with_namespace(name, |namespace| {
-                    namespace.has_version(first_version, |version| version.awaits_first_import)
+                    namespace.has_version(first_version, |version| {
+                        version.awaits_first_import && !version.has_open_copy
+                    })
                 });
             if !awaits_import {
                 self.check_refusal(name, first_version, shape, error);
