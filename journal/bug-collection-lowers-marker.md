@@ -6,7 +6,7 @@
 
 **Cause.** That PUT was unconditional.
 
-**Fix.** It is conditional on the object that was read. A committer's PUT stays unconditional.
+**Fix.** It is conditional on the object that was read. So is [a committer's PUT](bug-delayed-put-lowers-marker.md).
 
 **Cost.** Another read after a conflict or an error.
 

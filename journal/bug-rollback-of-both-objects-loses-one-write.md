@@ -16,7 +16,7 @@ The marker also stops a commit from replacing [a served version whose copy was l
 The calls to the head reader now carry that time.
 
 **Still open.** A rollback of all three objects leaves a bucket that a crash could have left, and a further object only changes how many must be rolled back. A write is acknowledged
-if the PUT of its marker fails, because it is committed by then, and a delayed PUT can lower the marker. Under continuous queries, a version that is committed and rolled back between two head
+if the PUT of its marker fails, because it is committed by then. Under continuous queries, a version that is committed and rolled back between two head
 reads is noticed only by the next commit, or by a node that has seen it.
 
 **Cost.** One PUT and one GET for each commit, and no further round. One small write every 30 s takes 16.9 requests, where the test's limit was 15. A query after an idle second takes

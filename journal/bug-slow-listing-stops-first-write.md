@@ -11,4 +11,4 @@ Background priority alone would queue every first write behind exports and build
 
 **Cost.** Up to 32 more LISTs when the first ones are slow. With LISTs of 2 and 4 s, the first write took 4 and 6 s.
 
-**Test.** `first_writes_succeed_while_listings_take_seconds`.
+**Tests.** `first_writes_succeed_while_listings_take_seconds`, `denied_listings_refuse_only_a_first_write_and_hide_no_rollback`.

@@ -4,12 +4,15 @@
 //! missing marker counts only after [`backfill_creation_markers`] has completed once.
 //!
 //! It holds a published version, or is empty. A committer stores it beside the head for each change by a client, and
-//! garbage collection raises it before it deletes the artifacts whose epochs prove that version. A failed or delayed
-//! PUT can leave a lower version, which only makes it prove less.
+//! garbage collection raises it before it deletes the artifacts whose epochs prove that version. Every PUT is
+//! conditional, so a delayed one cannot lower it. A failed PUT leaves the earlier version, which only proves less.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use pagevec_storage::{Priority, Store, StoreError, seal, unseal};
+use futures::{TryStreamExt, stream};
+use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, seal, send_with_fallback, unseal};
+use tokio::time::Instant;
 
 use crate::head_copy::read_replaceable;
 use crate::keys::{ARTIFACT_KEY_END, parse_artifact_directory};
@@ -18,6 +21,11 @@ use crate::keys::{ARTIFACT_KEY_END, parse_artifact_directory};
 const BACKFILL_KEY: &str = "created/!complete";
 pub(crate) const MARKER_DIRECTORY: &str = "created";
 const MAX_SWAP_COUNT: u32 = 4;
+/// No further swap starts after this time, because the acknowledgement of a write waits for it.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(6);
+/// The store client hedges no conditional PUT itself.
+const HEDGE_DELAY: Duration = Duration::from_millis(250);
+const BACKFILL_CONCURRENCY: usize = 32;
 const BACKFILL_PAGE_SIZE: usize = 1000;
 
 fn format_marker_key(namespace: &str) -> String {
@@ -29,40 +37,76 @@ pub(crate) fn parse_marker_key(key: &str) -> Option<&str> {
     key.strip_prefix(MARKER_DIRECTORY)?.strip_prefix('/')?.strip_suffix("!marker")
 }
 
-/// Stores the marker of `namespace`, with a `version` that has been published.
-pub async fn write_creation_marker(store: &Store, namespace: &str, version: u64) -> Result<(), StoreError> {
-    let key = format_marker_key(namespace);
-    store.put(&key, seal(&key, &version), Priority::Head).await
+/// A marker as it was read, with the token for replacing it. The default is a missing marker.
+#[derive(Debug, Default)]
+pub struct StoredMarker {
+    /// `None` if the object is missing or corrupt.
+    version: Option<u64>,
+    object_version: Option<ObjectVersion>,
 }
 
-/// Like [`write_creation_marker`], but conditional, so that it never replaces a later version.
-pub async fn raise_marker_version(store: &Store, namespace: &str, version: u64) -> Result<(), StoreError> {
-    let key = format_marker_key(namespace);
-    let mut last_error = StoreError::Unavailable { message: format!("other nodes keep replacing {key}") };
-    for _ in 0..MAX_SWAP_COUNT {
-        let (stored_version, object_version) =
-            read_replaceable(store, &key, Priority::Head, decode_marker).await?;
-        if stored_version >= Some(version) {
+impl StoredMarker {
+    /// Reads the marker of `namespace`.
+    pub async fn read(store: &Store, namespace: &str) -> Result<Self, StoreError> {
+        let (version, object_version) =
+            read_replaceable(store, &format_marker_key(namespace), Priority::Head, decode_marker).await?;
+        Ok(Self { version, object_version })
+    }
+
+    /// Returns the version, or 0 if the marker is missing, empty or corrupt.
+    pub fn get_version(&self) -> u64 {
+        self.version.unwrap_or(0)
+    }
+
+    /// Like [`raise_marker_version`], but takes only one request if the object is unchanged.
+    pub async fn raise_version(
+        &self,
+        store: &Store,
+        namespace: &str,
+        version: u64,
+    ) -> Result<(), StoreError> {
+        let swap = Box::pin(self.swap_version(store, namespace, version));
+        let fallback = Box::pin(raise_marker_version(store, namespace, version));
+        send_with_fallback(swap, HEDGE_DELAY, fallback, is_final_result).await
+    }
+
+    /// Tries once to store `version`, unless this marker has at least that version.
+    async fn swap_version(&self, store: &Store, namespace: &str, version: u64) -> Result<(), StoreError> {
+        if self.version >= Some(version) {
             return Ok(());
         }
-        match store.swap(&key, seal(&key, &version), object_version.as_ref()).await.into_result() {
-            Ok(Some(_)) => return Ok(()),
-            Ok(None) => {}
-            Err(error) => last_error = error.cause,
+        let key = format_marker_key(namespace);
+        match store.swap(&key, seal(&key, &version), self.object_version.as_ref()).await.into_result()? {
+            Some(_) => Ok(()),
+            None => Err(StoreError::Unavailable { message: format!("another request has replaced {key}") }),
         }
     }
-    Err(last_error)
+}
+
+fn is_final_result(result: &Result<(), StoreError>) -> bool {
+    !result.as_ref().is_err_and(StoreError::is_transient)
+}
+
+/// Stores a published `version` in the marker of `namespace`, unless the marker has a later one.
+pub async fn raise_marker_version(store: &Store, namespace: &str, version: u64) -> Result<(), StoreError> {
+    let (start_time, mut swap_count) = (Instant::now(), 0);
+    loop {
+        let result =
+            StoredMarker::read(store, namespace).await?.swap_version(store, namespace, version).await;
+        swap_count += 1;
+        if is_final_result(&result) || swap_count == MAX_SWAP_COUNT || start_time.elapsed() >= RETRY_TIMEOUT {
+            return result;
+        }
+    }
 }
 
 fn decode_marker(key: &str, bytes: &[u8]) -> Result<u64, StoreError> {
     if bytes.is_empty() { Ok(0) } else { unseal(key, bytes) }
 }
 
-/// Returns the version in the marker of `namespace`, or 0 if the marker is missing, empty or corrupt.
-pub async fn read_marker_version(store: &Store, namespace: &str) -> Result<u64, StoreError> {
-    let (version, _) =
-        read_replaceable(store, &format_marker_key(namespace), Priority::Head, decode_marker).await?;
-    Ok(version.unwrap_or(0))
+/// Reads the marker of `namespace`, and returns its [`StoredMarker::get_version`].
+pub(crate) async fn read_marker_version(store: &Store, namespace: &str) -> Result<u64, StoreError> {
+    Ok(StoredMarker::read(store, namespace).await?.get_version())
 }
 
 /// Returns whether `namespace` has ever been created, or `None` before [`backfill_creation_markers`].
@@ -87,8 +131,10 @@ pub async fn backfill_creation_markers(store: &Store) -> Result<(), StoreError> 
             names.remove(name);
         }
     }
-    store
-        .put_empty_objects(names.iter().map(|name| format_marker_key(name)).collect(), Priority::Warming)
+    let create_marker =
+        |name: String| async move { StoredMarker::default().raise_version(store, &name, 0).await };
+    stream::iter(names.into_iter().map(Ok))
+        .try_for_each_concurrent(BACKFILL_CONCURRENCY, create_marker)
         .await?;
     store.put_empty_objects(vec![BACKFILL_KEY.to_owned()], Priority::Head).await
 }

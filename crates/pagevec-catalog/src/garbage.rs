@@ -63,9 +63,18 @@ pub async fn find_proven_version(
     namespace: &str,
     known_version: u64,
 ) -> Result<u64, StoreError> {
-    let version = find_max_epoch(store, namespace, known_version + 1).await? - 1;
+    let version = find_artifact_version(store, namespace, known_version).await?;
     // The marker is read last, because it replaces the artifacts that were collected during the listing.
     Ok(version.max(read_marker_version(store, namespace).await?))
+}
+
+/// Like [`find_proven_version`], for a caller that reads the marker itself afterwards.
+pub async fn find_artifact_version(
+    store: &Store,
+    namespace: &str,
+    known_version: u64,
+) -> Result<u64, StoreError> {
+    Ok(find_max_epoch(store, namespace, known_version + 1).await? - 1)
 }
 
 /// Like [`find_proven_version`], but also counts a version whose log object may never have been committed.

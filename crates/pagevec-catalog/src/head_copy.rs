@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::creation_markers::write_creation_marker;
+use crate::creation_markers::StoredMarker;
 use crate::head_store::decode_head_content;
 use crate::{Head, HeadContent, Receipts, StoredHead, format_head_copy_key, format_head_key};
 
@@ -209,7 +209,8 @@ impl<S: Clone + Serialize + DeserializeOwned, I: Clone + Serialize + Deserialize
             return Ok(Some(self));
         }
         if self.copy.head.version == 0 {
-            write_creation_marker(store, namespace, self.stored.head.version)
+            StoredMarker::default()
+                .raise_version(store, namespace, self.stored.head.version)
                 .await
                 .map_err(SwapError::without_effect)?;
         }

@@ -26,13 +26,14 @@ mod unidentified_imports;
 pub mod version_1;
 
 pub use creation_markers::{
-    backfill_creation_markers, list_names_with_artifacts, raise_marker_version, read_creation_marker,
-    read_marker_version, write_creation_marker,
+    StoredMarker, backfill_creation_markers, list_names_with_artifacts, raise_marker_version,
+    read_creation_marker,
 };
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
 pub use garbage::{
-    GarbageCollector, ListingStatistics, find_proposed_version, find_proven_version, list_artifacts,
+    GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
+    list_artifacts,
 };
 pub use head::{
     ErasureProof, Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind, Purge,

@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
-use crate::creation_markers::{read_marker_version, write_creation_marker};
+use crate::creation_markers::{raise_marker_version, read_marker_version};
 use crate::head_copy::read_replaceable;
 use crate::head_store::decode_head_content;
 use crate::{
@@ -199,7 +199,7 @@ where
     };
     let content = (Arc::new(head), receipts);
     if copy.content.0.version == 0 {
-        write_creation_marker(store, namespace, marker_version).await?;
+        raise_marker_version(store, namespace, marker_version).await?;
     }
     let objects = if commits_in_copy { [copy, current] } else { [current, copy] };
     replace_objects(store, namespace, objects, &source, &content).await?;

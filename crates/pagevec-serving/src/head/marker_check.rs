@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use futures::future::{Either, select};
-use pagevec_catalog::read_marker_version;
+use pagevec_catalog::StoredMarker;
 use pagevec_error::Result;
 use pagevec_storage::StoreError;
 use tokio::time::timeout;
@@ -33,13 +33,13 @@ pub fn record_observation_time(namespace: &Namespace, time_ms: u64) {
 }
 
 impl HeadReader {
-    /// Returns the version in the marker, and records that it has been published.
-    pub(super) async fn observe_marker_version(&self, namespace: &Namespace) -> Result<u64, StoreError> {
+    /// Reads the marker, and records that its version has been published.
+    pub(super) async fn observe_marker(&self, namespace: &Namespace) -> Result<StoredMarker, StoreError> {
         let start_ms = self.election.get_fleet_time_ms();
-        let version = read_marker_version(&self.store, &namespace.name).await?;
-        namespace.observe_published_version(version);
+        let marker = StoredMarker::read(&self.store, &namespace.name).await?;
+        namespace.observe_published_version(marker.get_version());
         record_observation_time(namespace, start_ms);
-        Ok(version)
+        Ok(marker)
     }
 
     /// Reads the committed head, and after a gap in those reads also the marker. If the marker does not answer, the
@@ -55,7 +55,7 @@ impl HeadReader {
         }
         let read_marker = Box::pin({
             let (reader, namespace) = (self.clone(), namespace.clone());
-            async move { reader.observe_marker_version(&namespace).await.unwrap_or(0) }
+            async move { reader.observe_marker(&namespace).await.map_or(0, |marker| marker.get_version()) }
         });
         let (read, marker_version) = match select(read_head, read_marker).await {
             Either::Left((read, mut read_marker)) => {

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use pagevec_catalog::{
-    HeadCopy, Receipts, find_proven_version, format_part_key, get_epoch, write_creation_marker,
-};
+use pagevec_catalog::{HeadCopy, Receipts, StoredMarker, find_artifact_version, format_part_key, get_epoch};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{Priority, StoreError, SwapError};
 
@@ -53,20 +51,27 @@ pub(super) fn needs_marker_update(base: &Head, head: &Head) -> bool {
 }
 
 impl HeadReader {
-    /// Returns whether both objects still hold `base`, and the marker has no later version. For version 0 and for this
+    /// Returns the marker if both objects still hold `base`, and the marker has no later version. For version 0 and for this
     /// node's first commit, no artifact may prove one either.
     /// The swap of the copy cannot notice a lost head, nor on MinIO a deleted copy, and would commit a write that
     /// must be refused.
-    pub(crate) async fn is_current_base(&self, namespace: &Namespace, base: &Head) -> Result<bool> {
+    pub(crate) async fn verify_base(
+        &self,
+        namespace: &Namespace,
+        base: &Head,
+    ) -> Result<Option<StoredMarker>> {
         let check_artifacts = async {
             let is_checked = &namespace.get_state::<RollbackCheck>().0;
             if base.version > 0 && is_checked.load(Ordering::SeqCst) {
-                return Ok(self.observe_marker_version(namespace).await? <= base.version);
+                let marker = self.observe_marker(namespace).await?;
+                return Ok((marker.get_version() <= base.version).then_some(marker));
             }
-            let proven_version = find_proven_version(&self.store, &namespace.name, base.version).await?;
+            let artifact_version = find_artifact_version(&self.store, &namespace.name, base.version).await?;
+            let marker = StoredMarker::read(&self.store, &namespace.name).await?;
+            let proven_version = artifact_version.max(marker.get_version());
             namespace.observe_published_version(proven_version);
             is_checked.store(true, Ordering::SeqCst);
-            Ok(proven_version == base.version)
+            Ok((proven_version == base.version).then_some(marker))
         };
         let check_pair = async {
             if base.version == 0 {
@@ -77,7 +82,8 @@ impl HeadReader {
                 result => result.map(|pair| pair.is_synchronized() && pair.stored.head.is_same_swap(base)),
             }
         };
-        Ok(futures::try_join!(check_artifacts, check_pair)? == (true, true))
+        let (marker, is_current) = futures::try_join!(check_artifacts, check_pair)?;
+        Ok(marker.filter(|_| is_current))
     }
 
     /// Deletes the log object that `proposed` adds, in the background. No version may reference it.
@@ -94,10 +100,12 @@ impl HeadReader {
     }
 
     /// Tries once to replace `base` with its successor `head`. `Ok(None)` means that `head` is never published.
+    /// `marker` is the result of [`Self::verify_base`].
     pub(crate) async fn swap_head(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         base: &StoredHead,
+        marker: &StoredMarker,
         head: Head,
         receipts: Receipts,
     ) -> Result<Option<StoredHead>, SwapFailure> {
@@ -114,7 +122,7 @@ impl HeadReader {
         let update_marker = async {
             if needs_marker_update(&base.head, &proposal.0)
                 && let Err(error) =
-                    write_creation_marker(&self.store, &namespace.name, proposal.0.version).await
+                    marker.raise_version(&self.store, &namespace.name, proposal.0.version).await
             {
                 tracing::warn!(%error, namespace = %namespace.name, "cannot store the version in the marker");
             }

@@ -473,12 +473,12 @@ impl Committer {
                 self.store_log_object(namespace, &head, bytes).await
             };
             let update_archives = async {
-                if !self.head_reader.is_current_base(namespace, &base.head).await? {
-                    return Err(conflict());
-                }
+                let marker =
+                    self.head_reader.verify_base(namespace, &base.head).await?.ok_or_else(conflict)?;
                 self.idempotency_store
                     .update_archives(namespace, &base.head, &head, &mut receipts.idempotency)
                     .await
+                    .map(|archives| (archives, marker))
             };
             let (log_result, archives) = join(store_log, update_archives).await;
             if archives.is_err() {
@@ -486,9 +486,10 @@ impl Committer {
                 self.head_reader.discard_log_object(namespace, &head);
                 self.indexer_notifier.notify_indexer(namespace);
             }
-            self.idempotency_store.set_archives(namespace, &mut head, log_result.and(archives)?);
+            let (archives, marker) = log_result.and(archives)?;
+            self.idempotency_store.set_archives(namespace, &mut head, archives);
             write_pinned_head(&self.store, &namespace.name, &base.head, &head).await?;
-            let outcome = self.head_reader.swap_head(namespace, base, head, receipts).await;
+            let outcome = self.head_reader.swap_head(namespace, base, &marker, head, receipts).await;
             if outcome.is_err() {
                 for (pending, result) in group.iter_mut().zip(results.drain(..)) {
                     (pending.undecided_version, pending.undecided_result) = (Some(version), result.ok());

@@ -327,6 +327,40 @@ fn first_write_after_a_restart_notices_a_rollback_of_both_objects() {
     });
 }
 
+/// Without a listing, the node cannot tell the two cases apart.
+#[test]
+fn denied_listings_refuse_only_a_first_write_and_hide_no_rollback() {
+    for is_rolled_back in [false, true] {
+        let topology = Topology { roles: vec![pagevec_node::Role::Query], ..Topology::default() };
+        run_scenario(topology, async move |simulation| {
+            let set_denial = |is_denied: bool| {
+                let is_listing = |_, access, key: &str| access == Access::List && key.contains("/n-");
+                let denied_requests = is_denied.then_some((0, is_listing as _));
+                simulation.set_store_faults(StoreFaults { denied_requests, ..StoreFaults::default() });
+            };
+            upsert_rows(&simulation, 0, 0..4).await;
+            let old_objects =
+                [format_head_key(NAME), format_head_copy_key(NAME), format!("created/{NAME}!marker")]
+                    .map(|key| (simulation.get_object(&key), key));
+            set_denial(true);
+            delete_rows(&simulation, 0..1).await;
+            delete_rows(&simulation, 1..2).await;
+            for (bytes, key) in old_objects.into_iter().filter(|_| is_rolled_back) {
+                simulation.replace_object(&key, bytes);
+            }
+            restart_all_nodes(&simulation).await;
+            let error = simulation.write(0, NAME, SHAPE, Write::from_deletes([2])).await.unwrap_err();
+            assert!(error.code == ErrorCode::StoreUnavailable && error.message.contains("403"), "{error:?}");
+            if !is_rolled_back {
+                assert_eq!(request_count(&simulation, 0).await, Ok(2));
+            }
+            set_denial(false);
+            let code = request_delete(&simulation, 0, 2).await.err();
+            assert_eq!(code, is_rolled_back.then_some(ErrorCode::HeadLost));
+        });
+    }
+}
+
 #[test]
 fn listing_reports_a_head_that_is_rolled_back_to_its_tombstone() {
     run_scenario(create_query_topology(), async |simulation| {

@@ -283,6 +283,54 @@ fn garbage_collection_does_not_lower_the_marker() {
 }
 
 #[test]
+fn delayed_put_of_an_earlier_commit_does_not_lower_the_marker() {
+    // With 0 earlier writes, the PUT is that of the creation.
+    for earlier_write_count in 0..3 {
+        run_scenario(create_query_topology(), async move |simulation| {
+            for id in 0..earlier_write_count {
+                upsert_rows(&simulation, 0, id..id + 1).await;
+            }
+            let put =
+                simulation.intercept(|_, access, key| access == Access::Put && key.ends_with("!marker"));
+            let fail_put = async {
+                let mut put = put.await;
+                put.fail_response();
+                put
+            };
+            let (put, _) = futures::join!(fail_put, upsert_rows(&simulation, 0, 0..2));
+            roll_back_delete(&simulation, 0, &[]).await;
+            put.resume();
+            sleep(Duration::from_secs(1)).await;
+            restart_all_nodes(&simulation).await;
+            assert_eq!(simulation.count_rows(0, NAME, None).await.unwrap_err().code, ErrorCode::HeadLost);
+        });
+    }
+}
+
+#[test]
+fn commit_reaches_the_marker_despite_a_stalled_put_or_a_conflict() {
+    for has_conflict in [false, true] {
+        run_scenario(create_query_topology(), async move |simulation| {
+            let key = format!("created/{NAME}!marker");
+            upsert_rows(&simulation, 0, 0..2).await;
+            let put =
+                simulation.intercept(|_, access, key| access == Access::Put && key.ends_with("!marker"));
+            let inject_fault = async {
+                let put = put.await;
+                if has_conflict {
+                    simulation.replace_object(&key, Some("".into()));
+                }
+                (!has_conflict).then_some(put)
+            };
+            let start_time = Instant::now();
+            let (_stalled_put, version) = futures::join!(inject_fault, delete_rows(&simulation, 0..1));
+            assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
+            assert_eq!(pagevec_storage::unseal(&key, &simulation.get_object(&key).unwrap()), Ok(version));
+        });
+    }
+}
+
+#[test]
 fn former_committer_notices_the_rollback_of_both_objects_by_a_version_that_it_has_not_seen() {
     for is_query in [false, true] {
         run_scenario(create_query_topology(), async move |simulation| {
