@@ -395,6 +395,14 @@ paths:
       summary: Release the resume key of a published import
       x-access: read-write
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                keep_shared_key: {type: boolean, default: false, description: Keeps the key if several clients have joined the import}
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}

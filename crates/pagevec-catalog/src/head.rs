@@ -55,7 +55,7 @@ pub struct Head<S, I> {
     /// The job ids of the most recent uploads that an equal import has ended, and of that import, oldest first.
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     pub superseded_imports: VecDeque<(u64, u64)>,
-    /// The most recent published imports with a resume key that no client has acknowledged, oldest first.
+    /// The most recent published imports with a resume key that no acknowledgment has released, oldest first.
     #[serde(default)]
     pub unacknowledged_imports: VecDeque<PublishedImport>,
     /// See [`Self::find_unidentified_import_ms`]. `None` until the first publication in format 5.
@@ -105,6 +105,12 @@ pub struct PublishedImport {
     /// Whether that client acknowledges publications. If not, it may have finished.
     #[serde(default)]
     pub is_awaited: bool,
+    /// Whether several clients have joined the import. The acknowledgment of one does not show that all have finished.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_shared: bool,
+    /// The version of the first acknowledgment that has kept the key of a shared import.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub acknowledged_version: Option<u64>,
 }
 
 /// A request to erase all rows that were deleted or overwritten up to a version.
@@ -399,9 +405,32 @@ impl<S, I> Head<S, I> {
     }
 
     /// Retains the `resume_key` of the import `job_id`, which this version publishes.
-    pub fn record_resume_key(&mut self, job_id: u64, resume_key: u128, is_awaited: bool) {
-        let import = PublishedImport { resume_key, id: job_id, version: self.version, is_awaited };
-        append_to_history(&mut self.unacknowledged_imports, import, HISTORY_LENGTH);
+    pub fn record_resume_key(&mut self, job_id: u64, resume_key: u128, is_awaited: bool, is_shared: bool) {
+        let (version, imports) = (self.version, &mut self.unacknowledged_imports);
+        if imports.len() >= HISTORY_LENGTH
+            && let Some(index) = imports.iter().position(|import| import.acknowledged_version.is_some())
+        {
+            imports.remove(index);
+        }
+        let import = PublishedImport {
+            resume_key,
+            id: job_id,
+            version,
+            is_awaited,
+            is_shared,
+            acknowledged_version: None,
+        };
+        append_to_history(imports, import, HISTORY_LENGTH);
+    }
+
+    /// Releases the resume key of the published import `job_id`, unless that is shared and `keeps_shared_key` is set.
+    pub fn acknowledge_import(&mut self, job_id: u64, keeps_shared_key: bool) {
+        let (job_id, imports) = (self.resolve_import_id(job_id), &mut self.unacknowledged_imports);
+        let Some(import) = imports.iter_mut().find(|import| import.id == job_id) else { return };
+        import.acknowledged_version.get_or_insert(self.version);
+        let (resume_key, is_kept) = (import.resume_key, keeps_shared_key && import.is_shared);
+        // Each import that began without `resumes_published` can add an entry with the same key.
+        imports.retain(|import| import.resume_key != resume_key || is_kept && import.id == job_id);
     }
 
     /// Returns the version that published the import `job_id`, if the head still records it.
@@ -411,14 +440,20 @@ impl<S, I> Head<S, I> {
         imports.find(|(id, _)| *id == job_id).map(|(_, version)| version)
     }
 
-    /// Returns whether the client of the published import `job_id` may have finished, and the rows may have changed since.
-    pub fn is_import_ambiguous(&self, job_id: u64) -> bool {
+    /// Returns whether a client of the published import `job_id` may have finished before another joined it at
+    /// `join_version`, and the rows may have changed since the publication.
+    pub fn is_import_ambiguous(&self, job_id: u64, join_version: u64) -> bool {
+        let has_pending_import = self.import_commits.iter().any(|(id, ..)| self.find_job(*id).is_some());
         let is_last_change = |version| {
-            (self.publications.iter())
-                .any(|entry| entry.version == version && entry.time_ms >= self.updated_at_ms)
+            !has_pending_import
+                && (self.publications.iter())
+                    .any(|entry| entry.version == version && entry.time_ms >= self.updated_at_ms)
+        };
+        let may_have_finished = |import: &PublishedImport| {
+            !import.is_awaited || import.acknowledged_version.is_some_and(|version| version < join_version)
         };
         (self.unacknowledged_imports.iter())
-            .any(|import| import.id == job_id && !import.is_awaited && !is_last_change(import.version))
+            .any(|import| import.id == job_id && may_have_finished(import) && !is_last_change(import.version))
     }
 
     /// Records `publication`, which completes the import `import_id` if there is one.

@@ -72,6 +72,16 @@ impl ImportService {
         request: ImportRequest,
         identity: Option<WriteIdentity>,
     ) -> Result<u64> {
+        self.join_import(name, request, identity).await.map(|(job_id, _)| job_id)
+    }
+
+    /// Like [`Self::begin_import`], with the result of [`Self::record_resumed_import`].
+    pub async fn join_import(
+        &self,
+        name: &str,
+        request: ImportRequest,
+        identity: Option<WriteIdentity>,
+    ) -> Result<(u64, u64)> {
         let namespace = self.namespaces.open(name)?;
         // The result of a repeated idempotency key has precedence.
         let mut may_resume =
@@ -91,23 +101,25 @@ impl ImportService {
                     may_resume = true;
                     conflict_count += 1;
                 }
-                result => return Ok(result?.get_job_id()),
+                result => return result.map(|committed| (committed.get_job_id(), committed.version)),
             }
         }
     }
 
-    /// Makes `job_id` the result of the key in `identity`, if there is one. Returns the first result of that key.
+    /// Makes `job_id` the result of the key in `identity`, if there is one. Returns the first result of that key, and the
+    /// version that recorded it, or `u64::MAX` without a key.
     pub async fn record_resumed_import(
         &self,
         name: &str,
         job_id: u64,
         identity: Option<WriteIdentity>,
-    ) -> Result<u64> {
+    ) -> Result<(u64, u64)> {
         if identity.is_none_or(|identity| identity.key_hash.is_none()) {
-            return Ok(job_id);
+            return Ok((job_id, u64::MAX));
         }
         let control = Control::ResumeImport { job_id };
-        Ok(self.catalog.commit_client.commit_keyed_control(name, control, identity).await?.get_job_id())
+        let committed = self.catalog.commit_client.commit_keyed_control(name, control, identity).await?;
+        Ok((committed.get_job_id(), committed.version))
     }
 
     /// Returns the job id of an import with one of `resume_keys` that is committed and not acknowledged. One of
@@ -136,11 +148,17 @@ impl ImportService {
         Ok(resume_keys.iter().find_map(find_job_id).or(legacy_id))
     }
 
-    /// Returns what the head leaves open about earlier imports of the input of `job_id`.
-    pub async fn describe_import_history(&self, name: &str, job_id: u64) -> Result<ImportHistory> {
+    /// Returns what the head leaves open about earlier imports of the input of `job_id`, for a client that has been
+    /// running since `join_version`.
+    pub async fn describe_import_history(
+        &self,
+        name: &str,
+        job_id: u64,
+        join_version: u64,
+    ) -> Result<ImportHistory> {
         let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
         Ok(ImportHistory {
-            is_ambiguous: head.is_import_ambiguous(job_id),
+            is_ambiguous: head.is_import_ambiguous(job_id, join_version),
             unidentified_import_ms: head.find_unidentified_import_ms(),
             may_have_deleted_import: head.may_have_deleted_import(),
         })
@@ -380,15 +398,16 @@ impl ImportService {
             .await
     }
 
-    /// Records that a client has seen the publication of an import, so that its resume key begins a new one.
+    /// Records that a client has seen the publication of an import. See [`Head::acknowledge_import`].
     pub async fn acknowledge_import(
         &self,
         name: &str,
         job_id: u64,
+        keeps_shared_key: bool,
         identity: Option<WriteIdentity>,
     ) -> Result<()> {
         let control = self.get_import(name, job_id).await.and_then(|status| match status {
-            ImportStatus::Done { .. } => Ok(Control::AcknowledgeImport { job_id }),
+            ImportStatus::Done { .. } => Ok(Control::AcknowledgeImport { job_id, keeps_shared_key }),
             _ => Err(Error::new(ErrorCode::Conflict, format!("import {job_id} is not published yet"))),
         });
         self.catalog.commit_client.commit_job_control(name, control, identity).await

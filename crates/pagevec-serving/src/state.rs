@@ -35,6 +35,9 @@ pub struct ImportState {
     /// See [`pagevec_catalog::PublishedImport::is_awaited`].
     #[serde(default)]
     pub is_awaited: bool,
+    /// See [`pagevec_catalog::PublishedImport::is_shared`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_shared: bool,
     /// What the client declared. It applies to every part.
     pub declaration: SchemaUpdate,
     /// The attributes and options that the stored parts need. The commit adds those of the namespace, which adopts the

@@ -60,12 +60,22 @@ impl ImportRequest {
         if let Some(schema) = &head.schema {
             WriteRequest { filterable_names, ..Default::default() }.conform(Some(schema))?;
         }
+        let is_shared = !self.joined_import_ids.is_empty();
         begin_import(
             head,
-            ImportState { resume_key, part_layout, is_awaited, declaration, ..Default::default() },
+            ImportState { resume_key, part_layout, is_awaited, is_shared, declaration, ..Default::default() },
             now_ms,
             limits,
         )
+    }
+}
+
+/// Records that another client has joined the open or published import `job_id`.
+pub(super) fn mark_import_shared(head: &mut Head, job_id: u64) {
+    if let Ok(import) = find_import_mut(head, job_id) {
+        import.is_shared = true;
+    } else if let Some(import) = head.unacknowledged_imports.iter_mut().find(|import| import.id == job_id) {
+        import.is_shared = true;
     }
 }
 

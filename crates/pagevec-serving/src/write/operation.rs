@@ -11,6 +11,7 @@ use super::copy_jobs::CopyChange;
 use super::idempotency::Repetition;
 use super::import_jobs::{
     ImportRequest, admit_import_schemas, commit_client_import, discard_import, find_uploading_import,
+    mark_import_shared,
 };
 use super::retention::RetentionChange;
 use crate::limits::Limits;
@@ -65,7 +66,7 @@ impl Operation {
 pub enum Control {
     Retention(RetentionChange),
     BeginImport(ImportRequest),
-    /// Changes only the version. The `applied_counts` of its receipt and its record are the bits of `job_id`.
+    /// Marks the import as shared. The `applied_counts` of its receipt and its record are the bits of `job_id`.
     ResumeImport {
         job_id: u64,
     },
@@ -99,9 +100,11 @@ pub enum Control {
     CancelImport {
         job_id: u64,
     },
-    /// Releases the resume key of a published import.
+    /// See [`Head::acknowledge_import`].
     AcknowledgeImport {
         job_id: u64,
+        #[serde(default)]
+        keeps_shared_key: bool,
     },
     /// Pins the version of a snapshot, or else the current one.
     BeginExport {
@@ -233,11 +236,9 @@ impl Control {
                 find_import(head, *job_id)?;
                 Self::EndJob { job_id: *job_id }.apply(name, head, now_ms, limits)?;
             }
-            Self::AcknowledgeImport { job_id } => {
-                // Each import that began without `resumes_published` can add an entry with the same key.
-                let (job_id, imports) = (head.resolve_import_id(*job_id), &mut head.unacknowledged_imports);
-                let key = imports.iter().find(|import| import.id == job_id).map(|import| import.resume_key);
-                imports.retain(|import| Some(import.resume_key) != key);
+            Self::ResumeImport { job_id } => mark_import_shared(head, *job_id),
+            Self::AcknowledgeImport { job_id, keeps_shared_key } => {
+                head.acknowledge_import(*job_id, *keeps_shared_key);
             }
             Self::BeginExport { snapshot_name, copy_destination, output_key, shares_output } => {
                 let pin = match snapshot_name {
@@ -286,7 +287,7 @@ impl Control {
                 head.find_job(*job_id).ok_or_else(|| create_missing_job_error(*job_id))?;
                 head.collection_failure_ms = *time_ms;
             }
-            Self::Advance | Self::ResumeImport { .. } => {}
+            Self::Advance => {}
             Self::Settle { expected_version, due_ms, discarded_at_ms, unlisted_since_ms } => {
                 if version != expected_version + 1 {
                     let message = format!("the namespace has changed since version {expected_version}");
@@ -337,10 +338,10 @@ impl IndexChange {
             head.is_provisional = false;
         }
         if let Some(import_id) = self.import_id
-            && let &ImportState { resume_key: Some(resume_key), is_awaited, .. } =
+            && let &ImportState { resume_key: Some(resume_key), is_awaited, is_shared, .. } =
                 find_import(head, import_id)?
         {
-            head.record_resume_key(import_id, resume_key, is_awaited);
+            head.record_resume_key(import_id, resume_key, is_awaited, is_shared);
         }
         if self.discards_rows {
             head.discarded_at_ms = Some(now_ms);
@@ -478,9 +479,10 @@ mod tests {
             head.record_refused_import(version, 1 << 21);
             head.record_superseded_import(version, version);
             head.record_import_commit(version, 1 << 20, true);
-            head.record_resume_key(version, u128::MAX, true);
+            head.record_resume_key(version, u128::MAX, true, true);
             receipts.record(receipt, usize::MAX);
         }
+        head.unacknowledged_imports.iter_mut().for_each(|import| import.acknowledged_version = Some(version));
 
         let begin_import = Control::BeginImport(ImportRequest { declaration, ..ImportRequest::default() });
         let add_import = |head: &mut Head| {

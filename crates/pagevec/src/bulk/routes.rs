@@ -72,6 +72,8 @@ async fn begin_import(
         },
         identity,
     ) = attempt.parse_request(&state, request).await?;
+    // A job id is the version that opened the job.
+    let first_joined_id = joined_import_ids.iter().copied().min();
     let request = ImportRequest {
         filterable_names: schema.as_ref().map(list_filterable_names).unwrap_or_default(),
         declaration: WireSchema { distance_metric, schema }.parse_update()?,
@@ -83,19 +85,23 @@ async fn begin_import(
     let service = state.node.get_import_service();
     let earlier_keys: Vec<_> = earlier_resume_keys.into_iter().map(hash_key).collect();
     let legacy_keys: Vec<_> = legacy_resume_keys.into_iter().map(hash_key).collect();
-    let import_id = match service.find_committed_import(&namespace, &earlier_keys, &legacy_keys).await? {
-        Some(import_id) => service.record_resumed_import(&namespace, import_id, identity).await?,
-        None => service.begin_import(&namespace, request, identity).await?,
-    };
+    let (import_id, join_version) =
+        match service.find_committed_import(&namespace, &earlier_keys, &legacy_keys).await? {
+            Some(import_id) => service.record_resumed_import(&namespace, import_id, identity).await?,
+            None => service.join_import(&namespace, request, identity).await?,
+        };
+    let join_version = first_joined_id.unwrap_or(join_version);
     let max_part_bytes = get_max_part_bytes(&state);
     let history = match resume_published {
         // The import is open, so no error may deny that effect.
-        true => Some(service.describe_import_history(&namespace, import_id).await.map_err(|error| {
-            Error::new(
-                ErrorCode::OutcomeUnknown,
-                format!("import {import_id} is open, but describing it failed: {error}"),
-            )
-        })?),
+        true => Some(service.describe_import_history(&namespace, import_id, join_version).await.map_err(
+            |error| {
+                Error::new(
+                    ErrorCode::OutcomeUnknown,
+                    format!("import {import_id} is open, but describing it failed: {error}"),
+                )
+            },
+        )?),
         false => None,
     };
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
@@ -287,6 +293,13 @@ async fn abort_import(
     Ok(Json(json!({"status": "OK"})))
 }
 
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct AcknowledgeImportRequest {
+    #[serde(default)]
+    keep_shared_key: bool,
+}
+
 async fn acknowledge_import(
     State(state): State<ApiState>,
     WriteAccess(namespace): WriteAccess,
@@ -294,11 +307,12 @@ async fn acknowledge_import(
     path: JobPath,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let (EmptyRequest {}, identity) = attempt.parse_request(&state, request).await?;
+    let (AcknowledgeImportRequest { keep_shared_key }, identity) =
+        attempt.parse_request(&state, request).await?;
     state
         .node
         .get_import_service()
-        .acknowledge_import(&namespace, parse_job_path(path)?.job_id, identity)
+        .acknowledge_import(&namespace, parse_job_path(path)?.job_id, keep_shared_key, identity)
         .await?;
     Ok(Json(json!({"status": "OK"})))
 }

@@ -317,8 +317,13 @@ impl ImportJob {
         }
     }
 
-    /// From now on, the same files and flags begin a new import.
+    /// Like [`Self::release_resume_key`], unless another command has shared the job, and so may still be repeated.
     pub async fn acknowledge_publication(&self) -> anyhow::Result<()> {
+        self.post_action("acknowledge", &json!({"keep_shared_key": true})).await
+    }
+
+    /// From now on, the same files and flags begin a new import.
+    pub async fn release_resume_key(&self) -> anyhow::Result<()> {
         self.post_action("acknowledge", &json!({})).await
     }
 }

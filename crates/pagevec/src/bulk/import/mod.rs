@@ -45,8 +45,8 @@ use super::run_until_stopped;
 use crate::cli::{ConnectionArguments, listen_for_stop};
 use crate::output::{eprint_line, print_line};
 
-const REIMPORT_ADVICE: &str = "An earlier release may have imported these files, and has not recorded whether \
-    its command finished. If this command repeats an interrupted one, that import is complete. To import the files \
+const REIMPORT_ADVICE: &str = "These files may already be imported, and it is not recorded whether every command \
+    of that import finished. If this command repeats an interrupted one, that import is complete. To import the files \
     again, which undoes later writes and deletes of their rows, pass --confirm-reimport";
 const COMMITTED_INPUT_ADVICE: &str = "An interrupted command has already committed an import of this input as it is. \
     Correct the affected rows by writes. Importing the files again, also with other names or flags, would undo later \
@@ -65,7 +65,7 @@ pub struct ImportArguments {
     #[arg(long, value_name = "BYTES", default_value_t = DEFAULT_CHUNK_BYTES as u64,
         value_parser = clap::value_parser!(u64).range(1..=MAX_PART_BYTES as u64))]
     part_size: u64,
-    /// Import the files even if an earlier release may have imported them, which undoes later writes to their rows
+    /// Import the files even if this may repeat an interrupted command, which undoes later writes to their rows
     #[arg(long)]
     confirm_reimport: bool,
     #[command(flatten)]
@@ -184,7 +184,7 @@ async fn upload_files(
             arguments.confirm_reimport,
             "nothing was imported: the namespace has changed since an equal import\n{REIMPORT_ADVICE}"
         );
-        job.acknowledge_publication().await?;
+        job.release_resume_key().await?;
         job = begin_job().await?;
     }
     // Formats 1 to 3 have discarded the key of a published import. A repetition of one would replace its rows.
@@ -213,8 +213,8 @@ async fn upload_files(
         }
         ImportState::Building { .. } => eprint_line!("resuming: every part is already uploaded"),
         ImportState::Done { .. } => eprint_line!(
-            "resuming: an interrupted command has already published these files, so later writes remain; to import \
-             the files again, run the command once more"
+            "resuming: an equal command has already published these files, so later writes remain; to import \
+             the files again, run the command once more with --confirm-reimport"
         ),
     }
     Ok(job)

@@ -141,6 +141,38 @@ async fn a_retried_begin_follows_the_finished_import_of_its_first_attempt() {
 }
 
 #[tokio::test]
+async fn repeating_a_killed_command_keeps_a_delete_after_an_equal_command_has_finished() {
+    let run_commands = async |suffix, node_arguments: &[&str]| {
+        let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+        let (node, second_node) = tokio::join!(Node::start(&store, &[]), Node::start(&store, node_arguments));
+        let path = write_vectors(directory.path());
+        let (mut interrupted, _release) = start_blocked_import(&node.api, &path, suffix).await;
+        expect_success(&mut create_import(&second_node.api, &path)).await;
+        interrupted.kill().await.unwrap();
+        let mut command = create_import(&node.api, &path);
+        let message = expect_success(&mut command).await;
+        node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
+        let output = command.output().await.unwrap();
+        assert_eq!(count_rows(&node.api).await, ROW_COUNT - 1, "the deleted row is back");
+        assert!(message.contains("already published"), "{message}");
+        assert_eq!(output.status.code(), Some(1));
+        assert!(String::from_utf8_lossy(&output.stderr).contains("--confirm-reimport"), "{output:?}");
+
+        expect_success(create_import(&node.api, &path).arg("--confirm-reimport")).await;
+        assert_eq!(count_rows(&node.api).await, ROW_COUNT);
+        // That import had a single command.
+        node.api.post_body("docs", json!({"deletes": [6]})).await.expect_success();
+        expect_success(&mut command).await;
+        assert_has_vectors(&node.api, "docs").await;
+    };
+    tokio::join!(
+        run_commands("/parts/1", &[]),
+        run_commands("/acknowledge", &[]),
+        run_commands("/parts/1", &["--max-body-size", "16KiB"])
+    );
+}
+
+#[tokio::test]
 async fn invalid_input_aborts_the_upload_that_the_command_has_left() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let (node, small_node) =

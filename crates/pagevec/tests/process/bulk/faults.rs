@@ -143,8 +143,9 @@ async fn only_a_completed_command_is_imported_again() {
     node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
 
     expect_success(&mut command).await;
+    assert!(expect_failure(&mut command).await.contains("--confirm-reimport"));
     assert_eq!(count_rows(&node.api).await, ROW_COUNT - 1);
-    expect_success(&mut command).await;
+    expect_success(command.arg("--confirm-reimport")).await;
     assert_has_vectors(&node.api, "docs").await;
 }
 
