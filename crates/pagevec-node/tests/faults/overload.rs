@@ -1,6 +1,8 @@
 //! Which queries are refused while the CPUs or the store are overloaded, slow or stalled.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -58,28 +60,26 @@ async fn find_capacity(fleet: &Fleet, min_rate: usize) -> usize {
     capacity
 }
 
-/// Offers at least `load_percent` of the capacity, and returns the outcomes before, during and after that load.
-async fn assert_overload_throughput(
-    fleet: &Fleet,
-    load_percent: usize,
-    min_throughput_percent: usize,
-) -> [Outcomes; 3] {
+/// Offers at least `load_percent` of the capacity. Returns the capacity, and the outcomes before, during and after that load.
+async fn measure_overload(fleet: &Fleet, load_percent: usize) -> (usize, [Outcomes; 3]) {
     let capacity = find_capacity(fleet, 40).await;
     // The true capacity is up to one step higher.
     let rate = capacity * 5 / 4 * load_percent / 100;
-    let [before, outcomes, after] = send_queries_around_fault(fleet, capacity / 3, rate, async {}).await;
+    (capacity, send_queries_around_fault(fleet, capacity / 3, rate, async {}).await)
+}
+
+fn assert_throughput(outcomes: &Outcomes, capacity: usize, min_throughput_percent: usize) {
     let successes = outcomes.select_successes();
     assert!(
         successes.0.len() >= capacity * FAULT_SECONDS as usize * min_throughput_percent / 100,
         "the throughput is below {min_throughput_percent}% of the capacity: {outcomes}"
     );
-    [before, outcomes, after]
 }
 
-/// Like [`assert_overload_throughput`], and also asserts the latency and the recovery.
+/// Asserts the throughput, the latency and the recovery in [`measure_overload`].
 async fn offer_overload(fleet: &Fleet, load_percent: usize, min_throughput_percent: usize) -> Outcomes {
-    let [before, outcomes, after] =
-        assert_overload_throughput(fleet, load_percent, min_throughput_percent).await;
+    let (capacity, [before, outcomes, after]) = measure_overload(fleet, load_percent).await;
+    assert_throughput(&outcomes, capacity, min_throughput_percent);
     assert_normal_service(&after, &before);
     assert!(outcomes.select_successes().compute_percentile_ms(99) <= 1000, "{outcomes}");
     outcomes
@@ -148,14 +148,38 @@ async fn overloaded_replicas_keep_throughput_and_latency() {
     assert!(refusals.compute_percentile_ms(90) <= 100, "{refusals}");
 }
 
-/// A known issue: the throughput is 197 to 222 queries/s, and the seeds that find a capacity of 233 require 210.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the throughput is below 90% of the capacity")]
-async fn overloaded_replicas_keep_their_throughput_on_every_seed() {
-    for seed in 1..32 {
+/// Calls `run_seed` on one thread for each of `seeds`.
+fn run_seeds<T: Send + 'static>(seeds: Range<u64>, run_seed: fn(u64) -> T) -> Vec<T> {
+    let threads = Vec::from_iter(seeds.map(|seed| std::thread::spawn(move || run_seed(seed))));
+    threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+}
+
+/// By seed, the capacity of the replicas and the outcomes at three times that rate.
+static REPLICA_OVERLOADS: LazyLock<Vec<(usize, Outcomes)>> = LazyLock::new(|| {
+    #[tokio::main(flavor = "current_thread", start_paused = true)]
+    async fn run_seed(seed: u64) -> (usize, Outcomes) {
         let fleet = Fleet::start_with_seed(12, Traffic::Uniform, seed).await;
         configure_idle_coordinators(&fleet);
-        assert_overload_throughput(&fleet, 300, 90).await;
+        let (capacity, [_, outcomes, _]) = measure_overload(&fleet, 300).await;
+        (capacity, outcomes)
+    }
+    run_seeds(1..32, run_seed)
+});
+
+#[test]
+fn overloaded_replicas_keep_their_latency_on_every_seed() {
+    for (_, outcomes) in &*REPLICA_OVERLOADS {
+        assert!(outcomes.select_successes().compute_percentile_ms(99) <= 1000, "{outcomes}");
+        assert!(outcomes.select_failures().compute_percentile_ms(100) <= 1000, "{outcomes}");
+    }
+}
+
+/// A known issue: the throughput is 197 to 222 queries/s, and the seeds that find a capacity of 233 require 210.
+#[test]
+#[should_panic(expected = "the throughput is below 90% of the capacity")]
+fn overloaded_replicas_keep_their_throughput_on_every_seed() {
+    for (capacity, outcomes) in &*REPLICA_OVERLOADS {
+        assert_throughput(outcomes, *capacity, 90);
     }
 }
 
@@ -259,9 +283,7 @@ fn latency_is_normal_after_a_slow_store_on_every_seed() {
     }
     for batch_index in 0..6 {
         let seeds = batch_index * THREAD_COUNT..(batch_index + 1) * THREAD_COUNT;
-        let threads = Vec::from_iter(seeds.map(|seed| std::thread::spawn(move || run_seed(seed))));
-        let periods = Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()));
-        for [before, _, after] in periods {
+        for [before, _, after] in run_seeds(seeds, run_seed).into_iter().flatten() {
             assert!(
                 after.compute_percentile_ms(99) <= compute_max_normal_p99_ms(&before),
                 "the p99 exceeds 1.5 times that before the fault: {before}\n{after}"
