@@ -5,10 +5,23 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 
 use super::{Report, shorten_id};
-use crate::{Member, NodeId, Role};
+use crate::{Member, MemberState, NodeId, Role};
 
 /// The result does not depend on the order of `nodes` or `reports`. A link is broken if either end reports it.
 pub fn choose_excluded_nodes(nodes: &[Member], reports: &[Report]) -> BTreeSet<NodeId> {
+    // Joining nodes serve no segment yet, so their links count against no other node.
+    let mut excluded_ids =
+        cover_broken_links(nodes.iter().filter(|node| !is_joining(node)).collect(), reports);
+    let remaining_nodes = nodes.iter().filter(|node| !excluded_ids.contains(&node.id)).collect();
+    excluded_ids.extend(cover_broken_links(remaining_nodes, reports));
+    excluded_ids
+}
+
+fn is_joining(node: &Member) -> bool {
+    node.state == MemberState::Joining
+}
+
+fn cover_broken_links(nodes: Vec<&Member>, reports: &[Report]) -> BTreeSet<NodeId> {
     let indexes: FxHashMap<_, _> =
         nodes.iter().enumerate().map(|(index, node)| (shorten_id(node.id), index)).collect();
     let (mut broken_links, mut report_counts) = (vec![BTreeSet::new(); nodes.len()], vec![0; nodes.len()]);
@@ -34,7 +47,10 @@ pub fn choose_excluded_nodes(nodes: &[Member], reports: &[Report]) -> BTreeSet<N
         };
         let candidates =
             (0..nodes.len()).filter(|&index| !broken_links[index].is_empty() && !is_protected(index));
-        let Some(index) = candidates.max_by_key(|&index| {
+        let joining_index = (0..nodes.len()).find(|&index| {
+            is_joining(nodes[index]) && broken_links[index].iter().any(|&peer| !is_joining(nodes[peer]))
+        });
+        let compute_rank = |&index: &usize| {
             let role_size =
                 if is_query_node(&index) { query_node_count } else { nodes.len() - query_node_count };
             let query_link_count = broken_links[index]
@@ -42,7 +58,8 @@ pub fn choose_excluded_nodes(nodes: &[Member], reports: &[Report]) -> BTreeSet<N
                 .filter(|peer| is_query_node(&index) && is_query_node(peer))
                 .count();
             (query_link_count, broken_links[index].len(), role_size, report_counts[index], nodes[index].slot)
-        }) else {
+        };
+        let Some(index) = joining_index.or_else(|| candidates.max_by_key(compute_rank)) else {
             return excluded_ids;
         };
         for peer in std::mem::take(&mut broken_links[index]) {

@@ -55,6 +55,7 @@ struct Fixture {
     network: Arc<MemoryNetwork>,
     store: Store,
     role: Role,
+    state: MemberState,
     protocol_versions: RangeInclusive<u16>,
     running_handler_count: Arc<AtomicUsize>,
 }
@@ -67,6 +68,7 @@ impl Fixture {
             network,
             store,
             role: Role::All,
+            state: MemberState::Active,
             protocol_versions: PROTOCOL_VERSIONS,
             running_handler_count: Arc::default(),
         }
@@ -95,7 +97,7 @@ impl Fixture {
             }
         });
         cluster.join().await.unwrap();
-        cluster.set_state(MemberState::Active).await;
+        cluster.set_state(self.state).await;
         cluster
     }
 

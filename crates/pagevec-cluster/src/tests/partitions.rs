@@ -149,3 +149,29 @@ async fn crashed_nodes_cause_no_exclusion_of_their_successors() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn joining_nodes_do_not_displace_fewer_active_ones() {
+    let mut fixture = Fixture::new();
+    let mut nodes = fixture.start_nodes(2).await;
+    fixture.state = MemberState::Joining;
+    for index in 2..5 {
+        nodes.push(fixture.start_node(&format!("peer{index}")).await);
+        for active_index in 0..2 {
+            fixture.network.block_link(&format!("peer{index}:1"), &format!("peer{active_index}:1"));
+        }
+    }
+    call_echo(&nodes[2], &nodes[0]).await.unwrap_err();
+    for second in 0..RECOVERY_DELAY.as_secs() {
+        assert!(
+            !nodes[..2].iter().any(|node| node.is_excluded()),
+            "an active node is excluded after {second} s"
+        );
+        sleep(Duration::from_secs(1)).await;
+    }
+    assert!(nodes[2..].iter().all(|node| node.is_excluded()));
+    assert_one_cluster(&nodes[..2]).await;
+    fixture.network.heal();
+    sleep(Duration::from_secs(15)).await;
+    assert_one_cluster(&nodes).await;
+}
