@@ -14,5 +14,4 @@ A first version of that range read failed when a concurrent probe had deleted th
 
 **Cost.** While a fault lasts, the node and three peers repeat an upload of its size after each pause of 5 s. A probe of 32 MiB that stalls times out after 21 s, and one of 8 MiB after 8 s.
 
-**Still open.** A policy that denies one node only the uploads under the data prefixes (`committer_that_is_denied_only_uploads_of_data_is_replaced`).
-A probe would have to write among the objects of a namespace. That is untried.
+[Faults of the uploads under one prefix](bug-upload-fault-under-one-prefix.md) needed another probe.

@@ -5,7 +5,7 @@
 //! peer's probe succeeds, so nobody reports and no election changes.
 //!
 //! Heartbeats are small, and use only one of the links to a store with several addresses. So a node is also
-//! disconnected while a transfer with the key or the size of a failed one succeeds only on its peers.
+//! disconnected while a transfer with the key, the directory or the size of a failed one succeeds only on its peers.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -40,6 +40,15 @@ struct ProbeObject(String);
 
 impl Rpc for ProbeObject {
     const METHOD: &'static str = "cluster.probe_object";
+    type Reply = bool;
+}
+
+/// Asks a peer whether it can write an object in this directory. An older peer has no handler, so its probe fails.
+#[derive(Clone, Serialize, Deserialize)]
+struct ProbeUpload(String);
+
+impl Rpc for ProbeUpload {
+    const METHOD: &'static str = "cluster.probe_upload";
     type Reply = bool;
 }
 
@@ -92,6 +101,9 @@ impl Cluster {
     pub(crate) fn register_store_access_handlers(self: &Arc<Self>) {
         self.register_method(self, async |cluster, ProbeObject(key)| {
             Ok(cluster.store.probe_object(&key).await)
+        });
+        self.register_method(self, async |cluster, ProbeUpload(directory)| {
+            Ok(cluster.probe_upload(&directory).await)
         });
         self.register_method(self, async |cluster, ProbeTransfer(byte_count)| {
             Ok(cluster.probe_transfer(byte_count).await)
@@ -163,7 +175,7 @@ impl Cluster {
         }
     }
 
-    /// Returns whether a probe with the key or the size of `transfer` succeeds on a peer and then fails locally.
+    /// Returns whether a probe with the key, the directory or the size of `transfer` succeeds on a peer and then fails locally.
     async fn is_local_fault(self: &Arc<Self>, transfer: &FailedTransfer) -> bool {
         let (key, byte_count) = (&transfer.key, transfer.byte_count);
         if self.probe_peers(ProbeObject(key.clone()), PEER_PROBE_TIMEOUT).await
@@ -172,9 +184,25 @@ impl Cluster {
             return true;
         }
         // The first local probe saves the peers their transfers if the fault has ended.
+        if let Some(directory) = &transfer.upload_directory
+            && !self.probe_upload(directory).await
+            && self.probe_peers(ProbeUpload(directory.clone()), PEER_PROBE_TIMEOUT).await
+            && !self.probe_upload(directory).await
+        {
+            return true;
+        }
         !self.probe_transfer(byte_count).await
             && self.probe_peers(ProbeTransfer(byte_count), PEER_TRANSFER_TIMEOUT).await
             && !self.probe_transfer(byte_count).await
+    }
+
+    /// `!` sorts before every namespace name and artifact id, so the listings that start at one omit the probe's key.
+    async fn probe_upload(&self, directory: &str) -> bool {
+        let key = format!("{directory}/!probe-{:016x}", self.get_local_member().slot);
+        let has_succeeded = timeout(LOCAL_PROBE_TIMEOUT, self.store.probe_upload(&key)).await == Ok(true);
+        let store = self.store.clone();
+        self.spawn(async move { _ = store.delete(vec![key]).await });
+        has_succeeded
     }
 
     async fn probe_transfer(&self, byte_count: u64) -> bool {

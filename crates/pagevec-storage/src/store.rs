@@ -22,11 +22,25 @@ const PARALLEL_CHUNK_COUNT: usize = 8;
 /// The [`FailedTransfer::byte_count`] of a [`Store::get`], whose size is unknown.
 const ASSUMED_OBJECT_BYTES: u64 = 64 << 10;
 
-/// A read or a write that was denied, or was still unavailable or corrupt after its retries.
+/// A read or a write that was denied, or was still unavailable or corrupt after its retries. Below
+/// [`Priority::Query`] the retries take a minute, so there the first timeout counts too.
 pub struct FailedTransfer {
     pub key: String,
     /// The size of the largest request of the transfer.
     pub byte_count: u64,
+    /// The directory of the key, if the transfer is a write.
+    pub upload_directory: Option<String>,
+}
+
+impl FailedTransfer {
+    pub(crate) fn new(operation: Operation, key: &str, byte_count: u64) -> Self {
+        let path = key.rsplit_once('/').filter(|_| operation.is_write());
+        Self {
+            key: key.to_owned(),
+            byte_count,
+            upload_directory: path.map(|(directory, _)| directory.to_owned()),
+        }
+    }
 }
 
 /// The sizes at which a [`Store`] divides an operation among requests.
@@ -143,22 +157,41 @@ impl Store {
         let request = RangeRequest { key: key.into(), range, priority };
         let result =
             self.0.range_cache.get_or_read(request, |request| self.clone().read_chunks(request)).await;
-        result.inspect_err(|error| self.record_failure(key, byte_count, error))
+        result.inspect_err(|error| self.record_failure(Operation::Get, key, byte_count, error))
     }
 
-    fn record_failure(&self, key: &str, byte_count: u64, error: &StoreError) {
+    /// Executes `request`, whose body has `byte_count` bytes, and records its timeouts as a [`FailedTransfer`].
+    fn execute_transfer<T, F: Future<Output = Result<T, StoreError>>>(
+        &self,
+        request: Request<'_>,
+        byte_count: u64,
+        attempt: impl Fn() -> F,
+    ) -> impl Future<Output = Result<T, StoreError>> {
+        let Request { operation, key, priority, .. } = request;
+        self.0.scheduler.execute_with_timeout_handler(request, attempt, move || {
+            if priority > Priority::Query {
+                self.record_failed_transfer(FailedTransfer::new(operation, key, byte_count));
+            }
+        })
+    }
+
+    fn record_failure(&self, operation: Operation, key: &str, byte_count: u64, error: &StoreError) {
         if error.is_access_failure() {
-            self.record_failed_transfer(FailedTransfer { key: key.to_owned(), byte_count });
+            self.record_failed_transfer(FailedTransfer::new(operation, key, byte_count));
         }
     }
 
-    pub(crate) fn record_failed_transfer(&self, FailedTransfer { key, byte_count }: FailedTransfer) {
+    pub(crate) fn record_failed_transfer(&self, mut transfer: FailedTransfer) {
         let mut last = self.0.failed_transfer.lock();
-        let byte_count = last.as_ref().map_or(byte_count, |last| last.byte_count.max(byte_count));
-        *last = Some(FailedTransfer { key, byte_count });
+        if let Some(last) = last.take() {
+            transfer.byte_count = transfer.byte_count.max(last.byte_count);
+            transfer.upload_directory = transfer.upload_directory.or(last.upload_directory);
+        }
+        *last = Some(transfer);
     }
 
-    /// Returns the last key and the largest size of the transfers that have failed since the previous call.
+    /// Returns the last key, the last upload directory and the largest size of the transfers that have failed since
+    /// the previous call.
     pub fn take_failed_transfer(&self) -> Option<FailedTransfer> {
         self.0.failed_transfer.lock().take()
     }
@@ -189,6 +222,13 @@ impl Store {
         }
     }
 
+    /// Returns whether an empty object can be written to `key`. Throttling is no failure.
+    pub async fn probe_upload(&self, key: &str) -> bool {
+        let request = Request { operation: Operation::Put, key, byte_count: 0, priority: Priority::Head };
+        let result = self.0.scheduler.execute(request, || self.0.backend.put(key, Bytes::new().into())).await;
+        !result.is_err_and(|error| error.is_access_failure())
+    }
+
     /// Returns whether an uncached range read of `key` is permitted and gets a definite response, which can be that it is absent.
     pub async fn probe_object(&self, key: &str) -> bool {
         let request = RangeRequest { key: key.into(), range: 0..1, priority: Priority::Head };
@@ -200,12 +240,12 @@ impl Store {
         self,
         RangeRequest { key, range, priority }: RangeRequest,
     ) -> Result<Bytes, StoreError> {
-        let StoreState { backend, scheduler, sizes, warming_window, .. } = &*self.0;
+        let StoreState { backend, sizes, warming_window, .. } = &*self.0;
         let key = &*key;
         let read_chunk = |start: u64, max_length: u64| {
             let chunk = start..range.end.min(start.saturating_add(max_length));
             let request = Request { operation: Operation::Get, key, byte_count: chunk.end - start, priority };
-            scheduler.execute(request, move || backend.get_range(key, chunk.clone()))
+            self.execute_transfer(request, chunk.end - start, move || backend.get_range(key, chunk.clone()))
         };
         if priority == Priority::Query {
             warming_window.record_query_read();
@@ -247,15 +287,21 @@ impl Store {
         if let Ok(Some((bytes, _))) = &result {
             record_reread(self, key, bytes.len() as u64);
         }
-        result.inspect_err(|error| self.record_failure(key, ASSUMED_OBJECT_BYTES, error))
+        result.inspect_err(|error| self.record_failure(Operation::Get, key, ASSUMED_OBJECT_BYTES, error))
     }
 
     /// Writes an object unconditionally. A retried or hedged attempt can be applied after this call returns.
     pub async fn put(&self, key: &str, bytes: Bytes, priority: Priority) -> Result<(), StoreError> {
         let request = Request { operation: Operation::Put, key, byte_count: bytes.len() as u64, priority };
-        let result =
-            self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone().into())).await;
-        result.inspect_err(|error| self.record_failure(key, bytes.len() as u64, error))
+        self.execute_put(request, bytes).await
+    }
+
+    async fn execute_put(&self, request: Request<'_>, bytes: Bytes) -> Result<(), StoreError> {
+        let (key, byte_count) = (request.key, bytes.len() as u64);
+        let result = self
+            .execute_transfer(request, byte_count, || self.0.backend.put(key, bytes.clone().into()))
+            .await;
+        result.inspect_err(|error| self.record_failure(Operation::Put, key, byte_count, error))
     }
 
     /// Like [`Store::put`] in the background, with the timeouts and the in-flight bytes of an object that is
@@ -268,9 +314,7 @@ impl Store {
     ) -> Result<(), StoreError> {
         let byte_count = bytes.len() as u64 * slowdown_factor;
         let request = Request { operation: Operation::Put, key, byte_count, priority: Priority::Background };
-        let result =
-            self.0.scheduler.execute(request, || self.0.backend.put(key, bytes.clone().into())).await;
-        result.inspect_err(|error| self.record_failure(key, bytes.len() as u64, error))
+        self.execute_put(request, bytes).await
     }
 
     /// Writes an empty object under each of `keys`.
@@ -291,7 +335,7 @@ impl Store {
             Ok(result.inspect_err(|error| is_refused.store(!error.may_take_effect, Ordering::Relaxed))?)
         };
         let result = self.0.scheduler.execute(request, attempt).await;
-        match result.inspect_err(|error| self.record_failure(key, byte_count, error)) {
+        match result.inspect_err(|error| self.record_failure(Operation::Swap, key, byte_count, error)) {
             Ok(Some(version)) => SwapOutcome::Applied(version),
             Ok(None) => SwapOutcome::Conflict,
             Err(error) if is_refused.load(Ordering::Relaxed) => SwapOutcome::Refused(error),

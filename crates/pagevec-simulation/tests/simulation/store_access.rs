@@ -351,14 +351,71 @@ fn committer_that_is_denied_the_data_or_the_head_is_replaced() {
     });
 }
 
-/// A known issue: the probe of a key only reads it, and that of a size writes under another prefix.
 #[test]
-#[should_panic(expected = "injected 403")]
 fn committer_that_is_denied_only_uploads_of_data_is_replaced() {
     check_replacement_of_committer(|node| StoreFaults {
         denied_requests: Some((node, |_, access, key| access == Access::Put && is_data_key(key))),
         ..StoreFaults::default()
     });
+}
+
+#[test]
+fn leading_indexer_that_is_denied_only_uploads_of_data_is_replaced() {
+    run_scenario(Topology::default(), async |simulation| {
+        let (leader, ()) = futures::join!(find_leader(&simulation), index_rows(&simulation, 0, 0..20));
+        sleep(Duration::from_secs(60)).await;
+        simulation.set_store_faults(StoreFaults {
+            denied_requests: Some((leader, |_, access, key| access == Access::Put && is_data_key(key))),
+            ..StoreFaults::default()
+        });
+        upsert_rows(&simulation, 0, 40..60).await;
+        sleep(Duration::from_secs(30)).await;
+        assert!(simulation.get_head(NAME).log.is_empty(), "no other indexer has flushed the log");
+    });
+}
+
+#[test]
+fn leading_indexer_whose_uploads_of_data_stall_is_replaced_before_their_retries_end() {
+    run_scenario(Topology::default(), async |simulation| {
+        let (leader, ()) = futures::join!(find_leader(&simulation), index_rows(&simulation, 0, 0..20));
+        sleep(Duration::from_secs(60)).await;
+        let is_stalled =
+            move |node, access, key: &str| node == leader && access == Access::Put && is_data_key(key);
+        let _interceptions: Vec<_> = (0..1000).map(|_| simulation.intercept(is_stalled)).collect();
+        upsert_rows(&simulation, 0, 40..60).await;
+        sleep(Duration::from_secs(45)).await;
+        assert!(simulation.get_head(NAME).log.is_empty(), "no other indexer has flushed the log");
+    });
+}
+
+#[test]
+fn committer_whose_uploads_of_the_marker_stall_is_replaced_unless_those_of_all_nodes_do() {
+    for is_local_fault in [true, false] {
+        run_scenario(Topology::default(), async |simulation| {
+            let committer = find_committer(&simulation).await;
+            let is_stalled = move |node, access, key: &str| {
+                (node == committer || !is_local_fault) && access == Access::Put && key.starts_with("created/")
+            };
+            let _interceptions: Vec<_> = (0..1000).map(|_| simulation.intercept(is_stalled)).collect();
+            let start = Instant::now();
+            for id in 1..30 {
+                let (write_start, write) = (Instant::now(), simulation.generate_upserts(SHAPE, [id]));
+                let result = simulation.write(choose_other_query_node(committer), NAME, SHAPE, write).await;
+                if is_local_fault && write_start - start > 2 * DETECTION_DELAY {
+                    let latency = write_start.elapsed();
+                    assert!(
+                        result.is_ok() && latency < Duration::from_secs(1),
+                        "{result:?} after {latency:?}"
+                    );
+                }
+                sleep(Duration::from_secs(1)).await;
+            }
+            assert_eq!(
+                list_unready_nodes(&simulation).await,
+                Vec::from_iter(is_local_fault.then_some(committer))
+            );
+        });
+    }
 }
 
 #[test]

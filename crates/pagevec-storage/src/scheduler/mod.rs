@@ -84,8 +84,22 @@ impl Scheduler {
     where
         F: Future<Output = Result<T, StoreError>>,
     {
+        self.execute_with_timeout_handler(request, attempt, || ()).await
+    }
+
+    /// Like [`Self::execute`], and calls `handle_timeout` after each attempt that has timed out.
+    pub async fn execute_with_timeout_handler<T, F>(
+        &self,
+        request: Request<'_>,
+        attempt: impl Fn() -> F,
+        handle_timeout: impl Fn(),
+    ) -> Result<T, StoreError>
+    where
+        F: Future<Output = Result<T, StoreError>>,
+    {
         let start = Instant::now();
-        let result = self.run_attempts(&request, start + request.compute_timeout(), attempt).await;
+        let result =
+            self.run_attempts(&request, start + request.compute_timeout(), attempt, handle_timeout).await;
         self.telemetry.record_operation(&request, start.elapsed());
         result
     }
@@ -95,6 +109,7 @@ impl Scheduler {
         request: &Request<'_>,
         deadline: Instant,
         attempt: impl Fn() -> F,
+        handle_timeout: impl Fn(),
     ) -> Result<T, StoreError>
     where
         F: Future<Output = Result<T, StoreError>>,
@@ -107,10 +122,14 @@ impl Scheduler {
         loop {
             self.wait_for_rate_limit(request, deadline).await?;
             attempt_count += 1;
+            let attempt_start = Instant::now();
             let error = match self.send_attempt(request, &attempt).await {
                 Err(error) if error.is_transient() && request.operation != Operation::Swap => error,
                 result => return result,
             };
+            if attempt_start.elapsed() >= request.compute_attempt_timeout() {
+                handle_timeout();
+            }
             let backoff = INITIAL_BACKOFF.saturating_mul(1 << (attempt_count - 1)).min(MAX_BACKOFF);
             let retry_time = Instant::now() + self.environment.add_jitter(backoff);
             if attempt_count == MAX_ATTEMPT_COUNT

@@ -73,7 +73,7 @@ impl Operation {
         ["get", "list", "put", "swap", "delete"][self as usize]
     }
 
-    pub(super) fn is_write(self) -> bool {
+    pub(crate) fn is_write(self) -> bool {
         !matches!(self, Self::Get | Self::List)
     }
 }
