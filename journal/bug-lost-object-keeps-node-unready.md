@@ -8,7 +8,6 @@
 
 **Fix.** Each attempt loads the current versions, so an object that two attempts miss is lost. The node logs it and joins. A missing or damaged object no longer stops the other pages.
 
-**Cost.** The segments of that object can move away from the only node that still holds them. Queries that need them then fail until it is restored.
-`the_segments_of_a_lost_object_stay_available_after_a_node_has_joined` is expected to fail. A fix would transfer segments between nodes, which is untried.
+**Cost.** The segments of that object can [move away from the only node that holds them](bug-join-drops-last-replica-of-lost-object.md).
 
 **Test.** `a_lost_run_that_a_peer_holds_keeps_no_joining_node_unready`.

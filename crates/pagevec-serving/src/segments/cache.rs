@@ -3,6 +3,8 @@
 //! Pages outside the page set are evicted first, but not before their memory is needed, so queries on
 //! the previous manifest or membership still find them.
 
+mod moved_segments;
+
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::sync::Arc;
@@ -401,10 +403,16 @@ impl SegmentCache {
         for (key, (_, retention)) in page_set.iter() {
             self.loader.cache.set_retention(key, *retention);
         }
-        let released_keys: Vec<_> =
-            old_page_set.keys().filter(|key| !page_set.contains_key(key)).copied().collect();
-        let has_released = !released_keys.is_empty();
+        let (mut released_keys, mut moved_pages) = (Vec::new(), Vec::new());
+        for (key, (page, _)) in old_page_set.iter().filter(|(key, _)| !page_set.contains_key(key)) {
+            match page {
+                Page::Segment(page) if self.is_current_segment(name, page) => moved_pages.push(*page),
+                _ => released_keys.push(*key),
+            }
+        }
+        let has_released = !(released_keys.is_empty() && moved_pages.is_empty());
         self.release_pages(name.clone(), released_keys);
+        self.release_moved_segments(&run_set.namespace, moved_pages);
         has_released
     }
 

@@ -327,8 +327,39 @@ impl<O: Operation> Scatter<'_, O> {
                 metrics::counter!("pagevec_subquery_failovers_total").increment(1);
                 repeat_elsewhere(false).await.or(Err(error))
             }
+            Err(error)
+                if error.code == ErrorCode::VersionRetired
+                    && group.iter().any(|&(_, policy)| policy != MissPolicy::Report) =>
+            {
+                let items = group.iter().map(|&(item, _)| item).collect();
+                self.call_former_owners(owner, items).boxed().await.ok_or(error)
+            }
             Err(error) => Err(error),
         }
+    }
+
+    /// Executes `items` on the nodes that hold their segments, after `owner` has failed to load a missing object.
+    /// Former owners keep the segments of a lost object, but no table lists them, so all nodes are called in turn.
+    async fn call_former_owners(&self, owner: &Owner, mut items: Vec<usize>) -> Option<Vec<O::Output>> {
+        let mut nodes = vec![owner];
+        let owners = self.routes.serving.fleet.owners.iter().map(Arc::as_ref);
+        nodes.extend(owners.filter(|node| node.member.id != owner.member.id));
+        let mut outputs = Vec::new();
+        for node in nodes {
+            let group: Vec<_> = items.iter().map(|&item| (item, MissPolicy::Report)).collect();
+            match self.call(node, &group, false).await {
+                Ok((node_outputs, missed_items)) => {
+                    outputs.extend(node_outputs);
+                    items = missed_items;
+                }
+                Err(error) if error.code == ErrorCode::NodeUnreachable => {}
+                Err(_) => return None,
+            }
+            if items.is_empty() {
+                return Some(outputs);
+            }
+        }
+        None
     }
 
     /// A slow call is hedged once, within a budget, and only to responsive replicas. If the budget is exhausted or the

@@ -472,9 +472,32 @@ async fn a_lost_run_that_a_peer_holds_keeps_no_joining_node_unready() {
     assert!(start.elapsed() < Duration::from_secs(5), "{:?}", start.elapsed());
 }
 
-/// A known issue: placement ignores which segments a node could load, and nodes get them only from the store.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the last holder has released a lost segment")]
+async fn former_owners_serve_the_segments_of_a_lost_object_until_it_is_restored() {
+    let fixture = Fixture::new(2.0, 2).await;
+    let mut nodes = fixture.start_warm_nodes(3).await;
+    let (expected, _) = nodes[0].run_searches().await;
+    let keys: Vec<_> = RUNS[0].parts.keys().map(|&part| format_part_key(NAMESPACE, 1, part)).collect();
+    fixture.store.delete(keys.clone()).await.unwrap();
+    for index in 3..8 {
+        nodes.push(fixture.start_node(index, Role::Query).await);
+    }
+    sleep(Duration::from_secs(600)).await;
+    for node in &nodes {
+        assert_eq!(node.search(0, Strategy::LookAhead).await.unwrap(), expected[0]);
+        let query = SelectQuery { filter: None, mode: SelectMode::Count };
+        assert_eq!(node.client.select(&node.run_set, query).await.unwrap().count, ROW_COUNT);
+    }
+    for (key, bytes) in keys.iter().zip(RUNS[0].parts.values()) {
+        fixture.store.put(key, bytes.clone(), Priority::Background).await.unwrap();
+    }
+    sleep(Duration::from_secs(45)).await;
+    let cached_bytes: u64 = nodes.iter().map(|node| node.loader.cache.get_usage().page_bytes).sum();
+    assert_eq!(cached_bytes, 2 * RUNS[0].state.info.memory_bytes);
+    nodes[0].assert_warm_searches(&expected).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_segments_of_a_lost_object_stay_available_after_a_node_has_joined() {
     let fixture = Fixture::new(2.0, 1).await;
     let nodes = fixture.start_warm_nodes(1).await;
