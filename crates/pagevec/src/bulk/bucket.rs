@@ -24,11 +24,14 @@ const MAX_DOWNLOAD_COUNT: usize = 10;
 /// The store client expects 16 Mbit/s for each request. This factor lowers that to 1 Mbit/s.
 const SLOW_LINK_FACTOR: u64 = 16;
 
-/// Returns the URL of the bucket and the key, or `None` if `location` is a local path.
+/// Returns the URL of the bucket and the key, or `None` if `location` is a local path. The key has no leading
+/// slash and at most one trailing slash, so it is a prefix of the keys that the store lists for it.
 pub fn split_bucket_url(location: &str) -> Option<(&str, &str)> {
     let (_, remainder) = location.split_once("://")?;
     let key = remainder.split_once('/').map_or("", |(_, key)| key);
-    Some((location[..location.len() - key.len()].trim_end_matches('/'), key))
+    let bucket_url = location[..location.len() - key.len()].trim_end_matches('/');
+    let key = key.trim_start_matches('/');
+    Some((bucket_url, &key[..key.len().min(key.trim_end_matches('/').len() + 1)]))
 }
 
 /// The root of a bucket.

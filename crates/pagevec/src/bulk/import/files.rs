@@ -54,11 +54,10 @@ async fn resolve_key(bucket: &Bucket, location: &str, key: &str) -> anyhow::Resu
         true => find_object(&bucket.store, key).await.with_context(|| format!("cannot open {location}"))?,
         false => None,
     };
-    let is_ignored = |path: &str| is_hidden_path(path) && !path.split('/').any(is_table_log);
     // A listing shows the marker `name/` of a directory as the empty object `name`.
     let entries = match &object {
         Some(entry) if entry.size > 0 => Vec::new(),
-        _ => list_directory(&bucket.store, key, is_ignored)
+        _ => list_directory(&bucket.store, key, is_ignored_path)
             .await
             .with_context(|| format!("cannot list {location}"))?,
     };
@@ -94,8 +93,17 @@ pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
         "{location} holds the unfinished output of a job; pass its parent directory"
     );
     let mut paths = Vec::new();
-    for entry in WalkDir::new(location).follow_links(true) {
-        let entry = entry.with_context(|| format!("cannot list {location}"))?;
+    let is_ignored = |path: &std::path::Path| {
+        path.strip_prefix(root).is_ok_and(|relative_path| is_ignored_path(&relative_path.to_string_lossy()))
+    };
+    for entry in
+        WalkDir::new(location).follow_links(true).into_iter().filter_entry(|entry| !is_ignored(entry.path()))
+    {
+        let entry = match entry {
+            // A link is resolved before the filter applies.
+            Err(error) if error.path().is_some_and(is_ignored) => continue,
+            entry => entry.with_context(|| format!("cannot list {location}"))?,
+        };
         if !entry.file_type().is_dir() {
             let path = entry.path();
             paths.push(path.to_str().with_context(|| format!("the path {path:?} is not UTF-8"))?.to_owned());
@@ -120,13 +128,18 @@ pub fn is_hidden_path(relative_path: &str) -> bool {
         .any(|name| name.starts_with('.') || (name.starts_with('_') && !name.contains('=')))
 }
 
+/// Returns whether the path is hidden, and is not the log of a table whose files could be read.
+fn is_ignored_path(relative_path: &str) -> bool {
+    relative_path.split('/').find(|name| is_hidden_path(name)).is_some_and(|name| !is_table_log(name))
+}
+
 fn select_data_files<T>(
     directory: &str,
     mut entries: Vec<T>,
     get_relative_path: impl Fn(&T) -> &str,
 ) -> anyhow::Result<Vec<T>> {
+    entries.retain(|entry| !is_ignored_path(get_relative_path(entry)));
     check_table_log(directory, entries.iter().flat_map(|entry| get_relative_path(entry).split('/')))?;
-    entries.retain(|entry| !is_hidden_path(get_relative_path(entry)));
     ensure!(!entries.is_empty(), "{directory} has no files, apart from names that start with . or _");
     entries.sort_by(|left, right| {
         alphanumeric_sort::compare_str(get_relative_path(left), get_relative_path(right))

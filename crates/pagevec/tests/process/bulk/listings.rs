@@ -277,3 +277,37 @@ async fn commit_logs_in_skipped_directories_are_ignored() {
     ];
     check_imported_ids(&files, &[1]).await;
 }
+
+#[tokio::test]
+async fn doubled_slashes_around_a_prefix_select_the_same_files() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    for (key, id) in [("0.csv", 1), ("_temporary/10.csv", 2)] {
+        put_object(&store.get_endpoint(), &format!("input/{key}"), format!("id,vector\n{id},[1]\n").into())
+            .await;
+    }
+    for (name, url) in [("trailing", "s3://pagevec/input//"), ("leading", "s3://pagevec//input/")] {
+        expect_success(allow_bucket_access(&mut create_bulk_command("import", &node.api, name, url), &store))
+            .await;
+        let rows = list_rows(&node.api, name).await;
+        assert_eq!((rows.as_array().unwrap().len(), &rows[0]["id"]), (1, &json!(1)));
+        let mut command = create_bulk_command("export", &node.api, name, url.replace("input", name));
+        expect_success(allow_bucket_access(&mut command, &store)).await;
+    }
+}
+
+#[tokio::test]
+async fn the_content_of_skipped_local_names_does_not_fail_an_import() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, root) = (Node::start(&store, &[]).await, directory.path());
+    std::fs::write(root.join("rows.csv"), "id,vector\n1,[1]\n").unwrap();
+    std::fs::create_dir_all(root.join("_old/_delta_log")).unwrap();
+    std::fs::write(root.join("_old/_delta_log/0.json"), "{}").unwrap();
+    for name in [".#notes.txt", "_old/link"] {
+        std::os::unix::fs::symlink("missing", root.join(name)).unwrap();
+    }
+    let mut command = create_bulk_command("import", &node.api, "docs", root);
+    expect_success(&mut command).await;
+    std::os::unix::fs::symlink("missing", root.join("link.csv")).unwrap();
+    assert!(expect_failure(&mut command).await.contains("link.csv"));
+}
