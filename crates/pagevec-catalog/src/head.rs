@@ -441,7 +441,14 @@ impl<S, I> Head<S, I> {
     }
 
     /// Returns whether a client of the published import `job_id` may have finished before another joined it at
-    /// `join_version`, and the rows may have changed since the publication.
+    /// `join_version`.
+    pub fn may_have_finished_client(&self, job_id: u64, join_version: u64) -> bool {
+        self.unacknowledged_imports.iter().filter(|import| import.id == job_id).any(|import| {
+            !import.is_awaited || import.acknowledged_version.is_some_and(|version| version < join_version)
+        })
+    }
+
+    /// Returns whether [`Self::may_have_finished_client`] holds, and the rows may have changed since the publication.
     pub fn is_import_ambiguous(&self, job_id: u64, join_version: u64) -> bool {
         let has_pending_import = self.import_commits.iter().any(|(id, ..)| self.find_job(*id).is_some());
         let is_last_change = |version| {
@@ -449,11 +456,8 @@ impl<S, I> Head<S, I> {
                 && (self.publications.iter())
                     .any(|entry| entry.version == version && entry.time_ms >= self.updated_at_ms)
         };
-        let may_have_finished = |import: &PublishedImport| {
-            !import.is_awaited || import.acknowledged_version.is_some_and(|version| version < join_version)
-        };
-        (self.unacknowledged_imports.iter())
-            .any(|import| import.id == job_id && may_have_finished(import) && !is_last_change(import.version))
+        self.may_have_finished_client(job_id, join_version)
+            && !self.find_import_version(job_id).is_some_and(is_last_change)
     }
 
     /// Records `publication`, which completes the import `import_id` if there is one.

@@ -52,11 +52,20 @@ impl<S, I> Head<S, I> {
             return 0;
         }
         let first_logged_version = self.log.first().map_or(u64::MAX, |entry| get_epoch(entry.id));
-        let (mut added_counts, mut previous_count) = (Vec::new(), 0);
+        let (mut added_counts, mut previous_count, mut flush_version) = (Vec::new(), 0, 0);
         for publication in &self.publications {
             let may_delete_rows = match publication.kind {
-                PublicationKind::Flush | PublicationKind::Restore => true,
-                PublicationKind::Import => first_logged_version <= publication.version,
+                PublicationKind::Flush | PublicationKind::Restore => {
+                    flush_version = publication.version;
+                    true
+                }
+                // A filter that followed its commit is in the log, or was flushed while its job was open.
+                PublicationKind::Import => {
+                    first_logged_version <= publication.version
+                        || (self.finished_imports.iter()).any(|&(job_id, version)| {
+                            version == publication.version && job_id < flush_version
+                        })
+                }
                 _ => false,
             };
             if may_delete_rows && !added_counts.is_empty() {
@@ -128,6 +137,15 @@ mod tests {
         ] {
             assert_eq!(create_head(publications).may_have_deleted_import(), expected, "{publications:?}");
         }
+    }
+
+    #[test]
+    fn a_later_import_that_was_open_during_a_flush_can_remove_the_rows() {
+        let mut head = create_head(&[(Flush, 0), (Import, 5), (Import, 6)]);
+        head.unidentified_import_ms = Some(2);
+        assert!(!head.may_have_deleted_import());
+        head.finished_imports[1].0 = 0;
+        assert!(head.may_have_deleted_import());
     }
 
     #[test]

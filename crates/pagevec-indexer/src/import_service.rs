@@ -8,7 +8,7 @@ use pagevec_catalog::{WriteIdentity, get_epoch, get_nonce, list_artifacts, make_
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{RowBatch, Schema, WriteRequest};
-use pagevec_serving::state::{ConflictPolicy, Head, find_import};
+use pagevec_serving::state::{ConflictPolicy, Head, find_import, may_have_deleted_import};
 use pagevec_serving::{
     Artifacts, Control, ImportRequest, NamespaceRegistry, conform_import_part, find_common_attributes,
     find_job_holder,
@@ -50,9 +50,12 @@ pub enum ImportStatus {
 pub struct ImportHistory {
     /// See [`Head::is_import_ambiguous`].
     pub is_ambiguous: bool,
+    /// See [`Head::may_have_finished_client`].
+    #[serde(default)]
+    pub may_have_finished_client: bool,
     /// See [`Head::find_unidentified_import_ms`].
     pub unidentified_import_ms: u64,
-    /// See [`Head::may_have_deleted_import`].
+    /// See [`may_have_deleted_import`].
     #[serde(default)]
     pub may_have_deleted_import: bool,
 }
@@ -159,8 +162,9 @@ impl ImportService {
         let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
         Ok(ImportHistory {
             is_ambiguous: head.is_import_ambiguous(job_id, join_version),
+            may_have_finished_client: head.may_have_finished_client(job_id, join_version),
             unidentified_import_ms: head.find_unidentified_import_ms(),
-            may_have_deleted_import: head.may_have_deleted_import(),
+            may_have_deleted_import: may_have_deleted_import(&head),
         })
     }
 

@@ -101,7 +101,7 @@ pub enum ConflictPolicy {
     Replace,
     /// The import ends with an error, and none of its rows is published.
     Fail,
-    /// The commit is refused if [`Head::may_have_deleted_import`], and otherwise stores [`Self::Fail`].
+    /// The commit is refused if [`may_have_deleted_import`], and otherwise stores [`Self::Fail`].
     FailIfRepeated,
 }
 
@@ -144,6 +144,18 @@ pub fn list_committed_imports(head: &Head) -> impl Iterator<Item = (u64, ImportC
         JobKind::Import(import) => Some((job.id, import.commit?)),
         _ => None,
     })
+}
+
+/// Like [`Head::may_have_deleted_import`], and counts the pending imports that may replace rows. A later filter can
+/// delete their rows without matching a visible one.
+pub fn may_have_deleted_import(head: &Head) -> bool {
+    let may_hide_deletes = |(_, commit): (u64, ImportCommit)| {
+        commit.conflict_policy == ConflictPolicy::Replace
+            && (commit.write_set_version.is_some()
+                || head.log.iter().any(|entry| commit.is_before(entry, head)))
+    };
+    head.may_have_deleted_import()
+        || head.find_unidentified_import_ms() > 0 && list_committed_imports(head).any(may_hide_deletes)
 }
 
 /// Returns the job id and the state of each unpublished copy.

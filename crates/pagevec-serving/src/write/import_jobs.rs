@@ -9,7 +9,7 @@ use super::pending_schema::{conform_import_part, merge_pending_schemas};
 use crate::limits::Limits;
 use crate::state::{
     ConflictPolicy, Head, ImportCommit, ImportState, JobKind, create_missing_job_error, find_import,
-    list_committed_imports,
+    list_committed_imports, may_have_deleted_import,
 };
 
 /// A client's request to open an import.
@@ -186,7 +186,7 @@ pub(super) fn commit_client_import(
             "belongs to a copy, which only its own request commits".into()
         }
         _ if conflict_policy == ConflictPolicy::FailIfRepeated => {
-            if head.may_have_deleted_import() {
+            if may_have_deleted_import(head) {
                 return Err(Error::new(ErrorCode::InvalidInput, ConflictPolicy::DELETED_IMPORT_MESSAGE));
             }
             return commit_import(head, job_id, part_count, ConflictPolicy::Fail, now_ms).map(drop);

@@ -179,7 +179,7 @@ async fn upload_files(
     };
     let mut job = begin_job().await?;
     // Each of the keys can have such an import.
-    while job.history.is_ambiguous {
+    while job.history.is_ambiguous || arguments.confirm_reimport && job.history.may_have_finished_client {
         ensure!(
             arguments.confirm_reimport,
             "nothing was imported: the namespace has changed since an equal import\n{REIMPORT_ADVICE}"

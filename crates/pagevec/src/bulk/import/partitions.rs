@@ -21,7 +21,7 @@ pub struct Partitions {
     /// The columns with a value that is not an integer in its usual form. `007` is a string.
     text_columns: ColumnNames,
     pub column_names: ColumnNames,
-    /// Describes the paths that have other `name=value` directories as typed than in their canonical form.
+    /// Describes the paths whose `name=value` directories give other attributes as typed than in their canonical form.
     pub noncanonical_values: String,
 }
 
@@ -31,22 +31,22 @@ fn list_pairs(path: &str) -> Vec<(&str, &str)> {
     pairs.filter(|(name, _)| !name.is_empty()).collect()
 }
 
-/// Returns the share of `file` in [`Partitions::noncanonical_values`].
-pub fn format_noncanonical_values(file: &InputFile) -> String {
-    let pairs = list_pairs(&file.name);
+/// Returns the share of `file` in [`Partitions::noncanonical_values`], for the directories whose name `is_used`.
+pub fn format_noncanonical_values(file: &InputFile, is_used: impl Fn(&str) -> bool) -> String {
     // The revision starts with the canonical path.
-    if pairs == list_pairs(&file.revision) {
-        String::new()
-    } else {
-        format!("{:?}", (&file.revision, &pairs))
-    }
+    let [pairs, canonical_pairs] = [&*file.name, &file.revision].map(|path| {
+        let mut pairs = list_pairs(path);
+        pairs.retain(|(name, _)| is_used(&percent_decode_str(name).decode_utf8_lossy()));
+        pairs
+    });
+    if pairs == canonical_pairs { String::new() } else { format!("{:?}", (&file.revision, &pairs)) }
 }
 
 impl Partitions {
     /// A column in `stored_names` is read from the file, with its nulls, and not from its path.
     pub fn add_file(&mut self, file: &InputFile, stored_names: &ColumnNames) -> anyhow::Result<()> {
         let (path, pairs) = (&file.name, list_pairs(&file.name));
-        self.noncanonical_values += &format_noncanonical_values(file);
+        self.noncanonical_values += &format_noncanonical_values(file, |name| !stored_names.contains(name));
         let decode_text = |text| {
             let decoded = percent_decode_str(text).decode_utf8().map(String::from);
             decoded.with_context(|| format!("{path}: the percent-encoded text {text:?} is not UTF-8"))

@@ -199,6 +199,40 @@ async fn a_link_with_another_partition_value_does_not_resume_the_import_of_its_t
 }
 
 #[tokio::test]
+async fn a_relative_path_resumes_the_import_if_the_omitted_directory_gives_no_attribute() {
+    let run_commands = async |is_first_relative: bool| {
+        let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+        let (node, partition) = (Node::start(&store, &[]).await, directory.path().join("batch=7"));
+        std::fs::create_dir(&partition).unwrap();
+        std::fs::write(partition.join("rows.csv"), "id,vector,batch\n1,[1],7\n").unwrap();
+        let create_command = |api: &Api, is_relative| {
+            let path = if is_relative { "rows.csv".into() } else { partition.join("rows.csv") };
+            let mut command = create_bulk_command("import", api, "docs", path);
+            command.arg("--no-discovery").current_dir(&partition);
+            command
+        };
+        let first =
+            start_blocked_command(&node.api, "/acknowledge", |api| create_command(api, is_first_relative));
+        first.await.0.kill().await.unwrap();
+        node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
+        expect_success(&mut create_command(&node.api, !is_first_relative)).await;
+        assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
+    };
+    tokio::join!(run_commands(false), run_commands(true));
+}
+
+#[tokio::test]
+async fn a_confirmed_command_imports_again_after_a_shared_import_without_later_writes() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, path) = (Node::start(&store, &[]).await, write_vectors(directory.path()));
+    start_blocked_import(&node.api, &path, "/commit").await.0.kill().await.unwrap();
+    let mut command = create_import(&node.api, &path);
+    expect_success(&mut command).await;
+    let message = expect_success(command.arg("--confirm-reimport")).await;
+    assert!(!message.contains("resuming"), "{message}");
+}
+
+#[tokio::test]
 async fn cancelling_a_superseded_import_cancels_its_successor() {
     let store = start_store();
     let node = Node::start(&store, &["--role", "query"]).await;

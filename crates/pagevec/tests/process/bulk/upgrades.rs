@@ -16,6 +16,10 @@ struct UpgradedCluster {
 
 impl UpgradedCluster {
     async fn start_with_deletes(deleted_ids: &[u64]) -> Self {
+        Self::start_with_role("all", deleted_ids).await
+    }
+
+    async fn start_with_role(role: &str, deleted_ids: &[u64]) -> Self {
         let (store, root) = (start_store(), concat!(env!("CARGO_MANIFEST_DIR"), "/tests/imported_bucket"));
         for entry in walkdir::WalkDir::new(root).into_iter().map(Result::unwrap) {
             if entry.file_type().is_file() {
@@ -28,7 +32,7 @@ impl UpgradedCluster {
                 .await;
             }
         }
-        let node = Node::start(&store, &[]).await;
+        let node = Node::start(&store, &["--role", role]).await;
         node.api.post_body("docs", json!({"deletes": deleted_ids})).await.expect_success();
         Self { node, directory: tempfile::tempdir().unwrap(), _store: store }
     }
@@ -123,4 +127,39 @@ async fn repeating_an_import_of_format_3_keeps_deletes_that_directly_precede_its
     assert!(message.contains("--confirm-reimport"), "{message}");
     assert!(cluster.list_ids().await.is_empty(), "the deleted rows are back");
     assert_eq!(get_metadata(&cluster.node.api).await["open_import_ids"], json!([]));
+}
+
+#[tokio::test]
+async fn repeating_an_import_of_format_3_is_refused_after_a_filter_delete_of_a_pending_import() {
+    let cluster = UpgradedCluster::start_with_role("query", &[9]).await;
+    let api = &cluster.node.api;
+    let send_request = async |method, suffix: String, body: Json| {
+        Reply::receive(
+            api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}")).json(&body),
+        )
+        .await
+    };
+    let commit_import = async |label: &str, on_conflict: &str| {
+        let id =
+            send_request(Method::POST, String::new(), json!({})).await.expect_success()["import_id"].take();
+        let rows = [1, 2].map(|id| json!({"id": id, "vector": [1, 2], "label": label}));
+        send_request(Method::PUT, format!("/{id}/parts/0"), json!({"upsert_rows": rows}))
+            .await
+            .expect_success();
+        send_request(
+            Method::POST,
+            format!("/{id}/commit"),
+            json!({"part_count": 1, "on_conflict": on_conflict}),
+        )
+        .await
+    };
+    commit_import("privileged", "replace").await.expect_success();
+    let row = json!({"id": 7, "vector": [1, 2], "label": "public"});
+    let body = json!({"delete_by_filter": ["label", "Eq", "privileged"], "upsert_rows": [row]});
+    api.post_body("docs", body).await.expect_success();
+    commit_import("public", "fail_if_repeated").await.expect_error(
+        400,
+        "invalid_input",
+        "may have been deleted",
+    );
 }
