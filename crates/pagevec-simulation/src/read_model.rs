@@ -106,7 +106,7 @@ fn check_hits(
     let expected = rank_rows(shape, rows.iter().copied(), &request.vector, group_limit);
     let (limit, is_exact) =
         (request.distance_limit.unwrap_or(f32::INFINITY), request.strategy == Strategy::Exhaustive);
-    let [mut min_count, max_count] = [-DISTANCE_TOLERANCE, DISTANCE_TOLERANCE].map(|margin| {
+    let [min_count, max_count] = [-DISTANCE_TOLERANCE, DISTANCE_TOLERANCE].map(|margin| {
         expected
             .iter()
             .take(request.top_k)
@@ -114,9 +114,6 @@ fn check_hits(
             .filter(|row| row.0 <= f64::from(limit) + margin)
             .count()
     });
-    if !is_exact && request.distance_limit.is_some() {
-        min_count = 0;
-    }
     assert!(
         (min_count..=max_count).contains(&hits.len()),
         "{} of {max_count} rows for {context}",

@@ -1,4 +1,5 @@
-//! Finds the exact nearest rows in batches, if the candidates of a search exceed `max_rescan_bytes`.
+//! Finds the exact nearest rows in batches, if the candidates of a search exceed `max_rescan_bytes`, or if it has found
+//! too few rows within its `distance_limit`.
 //!
 //! Each batch takes the next rows of some segments that may be within the bound, and reads them. Only the nearest rows
 //! outlast it, and they tighten the bound. See `journal/bug-candidates-exceed-memory.md`.
@@ -7,7 +8,7 @@ use std::sync::Arc;
 
 use pagevec_vector::{ExactScorer, convert_to_squared_distance};
 
-use super::candidates::StepRow;
+use super::candidates::{StepRow, reserve_memory};
 use super::context::Context;
 use super::log_scan::load_log_segments;
 use super::protocol::{Candidate, RowKey, StepReply, Work};
@@ -32,7 +33,7 @@ struct BatchScan<'a, B> {
     scorer: Arc<RangeScorer>,
     /// No row of the answer has a larger distance.
     max_distance: f32,
-    nearest_rows: Vec<(Hit, StepRow)>,
+    nearest_rows: Vec<(Hit, Candidate)>,
 }
 
 /// Fills the positions of the answer of `reranker` that are still open with the nearest other rows.
@@ -76,18 +77,35 @@ pub(super) async fn search_in_batches<B: SearchBackend>(
             cursors.extend(
                 full_replies.filter_map(|reply| Some(scan.create_cursor(reply.candidates.last()?.key))),
             );
-            let candidates = replies.into_iter().flat_map(|reply| reply.candidates).collect();
+            let candidates = Vec::from_iter(replies.into_iter().flat_map(|reply| reply.candidates));
+            reserve_memory(context, candidates.len()).await?;
+            if reranker.records.len() + candidates.len()
+                <= parameters.base_candidate_count.min(batch_row_count)
+            {
+                // Retaining so few rows saves the round that would read the nearest ones again.
+                read_whole_rows(reranker, candidates.clone()).await?;
+            }
             scan.read_candidates(candidates, width, reranker).await?;
         }
         task_row_count *= TASK_GROWTH_FACTOR;
     }
-    // Only these rows are read with their vectors and attributes.
-    let mut rows: Vec<&StepRow> = scan.nearest_rows.iter().map(|row| &row.1).collect();
-    rows.sort_unstable_by_key(|row| row.records[0]);
-    let ranges = merge_records(rows.iter().map(|row| row.records[0]), parameters.max_range_bytes);
-    reranker.add_rows(&rows, &Vec::from_iter(ranges.into_iter().map(|range| range.0))).await?;
+    read_whole_rows(reranker, scan.nearest_rows.into_iter().map(|row| row.1).collect()).await?;
     reranker.extend_answer(width, usize::MAX);
     Ok(())
+}
+
+/// Adds `candidates` to `reranker`, which retains them with their vectors and attributes.
+async fn read_whole_rows<B: SearchBackend>(
+    reranker: &mut Reranker<'_, B>,
+    candidates: Vec<Candidate>,
+) -> Result<(), B::Error> {
+    let context = reranker.context;
+    let mut rows = Vec::from_iter(candidates.into_iter().map(|row| StepRow::new(context, row)));
+    rows.iter_mut().for_each(|row| row.records.truncate(1));
+    rows.sort_unstable_by_key(|row| row.records[0]);
+    let ranges =
+        merge_records(rows.iter().map(|row| row.records[0]), context.query.parameters.max_range_bytes);
+    reranker.add_rows(&Vec::from_iter(&rows), &Vec::from_iter(ranges.into_iter().map(|range| range.0))).await
 }
 
 /// Returns ranges of up to `max_range_bytes` that cover the ascending `records`, each with its number of records.
@@ -140,7 +158,7 @@ impl<B: SearchBackend> BatchScan<'_, B> {
         Ok(replies)
     }
 
-    /// Reads `candidates` in one round, and keeps the `width` nearest rows.
+    /// Reads in one round the `candidates` that `reranker` lacks, and keeps the `width` nearest rows.
     async fn read_candidates(
         &mut self,
         candidates: Vec<Candidate>,
@@ -148,10 +166,15 @@ impl<B: SearchBackend> BatchScan<'_, B> {
         reranker: &mut Reranker<'_, B>,
     ) -> Result<(), B::Error> {
         let context = self.context;
-        let locate_row = |(index, row): (usize, &Candidate)| {
-            (context.get_space(row.key.0).get_extent(row.addresses[0], row.unit_count), index)
-        };
-        let mut records: Vec<(Extent, usize)> = candidates.iter().enumerate().map(locate_row).collect();
+        let locate_row =
+            |row: &Candidate| context.get_space(row.key.0).get_extent(row.addresses[0], row.unit_count);
+        let (mut hits, mut records) = (Vec::<(&Hit, usize)>::new(), Vec::<(Extent, usize)>::new());
+        for (index, row) in candidates.iter().enumerate() {
+            match reranker.records.get(&row.key) {
+                Some(record) => hits.push((&record.hit, index)),
+                None => records.push((locate_row(row), index)),
+            }
+        }
         records.sort_unstable();
         let ranges =
             merge_records(records.iter().map(|record| record.0), self.query.parameters.max_range_bytes);
@@ -168,12 +191,11 @@ impl<B: SearchBackend> BatchScan<'_, B> {
             reranker.work.read_count += 1;
             reranker.work.read_bytes += range.length;
         }
-        if reads.is_empty() {
-            return Ok(());
-        }
-        reranker.work.read_rounds += 1;
-        let mut hits: Vec<(&Hit, usize)> = Vec::new();
-        let scored_ranges = context.backend.read_scored(reads, self.scorer.clone()).await?;
+        reranker.work.read_rounds += u32::from(!reads.is_empty());
+        let scored_ranges = match reads.is_empty() {
+            true => Vec::new(),
+            false => context.backend.read_scored(reads, self.scorer.clone()).await?,
+        };
         for (records, scored_records) in range_records.into_iter().zip(&scored_ranges) {
             let find_candidate =
                 |position| records.binary_search_by_key(&position, |record| candidates[record.1].key.1);
@@ -188,11 +210,7 @@ impl<B: SearchBackend> BatchScan<'_, B> {
         hits.retain(|(hit, _)| hit.distance <= self.max_distance);
         hits.sort_unstable_by(|left, right| compare_hits(left.0, right.0));
         hits.dedup_by_key(|hit| hit.1);
-        let create_row = |&(hit, index): &(&Hit, usize)| {
-            let mut row = StepRow::new(context, candidates[index].clone());
-            row.records.truncate(1);
-            (hit.clone(), row)
-        };
+        let create_row = |&(hit, index): &(&Hit, usize)| (hit.clone(), candidates[index].clone());
         self.nearest_rows.extend(hits.iter().take(width).map(create_row));
         self.nearest_rows.sort_by(|left, right| compare_hits(&left.0, &right.0));
         self.nearest_rows.truncate(width);

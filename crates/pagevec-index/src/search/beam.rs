@@ -11,11 +11,12 @@ use super::rerank::Reranker;
 use super::steps::{find_step, get_step_width};
 
 /// Starts from the candidates of the traversal, and follows edges until the nearest rows have no promising unread
-/// neighbor, once per step. A round reads at most one storage block per row of the first step.
+/// neighbor, once per step. A round reads at most one storage block per row of the first step. Returns `false` if the
+/// remaining positions need [a full scan](Reranker::needs_full_scan).
 pub(super) async fn search_beam<B: SearchBackend>(
     reranker: &mut Reranker<'_, B>,
     stream: &mut CandidateStream<'_, B>,
-) -> Result<(), B::Error> {
+) -> Result<bool, B::Error> {
     let (context, mut frontier) = (reranker.context, Vec::new());
     let (mut candidate_keys, mut estimated_keys) = (FxHashSet::default(), FxHashSet::default());
     let mut taken_step_count = 0;
@@ -63,6 +64,9 @@ pub(super) async fn search_beam<B: SearchBackend>(
             let candidates = context.estimate_rows(keys, &mut stream.work).await?;
             found = candidates.into_iter().map(|row| StepRow::new(context, row)).collect();
         }
+        if reranker.needs_full_scan(width) {
+            return Ok(false);
+        }
     }
-    Ok(())
+    Ok(true)
 }

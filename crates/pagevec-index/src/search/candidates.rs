@@ -196,8 +196,8 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
                 let growth = self.sum_capacities(last_step + 1)
                     / self.sum_capacities(self.cache.0[index].1.steps.len());
                 let expected_count = (growth * row_count as f32) as usize;
-                self.reserve_memory(expected_count.min(self.query.parameters.get_max_rescan_row_count()))
-                    .await?;
+                let max_row_count = self.query.parameters.get_max_rescan_row_count();
+                reserve_memory(self.context, expected_count.min(max_row_count)).await?;
                 last_step
             }
             None => self.context.last_step,
@@ -214,7 +214,7 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
         new_rows.for_each(|row| self.pool.insert_row(row.key, row.estimate));
         let reply_row_count: usize = runs.steps.iter().map(|step| step.candidates.len()).sum();
         let row_count = reply_row_count + log_scan.pool.sort_rows().len();
-        self.reserve_memory(row_count).await?;
+        reserve_memory(self.context, row_count).await?;
         Ok(*self.traversal_index.insert(index))
     }
 
@@ -225,11 +225,13 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
             .map(|step| compute_step_capacity(step, self.context.get_width(step), base_count) as f32)
             .sum()
     }
+}
 
-    /// The first `base_candidate_count` candidates are exempt, so that a full memory pool refuses no ordinary search.
-    /// The reservation also covers a later scan in batches, since a batch has fewer candidates than the search had before.
-    async fn reserve_memory(&self, candidate_count: usize) -> Result<(), B::Error> {
-        let charged_count = candidate_count.saturating_sub(self.query.parameters.base_candidate_count);
-        self.context.backend.reserve_candidate_memory(charged_count * BYTES_PER_CANDIDATE).await
-    }
+/// The first `base_candidate_count` candidates are exempt, so that a full memory pool refuses no ordinary search.
+pub(super) async fn reserve_memory<B: SearchBackend>(
+    context: &Context<'_, B>,
+    candidate_count: usize,
+) -> Result<(), B::Error> {
+    let charged_count = candidate_count.saturating_sub(context.query.parameters.base_candidate_count);
+    context.backend.reserve_candidate_memory(charged_count * BYTES_PER_CANDIDATE).await
 }

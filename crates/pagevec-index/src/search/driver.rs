@@ -165,7 +165,7 @@ impl Search {
         Ok(self.find_nearest_rows(log, backend, true).await?.expect("a scan in batches has no limit"))
     }
 
-    /// Like [`Self::run`], but returns `None` instead of continuing in batches beyond `max_rescan_bytes`.
+    /// Like [`Self::run`], but returns `None` instead of continuing in batches.
     pub async fn run_within_limit<B: SearchBackend>(
         &mut self,
         log: &LogView,
@@ -186,7 +186,7 @@ impl Search {
         let mut stream = CandidateStream::new(&context, &mut self.traversals);
         let mut reranker = Reranker::new(&context, &mut self.reads);
         let is_complete = match context.query.parameters.is_beam {
-            true => search_beam(&mut reranker, &mut stream).await.map(|()| true)?,
+            true => search_beam(&mut reranker, &mut stream).await?,
             false => {
                 LookAhead { reranker: &mut reranker, stream: &mut stream, plan: Default::default() }
                     .search()

@@ -23,7 +23,8 @@ pub(super) struct LookAhead<'a, 'b, B> {
 }
 
 impl<B: SearchBackend> LookAhead<'_, '_, B> {
-    /// Fills the answer of the reranker. Returns `false` if its remaining positions need more than `max_rescan_bytes`.
+    /// Fills the answer of the reranker. Returns `false` if its remaining positions need more than `max_rescan_bytes`,
+    /// or [a full scan](Reranker::needs_full_scan).
     pub async fn search(mut self) -> Result<bool, B::Error> {
         let context = self.reranker.context;
         let (last_step, parameters) = (context.last_step, &context.query.parameters);
@@ -60,6 +61,9 @@ impl<B: SearchBackend> LookAhead<'_, '_, B> {
                     self.find_sufficient_step(&last_model, step, max_row_count).await?;
                     self.read_round().await?;
                 }
+            }
+            if self.reranker.needs_full_scan(context.get_width(answer_step)) {
+                return Ok(false);
             }
         }
         Ok(true)

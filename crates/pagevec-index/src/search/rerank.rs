@@ -169,6 +169,16 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         self.answer.extend(new_keys.take(nearest.len() - old_keys.len()));
     }
 
+    /// Returns whether an approximate search has left positions up to `width` open under its `distance_limit`. Such an
+    /// answer would state that no further row is within the limit, which only a scan of all codes can show.
+    pub fn needs_full_scan(&self, width: usize) -> bool {
+        let Context { request, query, .. } = self.context;
+        let requested_count = request.top_k.saturating_add(request.excluded_id.is_some().into());
+        request.distance_limit.is_some()
+            && !query.parameters.is_exhaustive
+            && self.answer.len() < width.min(requested_count)
+    }
+
     /// Returns the rows of the answer from position `offset` to `top_k`, with its own work added to `scan_work`.
     pub fn finish(self, offset: usize, mut scan_work: SearchOutput) -> Result<SearchOutput, B::Error> {
         let (request, hits) = (self.context.request, self.answer.iter().map(|key| &self.records[key].hit));

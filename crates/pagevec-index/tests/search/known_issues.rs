@@ -25,17 +25,13 @@ fn a_search_on_a_deleted_topic_takes_at_most_eight_reads() {
     assert!(read_count <= 8.0, "{read_count} reads per query");
 }
 
+/// The scan that completes a short answer exceeds this limit.
 #[test]
-#[should_panic(expected = "rows within the limit")]
-fn an_approximate_search_returns_every_row_within_its_distance_limit() {
-    let count_hits = |query| {
-        let request = create_request(query, 20);
-        let distance_limit = Some(SHARED.search_exactly(&request)[9].distance as f32);
-        SHARED.check_search(&SearchRequest { distance_limit, ..request }).0.hits.len()
-    };
-    let hit_count: usize = GENERATOR.generate_queries(700..800).chunks(DIMENSION).map(count_hits).sum();
-    assert!(hit_count >= 950, "the recall with distance_limit is only {hit_count} in 1000");
-    assert!(hit_count >= 1_000, "{hit_count} of 1000 rows within the limit are returned");
+#[should_panic(expected = "codes with distance_limit")]
+fn a_distance_limit_adds_no_scan_work() {
+    for (code_count, unlimited_code_count) in super::distance_limit::check_recall_and_count_codes() {
+        assert!(code_count <= unlimited_code_count, "{code_count} codes with distance_limit");
+    }
 }
 
 /// Five standard errors bound the error of a code only for a query that is independent of it.

@@ -1,6 +1,7 @@
 //! Search against exact search, on an in-memory namespace.
 
 mod batch_scan;
+mod distance_limit;
 mod distributions;
 mod hard_queries;
 mod known_issues;
@@ -143,27 +144,6 @@ fn probes_exclude_their_row_and_respect_the_distance_limit() {
         let request = SearchRequest { distance_limit, strategy: Strategy::Exhaustive, ..request };
         let (output, recall) = SHARED.check_search(&request);
         assert_eq!((output.hits.len(), recall), (5, 1.0));
-    }
-}
-
-#[test]
-fn a_distance_limit_adds_no_scan_work_and_keeps_the_recall() {
-    let queries = GENERATOR.generate_queries(350..390);
-    for recall_target in [None, Some(0.998)] {
-        let mut hit_count = 0;
-        for query in queries.chunks(DIMENSION) {
-            let request = SearchRequest { recall_target, ..create_request(query, 20) };
-            let (neighbors, (unlimited, _)) =
-                (SHARED.search_exactly(&request), SHARED.check_search(&request));
-            for limit in [0.0, neighbors[4].distance as f32] {
-                let (output, _) =
-                    SHARED.check_search(&SearchRequest { distance_limit: Some(limit), ..request.clone() });
-                assert!(output.hits.iter().all(|hit| hit.distance <= limit));
-                assert!(output.scanned_code_count <= unlimited.scanned_code_count);
-                hit_count += output.hits.len();
-            }
-        }
-        assert!(hit_count >= 190, "{hit_count} of 200 neighbors");
     }
 }
 

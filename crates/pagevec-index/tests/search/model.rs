@@ -114,11 +114,7 @@ impl Model {
     pub fn check_search(&self, request: &SearchRequest) -> (SearchOutput, f64) {
         let output = self.index.search(request.clone(), DEFAULT_EFFORT).unwrap();
         let expected = self.search_exactly(request);
-        assert!(
-            request.distance_limit.is_some() || output.hits.len() == expected.len(),
-            "{} hits",
-            output.hits.len()
-        );
+        assert_eq!(output.hits.len(), expected.len());
         assert!(
             output.hits.is_sorted_by(|left, right| (left.distance, &left.id) < (right.distance, &right.id))
         );

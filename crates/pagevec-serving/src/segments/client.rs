@@ -124,7 +124,7 @@ impl SegmentClient {
         };
         let mut empty_reply = None;
         if tasks.len() > self.key_client.config.max_unindexed_task_count
-            && query.get_bound().is_none()
+            && (query.get_bound().is_none() || query.parameters.is_exhaustive)
             && let Some(filter) = query.get_filter()
             && let Some(candidates) = self.key_client.find_candidates(run_set, filter).boxed().await
         {
