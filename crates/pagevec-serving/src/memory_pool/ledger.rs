@@ -78,6 +78,15 @@ impl Capacity {
     pub fn get_byte_count(self) -> usize {
         self.express_bytes + self.general_bytes
     }
+
+    /// Returns the limit for several reservations of `class` in the general region.
+    pub fn get_class_bytes(self, class: MemoryClass) -> usize {
+        match class {
+            MemoryClass::Scan => self.scan_bytes,
+            MemoryClass::Load => self.load_bytes,
+            _ => MAX_CLASS_BYTES,
+        }
+    }
 }
 
 /// The sums of the live grants.
@@ -116,12 +125,7 @@ impl Ledger {
 
     pub fn fits_class_limit(&self, capacity: Capacity, class: MemoryClass, byte_count: usize) -> bool {
         let class_bytes = self.general_bytes[class as usize];
-        let max_bytes = match class {
-            MemoryClass::Scan => capacity.scan_bytes,
-            MemoryClass::Load => capacity.load_bytes,
-            _ => MAX_CLASS_BYTES,
-        };
-        class_bytes == 0 || class_bytes + byte_count <= max_bytes
+        class_bytes == 0 || class_bytes + byte_count <= capacity.get_class_bytes(class)
     }
 
     pub fn fits_general_region(&self, capacity: Capacity, byte_count: usize) -> bool {

@@ -89,6 +89,16 @@ impl State {
         self.overcommitted_request.as_ptr() == Arc::as_ptr(token)
     }
 
+    /// Returns whether the class limit still admits every waiter if the holder of `grant` queues for `byte_count` bytes.
+    fn can_queue_within_class_limit(&self, capacity: Capacity, grant: Grant, byte_count: usize) -> bool {
+        // Each waiter holds less than it waits for.
+        let queued_sizes = self.queues[grant.class as usize].iter().map(|waiter| waiter.byte_count);
+        let max_held_bytes = grant.byte_count + queued_sizes.clone().sum::<usize>();
+        grant.region == Region::Express
+            || max_held_bytes + queued_sizes.fold(byte_count, usize::max)
+                <= capacity.get_class_bytes(grant.class)
+    }
+
     /// Returns the queue whose turn it is. One that waits for its own class is skipped.
     fn find_next_queue(&self, capacity: Capacity) -> Option<usize> {
         (0..CLASS_COUNT).map(|offset| (self.next_queue_index + offset) % CLASS_COUNT).find(|&index| {
@@ -307,13 +317,14 @@ impl MemoryReservation {
     }
 
     /// Like [`Self::grow_to`], but waits like [`MemoryPool::reserve_bytes`] if that cannot deadlock: if all bodies
-    /// and results, the queued ones too, leave room for `byte_count` bytes.
+    /// and results, the queued ones too, leave room for `byte_count` bytes in the pool, and the waiters do so in the class.
     pub async fn wait_for_growth(&mut self, byte_count: usize) -> Result<()> {
         let Err(error) = self.grow_to(byte_count) else { return Ok(()) };
         let can_wait = self.pool.update_state(|state, capacity| {
             let waiters = state.queues[..MemoryClass::ExportPart as usize].iter().flatten();
             let queued_bytes: usize = waiters.map(|waiter| waiter.byte_count).sum();
             state.ledger.fits_beside_requests(capacity, queued_bytes + byte_count)
+                && state.can_queue_within_class_limit(capacity, self.grant, byte_count)
         });
         if !can_wait {
             return Err(error);

@@ -182,3 +182,17 @@ async fn a_body_waits_to_grow_for_filters_but_not_for_other_bodies() {
     assert_eq!(growth.now_or_never(), Some(Ok(())));
     assert_eq!((queued.get_byte_count(), pool.get_used_bytes()), (14 * MIB, 36 * MIB));
 }
+
+#[tokio::test(start_paused = true)]
+async fn growing_bodies_do_not_deadlock_at_the_class_limit() {
+    let pool = create_pool(16 << 10);
+    let [mut overcommitted, mut queued, mut refused] =
+        [250, 200, 300].map(|mib| try_reserve(&pool, MemoryClass::Body, mib * MIB).unwrap());
+    assert_eq!(overcommitted.grow_to(400 * MIB), Ok(()));
+    let mut growth = queued.wait_for_growth(400 * MIB).boxed();
+    assert_eq!((&mut growth).now_or_never(), None);
+    // The two waiters would hold 500 MiB, beside which neither can get 400.
+    assert_eq!(refused.wait_for_growth(400 * MIB).now_or_never(), Some(Err(create_overload_error())));
+    drop((overcommitted, refused));
+    assert_eq!(growth.now_or_never(), Some(Ok(())));
+}
