@@ -49,7 +49,8 @@ pub(super) struct ErrorModel {
     neighbors: Vec<(f32, f32)>,
     /// The exact squared distance of each code key that was read.
     code_distances: FxHashMap<(u32, u32), f32>,
-    /// Whether equal code keys stand for equal vectors, as they do unless the search has seen a collision.
+    /// Whether equal code keys stand for equal vectors, as they do unless the search has seen a collision. Rows whose
+    /// squared distances are subnormal always collide.
     trusts_code_keys: bool,
 }
 
@@ -109,7 +110,7 @@ impl ErrorModel {
             neighbors,
             width,
             code_distances,
-            trusts_code_keys: !has_collision && !parameters.is_exhaustive,
+            trusts_code_keys: !has_collision && !parameters.is_exhaustive && !last_distance.is_subnormal(),
         }
     }
 
@@ -124,6 +125,13 @@ impl ErrorModel {
         !self.is_sufficient(plan, step, parameters.min_hop_share / crowding, parameters)
     }
 
+    /// Returns whether the step with `boundary` had no room for a row that may enter the answer.
+    pub fn has_overflow(&self, Boundary { capacity_bound, tie_bound, .. }: Boundary) -> bool {
+        let overflow_bound =
+            if self.trusts_code_keys { capacity_bound } else { capacity_bound.min(tie_bound) };
+        self.cutoff >= 0.0 && overflow_bound <= self.cutoff.min(f32::MAX)
+    }
+
     /// Returns whether `step` of `plan` is expected to miss at most `max_miss_share` of the neighbors. An exhaustive search
     /// must read every row that its error bound does not rule out.
     pub fn is_sufficient(
@@ -133,17 +141,13 @@ impl ErrorModel {
         max_miss_share: f32,
         parameters: &SearchParameters,
     ) -> bool {
-        let PlanStep {
-            row_count,
-            boundary: Boundary { bound, capacity_bound, tie_bound, tight_bound, is_truncated, .. },
-        } = plan.steps[step];
+        let PlanStep { row_count, boundary: boundary @ Boundary { bound, tight_bound, is_truncated, .. } } =
+            plan.steps[step];
         let mut unread =
             plan.rows[..row_count].iter().filter(|row| row.read_step > step).map(|row| &row.estimate);
-        let overflow_bound =
-            if self.trusts_code_keys { capacity_bound } else { capacity_bound.min(tie_bound) };
         if self.cutoff < 0.0 {
             return true;
-        } else if overflow_bound <= self.cutoff.min(f32::MAX) {
+        } else if self.has_overflow(boundary) {
             return false;
         } else if bound.is_infinite() && unread.clone().next().is_none() {
             return true;

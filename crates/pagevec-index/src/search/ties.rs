@@ -20,7 +20,9 @@ const MAX_RELATIVE_COPY_RADIUS: f32 = 2e-4;
 pub fn compute_tie_tolerance(metric: Metric, squared_distance: f32) -> f32 {
     match metric {
         Metric::Cosine => TIE_TOLERANCE * squared_distance.max(1.0),
-        Metric::EuclideanSquared => (TIE_TOLERANCE * squared_distance).max(f32::MIN_POSITIVE),
+        // A positive tolerance ends the search at distance 0. Subnormal distances are distinct, so it is the smallest one.
+        Metric::EuclideanSquared if squared_distance == 0.0 => 0f32.next_up(),
+        Metric::EuclideanSquared => TIE_TOLERANCE * squared_distance,
     }
 }
 

@@ -6,6 +6,7 @@ mod distributions;
 mod hard_queries;
 mod known_issues;
 mod layers;
+mod magnitudes;
 mod model;
 mod noisy_copies;
 mod run_graph;
