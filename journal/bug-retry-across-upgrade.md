@@ -6,7 +6,7 @@
 
 **Cause.** Format 3 stored no record of these requests without a key, and a missing record counted as proof that no attempt was committed.
 
-**Fix.** A node that reads a head of format 1 or 3 notes the time, and the next swap stores it. For an hour from then, such a retry gets `outcome_unknown`.
+**Fix.** A node that reads a head of an earlier format notes the time, and the next swap stores it. For an hour from then, such a retry gets `outcome_unknown`.
 
 **Cost.** That includes a retry whose first attempt was refused. In an idle namespace that hour ends only after its first swap.
 

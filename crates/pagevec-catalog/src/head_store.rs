@@ -25,8 +25,9 @@ pub(crate) fn decode_head_content<S: DeserializeOwned, I: DeserializeOwned>(
     bytes: &[u8],
 ) -> Result<HeadContent<S, I>, StoreError> {
     let (head, mut receipts) = unseal_upgrading::<version_1::HeadObject, HeadContent<S, I>>(key, bytes)?;
-    // Format 2 had only one keyless request other than a write, the deletion, and recorded it.
-    if let Some(format_version @ (1 | 3)) = read_format_version(bytes) {
+    // Format 2 recorded some keyless deletions under another fingerprint, and format 3 only writes and keyed requests.
+    // Formats 4 and 5 do not show when they replaced one of those.
+    if let Some(format_version @ 1..=5) = read_format_version(bytes) {
         receipts.idempotency.unrecorded_through_ms = Some(store.get_environment().get_unix_time_ms());
         receipts.idempotency.lacks_all_records = format_version == 1;
     }

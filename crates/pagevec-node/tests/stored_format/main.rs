@@ -13,6 +13,7 @@ mod head_copies;
 mod interrupted_work;
 mod open_jobs;
 mod rows;
+mod upgrades;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
