@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use serde_json::json;
 use tempfile::NamedTempFile;
 
-use crate::support::{Node, create_serve_command, send_signal, start_store};
+use crate::support::{Node, Reply, create_serve_command, send_signal, start_store};
 
 /// Matches the keys of a head and of its copy.
 const HEAD_AND_COPY: &str = "docs!";
@@ -52,6 +52,39 @@ async fn a_denied_swap_whose_copy_was_stored_is_undecided_and_not_repeated() {
     let node = Node::start(&store, &["--role", "query"]).await;
     let response = node.api.post_body("docs/query", json!({"rank_by": ["id", "asc"], "top_k": 3})).await;
     assert_eq!(response.expect_success()["rows"], json!([{"id": 1}, {"id": 2}]));
+}
+
+#[tokio::test]
+async fn a_delete_whose_head_is_denied_stays_visible_and_its_key_gives_its_result() {
+    let (store, mut node) = start_with_fault("heads/", |settings| settings.denied_write_rate = 1.0).await;
+    let delete_row = async |node: &Node| {
+        let request = node.api.create_request(reqwest::Method::POST, "/v2/namespaces/docs");
+        let body = json!({"delete_by_filter": ["id", "Eq", 1]});
+        Reply::receive(request.header("idempotency-key", "delete").json(&body)).await
+    };
+    let count_rows = async |node: &Node| {
+        node.api.count_rows("docs").await.expect_success()["aggregations"]["count"].clone()
+    };
+    delete_row(&node).await.expect_error(500, "outcome_unknown", "AccessDenied");
+    assert_eq!(count_rows(&node).await, 0);
+    node.child.kill().await.unwrap();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    assert_eq!(count_rows(&node).await, 0);
+
+    store.configure(|settings| *settings = Settings::new(settings.profile));
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let response = delete_row(&node).await.expect_success();
+    assert_eq!((&response["index_version"], &response["rows_deleted"]), (&json!(2), &json!(1)));
+    assert_eq!(count_rows(&node).await, 1);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the denied write has taken effect")]
+async fn a_write_whose_head_is_denied_has_no_effect() {
+    let (_store, node) = start_with_fault("heads/", |settings| settings.denied_write_rate = 1.0).await;
+    node.api.upsert_row("docs", 2).await;
+    let response = node.api.count_rows("docs").await.expect_success();
+    assert_eq!(response["aggregations"]["count"], 1, "the denied write has taken effect");
 }
 
 #[tokio::test]
