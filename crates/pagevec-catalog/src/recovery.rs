@@ -34,6 +34,8 @@ pub struct Recovery {
     pub version: u64,
     /// The snapshots and exports of `source_version` that were released, because their objects are missing.
     pub released_pins: Vec<Pin>,
+    /// The uncommitted imports of `source_version` that were cancelled, because later versions may be discarded.
+    pub cancelled_import_ids: Vec<u64>,
 }
 
 /// The reason why [`recover_head`] has not replaced the head.
@@ -154,11 +156,14 @@ async fn inspect_namespace<S: Serialize + DeserializeOwned, I: Serialize + Deser
 /// Publishes the newest content among the head and its copies as a new version. Nodes may be running. Unless the copy
 /// has that content and no artifact is newer, this requires `accepts_data_loss`, and newer objects become garbage.
 /// `list_import_parts` returns the artifact id and the part of each object that the imports of a head require.
+/// `reset_imports` makes the imports of the new head independent of the objects that discarded versions have added to
+/// them. It gets the wall-clock time, and returns the ids of the imports that it removes.
 pub async fn recover_head<S, I, R>(
     store: &Store,
     namespace: &str,
     accepts_data_loss: bool,
     list_import_parts: impl Fn(&Head<S, I>) -> Vec<(ArtifactId, u32)>,
+    reset_imports: impl FnOnce(&mut Head<S, I>, u64) -> Vec<u64>,
 ) -> Result<Recovery, RecoveryError>
 where
     S: Clone + Serialize + DeserializeOwned,
@@ -167,11 +172,16 @@ where
 {
     let mut inspection_count = 0;
     let Inspection::<S, I> {
-        head: current, copy, source: (source, receipts), marker_version, max_epoch, ..
+        head: current,
+        copy,
+        source: (source, receipts),
+        marker_version,
+        max_epoch,
+        possible_loss,
     } = loop {
         let mut inspection = inspect_namespace(store, namespace).await?;
         inspection_count += 1;
-        match inspection.possible_loss.take().filter(|_| !accepts_data_loss) {
+        match inspection.possible_loss.take_if(|_| !accepts_data_loss) {
             None => break inspection,
             Some(error) if inspection_count == MAX_INSPECTION_COUNT => return Err(error),
             Some(_) => tokio::time::sleep(INSPECTION_INTERVAL).await,
@@ -183,11 +193,11 @@ where
     let released_pins = verify_references::<S, I, R>(store, namespace, &mut head, accepts_data_loss).await?;
     // The leader's plans may derive from a discarded version.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
-    // The clock keeps a second recovery above the first, even if no object proves the version of the first.
+    // The marker keeps a second recovery above the first. If it is lost too, only the clock can.
     let time_ms = store.get_environment().get_unix_time_ms();
     let max_version = source_version.max(current.content.0.version).max(copy.content.0.version);
     let version = time_ms.max(max_version.max(max_epoch) + SKIPPED_VERSION_COUNT);
-    let head = Head {
+    let mut head = Head {
         version,
         commits_in_copy: true,
         swap_id: store.get_environment().draw_u64(),
@@ -197,13 +207,16 @@ where
         log_only_until_ms: None,
         ..head
     };
+    let cancelled_import_ids =
+        if possible_loss.is_some() { reset_imports(&mut head, time_ms) } else { Vec::new() };
     let content = (Arc::new(head), receipts);
     if copy.content.0.version == 0 {
         raise_marker_version(store, namespace, marker_version).await?;
     }
     let objects = if commits_in_copy { [copy, current] } else { [current, copy] };
     replace_objects(store, namespace, objects, &source, &content).await?;
-    Ok(Recovery { source_version, version, released_pins })
+    raise_marker_version(store, namespace, version).await?;
+    Ok(Recovery { source_version, version, released_pins, cancelled_import_ids })
 }
 
 /// Stores `content`, which derives from `source`, in both objects. The swap of `first` competes with those of the

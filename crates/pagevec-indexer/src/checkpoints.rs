@@ -23,16 +23,29 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 pub struct Checkpoints {
     artifacts: Artifacts,
     import_id: u64,
+    recovery_version: u64,
     request_permits: Semaphore,
 }
 
 impl Checkpoints {
     pub fn new(artifacts: Artifacts, import_id: u64) -> Self {
-        Self { artifacts, import_id, request_permits: Semaphore::new(REQUEST_CONCURRENCY) }
+        Self {
+            artifacts,
+            import_id,
+            recovery_version: 0,
+            request_permits: Semaphore::new(REQUEST_CONCURRENCY),
+        }
+    }
+
+    /// Selects the checkpoints since a recovery. The others survive it, so they may derive only from the versions up to
+    /// the import's commit.
+    pub fn with_recovery_version(self, recovery_version: u64) -> Self {
+        Self { recovery_version, ..self }
     }
 
     fn format_key(&self, step_name: &str) -> String {
-        let nonce = FIRST_CHECKPOINT_NONCE | (xxhash_rust::xxh3::xxh3_64(step_name.as_bytes()) >> 2);
+        let hash = xxhash_rust::xxh3::xxh3_64_with_seed(step_name.as_bytes(), self.recovery_version);
+        let nonce = FIRST_CHECKPOINT_NONCE | (hash >> 2);
         self.artifacts.format_key(make_artifact_id(self.import_id, nonce), 0)
     }
 

@@ -295,7 +295,7 @@ impl Scheduler {
             if let Some(schema) = find_import(head, import_id).ok().and_then(|import| import.schema.clone()) {
                 input.schema = schema;
             }
-            self.spawn_job(JobKind::Import { import_id }, |job| {
+            self.spawn_job(JobKind::Import { import_id, recovery_version: commit.recovery_version }, |job| {
                 run_import(job, input, import_id, commit, cancellation).boxed()
             });
         }

@@ -90,6 +90,9 @@ pub struct ImportCommit {
     /// The last flushed version after `version`, which names the newest write set of the import.
     #[serde(default)]
     pub write_set_version: Option<u64>,
+    /// The version of the last recovery that has invalidated the checkpoints of the build, or 0.
+    #[serde(default)]
+    pub recovery_version: u64,
 }
 
 /// What an import does if the namespace has a row with one of its ids.

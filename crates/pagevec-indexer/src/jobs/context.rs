@@ -41,7 +41,7 @@ pub enum JobKind {
     Placement,
     Validation,
     SplitterRefit,
-    Import { import_id: u64 },
+    Import { import_id: u64, recovery_version: u64 },
 }
 
 /// What the jobs of all namespaces share.
@@ -97,9 +97,11 @@ impl JobFactory {
             JobKind::Compaction | JobKind::Placement | JobKind::Validation | JobKind::SplitterRefit => {
                 (ids.clone(), StepMode::Background)
             }
-            JobKind::Import { import_id } => (
+            JobKind::Import { import_id, recovery_version } => (
                 Arc::new(IdAllocator::for_import(import_id, environment)),
-                StepMode::Stored(Checkpoints::new(artifacts.clone(), import_id)),
+                StepMode::Stored(
+                    Checkpoints::new(artifacts.clone(), import_id).with_recovery_version(recovery_version),
+                ),
             ),
         };
         Job {

@@ -11,7 +11,7 @@ use pagevec_serving::state::find_import_commit;
 use rustc_hash::FxHashSet;
 
 use super::context::Job;
-use super::pending_conflicts::{SharedIds, format_step_name, list_earlier_imports};
+use super::pending_conflicts::{SharedIds, format_step_name, list_earlier_imports, open_shared_ids};
 use crate::delete_resolver::WriteStream;
 
 /// Ids in their shortest form.
@@ -93,7 +93,7 @@ impl ConflictCheck<'_> {
             Vec::from_iter(list_earlier_imports(&head, find_import_commit(&head, self.import_id)?))
         {
             let step_name = format_step_name(import_id);
-            if self.job.steps.has_checkpoint(&step_name).await? {
+            if open_shared_ids(self.job, self.import_id).has_result(&step_name).await? {
                 page_names.extend(self.read_shared_ids(&step_name).await?.page_names);
                 page_names.push(step_name);
             }
@@ -103,7 +103,8 @@ impl ConflictCheck<'_> {
 
     async fn read_shared_ids(&self, page_name: &str) -> Result<SharedIds> {
         let message = format!("checkpoint {page_name} of import {} is missing", self.import_id);
-        self.job.steps.run_once(page_name, async { Err(Error::new(ErrorCode::CorruptData, message)) }).await
+        let checkpoints = open_shared_ids(self.job, self.import_id);
+        checkpoints.run_once(page_name, async { Err(Error::new(ErrorCode::CorruptData, message)) }).await
     }
 
     /// Removes the [`SharedIds::deleted_ids`] of `page_names` from `ids`.

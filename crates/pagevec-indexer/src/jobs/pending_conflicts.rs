@@ -31,6 +31,11 @@ pub struct SharedIds {
     pub page_names: Vec<String>,
 }
 
+/// Returns the checkpoints that hold the [`SharedIds`] of `later_import_id`.
+pub fn open_shared_ids(job: &Job, later_import_id: u64) -> Checkpoints {
+    Checkpoints::new(job.term.open_artifacts(Priority::Background), later_import_id)
+}
+
 pub fn format_step_name(earlier_import_id: u64) -> String {
     format!("shared_ids/{earlier_import_id}")
 }
@@ -70,8 +75,7 @@ impl PendingConflictCheck<'_> {
         // An import between the two can replace a live row by one that a filter deletes, unless it is cancelled.
         let is_final = !has_filters
             || !list_committed_imports(head).any(|(_, commit)| versions.contains(&commit.version));
-        let checkpoints =
-            Checkpoints::new(self.job.term.open_artifacts(Priority::Background), self.later_import_id);
+        let checkpoints = open_shared_ids(self.job, self.later_import_id);
         let step_name = format_step_name(self.built_import_id);
         let (mut shared, mut page_rows, mut page_names) = (SharedIds::default(), 0..0, Vec::new());
         let mut batches = resolver.read_imported_ids(self.later_import_id, later_commit.part_count);

@@ -26,6 +26,7 @@ use super::fresh_read::{FreshRead, ReadDelay};
 use crate::indexer_notifier::IndexerNotifier;
 use crate::namespace::Namespace;
 use crate::state::{Head, HeadPair, ImportState, StoredHead, list_import_parts};
+use crate::write::reset_imports;
 
 /// The time for which a creation waits for the backfill of the markers, before it lists its own artifacts.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -58,6 +59,7 @@ pub async fn recover_head(
         name,
         accepts_data_loss,
         list_import_parts,
+        reset_imports,
     )
     .await?;
     request_rescan(store).await?;

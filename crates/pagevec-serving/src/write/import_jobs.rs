@@ -156,6 +156,7 @@ pub(super) fn commit_import(
         conflict_policy,
         is_additive: false,
         write_set_version: None,
+        recovery_version: 0,
     };
     *find_import_mut(head, job_id)? = ImportState { schema: Some(schema), commit: Some(commit), ..import };
     head.record_import_commit(job_id, part_count, conflict_policy == ConflictPolicy::Replace);
@@ -194,6 +195,26 @@ pub(super) fn commit_client_import(
         _ => return commit_import(head, job_id, part_count, conflict_policy, now_ms).map(drop),
     };
     Err(Error::new(ErrorCode::Conflict, format!("import {job_id} {problem}")))
+}
+
+/// Restarts the builds of the committed imports, whose checkpoints can derive from discarded versions. Removes the other
+/// imports, whose schema may not cover their stored parts, and returns their ids.
+pub(crate) fn reset_imports(head: &mut Head, now_ms: u64) -> Vec<u64> {
+    let mut cancelled_ids = Vec::new();
+    for job in &mut head.jobs {
+        match &mut job.kind {
+            JobKind::Import(ImportState { commit: Some(commit), .. }) => {
+                commit.recovery_version = head.version
+            }
+            JobKind::Import(_) => cancelled_ids.push(job.id),
+            _ => {}
+        }
+    }
+    for &job_id in &cancelled_ids {
+        head.jobs.retain(|job| job.id != job_id);
+        discard_import(head, now_ms);
+    }
+    cancelled_ids
 }
 
 /// Accounts for an import that has left `head` without being published.

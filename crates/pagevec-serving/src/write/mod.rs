@@ -23,6 +23,7 @@ pub use self::copy_jobs::{CopyChange, CopyChecker};
 pub use self::delete_matcher::DeleteMatcher;
 pub use self::idempotency::IdempotencyStore;
 pub use self::import_jobs::ImportRequest;
+pub(crate) use self::import_jobs::reset_imports;
 pub use self::import_reconciler::ImportReconciler;
 pub use self::operation::{Control, IndexChange};
 pub use self::pending_rows::find_common_attributes;

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use pagevec_catalog::{RecoveryError, format_head_copy_key, format_head_key, make_artifact_id};
-use pagevec_node::ErrorCode;
+use bytes::Bytes;
+use pagevec_catalog::{Recovery, RecoveryError, format_head_copy_key, format_head_key, make_artifact_id};
+use pagevec_node::{ErrorCode, ImportStatus};
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::{sleep, timeout};
 
@@ -393,5 +394,76 @@ fn recovery_refuses_a_committed_import_with_a_missing_object() {
             simulation.replace_object(&key, bytes);
         }
         simulation.recover_head(NAME, false).await.unwrap();
+    });
+}
+
+/// Recovers from `old_head` without a copy, and discards the later versions.
+async fn recover_old_head(simulation: &Simulation, old_head: Option<Bytes>) -> Recovery {
+    simulation.disable_model();
+    simulation.replace_object(&format_head_key(NAME), old_head);
+    simulation.replace_object(&format_head_copy_key(NAME), None);
+    simulation.recover_head(NAME, true).await.unwrap()
+}
+
+#[test]
+fn recovered_import_replaces_a_row_that_a_discarded_version_has_deleted() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..100).await;
+        let job_id =
+            upload_import(&simulation, &[&simulation.generate_upserts(SHAPE, 99..101).upserts]).await;
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        // The build waits for the flush of this write, which then includes the delete.
+        upsert_rows(&simulation, 0, 99..100).await;
+        simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+        let old_head = simulation.get_object(&format_head_key(NAME));
+        delete_rows(&simulation, 99..100).await;
+        let is_deletion = |_, access, _: &str| access == Access::Delete;
+        let failing_requests = Some((is_deletion as _, Duration::from_millis(30)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        INDEXERS.for_each(|index| simulation.restart_node(index));
+        let is_published = || simulation.get_head(NAME).find_import_version(job_id).is_some();
+        simulation.wait_until("the import is published", is_published).await;
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        sleep(Duration::from_secs(10)).await;
+
+        assert!(recover_old_head(&simulation, old_head).await.cancelled_import_ids.is_empty());
+        INDEXERS.for_each(|index| simulation.restart_node(index));
+        sleep(Duration::from_secs(300)).await;
+        let status = simulation.call_node(0, async move |node| node.get_import(NAME, job_id).await).await;
+        assert!(matches!(status, Ok(ImportStatus::Done { .. })), "{status:?}");
+        assert_eq!(request_count(&simulation, 0).await, Ok(101));
+    });
+}
+
+#[test]
+fn recovery_cancels_an_upload_only_if_it_may_discard_a_version() {
+    run_scenario(create_query_topology(), async |simulation| {
+        let job_id = simulation.begin_import(0, NAME, SHAPE).await.unwrap();
+        assert!(simulation.recover_head(NAME, true).await.unwrap().cancelled_import_ids.is_empty());
+        let old_head = simulation.get_object(&format_head_key(NAME));
+        let rows = simulation.generate_upserts(SHAPE, 0..4).upserts;
+        simulation.put_import_part(0, NAME, (job_id, 0), SHAPE, &rows).await.unwrap();
+        assert_eq!(recover_old_head(&simulation, old_head).await.cancelled_import_ids, [job_id]);
+        let status = simulation.call_node(0, async move |node| node.get_import(NAME, job_id).await).await;
+        assert_eq!(status.unwrap_err().code, ErrorCode::JobNotFound);
+    });
+}
+
+#[test]
+fn consecutive_recoveries_have_increasing_versions() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..4).await;
+        let mut version = simulation.recover_head(NAME, false).await.unwrap().version;
+        let mut old_heads = Vec::new();
+        for id in 0..3 {
+            delete_rows(&simulation, id..id + 1).await;
+            old_heads.push((simulation.get_object(&format_head_key(NAME)), 3 - id));
+        }
+        for (old_head, row_count) in old_heads {
+            let recovery = recover_old_head(&simulation, old_head).await;
+            assert!(recovery.version > version, "{recovery:?} follows version {version}");
+            assert_eq!(request_count(&simulation, 0).await, Ok(row_count));
+            version = recovery.version;
+        }
     });
 }

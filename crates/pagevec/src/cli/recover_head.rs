@@ -36,6 +36,12 @@ pub async fn run_recover_head(arguments: RecoverHeadArguments) -> anyhow::Result
             pin.version
         );
     }
+    for import_id in &recovery.cancelled_import_ids {
+        print_line!(
+            "{namespace}: cancelled import {import_id}, which is uncommitted in version {}",
+            recovery.source_version
+        );
+    }
     match recovery.source_version {
         0 => print_line!("{namespace}: deleted at version {}", recovery.version),
         source_version => {
