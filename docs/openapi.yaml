@@ -149,7 +149,16 @@ paths:
       summary: Start loading the namespace into memory
       x-access: read-only
       responses:
-        "202": {$ref: "#/components/responses/Status"}
+        "202":
+          description: The loading has started
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status]
+                properties:
+                  status: {type: string}
+                  message: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/_debug/recall:
     parameters: [$ref: "#/components/parameters/Namespace"]
@@ -237,6 +246,13 @@ paths:
                 properties:
                   import_id: {type: integer}
                   max_part_bytes: {type: integer, description: The decoded size up to which this node accepts any binary part}
+                  history:
+                    type: object
+                    description: What `pagevec import` needs to decide whether it requires `--confirm-reimport`
+                    properties:
+                      is_ambiguous: {type: boolean}
+                      unidentified_import_ms: {type: integer}
+                      may_have_deleted_import: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/imports/find:
     parameters: [$ref: "#/components/parameters/Namespace"]
@@ -330,7 +346,16 @@ paths:
           application/json:
             schema: {type: object, required: [upsert_rows], properties: {upsert_rows: {type: array, items: {type: object}}}}
       responses:
-        "200": {$ref: "#/components/responses/Status"}
+        "200":
+          description: The part is stored
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status]
+                properties:
+                  status: {type: string}
+                  row_count: {type: integer}
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/imports/{job_id}/commit:
     parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
@@ -504,7 +529,17 @@ paths:
               additionalProperties: false
               properties: {name: {type: string, pattern: "^(?![.]|deleted-)[A-Za-z0-9_.-]{1,64}$"}}
       responses:
-        "200": {$ref: "#/components/responses/Version"}
+        "200":
+          description: The version that the snapshot keeps
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, index_version]
+                properties:
+                  status: {const: OK}
+                  index_version: {type: integer}
+                  name: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/snapshots/{snapshot}:
     parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/Snapshot"]
@@ -534,7 +569,17 @@ paths:
       summary: Start to erase all deleted and overwritten rows
       x-access: admin
       responses:
-        "200": {$ref: "#/components/responses/Version"}
+        "200":
+          description: The purge has started
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status, index_version]
+                properties:
+                  status: {const: OK}
+                  index_version: {type: integer}
+                  message: {type: string}
         default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
@@ -567,7 +612,17 @@ paths:
       x-access: public
       security: []
       responses:
-        "200": {$ref: "#/components/responses/Status"}
+        "200":
+          description: The identity of the node and of its bucket
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [status]
+                properties:
+                  status: {type: string}
+                  node_id: {type: string}
+                  bucket_id: {type: string}
   /readyz:
     get:
       operationId: checkReadiness
@@ -611,7 +666,7 @@ components:
       description: Success
       content: {application/json: {schema: {type: object, required: [status], properties: {status: {type: string}}}}}
     Version:
-      description: The version that a new snapshot keeps, or else the one that committed the request
+      description: The version that committed the request
       content:
         application/json:
           schema: {type: object, required: [status, index_version], properties: {status: {const: OK}, index_version: {type: integer}}}

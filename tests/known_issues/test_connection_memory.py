@@ -2,6 +2,8 @@
 
 import contextlib
 import http.client
+import resource
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from local_cluster import SETUP_TIMEOUT_S, build_upserts, poll_condition
@@ -57,3 +59,28 @@ def test_connections_that_stall_in_small_bodies_stay_within_the_headroom(cluster
             raise StalledBodiesExceededHeadroom(
                 f"{connection_count} stalled connections hold {node.read_memory_mib() - initial_mib} MiB"
             )
+
+
+def test_slow_writes_that_hold_every_permit_do_not_block_a_query(cluster):
+    """The uploads progress until the query is answered, and the test fails before they complete."""
+    connection_count, step_count, step_bytes = 1024, 45, 2200
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    node = cluster.start_node("query")
+    node.write_rows(build_upserts([0], [[1, 2]]))
+    headers = {"content-type": "application/json", "content-length": "120000"}
+    query = b'{"aggregate_by": {"count": ["Count"]}}' + b" " * 60_000
+    with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as stack:
+        connections = []
+        for _ in range(connection_count):
+            connection = http.client.HTTPConnection("127.0.0.1", node.port, timeout=SETUP_TIMEOUT_S)
+            connections.append(stack.enter_context(contextlib.closing(connection)))
+            connection.request("POST", "/v2/namespaces/docs", b" " * 20_000, headers)
+        node.count_rows()
+        response = executor.submit(node.send_request, "POST", "/v2/namespaces/docs/query", query)
+        for _ in range(step_count):
+            for connection in connections:
+                connection.send(b" " * step_bytes)
+            if wait([response], timeout=0.5).done:
+                break
+        assert response.done(), "the query waits for the uploads"
+        assert response.result().status == 200

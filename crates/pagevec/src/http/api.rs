@@ -19,6 +19,8 @@ pub struct Api {
     pub bucket_id: String,
     pub keys: ApiKeys,
     pub body_reader: BodyReader,
+    /// Separate, so that slow uploads of writes cannot delay queries.
+    pub query_body_reader: BodyReader,
     pub codec_pool: CodecPool,
     pub metrics: PrometheusHandle,
     pub query_observer: QueryObserver,

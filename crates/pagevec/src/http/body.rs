@@ -34,10 +34,12 @@ fn check_body_size(description: &str, byte_count: usize, max_body_bytes: usize) 
         return Ok(());
     }
     let message = format!("the {description} exceeds the limit of {max_body_bytes} bytes");
-    Err(ApiError::new(Code::BodyTooLarge, message))
+    // Another node can have a greater limit.
+    Err(ApiError::new(Code::BodyTooLarge, message).restrict_to_attempt())
 }
 
 /// Receives the request bodies of one node.
+#[derive(Clone)]
 pub struct BodyReader {
     max_body_bytes: usize,
     memory_pool: Arc<MemoryPool>,
@@ -52,6 +54,11 @@ impl BodyReader {
     pub fn new(max_body_bytes: usize, memory_pool: Arc<MemoryPool>, pool: CodecPool) -> Self {
         let [small_body_limit, large_body_limit] = [MAX_UNRESERVED_BODY_COUNT; 2].map(ReceiveLimit::new);
         Self { max_body_bytes, memory_pool, pool, small_body_limit, large_body_limit }
+    }
+
+    /// Returns a reader with the same limits, whose small bodies never wait for those of this one.
+    pub fn with_separate_permits(&self) -> Self {
+        Self { small_body_limit: ReceiveLimit::new(MAX_UNRESERVED_BODY_COUNT), ..self.clone() }
     }
 
     /// Returns the size up to which a binary body, and its decoded form, are never refused as too large.

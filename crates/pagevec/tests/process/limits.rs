@@ -21,6 +21,16 @@ async fn post_encoded_body(api: &Api, encoding: &str, body: Vec<u8>) -> Reply {
 }
 
 #[tokio::test]
+async fn an_oversized_retry_does_not_deny_the_effect_of_an_attempt_on_another_node() {
+    let store = start_store();
+    let node = Node::start(&store, &["--max-body-size", "2MiB"]).await;
+    let padded = format!(r#"{{"deletes": [1]}}{}"#, " ".repeat(2 << 20));
+    let request = node.api.create_request(Method::POST, "/v2/namespaces/docs");
+    let reply = Reply::receive(request.header("x-stainless-retry-count", "1").body(padded)).await;
+    reply.expect_error(413, "outcome_unknown", "body_too_large");
+}
+
+#[tokio::test]
 async fn oversized_requests_are_refused() {
     let store = start_store();
     let node = Node::start(&store, &["--max-body-size", "2MiB"]).await;

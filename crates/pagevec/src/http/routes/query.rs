@@ -32,7 +32,7 @@ pub async fn query_namespace(
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
     let encoder = ResponseEncoder::new(request.headers());
-    let body = state.read_body(request).await?;
+    let body = state.query_body_reader.read_body(request).await?;
     // Taken after the body has arrived, so that a stalled client holds no permit.
     let permit = state.node.admit_query()?;
     let answer = pin!(async {
@@ -155,7 +155,7 @@ pub async fn measure_recall(
     request: Request,
 ) -> Result<Response, ApiError> {
     let encoder = ResponseEncoder::new(request.headers());
-    let body = state.read_body(request).await?;
+    let body = state.query_body_reader.read_body(request).await?;
     let permit = state.node.admit_query()?;
     let (recall, body_reservation) = body.parse(parse_recall).await?;
     let ParsedRecall { vector, query_count, top_k, filter, includes_ground_truth } = recall;
