@@ -6,8 +6,10 @@ use arrow_select::concat::concat_batches;
 use pagevec_index::Value;
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ParquetRecordBatchReaderBuilder};
-use parquet::basic::Type as PhysicalType;
+use parquet::basic::{Encoding, Type as PhysicalType};
 use parquet::column::page::{Page, PageReader};
+use parquet::column::reader::ColumnReaderImpl;
+use parquet::data_type::ByteArrayType;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{ColumnChunkMetaData, ParquetMetaData, RowGroupMetaData};
 use parquet::file::serialized_reader::SerializedPageReader;
@@ -27,7 +29,7 @@ pub fn read_batches(
         for &group_index in &read.group_indexes {
             let columns = footer.metadata().row_group(group_index).columns().iter().enumerate();
             for (_, column) in columns.filter(|(index, _)| projection.leaf_included(*index)) {
-                byte_count = byte_count.saturating_add(bound_dictionary_expansion(&source, column)?);
+                byte_count = byte_count.saturating_add(bound_text_expansion(&source, column)?);
             }
         }
         let reader = ParquetRecordBatchReaderBuilder::new_with_metadata(source.clone(), footer.clone())
@@ -49,8 +51,9 @@ pub fn read_batches(
     )
 }
 
-/// Returns an upper bound on the decoded strings of `column` if it has a dictionary and no size statistics, or else 0.
-fn bound_dictionary_expansion(
+/// Returns an upper bound on the decoded strings of `column` if it has no size statistics, and a dictionary or delta
+/// encoding. Otherwise it returns 0.
+fn bound_text_expansion(
     source: &ReadAheadSource,
     column: &ColumnChunkMetaData,
 ) -> Result<usize, ParquetError> {
@@ -59,8 +62,12 @@ fn bound_dictionary_expansion(
         return Ok(0);
     }
     let value_count = column.num_values().max(0) as usize;
-    let page =
-        SerializedPageReader::new(source.clone().into(), column, value_count, None)?.get_next_page()?;
+    let mut pages = SerializedPageReader::new(source.clone().into(), column, value_count, None)?;
+    if column.encodings().any(|encoding| encoding == Encoding::DELTA_BYTE_ARRAY) {
+        let reader = ColumnReaderImpl::new(column.column_descr_ptr(), Box::new(pages));
+        return Ok(find_max_length(reader)?.saturating_mul(value_count));
+    }
+    let page = pages.get_next_page()?;
     let Some(Page::DictionaryPage { buf: dictionary, .. }) = page else { return Ok(0) };
     let (mut entries, mut max_length) = (&dictionary[..], 0);
     while let Some((length, remainder)) = entries.split_first_chunk() {
@@ -68,6 +75,18 @@ fn bound_dictionary_expansion(
         (entries, max_length) = (remainder.get(length..).unwrap_or_default(), max_length.max(length));
     }
     Ok(max_length.saturating_mul(value_count))
+}
+
+/// Returns the length of the longest value of `reader`, of which it holds only a few rows at a time.
+fn find_max_length(mut reader: ColumnReaderImpl<ByteArrayType>) -> Result<usize, ParquetError> {
+    const BATCH_ROW_COUNT: usize = 64;
+    let (mut values, mut max_length) = (Vec::new(), 0);
+    while reader.read_records(BATCH_ROW_COUNT, Some(&mut Vec::new()), Some(&mut Vec::new()), &mut values)?.0
+        > 0
+    {
+        max_length = values.drain(..).map(|value| value.len()).fold(max_length, usize::max);
+    }
+    Ok(max_length)
 }
 
 /// Concatenates consecutive `batches` until they have `min_bytes`, as [`estimate_row_bytes`] counts them.

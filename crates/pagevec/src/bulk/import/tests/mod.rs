@@ -277,7 +277,6 @@ async fn dictionary_encoded_text_without_size_statistics_gives_parts_of_the_requ
 }
 
 #[tokio::test]
-#[should_panic(expected = "the part sizes differ from CHUNK_BYTES")]
 async fn delta_encoded_text_without_size_statistics_gives_parts_of_the_requested_size() {
     let builder = WriterProperties::builder().set_dictionary_enabled(false);
     assert_part_sizes_without_statistics(builder.set_encoding(parquet::basic::Encoding::DELTA_BYTE_ARRAY))
