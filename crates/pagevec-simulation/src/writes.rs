@@ -138,7 +138,8 @@ impl Simulation {
         match &result {
             Ok(version) => self.with_namespace(name, |namespace| {
                 let exists = |version| namespace.get_version(version).shape.is_some();
-                assert!(*version > first_version && exists(version - 1) && !exists(*version));
+                let had_content = exists(version - 1) || namespace.deletes_uploads(*version);
+                assert!(*version > first_version && had_content && !exists(*version));
             }),
             Err(error) if error.code == ErrorCode::OutcomeUnknown => {}
             Err(error) => {

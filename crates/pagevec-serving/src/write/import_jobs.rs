@@ -93,14 +93,18 @@ fn list_equal_imports(head: &Head, resume_key: u128) -> impl Iterator<Item = (u6
 
 /// Ends the other uploads with the resume key of `job_id`. A second publication would undo the writes after the first.
 fn supersede_equal_uploads(head: &mut Head, job_id: u64, now_ms: u64) -> Result<()> {
-    let Some(resume_key) = find_import(head, job_id)?.resume_key else { return Ok(()) };
+    supersede_uploads_with_key(head, find_import(head, job_id)?.resume_key, job_id, now_ms);
+    Ok(())
+}
+
+fn supersede_uploads_with_key(head: &mut Head, resume_key: Option<u128>, job_id: u64, now_ms: u64) {
+    let Some(resume_key) = resume_key else { return };
     let uploads =
         list_equal_imports(head, resume_key).filter(|(id, import)| *id != job_id && import.commit.is_none());
     for upload_id in Vec::from_iter(uploads.map(|(id, _)| id)) {
         head.record_superseded_import(upload_id, job_id);
         discard_import(head, now_ms);
     }
-    Ok(())
 }
 
 /// Fails if the schemas of the import `job_id` do not fit in `head`, even without the other uploads of its input.
@@ -125,7 +129,10 @@ pub(super) fn find_uploading_import(head: &mut Head, job_id: u64) -> Result<&mut
 }
 
 pub(super) fn begin_import(head: &mut Head, import: ImportState, now_ms: u64, limits: &Limits) -> Result<()> {
-    add_client_job(head, JobKind::Import(import), now_ms, limits)?;
+    add_client_job(head, JobKind::Import(import.clone()), now_ms, limits).or_else(|_| {
+        supersede_uploads_with_key(head, import.resume_key, head.version, now_ms);
+        add_client_job(head, JobKind::Import(import), now_ms, limits)
+    })?;
     admit_import_schemas(head, head.version, now_ms)
 }
 

@@ -42,9 +42,9 @@ pub enum RetentionChange {
 impl RetentionChange {
     /// Applies the change to `head`, whose version is already that of the swap.
     pub(super) fn apply(&self, name: &str, head: &mut Head, now_ms: u64, limits: &Limits) -> Result<()> {
-        // The snapshot of a deletion outlives its namespace.
-        if !matches!(self, Self::ReleaseSnapshot { .. } | Self::RestoreSnapshot { .. }) {
-            head.schema.as_ref().ok_or_else(|| create_missing_namespace_error(name))?;
+        let has_schema = head.schema.is_some();
+        if !has_schema {
+            self.check_missing_namespace(name, head)?;
         }
         head.is_provisional &= !matches!(self, Self::CreateSnapshot { .. } | Self::RestoreSnapshot { .. });
         match self {
@@ -53,7 +53,7 @@ impl RetentionChange {
                 let is_repeated =
                     head.deleted_at_ms.is_some_and(|time_ms| now_ms < time_ms + REPEATED_DELETION_WINDOW_MS);
                 delete_namespace(name, head, now_ms)?;
-                if *may_be_repetition && is_repeated {
+                if *may_be_repetition && is_repeated && has_schema {
                     add_deletion_snapshot(head, now_ms, now_ms + retention_ms);
                 }
             }
@@ -75,6 +75,25 @@ impl RetentionChange {
             Self::Purge => head.purge.requested_version = head.version,
         }
         Ok(())
+    }
+
+    /// Fails unless the change applies to `head`, which has no schema, but can hold the parts of a first import or a copy.
+    fn check_missing_namespace(&self, name: &str, head: &Head) -> Result<()> {
+        let imports = head.jobs.iter().filter(|job| matches!(job.kind, JobKind::Import(_)));
+        let import_ids = Vec::from_iter(imports.map(|job| job.id));
+        match self {
+            // The snapshot of a deletion outlives its namespace.
+            Self::ReleaseSnapshot { .. } | Self::RestoreSnapshot { .. } => Ok(()),
+            Self::DeleteNamespace { .. } if !import_ids.is_empty() => Ok(()),
+            Self::Purge if !import_ids.is_empty() => {
+                let message = format!(
+                    "namespace {name:?} has only the uploads of the uncommitted imports or copies {import_ids:?}; to \
+                     erase their rows, cancel them or delete the namespace"
+                );
+                Err(Error::new(ErrorCode::Conflict, message))
+            }
+            _ => Err(create_missing_namespace_error(name)),
+        }
     }
 }
 

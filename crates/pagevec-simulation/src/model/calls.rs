@@ -116,6 +116,14 @@ fn subtract_snapshots(head: &Head, other: &Head) -> impl Iterator<Item = String>
 }
 
 impl NamespaceModel {
+    /// Returns whether `version` is a deletion that has ended at least one import, and has left none.
+    pub fn deletes_uploads(&self, version: u64) -> bool {
+        let (base, head) = (self.retention.get_head(version - 1), self.retention.get_head(version));
+        let has_import =
+            |head: &Head| head.jobs.iter().any(|job| matches!(job.kind, pagevec_catalog::JobKind::Import(_)));
+        head.deleted_at_ms != base.deleted_at_ms && has_import(base) && !has_import(head)
+    }
+
     /// Returns the mutations other than writes and restores whose effect distinguishes `version` from its base.
     pub fn list_control_effects(&self, version: u64) -> Vec<Mutation> {
         let (base, head) = (self.retention.get_head(version - 1), self.retention.get_head(version));
@@ -128,7 +136,7 @@ impl NamespaceModel {
         let is_deleted = base.schema.is_some()
             && head.schema.is_none()
             && (!base.is_provisional || head.deleted_at_ms != base.deleted_at_ms);
-        effects.extend(is_deleted.then_some(Mutation::DeleteNamespace));
+        effects.extend((is_deleted || self.deletes_uploads(version)).then_some(Mutation::DeleteNamespace));
         for (_, copy) in list_copies(head).filter(|(id, _)| get_commit_version(head, *id) == Some(version)) {
             let mut mutations = self.calls.iter().map(|call| &call.mutation);
             let mutation = mutations

@@ -18,6 +18,7 @@ use super::protocol::PARQUET_SCHEMA_KEY;
 /// A tool that rewrites a file may copy its metadata, but it replaces the footer's `created_by`.
 pub const CREATED_BY: &str = concat!("pagevec version ", env!("CARGO_PKG_VERSION"));
 pub const INDEX_VERSION_KEY: &str = "pagevec.index_version";
+pub const SNAPSHOT_KEY: &str = "pagevec.snapshot";
 const FILE_NAME_KEY: &str = "pagevec.file_name";
 const CHECKSUM_KEY: &str = "pagevec.checksum";
 const CHECKSUM_PLACEHOLDER: &str = "????????????????????????????????";
@@ -124,6 +125,8 @@ pub struct FileManifest {
     /// `None` if the export is a single file.
     pub file_name: Option<ExportFileName>,
     pub row_count: i64,
+    /// The exported snapshot, if there is one and the file records it.
+    pub snapshot_name: Option<String>,
     /// XXH3-128 in hexadecimal, of every byte of the file except these digits.
     checksum: String,
 }
@@ -143,6 +146,7 @@ impl FileManifest {
         Some(Self {
             file_name: find_metadata(metadata, FILE_NAME_KEY).and_then(ExportFileName::parse_path),
             row_count: metadata.num_rows(),
+            snapshot_name: find_metadata(metadata, SNAPSHOT_KEY).map(str::to_owned),
             checksum: find_metadata(metadata, CHECKSUM_KEY)?.to_owned(),
         })
     }

@@ -1,5 +1,6 @@
 //! `pagevec import`, `pagevec export` and their routes against running nodes.
 
+mod abandoned_jobs;
 mod equal_commands;
 mod faults;
 mod listings;

@@ -21,7 +21,7 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
 
-use crate::bulk::manifest::{CREATED_BY, ExportFileName, FileManifest, INDEX_VERSION_KEY};
+use crate::bulk::manifest::{CREATED_BY, ExportFileName, FileManifest, INDEX_VERSION_KEY, SNAPSHOT_KEY};
 use crate::bulk::protocol::{ExportResponse, PARQUET_SCHEMA_KEY};
 
 /// Columns are encoded in slices, because the encoder needs several bytes of scratch memory per vector component.
@@ -43,6 +43,7 @@ pub fn create_parquet_file<W: Write + Send>(
     output: W,
     export: &ExportResponse,
     file_name: Option<&ExportFileName>,
+    snapshot_name: Option<&str>,
 ) -> anyhow::Result<(ParquetFile<W>, RowGroupEncoder)> {
     let schema = export.schema.parse_schema()?;
     let names = [ID_FIELD, VECTOR_FIELD].into_iter().chain(schema.attributes.keys().map(String::as_str));
@@ -56,6 +57,7 @@ pub fn create_parquet_file<W: Write + Send>(
         KeyValue::new(PARQUET_SCHEMA_KEY.to_owned(), serde_json::to_string(&export.schema)?),
         KeyValue::new(INDEX_VERSION_KEY.to_owned(), export.index_version.to_string()),
     ];
+    metadata.extend(snapshot_name.map(|name| KeyValue::new(SNAPSHOT_KEY.to_owned(), name.to_owned())));
     metadata.extend(FileManifest::create_entries(file_name));
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)

@@ -1,5 +1,6 @@
 //! `pagevec export`.
 
+mod completion;
 mod directory;
 mod encode;
 #[cfg(test)]
@@ -22,6 +23,7 @@ use pagevec_index::RowBatch;
 use reqwest::Method;
 use tempfile::NamedTempFile;
 
+use self::completion::Completion;
 use self::directory::{
     OutputDirectory, create_hidden_file, has_other_export, identify_local_output, publish_file,
 };
@@ -30,7 +32,7 @@ use super::bucket::split_bucket_url;
 use super::formats::read_manifest;
 use super::input::InputFile;
 use super::manifest::{ExportFileName, compute_checksum_patch};
-use super::node_pool::{CLEANUP_TIMEOUT, NodePool, TransferArguments, is_not_found};
+use super::node_pool::{CLEANUP_TIMEOUT, NodePool, TransferArguments, is_not_found, is_refusal};
 use super::progress::{PARTS_TEMPLATE, start_progress_bar};
 use super::protocol::{ExportId, ExportResponse, FindExportsResponse};
 use super::{run_blocking, run_until_stopped};
@@ -60,7 +62,7 @@ pub async fn run_export(arguments: ExportArguments) -> anyhow::Result<()> {
     let ExportArguments { output, snapshot, transfer, connection } = arguments;
     let start_time = Instant::now();
     let pool = NodePool::connect(&transfer).await?;
-    let (job, row_count) = if output.to_ascii_lowercase().ends_with(".parquet") {
+    let (version, row_count) = if output.to_ascii_lowercase().ends_with(".parquet") {
         ensure!(split_bucket_url(&output).is_none(), "{output}: the output in a bucket must be a directory");
         export_to_file(pool, &transfer, snapshot, output.clone().into()).await?
     } else {
@@ -68,9 +70,7 @@ pub async fn run_export(arguments: ExportArguments) -> anyhow::Result<()> {
             OutputDirectory::open(&output, &connection).with_context(|| format!("cannot open {output}"))?;
         export_to_directory(pool, &transfer, snapshot, &directory).await.context(output.clone())?
     };
-    job.progress.finish_and_clear();
-    job.pool.release_job(&job.path).await;
-    let (version, seconds) = (job.export.index_version, start_time.elapsed().as_secs_f64());
+    let seconds = start_time.elapsed().as_secs_f64();
     print_line!("wrote {row_count} rows of version {version} to {output} in {seconds:.1} s");
     Ok(())
 }
@@ -94,18 +94,21 @@ async fn release_abandoned_exports(
     Ok(())
 }
 
+/// Returns the exported version and its number of rows.
 async fn export_to_file(
     pool: NodePool,
     transfer: &TransferArguments,
     snapshot: Option<String>,
     path: PathBuf,
-) -> anyhow::Result<(ExportJob, usize)> {
+) -> anyhow::Result<(u64, usize)> {
     let (file, temporary_path) = create_hidden_file(&path, &path)?.into_parts();
     let (output_key, stop_signal) = (identify_local_output(&path)?, listen_for_stop()?.boxed().shared());
     let has_running_command = || has_other_export(&temporary_path, &path, &path);
     let cleanup = release_abandoned_exports(&pool, transfer, &output_key, has_running_command);
     run_until_stopped(stop_signal.clone(), cleanup).await?;
-    let job = ExportJob::open(pool, transfer, snapshot, (output_key, true), None, stop_signal).await?;
+    let job =
+        ExportJob::open(pool, transfer, snapshot, (output_key, true), has_running_command, None, stop_signal)
+            .await?;
     let outcome = run_until_stopped(job.stop_signal.clone(), async {
         let (file, row_count) = job.write_parts(0..job.export.part_count, None, file).await?;
         run_blocking(move || {
@@ -117,31 +120,39 @@ async fn export_to_file(
         .await
     })
     .await;
-    if outcome.is_err() {
-        job.pool.release_job(&job.path).await;
-    }
-    Ok((job, outcome?))
+    job.progress.finish_and_clear();
+    job.pool.release_job(&job.path).await;
+    Ok((job.export.index_version, outcome?))
 }
 
-/// The file names carry the job's id, so the files that exist are all the state that a resumed export needs.
+/// The file names carry the job's id, so the files that exist are all the state that a resumed export needs. Returns
+/// the exported version and its number of rows.
 async fn export_to_directory(
     pool: NodePool,
     transfer: &TransferArguments,
     snapshot: Option<String>,
     directory: &OutputDirectory,
-) -> anyhow::Result<(ExportJob, usize)> {
+) -> anyhow::Result<(u64, usize)> {
     const NOT_RESUMABLE: &str = "the directory is not empty, and its files are not from an unfinished export";
     let _lock = directory.lock_output().await?;
     let mut existing_files = directory.list_files().await?;
+    if let Some(completion) = Completion::find_record(directory, transfer, &snapshot, &existing_files).await?
+    {
+        eprint_line!("resuming: an interrupted command has already written all files");
+        return completion.finish_export(directory, &pool).await;
+    }
     let name_prefix = format!("{}-", transfer.namespace.trim_start_matches(['.', '_']));
     let parse_job_id = |name: &String| name.strip_prefix(&name_prefix)?.split('-').next()?.parse().ok();
     let job_id =
         existing_files.keys().next().map(|name| parse_job_id(name).context(NOT_RESUMABLE)).transpose()?;
     let (output, stop_signal) = ((directory.identify_output()?, false), listen_for_stop()?.boxed().shared());
-    let job = match ExportJob::open(pool, transfer, snapshot, output, job_id, stop_signal).await {
+    let job = match ExportJob::open(pool, transfer, snapshot, output, || false, job_id, stop_signal).await {
         Err(error) if job_id.is_some() && is_not_found(&error) => return Err(error.context(NOT_RESUMABLE)),
         job => job?,
     };
+    if job_id.is_some() {
+        job.check_resumed_snapshot(transfer, existing_files.values().flatten().cloned().collect()).await?;
+    }
     let ExportResponse { export_id, part_count, .. } = job.export;
     let file_count = part_count.div_ceil(PARTS_PER_FILE).max(1);
     let existing_count = existing_files.len();
@@ -203,7 +214,10 @@ async fn export_to_directory(
             "another program has added or removed files during the export; export to a directory of its own"
         );
     }
-    Ok((job, row_counts.iter().sum()))
+    job.progress.finish_and_clear();
+    Completion::new(&job, transfer, expected_names, row_counts.iter().sum())
+        .finish_export(directory, &job.pool)
+        .await
 }
 
 /// Checks that `file` is the undamaged file `expected_name`, and returns its row count. It blocks.
@@ -227,6 +241,7 @@ struct ExportJob {
     pool: NodePool,
     path: String,
     export: ExportResponse,
+    snapshot: Option<String>,
     concurrency: usize,
     progress: ProgressBar,
     stop_signal: StopSignal,
@@ -234,18 +249,29 @@ struct ExportJob {
 
 type StopSignal = Shared<BoxFuture<'static, ()>>;
 
-/// Posts `body` to `path`, and describes the new job. Releases it after a failure or `stop_signal`.
+/// Posts `body` to `path`, and describes the new job. Releases it after a failure or `stop_signal`, with
+/// `release_unknown_job` if no response has named it.
 async fn begin_export(
     pool: &NodePool,
     path: &str,
     body: serde_json::Value,
     stop_signal: &StopSignal,
+    release_unknown_job: impl Future<Output = anyhow::Result<()>>,
 ) -> anyhow::Result<ExportResponse> {
     // Without the key, each attempt whose response is lost would leave a job open.
     let request = pool.post_keyed_json(path, &body);
     // The release needs the job id, so the request outlasts a signal.
     let cleanup_deadline = stop_signal.clone().then(|()| tokio::time::sleep(CLEANUP_TIMEOUT));
-    let ExportId { export_id } = run_until_stopped(cleanup_deadline, request).await?;
+    let response = run_until_stopped(cleanup_deadline, request).await;
+    if response.as_ref().is_err_and(|error| !is_refusal(error)) {
+        let outcome = tokio::time::timeout(CLEANUP_TIMEOUT, release_unknown_job).await;
+        if let Err(error) = outcome.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+            eprint_line!(
+                "warning: an export may stay open until it expires or the command is repeated: {error:#}"
+            );
+        }
+    }
+    let ExportId { export_id } = response?;
     let job_path = format!("{path}/{export_id}");
     let outcome = run_until_stopped(stop_signal.clone(), pool.get_json(&job_path)).await;
     if outcome.is_err() {
@@ -262,6 +288,7 @@ impl ExportJob {
         transfer: &TransferArguments,
         snapshot: Option<String>,
         (output_key, shares_output): (String, bool),
+        has_running_command: impl FnOnce() -> bool,
         job_id: Option<u64>,
         stop_signal: StopSignal,
     ) -> anyhow::Result<Self> {
@@ -277,7 +304,8 @@ impl ExportJob {
                     "shares_output": shares_output,
                     "omit_description": true,
                 });
-                begin_export(&pool, &path, body, &stop_signal).await?
+                let cleanup = release_abandoned_exports(&pool, transfer, &output_key, has_running_command);
+                begin_export(&pool, &path, body, &stop_signal, cleanup).await?
             }
         };
         // An export of the current version pins the version before that of its job.
@@ -285,28 +313,45 @@ impl ExportJob {
             snapshot.is_some() || export.index_version + 1 >= export.export_id,
             "the directory has an unfinished export of a snapshot: pass --snapshot"
         );
-        if let Some(name) = snapshot.filter(|_| job_id.is_some()) {
-            let list_path = format!("{}/snapshots", transfer.format_namespace_path());
-            let list: serde_json::Value =
-                run_until_stopped(stop_signal.clone(), pool.get_json(&list_path)).await?;
-            let mut snapshots = list["snapshots"].as_array().into_iter().flatten();
-            ensure!(
-                snapshots
-                    .any(|snapshot| snapshot["name"] == name
-                        && snapshot["index_version"] == export.index_version),
-                "the directory has an unfinished export of version {}, which is not snapshot {name:?}",
-                export.index_version
-            );
-        }
         let progress = start_progress_bar("exporting", PARTS_TEMPLATE, export.part_count.into());
         Ok(Self {
             pool,
             path: format!("{path}/{}", export.export_id),
             export,
+            snapshot,
             concurrency: transfer.concurrency.get(),
             progress,
             stop_signal,
         })
+    }
+
+    /// Fails unless the resumed job exports the requested snapshot. If that was released, one of `files` must name it.
+    async fn check_resumed_snapshot(
+        &self,
+        transfer: &TransferArguments,
+        files: Vec<InputFile>,
+    ) -> anyhow::Result<()> {
+        let Some(name) = &self.snapshot else { return Ok(()) };
+        let list_path = format!("{}/snapshots", transfer.format_namespace_path());
+        let list: serde_json::Value =
+            run_until_stopped(self.stop_signal.clone(), self.pool.get_json(&list_path)).await?;
+        let mut snapshots = list["snapshots"].as_array().into_iter().flatten();
+        let is_match = match snapshots.find(|snapshot| snapshot["name"] == *name) {
+            Some(snapshot) => snapshot["index_version"] == self.export.index_version,
+            None => {
+                let find_name =
+                    move || Ok(files.iter().find_map(|file| read_manifest(file).ok()??.snapshot_name));
+                run_until_stopped(self.stop_signal.clone(), run_blocking(find_name)).await? == self.snapshot
+            }
+        };
+        ensure!(
+            is_match,
+            "the directory has an unfinished export of version {}, which is not snapshot {name:?}; to abandon it, \
+             remove its files and send DELETE {}",
+            self.export.index_version,
+            self.path
+        );
+        Ok(())
     }
 
     /// Writes `parts` to `output` as one Parquet file. Returns the output and the number of rows.
@@ -316,7 +361,8 @@ impl ExportJob {
         file_name: Option<&ExportFileName>,
         output: W,
     ) -> anyhow::Result<(W, usize)> {
-        let (mut file, encoder) = create_parquet_file(output, &self.export, file_name)?;
+        let (mut file, encoder) =
+            create_parquet_file(output, &self.export, file_name, self.snapshot.as_deref())?;
         let encoder = Arc::new(encoder);
         let row_groups = futures::stream::iter(parts).map(async |part_index| {
             let path = format!("{}/parts/{part_index}", self.path);

@@ -10,7 +10,7 @@ fn a_change_to_any_byte_of_an_exported_file_is_detected() {
     });
     let name = ExportFileName { export_name: "docs-3".into(), file_number: 1, file_count: 1 };
     let (mut file, encoder) =
-        create_parquet_file(Vec::new(), &serde_json::from_value(export).unwrap(), Some(&name)).unwrap();
+        create_parquet_file(Vec::new(), &serde_json::from_value(export).unwrap(), Some(&name), None).unwrap();
     let mut rows = RowBatch::default();
     // The footer's statistics repeat this value, which equals the placeholder of the checksum.
     let attributes = [("title", "?".repeat(32).as_str().into())].into_iter().collect();
