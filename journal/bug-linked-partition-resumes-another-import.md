@@ -8,9 +8,11 @@
 
 **Fix.** It sends such keys as `legacy_resume_keys`, which select no import of a current command.
 
-**Limit.** They still select an import of formats 1 to 4, whose head does not record which kind of key it has. Ignoring those would
-repeat an interrupted import. The expected failure is `a_link_with_another_partition_value_does_not_resume_an_import_of_format_3`.
+They still select an import of formats 1 to 4, whose head does not record which kind of key it has. Ignoring those would
+repeat an interrupted import. So if a link adds a value, the command fails without `--confirm-reimport`. Importing
+again unasked would undo a delete during the upload.
 
-**Cost.** One more optional request field.
+**Cost.** One more optional request field. Repeating such an import through its original link exits with 1, although it is complete.
 
-**Test.** `a_link_with_another_partition_value_does_not_resume_the_import_of_its_target`.
+**Test.** `a_link_with_another_partition_value_does_not_resume_the_import_of_its_target`,
+`a_link_with_another_partition_value_does_not_resume_an_import_of_format_3`.

@@ -58,6 +58,11 @@ pub struct ImportHistory {
     /// See [`may_have_deleted_import`].
     #[serde(default)]
     pub may_have_deleted_import: bool,
+    /// Whether only a legacy resume key has selected the import.
+    #[serde(default)]
+    pub has_legacy_key: bool,
+    /// The wall-clock time of the node.
+    pub node_time_ms: Option<u64>,
 }
 
 /// Accepts the parts of imports, and commits them.
@@ -126,13 +131,13 @@ impl ImportService {
     }
 
     /// Returns the job id of an import with one of `resume_keys` that is committed and not acknowledged. One of
-    /// `legacy_keys` selects such an import only if no client awaits it.
+    /// `legacy_keys` selects such an import only if no client awaits it, and the second value tells whether one did.
     pub async fn find_committed_import(
         &self,
         name: &str,
         resume_keys: &[u128],
         legacy_keys: &[u128],
-    ) -> Result<Option<u64>> {
+    ) -> Result<Option<(u64, bool)>> {
         if resume_keys.is_empty() && legacy_keys.is_empty() {
             return Ok(None);
         }
@@ -148,7 +153,8 @@ impl ImportService {
                 || head.unacknowledged_imports.iter().any(|import| import.id == id && import.is_awaited)
         };
         let legacy_id = legacy_keys.iter().filter_map(find_job_id).find(|&id| !is_awaited(id));
-        Ok(resume_keys.iter().find_map(find_job_id).or(legacy_id))
+        let exact_id = resume_keys.iter().find_map(find_job_id);
+        Ok(exact_id.or(legacy_id).map(|job_id| (job_id, exact_id.is_none())))
     }
 
     /// Returns what the head leaves open about earlier imports of the input of `job_id`, for a client that has been
@@ -165,6 +171,8 @@ impl ImportService {
             may_have_finished_client: head.may_have_finished_client(job_id, join_version),
             unidentified_import_ms: head.find_unidentified_import_ms(),
             may_have_deleted_import: may_have_deleted_import(&head),
+            has_legacy_key: false,
+            node_time_ms: Some(self.catalog.store.get_environment().get_unix_time_ms()),
         })
     }
 

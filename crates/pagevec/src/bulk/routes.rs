@@ -8,7 +8,8 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use pagevec_index::RowBatch;
 use pagevec_node::{
-    Control, Error, ErrorCode, ExportDescription, ImportRequest, ImportStatus, MemoryReservation,
+    Control, Error, ErrorCode, ExportDescription, ImportHistory, ImportRequest, ImportStatus,
+    MemoryReservation,
 };
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
@@ -85,11 +86,11 @@ async fn begin_import(
     let service = state.node.get_import_service();
     let earlier_keys: Vec<_> = earlier_resume_keys.into_iter().map(hash_key).collect();
     let legacy_keys: Vec<_> = legacy_resume_keys.into_iter().map(hash_key).collect();
-    let (import_id, join_version) =
-        match service.find_committed_import(&namespace, &earlier_keys, &legacy_keys).await? {
-            Some(import_id) => service.record_resumed_import(&namespace, import_id, identity).await?,
-            None => service.join_import(&namespace, request, identity).await?,
-        };
+    let committed_import = service.find_committed_import(&namespace, &earlier_keys, &legacy_keys).await?;
+    let (import_id, join_version) = match committed_import {
+        Some((import_id, _)) => service.record_resumed_import(&namespace, import_id, identity).await?,
+        None => service.join_import(&namespace, request, identity).await?,
+    };
     let join_version = first_joined_id.unwrap_or(join_version);
     let max_part_bytes = get_max_part_bytes(&state);
     let history = match resume_published {
@@ -104,6 +105,8 @@ async fn begin_import(
         )?),
         false => None,
     };
+    let has_legacy_key = committed_import == Some((import_id, true));
+    let history = history.map(|history| ImportHistory { has_legacy_key, ..history });
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
     Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes, history })))
 }
@@ -122,8 +125,8 @@ async fn find_committed_import(
     let (FindImportRequest { resume_keys }, _reservation) =
         state.read_body(request).await?.parse(parse_json).await?;
     let keys = Vec::from_iter(resume_keys.into_iter().map(hash_key));
-    let import_id = state.node.get_import_service().find_committed_import(&namespace, &keys, &[]).await?;
-    Ok(Json(json!({"import_id": import_id})))
+    let import = state.node.get_import_service().find_committed_import(&namespace, &keys, &[]).await?;
+    Ok(Json(json!({"import_id": import.map(|(import_id, _)| import_id)})))
 }
 
 fn hash_key(key: String) -> u128 {

@@ -2,7 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
@@ -57,6 +57,8 @@ pub struct ImportJob {
     /// Whether the job is shared only with commands that divide the rows in the same way.
     has_part_layout: bool,
     pub history: ImportHistory,
+    /// An upper bound on how far the clock of this machine is ahead of that of the node.
+    pub clock_lead_ms: u64,
     /// Why the import may replace no row, and the remedy. `None` if it may.
     pub conflict_advice: Option<&'static str>,
     /// Whether the command may repeat an import whose resume key is lost.
@@ -91,6 +93,7 @@ impl ImportJob {
         // A retry must get the job of the first attempt, even if an equal command has finished it meanwhile.
         let BeginImportResponse { import_id, max_part_bytes, history } =
             pool.post_keyed_json(&imports_path, &request).await?;
+        let (history, now_ms) = (history.unwrap_or_default(), UNIX_EPOCH.elapsed()?.as_millis() as u64);
         let path = format!("{imports_path}/{import_id}");
         // Any node can get any part.
         let states = pool.get_json_from_each_node(&path).await;
@@ -108,7 +111,8 @@ impl ImportJob {
             initial_schema,
             max_part_bytes,
             has_part_layout: part_layout == Some(max_part_bytes as u64),
-            history: history.unwrap_or_default(),
+            history,
+            clock_lead_ms: history.node_time_ms.map_or(0, |node_time_ms| now_ms.saturating_sub(node_time_ms)),
             conflict_advice: None,
             may_be_repetition: false,
         })

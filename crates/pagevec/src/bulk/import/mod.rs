@@ -26,12 +26,13 @@ use std::time::Instant;
 use anyhow::{Context, anyhow, bail, ensure};
 use futures::{StreamExt, TryStreamExt};
 use pagevec_index::Schema;
-use pagevec_node::ConflictPolicy;
+use pagevec_node::{ConflictPolicy, ImportHistory};
 use serde_json::{Value as Json, json};
 
 use self::commit_logs::find_log_mismatch;
 use self::files::{remove_markers, resolve_files};
 use self::job::{ImportJob, PartMismatch};
+use self::partitions::has_linked_values;
 use self::parts::{PartStream, read_parts};
 use self::resume_keys::{PossibleKeys, compute_resume_key, list_possible_keys};
 #[cfg(feature = "test-support")]
@@ -135,6 +136,22 @@ async fn explain_refusal(
     anyhow!("{}{details}\n{warning}", summary.split_once("; ").map_or(summary, |(cause, _)| cause))
 }
 
+/// Returns why the committed import with `history` cannot count as that of this command, if it cannot.
+fn find_ambiguity(
+    history: &ImportHistory,
+    files: &[InputFile],
+    confirms_reimport: bool,
+) -> Option<&'static str> {
+    if history.is_ambiguous {
+        Some("the namespace has changed since an equal import")
+    } else if history.has_legacy_key && files.iter().any(has_linked_values) {
+        Some("an equal import may lack the name=value directories of the symbolic links")
+    } else {
+        (confirms_reimport && history.may_have_finished_client)
+            .then_some("an equal command may have finished")
+    }
+}
+
 /// Begins or resumes the import, and returns once it is committed.
 async fn upload_files(
     arguments: &ImportArguments,
@@ -179,16 +196,16 @@ async fn upload_files(
     };
     let mut job = begin_job().await?;
     // Each of the keys can have such an import.
-    while job.history.is_ambiguous || arguments.confirm_reimport && job.history.may_have_finished_client {
-        ensure!(
-            arguments.confirm_reimport,
-            "nothing was imported: the namespace has changed since an equal import\n{REIMPORT_ADVICE}"
-        );
+    while let Some(cause) = find_ambiguity(&job.history, files, arguments.confirm_reimport) {
+        ensure!(arguments.confirm_reimport, "nothing was imported: {cause}\n{REIMPORT_ADVICE}");
+        job.wait_until_published().await?;
         job.release_resume_key().await?;
         job = begin_job().await?;
     }
     // Formats 1 to 3 have discarded the key of a published import. A repetition of one would replace its rows.
-    let is_older = |file: &InputFile| file.modified_at_ms < job.history.unidentified_import_ms;
+    let is_older = |file: &InputFile| {
+        file.modified_at_ms.saturating_sub(job.clock_lead_ms) < job.history.unidentified_import_ms
+    };
     job.may_be_repetition = files.iter().all(is_older) && !arguments.confirm_reimport;
     if job.may_be_repetition && !first_part.has_implicit_ids {
         job.conflict_advice = Some(REIMPORT_ADVICE);

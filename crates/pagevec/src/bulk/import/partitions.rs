@@ -31,10 +31,30 @@ fn list_pairs(path: &str) -> Vec<(&str, &str)> {
     pairs.filter(|(name, _)| !name.is_empty()).collect()
 }
 
-/// Returns the share of `file` in [`Partitions::noncanonical_values`], for the directories whose name `is_used`.
-pub fn format_noncanonical_values(file: &InputFile, is_used: impl Fn(&str) -> bool) -> String {
+/// Removes each directory of `path` that a later `..` leaves.
+fn remove_parent_components(path: &str) -> String {
+    let mut components = Vec::new();
+    for component in path.split('/') {
+        match component {
+            "" | "." => {}
+            ".." => drop(components.pop()),
+            _ => components.push(component),
+        }
+    }
+    components.join("/")
+}
+
+/// Returns whether the path of `file` has a `name=value` directory that its canonical form lacks.
+pub fn has_linked_values(file: &InputFile) -> bool {
+    let canonical_pairs = list_pairs(&file.revision);
+    list_pairs(&remove_parent_components(&file.name)).iter().any(|pair| !canonical_pairs.contains(pair))
+}
+
+/// Returns the share of `file` under `path` in [`Partitions::noncanonical_values`], for the directories whose name
+/// `is_used`.
+pub fn format_noncanonical_values(file: &InputFile, path: &str, is_used: impl Fn(&str) -> bool) -> String {
     // The revision starts with the canonical path.
-    let [pairs, canonical_pairs] = [&*file.name, &file.revision].map(|path| {
+    let [pairs, canonical_pairs] = [path, &file.revision].map(|path| {
         let mut pairs = list_pairs(path);
         pairs.retain(|(name, _)| is_used(&percent_decode_str(name).decode_utf8_lossy()));
         pairs
@@ -45,8 +65,10 @@ pub fn format_noncanonical_values(file: &InputFile, is_used: impl Fn(&str) -> bo
 impl Partitions {
     /// A column in `stored_names` is read from the file, with its nulls, and not from its path.
     pub fn add_file(&mut self, file: &InputFile, stored_names: &ColumnNames) -> anyhow::Result<()> {
-        let (path, pairs) = (&file.name, list_pairs(&file.name));
-        self.noncanonical_values += &format_noncanonical_values(file, |name| !stored_names.contains(name));
+        let direct_path = remove_parent_components(&file.name);
+        let (path, pairs) = (&file.name, list_pairs(&direct_path));
+        self.noncanonical_values +=
+            &format_noncanonical_values(file, &direct_path, |name| !stored_names.contains(name));
         let decode_text = |text| {
             let decoded = percent_decode_str(text).decode_utf8().map(String::from);
             decoded.with_context(|| format!("{path}: the percent-encoded text {text:?} is not UTF-8"))

@@ -53,7 +53,9 @@ pub fn list_possible_keys(arguments: &ImportArguments, listed_files: &[InputFile
         keys.exact_keys.insert(hash_input(
             &flags,
             &files,
-            &String::from_iter(files.iter().map(|file| format_noncanonical_values(file, |_| true))),
+            &String::from_iter(
+                files.iter().map(|file| format_noncanonical_values(file, &file.name, |_| true)),
+            ),
         ));
         // Format 1 listed each directory of a bucket in key order.
         let mut files_in_key_order = files.clone();

@@ -460,7 +460,6 @@ async fn publish_earlier_import(api: &Api, directory: &Path, files: &[(&str, &st
 }
 
 #[tokio::test]
-#[should_panic(expected = "the partition value of the link is not imported")]
 async fn a_link_with_another_partition_value_does_not_resume_an_import_of_format_3() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &[]).await;
@@ -468,7 +467,9 @@ async fn a_link_with_another_partition_value_does_not_resume_an_import_of_format
     std::fs::create_dir(&target).unwrap();
     std::os::unix::fs::symlink(&target, &link).unwrap();
     publish_earlier_import(&node.api, &target, &[("rows.csv", "id,vector\n1,[1]")]).await;
-    expect_success(&mut create_import(&node.api, link)).await;
+    let mut command = create_import(&node.api, link);
+    assert!(expect_failure(&mut command).await.contains("symbolic links"));
+    expect_success(command.arg("--confirm-reimport")).await;
     let rows = list_rows(&node.api, "docs").await;
     assert_eq!(rows[0]["privilege"], "yes", "the partition value of the link is not imported");
 }

@@ -311,3 +311,32 @@ async fn the_content_of_skipped_local_names_does_not_fail_an_import() {
     std::os::unix::fs::symlink("missing", root.join("link.csv")).unwrap();
     assert!(expect_failure(&mut command).await.contains("link.csv"));
 }
+
+#[tokio::test]
+async fn a_directory_that_the_path_leaves_gives_no_attribute() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, root) = (Node::start(&store, &[]).await, directory.path().join("matter=7"));
+    std::fs::create_dir_all(root.join("privileged=no")).unwrap();
+    std::fs::write(root.join("rows.csv"), "id,vector\n1,[1]\n").unwrap();
+    expect_success(&mut create_bulk_command(
+        "import",
+        &node.api,
+        "docs",
+        root.join("privileged=no/./../rows.csv"),
+    ))
+    .await;
+    let rows = list_rows(&node.api, "docs").await;
+    assert_eq!((&rows[0]["matter"], &rows[0]["privileged"]), (&json!(7), &Json::Null));
+}
+
+#[tokio::test]
+#[should_panic(expected = "empty path segment")]
+async fn a_skipped_key_with_a_doubled_slash_does_not_fail_an_import() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    for key in ["input/rows.csv", "input/_logs//1.txt"] {
+        put_object(&store.get_endpoint(), key, "id,vector\n1,[1]\n".into()).await;
+    }
+    let mut command = create_bulk_command("import", &node.api, "docs", "s3://pagevec/input/");
+    expect_success(allow_bucket_access(&mut command, &store)).await;
+}

@@ -163,3 +163,40 @@ async fn repeating_an_import_of_format_3_is_refused_after_a_filter_delete_of_a_p
         "may have been deleted",
     );
 }
+
+/// Repeats an import that format 3 has published 10 s after its file was written. The arguments say how far the clocks
+/// of the file system and of the command are ahead of the node, and the modification time of the status time.
+async fn repeat_import_with_skew(file_system_lead_ms: u64, command_lead_ms: u64, modification_lead_ms: u64) {
+    let cluster = UpgradedCluster::start_with_deletes(&[1]).await;
+    let path = cluster
+        .write_rows(&[1, 2], SystemTime::now() + std::time::Duration::from_millis(modification_lead_ms));
+    let import_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - file_system_lead_ms + 10_000;
+    let proxy = start_proxy(&cluster.node.api, move |request| async move {
+        if !request.path.ends_with("/imports") {
+            return request.forward().await;
+        }
+        let (status, body) = request.forward().await;
+        let mut response: Json = serde_json::from_slice(&body).unwrap();
+        let history = &mut response["history"];
+        history["unidentified_import_ms"] = import_ms.into();
+        history["node_time_ms"] =
+            history["node_time_ms"].as_u64().map(|time_ms| time_ms - command_lead_ms).into();
+        (status, response.to_string().into())
+    })
+    .await;
+    let output =
+        create_bulk_command("import", &proxy, "docs", path).arg("--no-discovery").output().await.unwrap();
+    assert_eq!(cluster.list_ids().await, [2], "the deleted row is back");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--confirm-reimport"), "{output:?}");
+}
+
+#[tokio::test]
+async fn a_skewed_command_or_modification_time_does_not_hide_the_repetition_of_an_import_of_format_3() {
+    tokio::join!(repeat_import_with_skew(3_600_000, 3_600_000, 0), repeat_import_with_skew(0, 0, 3_600_000));
+}
+
+#[tokio::test]
+#[should_panic(expected = "the deleted row is back")]
+async fn a_skewed_file_server_does_not_hide_the_repetition_of_an_import_of_format_3() {
+    repeat_import_with_skew(3_600_000, 0, 0).await;
+}
