@@ -4,9 +4,11 @@
 
 **Symptom.** Six nodes of 400 KB load 38 segments for an import. Each later flush of 2,000 rows and its compactions cause 1,700 to 4,200 loads, at 48 to 67% of the capacity.
 
-**Probable cause.** Over 90% are background loads, and no client query runs. A segment of an unpublished index may evict no first replica of the published one. If it has no room,
-each search of the recall check loads it again.
+**Cause.** The indexer's searches need segments whose run or code width is not in the node's current manifest. Such a segment may evict no replica, so without free memory
+each search loads it again. In a trace at 48% of the capacity, second replicas took 18 to 67% of the memory of the nodes with the most loads.
+The searched index was probably one that a concurrent change of the code width had already replaced.
 
-**Not fixed.** Keeping it would evict the segments of running queries. Running the searches of a check together, segment by segment, is untried.
+**Failed attempt.** Letting those loads evict any replica gave 88 loads instead of 1,698 at 48% of the capacity, and 235 at 62%, but still 1,029 at 67%. It also evicts the segments
+of running queries. Untried: restarting a check after a change of the width, and running its searches together, segment by segment.
 
 **Test.** `growth_to_the_capacity_loads_each_segment_a_few_times` is expected to fail.
