@@ -11,13 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::source::{Size, Source};
 use crate::step_runner::{StepMode, StepRunner};
-use crate::worker::{SampleRequest, TrainBasis};
+use crate::worker::{SampleRequest, TrainBasis, choose_sampled_sources};
 
 /// A new basis is trained once the namespace has grown by this factor.
 const RETRAINING_FACTOR: u64 = 32;
 /// A flush trains a basis only if it has one row in this many, because the sample takes long to read.
 const MAX_ROWS_PER_FLUSHED_ROW: u64 = 4;
-const MAX_SAMPLED_RUN_COUNT: usize = 64;
 /// Near-duplicates that are one in this many rows of a sample determine half of the components of its median.
 const ROWS_PER_TOLERATED_DELETE: u64 = 3;
 
@@ -100,9 +99,8 @@ impl BasisSelector {
             if added_row_count == 0 {
                 sample.sources.clear();
             }
-            let run_indexes =
-                (0..index.tops.len()).step_by(index.tops.len().div_ceil(MAX_SAMPLED_RUN_COUNT).max(1));
-            sample.sources.extend(run_indexes.map(|run_index| Source::from_run(index, run_index)));
+            sample.sources.extend((0..index.tops.len()).map(|run_index| Source::from_run(index, run_index)));
+            sample.sources = choose_sampled_sources(&sample.sources, Basis::MAX_SAMPLE_ROW_COUNT as u64);
             let metric = index.view.get_metric();
             if let Some((basis, duplicate_fraction)) =
                 steps.call_worker(|header| TrainBasis { header, sample: sample.clone(), metric }).await?

@@ -22,7 +22,9 @@ pub use self::deduplicate::{
 };
 pub use self::partition::{LeafSources, PartitionRows, RegionTree};
 pub use self::scan::ScanRows;
-pub use self::train::{MIN_SAMPLE_ROW_COUNT, RefitSplitter, SampleRequest, TrainBasis, TrainPartitioner};
+pub use self::train::{
+    MIN_SAMPLE_ROW_COUNT, RefitSplitter, SampleRequest, TrainBasis, TrainPartitioner, choose_sampled_sources,
+};
 
 pub fn register_worker(cluster: &Cluster, worker: Worker) {
     let worker = &Arc::new(worker);

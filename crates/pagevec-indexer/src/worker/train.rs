@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use pagevec_catalog::{ArtifactId, Region};
 use pagevec_cluster::Rpc;
-use pagevec_error::{ErrorCode, Result};
+use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::build::Splitter;
 use pagevec_index::{Basis, Metric};
 use pagevec_serving::Artifacts;
@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::context::{StepHeader, Worker};
 use super::distinct_vectors::select_distinct_vectors;
-use crate::source::{Size, Source, SourceReader, group_sources};
+use crate::source::{Encoding, Size, Source, SourceReader, group_sources};
 
 const SAMPLE_ROWS_PER_CHILD: u64 = 512;
 pub const MIN_SAMPLE_ROW_COUNT: u64 = 32_768;
@@ -125,7 +125,7 @@ pub async fn refit_splitter(worker: Arc<Worker>, request: RefitSplitter) -> Resu
     let RefitSplitter { header, splitter_id, samples } = request;
     let (artifacts, mut centers) = (worker.open_artifacts(&header), BTreeMap::new());
     let splitter: Arc<Splitter> = match artifacts.read_sealed(splitter_id, 0).await {
-        Err(error) if error.is_corrupt() || error.code == ErrorCode::VersionRetired => return Ok(None),
+        Err(error) if is_object_lost(&error) => return Ok(None),
         result => Arc::new(result?),
     };
     for (child, request @ SampleRequest { dimension, .. }) in samples {
@@ -155,7 +155,7 @@ async fn draw_sample(
     let sample_count =
         max_row_count.min((budget.memory_bytes as f64 * SAMPLE_MEMORY_FRACTION) as u64 / row_bytes);
     let chunks = group_sources(
-        choose_sampled_sources(sources.iter().flat_map(Source::split).collect(), sample_count),
+        choose_sampled_sources(&sources, sample_count),
         max_chunk_bytes.min(budget.memory_bytes / 16),
     );
     let estimate_chunk_bytes =
@@ -165,11 +165,49 @@ async fn draw_sample(
     Ok((sample_vectors(&worker.reader, &artifacts, chunks, dimension, sample_count).await?, memory))
 }
 
-/// Returns evenly spaced `sources` with at least `sample_count` rows.
-fn choose_sampled_sources(sources: Vec<Source>, sample_count: u64) -> Vec<Source> {
-    let row_count = Size::from_sources(&sources).row_count;
-    let stride = (sources.len() as u64 / MIN_SAMPLE_EXTENT_COUNT).min(row_count / sample_count.max(1)).max(1);
-    sources.into_iter().step_by(stride as usize).collect()
+/// Returns extents of `sources` that are evenly spaced over their rows. They have at least `sample_count` rows, and
+/// [`MIN_SAMPLE_EXTENT_COUNT`] times those of the largest extent, or else all rows.
+pub fn choose_sampled_sources(sources: &[Source], sample_count: u64) -> Vec<Source> {
+    let list_parts = || sources.iter().flat_map(Source::split);
+    let max_part_row_count = list_parts().map(|part| part.size.row_count).max().unwrap_or(0);
+    let min_row_count = sample_count.max(MIN_SAMPLE_EXTENT_COUNT * max_part_row_count).max(1);
+    let stride = (Size::from_sources(sources).row_count / min_row_count).max(1);
+    let (mut chosen_parts, mut chosen_row_count, mut seen_row_count) = (Vec::new(), 0, 0);
+    for part @ Source { size, .. } in list_parts() {
+        if chosen_row_count * stride <= seen_row_count {
+            chosen_row_count += size.row_count;
+            chosen_parts.push(part);
+        }
+        seen_row_count += size.row_count;
+    }
+    chosen_parts
+}
+
+/// Returns the vectors of `chunk`, without those of lost or damaged runs. A job samples runs that it does not rewrite.
+async fn read_intact_vectors(
+    reader: &SourceReader,
+    artifacts: &Artifacts,
+    chunk: Vec<Source>,
+    dimension: usize,
+) -> Result<Vec<f32>> {
+    match reader.read_rows(artifacts, chunk.clone(), dimension).await {
+        Err(error) if is_object_lost(&error) => {}
+        result => return Ok(result?.vectors),
+    }
+    let mut vectors = Vec::with_capacity(Size::from_sources(&chunk).row_count as usize * dimension);
+    for source @ Source { encoding, .. } in chunk {
+        match reader.read_rows(artifacts, vec![source], dimension).await {
+            Err(error) if encoding == Encoding::Records && is_object_lost(&error) => {
+                tracing::warn!(%error, namespace = %artifacts.namespace, "a sample omits an unreadable object");
+            }
+            result => vectors.extend(result?.vectors),
+        }
+    }
+    Ok(vectors)
+}
+
+fn is_object_lost(error: &Error) -> bool {
+    error.is_corrupt() || error.code == ErrorCode::VersionRetired
 }
 
 /// Returns at most `sample_count` vectors, evenly spaced over `chunks`.
@@ -184,7 +222,7 @@ async fn sample_vectors(
     let mut sample = Vec::with_capacity(sample_count.min(row_count) as usize * dimension);
     let mut seen_count = 0;
     for chunk in chunks {
-        for vector in reader.read_rows(artifacts, chunk, dimension).await?.vectors.chunks(dimension) {
+        for vector in read_intact_vectors(reader, artifacts, chunk, dimension).await?.chunks(dimension) {
             seen_count += 1;
             let target_count = (seen_count * sample_count).div_ceil(row_count).min(sample_count);
             if ((sample.len() / dimension) as u64) < target_count {

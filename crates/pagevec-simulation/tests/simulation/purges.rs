@@ -327,6 +327,70 @@ fn basis_loses_the_mean_of_purged_copies_that_are_a_minority_beside_equal_rows()
     });
 }
 
+/// The copies are under a third of all rows, so their purge keeps the basis that their import has trained.
+#[test]
+fn basis_of_hundreds_of_runs_is_not_centered_on_a_minority_of_imported_copies() {
+    let mut topology = Topology::default();
+    (topology.indexer.max_run_row_count, topology.indexer.min_basis_row_count) = (20, 16);
+    run_scenario(topology, async |simulation| {
+        let (write, vector, norm) = generate_noisy_copies(&simulation, 4900, 1200);
+        for ids in [1200..1350, 1350..4900, 0..1200] {
+            let rows = write.upserts.range(ids).map(|(id, row)| (*id, row.clone())).collect();
+            let job_id = simulation.begin_import(0, NAME, BASIS_SHAPE).await.unwrap();
+            simulation.put_import_part(1, NAME, (job_id, 0), BASIS_SHAPE, &rows).await.unwrap();
+            simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+            simulation.wait_until_settled(NAME).await;
+        }
+        simulation.write(0, NAME, BASIS_SHAPE, Write::from_deletes(0..1200)).await.unwrap();
+        wait_for_erasure(&simulation, simulation.purge_namespace(0, NAME).await.unwrap()).await;
+        assert_eq!(simulation.get_event_count("trained basis"), 2);
+        let distance = measure_basis_distance(&simulation, &vector) / norm;
+        // A quarter of a sample moves its median to about 0.5, and half of it to under 0.1.
+        assert!(distance > 0.35, "a basis is {distance} of its norm from the deleted vector");
+    });
+}
+
+#[test]
+fn purge_refits_a_splitter_although_a_run_without_deletes_is_lost() {
+    for bytes in [None, Some("not a run".into())] {
+        let mut topology = Topology::default();
+        (topology.indexer.max_region_child_count, topology.indexer.max_probe_count) = (4, 1);
+        run_scenario(topology, async |simulation| {
+            simulation.write(0, NAME, SHAPE, generate_marker_rows(&simulation, 0..2000, 7..8)).await.unwrap();
+            simulation.wait_until_settled(NAME).await;
+            delete_rows(&simulation, 10..25).await;
+            simulation.wait_until_settled(NAME).await;
+            // The recall check of the next flush shows which runs the only validation query reads.
+            let read_keys = Arc::new(parking_lot::Mutex::new(Vec::new()));
+            let shared_keys = read_keys.clone();
+            drop(simulation.intercept(move |node, access, key| {
+                shared_keys
+                    .lock()
+                    .extend((INDEXERS.contains(&node) && access == Access::Get).then(|| key.to_owned()));
+                false
+            }));
+            delete_rows(&simulation, 7..8).await;
+            simulation.wait_until_settled(NAME).await;
+            let runs = read_manifest(&simulation).runs;
+            let purged_runs = runs.iter().filter(|run| run.deletes.get_oldest_version().is_some());
+            let regions = Vec::from_iter(purged_runs.map(|run| &run.region));
+            let siblings = runs.iter().filter(|run| {
+                !regions.contains(&&run.region) && regions.iter().any(|region| region[0] == run.region[0])
+            });
+            let mut keys = siblings.map(|run| format_part_key(NAME, run.id, 0));
+            let key = keys.find(|key| !read_keys.lock().contains(key)).unwrap();
+            // The model rejects a version with a lost object.
+            simulation.disable_model();
+            simulation.replace_object(&key, bytes.clone());
+            let version = simulation.purge_namespace(0, NAME).await.unwrap();
+            sleep(Duration::from_secs(60)).await;
+            let description = simulation.call_node(2, async |node| node.describe_namespace(NAME).await);
+            assert_eq!(description.await.unwrap().purge.erased_through_version, version);
+            assert!(read_keys.lock().contains(&key) && !contains_marker(&simulation));
+        });
+    }
+}
+
 #[test]
 fn no_run_inherits_the_basis_of_a_cancelled_import() {
     let mut topology = Topology::default();
