@@ -5,6 +5,7 @@
 //! grace period only spares running readers a restart.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, Stream, TryStreamExt, stream};
@@ -13,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::creation_markers::read_marker_version;
 use crate::head_store::check_exclusive_directories;
-use crate::keys::{list_artifact_directories, parse_artifact_id};
+use crate::keys::{PREFIX_COUNT, list_artifact_directories, parse_artifact_id};
 use crate::{ArtifactId, Retained, format_part_key, get_epoch, make_artifact_id};
 
 /// A listing that a request waits for is repeated after this time, with the longer timeouts of background work.
@@ -165,6 +166,37 @@ impl GarbageCollector {
         }
         let has_undecided_log = get_epoch(max_id) > retained.version;
         Ok(ListingStatistics { kept_count, has_undecided_log, proven_version })
+    }
+
+    /// Like [`Self::list_garbage`], but fails unless the listing shows the empty artifact `sentinel_id`, which has a part
+    /// in each directory meanwhile. That id must be unused, and not in `retained`.
+    pub async fn list_garbage_with_sentinels(
+        &mut self,
+        store: &Store,
+        namespace: &str,
+        retained: &Retained,
+        is_in_progress: impl Fn(ArtifactId) -> bool,
+        sentinel_id: ArtifactId,
+    ) -> Result<ListingStatistics, StoreError> {
+        let keys = Vec::from_iter(
+            (0..PREFIX_COUNT as u32).map(|part| format_part_key(namespace, sentinel_id, part)),
+        );
+        store.put_empty_objects(keys.clone(), Priority::Background).await?;
+        let listed_count = &AtomicU64::new(0);
+        let is_kept = move |id| {
+            listed_count.fetch_add((id == sentinel_id).into(), Ordering::Relaxed);
+            id == sentinel_id || is_in_progress(id)
+        };
+        let result = self.list_garbage(store, namespace, retained, is_kept).await;
+        store.delete(keys).await?;
+        match (result?, listed_count.load(Ordering::Relaxed)) {
+            (listing, PREFIX_COUNT..) => Ok(listing),
+            (_, count) => Err(StoreError::Unavailable {
+                message: format!(
+                    "a listing of namespace {namespace} shows only {count} of {PREFIX_COUNT} new objects"
+                ),
+            }),
+        }
     }
 
     /// Returns the retirement time of each artifact that is not deleted yet.

@@ -17,6 +17,7 @@ use pagevec_serving::state::{Head, HeadPair, Manifest};
 use pagevec_storage::Priority;
 use tokio::time::Instant;
 
+use crate::artifact_ids::IdAllocator;
 use crate::config::IndexerConfig;
 use crate::purge::find_erased_version;
 use crate::term::Term;
@@ -28,6 +29,8 @@ const PASSES_PER_LISTING: u32 = 40;
 const LISTINGS_PER_ERASURE_DEADLINE: u32 = 8;
 /// Listings of a large namespace are at least this far apart for each of its objects.
 const LISTING_INTERVAL_PER_OBJECT: Duration = Duration::from_millis(1);
+/// No job of a term reaches this number.
+const SENTINEL_JOB_NUMBER: u32 = i32::MAX as u32;
 
 /// Returns the wall-clock time of the listing that the head's fields of these names schedule.
 pub fn find_listing_time(
@@ -78,6 +81,12 @@ struct PassState {
     deleted_count: usize,
 }
 
+enum ListingKind {
+    Plain,
+    /// A purge or the erasure deadline relies on it, so it must show an object in each directory.
+    Verified,
+}
+
 /// The progress of a listing, and of the deletion of all garbage that it finds.
 enum FullCollection {
     Requested,
@@ -89,6 +98,7 @@ enum FullCollection {
 pub struct GcSchedule {
     term: Arc<Term>,
     grace: Duration,
+    erasure_delay_ms: u64,
     pass_interval: Duration,
     listing_interval: Duration,
     /// `None` while a pass runs.
@@ -123,6 +133,7 @@ impl GcSchedule {
         Self {
             term,
             grace: config.gc_grace,
+            erasure_delay_ms: config.get_erasure_delay_ms(),
             pass_interval,
             listing_interval,
             state: Some(PassState::default()),
@@ -261,8 +272,13 @@ impl GcSchedule {
             self.full_collection = Some(FullCollection::Listing);
         }
         let term = self.term.clone();
+        let now_ms = term.catalog.store.get_environment().get_unix_time_ms();
+        let proves_erasure = matches!(self.full_collection, Some(FullCollection::Listing))
+            || head.discarded_at_ms.is_some_and(|time_ms| time_ms + self.erasure_delay_ms <= now_ms);
+        let listing_kind =
+            should_list.then_some(if proves_erasure { ListingKind::Verified } else { ListingKind::Plain });
         Some(async move {
-            let result = state.run_pass(&term, grace, retained, should_list, is_in_progress).await;
+            let result = state.run_pass(&term, grace, retained, listing_kind, is_in_progress).await;
             if let Err(error) = &result {
                 tracing::warn!(%error, namespace = %term.namespace.name, "garbage collection failed and is tried again");
                 metrics::counter!("pagevec_maintenance_failures_total").increment(1);
@@ -305,7 +321,7 @@ impl PassState {
         term: &Term,
         grace: Duration,
         mut retained: Retained,
-        should_list: bool,
+        listing_kind: Option<ListingKind>,
         is_in_progress: impl Fn(ArtifactId) -> bool,
     ) -> Result<Option<ListingStatistics>> {
         let (store, name) = (&term.catalog.store, &term.namespace.name);
@@ -314,8 +330,19 @@ impl PassState {
         // The epoch of an import has its parts, and the log objects of the swaps that lost to its registration.
         self.job_versions.extend(retained.get_job_ids().iter().map(|&job_id| (job_id, job_id - 1)));
         let mut listing = None;
-        if should_list {
-            let statistics = self.collector.list_garbage(store, name, &retained, is_in_progress).await?;
+        if let Some(kind) = listing_kind {
+            let statistics = match kind {
+                ListingKind::Plain => {
+                    self.collector.list_garbage(store, name, &retained, is_in_progress).await?
+                }
+                ListingKind::Verified => {
+                    let id = IdAllocator::for_job(term.id, SENTINEL_JOB_NUMBER, store.get_environment())
+                        .allocate_id();
+                    self.collector
+                        .list_garbage_with_sentinels(store, name, &retained, is_in_progress, id)
+                        .await?
+                }
+            };
             term.namespace.observe_published_version(statistics.proven_version);
             listing = Some(statistics);
         }

@@ -355,19 +355,25 @@ async fn one_listing_that_omits_a_directory_does_not_truncate_an_import() {
 
 #[tokio::test]
 async fn a_purge_deletes_a_flushed_log_object_that_listings_omit() {
-    purge_unlisted_object(false).await;
+    purge_unlisted_object(false, None).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "the purged row is still stored")]
 async fn a_purge_deletes_an_uncommitted_upload_that_listings_omit() {
-    purge_unlisted_object(true).await;
+    purge_unlisted_object(true, None).await;
 }
 
-/// Purges a row while listings omit its log object, or an uncommitted copy of that object if `is_orphan` is set.
-async fn purge_unlisted_object(is_orphan: bool) {
+#[tokio::test]
+async fn a_purge_waits_while_the_listings_of_a_directory_are_empty() {
+    purge_unlisted_object(true, Some(6)).await;
+}
+
+/// Purges a row while listings omit its log object, or an uncommitted copy of that object if `is_orphan` is set. With
+/// `empty_listing_count`, that many listings of its directory are empty instead, and later ones are complete.
+async fn purge_unlisted_object(is_orphan: bool, empty_listing_count: Option<u32>) {
     let (store, log_path) = (start_store(), Arc::new(OnceLock::new()));
-    let hidden_path = log_path.clone();
+    let (hidden_path, listing_count) = (log_path.clone(), Arc::new(AtomicU32::new(0)));
     let hide_log_object = move |request: Request| async move {
         if request.head.method == Method::PUT
             && request.target.contains("/n-docs/")
@@ -382,9 +388,17 @@ async fn purge_unlisted_object(is_orphan: bool) {
                 .await
                 .expect_success();
         }
-        match hidden_path.get().filter(|_| request.target.contains("list-type")) {
-            Some(path) => omit_listed_keys(&request, path.rsplit('/').next().unwrap()).await,
-            None => request.forward_to_store().await,
+        let Some(path) = hidden_path.get().filter(|_| request.target.contains("list-type")) else {
+            return request.forward_to_store().await;
+        };
+        let (name, response) = (path.rsplit('/').next().unwrap(), request.forward_to_store().await);
+        match empty_listing_count {
+            _ if !String::from_utf8_lossy(response.body()).contains(name) => response,
+            None => omit_listed_keys(&request, name).await,
+            Some(count) if listing_count.fetch_add(1, Ordering::SeqCst) < count => {
+                omit_listed_keys(&request, "").await
+            }
+            Some(_) => response,
         }
     };
     let node = Node::spawn(start_gateway(&store, hide_log_object).await.args(["--gc-grace", "3s"])).await;
