@@ -45,6 +45,11 @@ impl NeighborList {
         &self.rows
     }
 
+    /// Returns the distance beyond which it accepts no row.
+    pub fn get_radius(&self) -> f32 {
+        self.radius
+    }
+
     /// Returns whether removals have left the `row_count` nearest of the remaining rows in the list.
     pub fn has_nearest(&self, row_count: usize) -> bool {
         self.rows.len() >= row_count || self.radius.is_infinite()

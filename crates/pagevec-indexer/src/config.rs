@@ -38,7 +38,7 @@ pub struct IndexerConfig {
     /// Bytes of older runs that a job reads for the ground truth of new validation queries before its recall check.
     /// More are left to a validation job.
     pub ground_truth_scan_bytes: u64,
-    /// Time after which the recall check of a flush does no more than it must. A validation job does the rest.
+    /// Time after which the recall check of a flush measures only stored rows. A validation job does the rest.
     pub flush_check_timeout: Duration,
     /// Deleted positions of a run that stay in the manifest before they move to a bitmap object. They are
     /// also sent with each subquery. `journal/large-manifests.md` has the trade-off against PUTs.

@@ -23,6 +23,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MAX_BACKGROUND_TRIAL_COUNT: usize = 4;
 /// A job whose rebase has taken this long releases the lock for a flush.
 const PREEMPTION_DELAY: Duration = Duration::from_millis(500);
+/// Each preemption of a job doubles its delay up to this, so that frequent flushes cannot starve a slow rebase.
+const MAX_PREEMPTION_DELAY: Duration = Duration::from_secs(8);
 
 /// Identifies a job to the publisher.
 #[derive(Clone, Copy)]
@@ -114,26 +116,31 @@ impl Publisher {
     ) -> Result<()> {
         let _permit = if ticket.is_flush { None } else { Some(self.trial_permits.acquire().await) };
         let environment = self.term.catalog.store.get_environment();
+        let mut preemption_delay = PREEMPTION_DELAY;
         loop {
             let run_trial = || async {
                 let base = self.pin_base(ticket).await?;
                 Box::pin(Trial::measure_edit(builder, &base, resolve_edit(base.clone()).await?)).await
             };
             let trial = retry_transient(environment, RETRY_DELAY, run_trial).await?;
-            let publish_trial = || async {
+            let (trial, resolve_edit) = (&trial, &resolve_edit);
+            let publish_trial = |preemption_delay| async move {
                 if self.published.lock().manifest_id != trial.base_manifest_id {
                     resolve_edit(self.pin_base(ticket).await?).await?;
                 }
                 let _guards = self.exclude_publications(ticket.is_flush).await;
                 let span = tracing::debug_span!("publication_lock");
-                Box::pin(self.swap_index(ticket, &trial, &resolve_edit)).instrument(span).await
+                Box::pin(self.swap_index(ticket, trial, resolve_edit, preemption_delay))
+                    .instrument(span)
+                    .await
             };
             loop {
-                match retry_transient(environment, RETRY_DELAY, publish_trial).await? {
+                match retry_transient(environment, RETRY_DELAY, || publish_trial(preemption_delay)).await? {
                     SwapOutcome::Published => return Ok(()),
                     SwapOutcome::Preempted => environment.count_event_if(true, "preempted publication"),
                     SwapOutcome::Outdated => break environment.count_event_if(true, "repeated trial"),
                 }
+                preemption_delay = MAX_PREEMPTION_DELAY.min(2 * preemption_delay);
             }
         }
     }
@@ -144,6 +151,7 @@ impl Publisher {
         ticket: JobTicket,
         trial: &Trial<'_>,
         resolve_edit: impl Fn(Base) -> F,
+        preemption_delay: Duration,
     ) -> Result<SwapOutcome> {
         let serial_start = Instant::now();
         let base = self.create_base(ticket, self.term.confirm_snapshot().await?)?;
@@ -155,7 +163,7 @@ impl Publisher {
             None => tokio::select! {
                 biased;
                 candidate = rebase_edit => candidate?,
-                () = self.wait_for_preemption() => return Ok(SwapOutcome::Preempted),
+                () = self.wait_for_preemption(preemption_delay) => return Ok(SwapOutcome::Preempted),
             },
             candidate => candidate,
         };
@@ -175,8 +183,8 @@ impl Publisher {
         Ok(SwapOutcome::Published)
     }
 
-    async fn wait_for_preemption(&self) {
-        tokio::time::sleep(PREEMPTION_DELAY).await;
+    async fn wait_for_preemption(&self, delay: Duration) {
+        tokio::time::sleep(delay).await;
         self.is_flush_waiting.subscribe().wait_for(|&is_waiting| is_waiting).await.ok();
     }
 

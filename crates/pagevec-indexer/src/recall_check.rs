@@ -28,7 +28,7 @@ const LARGE_EFFORT_STEP: u8 = 4;
 const MIN_MISS_REDUCTION: f64 = 0.05;
 /// Queries run in batches of this size, until the mean is decisive.
 const BATCH_QUERY_COUNT: usize = 64;
-/// Queries that run at once. So many are measured even after the deadline, as in the smallest namespaces.
+/// Queries that run at once.
 pub const CONCURRENT_QUERY_COUNT: usize = 16;
 /// An id range matches this many of the known neighbors of an exclusion query, and so about 9% of all rows.
 const RANGE_NEIGHBOR_COUNT: usize = 2 * RECALL_DEPTH;
@@ -124,8 +124,6 @@ pub struct RecallReport {
     pub settings: SearchSettings,
     /// The scope that was completed by the deadline.
     pub scope: CheckScope,
-    /// Whether the deadline ended the measurement of stored rows before their mean was decisive.
-    pub has_small_sample: bool,
     /// The recall of stored rows, and the number of queries behind it. `None` only for an index without rows.
     pub recall: Option<f64>,
     pub query_count: usize,
@@ -141,7 +139,7 @@ pub struct RecallCheck<'a, S> {
     pub queries: &'a [ValidationQuery],
     /// The live rows of the index.
     pub row_count: u64,
-    /// From this time on, the check ends as soon as enough stored rows have passed.
+    /// From this time on, only stored rows are measured.
     pub deadline: Option<Instant>,
 }
 
@@ -194,7 +192,6 @@ impl<S: Searcher> RecallCheck<'_, S> {
         Ok(RecallReport {
             settings,
             scope,
-            has_small_sample: rows.is_small,
             recall,
             query_count,
             mean_query_recall,
@@ -204,43 +201,27 @@ impl<S: Searcher> RecallCheck<'_, S> {
         })
     }
 
-    /// Measures at most one batch of stored rows at `effort`, and stops after the first round with the minimum recall.
-    /// Returns the recall and the number of queries, or `None` if they do not show the required recall.
+    /// Measures stored rows at `effort`, without raising it. Returns the recall and the number of queries, or `None` if
+    /// they do not show the required recall.
     pub async fn confirm_recall(&self, effort: u8) -> Result<Option<(f64, usize)>> {
-        let settings = SearchSettings { effort, boost: EffortBoost::default() };
-        let queries = self.queries.iter().filter(|query| query.class == QueryClass::Row);
-        let (queries, mut measurement) =
-            (Vec::from_iter(queries.take(BATCH_QUERY_COUNT)), Measurement::default());
-        for round in queries.chunks(CONCURRENT_QUERY_COUNT) {
-            let searches: Vec<_> =
-                round.iter().map(|query| self.run_query(query, FilterKind::Unfiltered, settings)).collect();
-            try_join_all(searches).await?.into_iter().for_each(|answer| measurement.add_answer(answer));
-            if !measurement.is_below(ROW_LIMITS.minimum) {
-                break;
-            }
-        }
+        let measurement = self.measure_rows(effort, REQUIRED_RECALL).await?;
         let recall = measurement.compute_mean().filter(|&recall| recall >= REQUIRED_RECALL);
         Ok(recall.map(|recall| (recall, measurement.samples.len())))
     }
 
     /// Stored rows run without the boost, so the effort holds whatever the boost becomes.
-    async fn measure_rows(
-        &self,
-        effort: u8,
-        threshold: f64,
-        deadline: Option<Instant>,
-    ) -> Result<Measurement> {
+    async fn measure_rows(&self, effort: u8, threshold: f64) -> Result<Measurement> {
         let settings = SearchSettings { effort, boost: EffortBoost::default() };
-        self.measure_class((QueryClass::Row, FilterKind::Unfiltered), settings, threshold, deadline).await
+        self.measure_class((QueryClass::Row, FilterKind::Unfiltered), settings, threshold).await
     }
 
     async fn raise_effort(&self, mut effort: u8, scope: CheckScope) -> Result<(u8, Measurement)> {
         let (mut minimum, threshold) = ROW_LIMITS.get_initial_limits(scope);
-        let mut measurement = self.measure_rows(effort, threshold, self.deadline).await?;
-        while !measurement.is_small && measurement.needs_more_effort(minimum) && effort < MAX_EFFORT {
+        let mut measurement = self.measure_rows(effort, threshold).await?;
+        while measurement.needs_more_effort(minimum) && effort < MAX_EFFORT {
             let step = if measurement.is_below(LARGE_STEP_RECALL) { LARGE_EFFORT_STEP } else { 1 };
             (effort, minimum) = ((effort + step).min(MAX_EFFORT), ROW_LIMITS.target);
-            measurement = self.measure_rows(effort, minimum, self.deadline).await?;
+            measurement = self.measure_rows(effort, minimum).await?;
         }
         measurement.require_recall(self.row_count, effort)?;
         Ok((effort, measurement))
@@ -249,7 +230,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
     /// Keeps `measurement` that of `effort`, also if it is cancelled.
     async fn lower_effort(&self, effort: &mut u8, measurement: &mut Measurement) -> Result<()> {
         while *effort > DEFAULT_EFFORT {
-            let lower = self.measure_rows(*effort - 1, ROW_LIMITS.target, None).await?;
+            let lower = self.measure_rows(*effort - 1, ROW_LIMITS.target).await?;
             if lower.is_below(ROW_LIMITS.target) || lower.has_own_row_misses() {
                 break;
             }
@@ -273,7 +254,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
         let mut previous_attempt = None;
         loop {
             let measurements =
-                try_join_all(kinds.map(|kind| self.measure_class(kind, *settings, threshold, None))).await?;
+                try_join_all(kinds.map(|kind| self.measure_class(kind, *settings, threshold))).await?;
             let mut failures = measurements.iter().filter(|measurement| measurement.is_below(minimum));
             let recalls = [0, 1].map(|index| measurements[index].compute_mean());
             let lowest_recall = recalls.into_iter().flatten().fold(1.0, f64::min);
@@ -300,15 +281,13 @@ impl<S: Searcher> RecallCheck<'_, S> {
         }
     }
 
-    /// Runs as many queries of `class` as it takes to tell their mean recall from `threshold`. After `deadline`, a
-    /// smaller sample suffices if it has the minimum recall of stored rows. The sample is always a prefix of the
-    /// queries, so that it does not favor the fast ones.
+    /// Runs as many queries of `class` as it takes to tell their mean recall from `threshold`. The sample is always a
+    /// prefix of the queries, so that it does not favor the fast ones.
     async fn measure_class(
         &self,
         (class, filter_kind): QueryKind,
         settings: SearchSettings,
         threshold: f64,
-        deadline: Option<Instant>,
     ) -> Result<Measurement> {
         let queries: Vec<_> = self.queries.iter().filter(|query| query.class == class).collect();
         let mut measurement = Measurement::default();
@@ -316,19 +295,10 @@ impl<S: Searcher> RecallCheck<'_, S> {
             let searches: Vec<_> =
                 batch.iter().map(|query| self.run_query(query, filter_kind, settings)).collect();
             let mut answers = stream::iter(searches).buffered(CONCURRENT_QUERY_COUNT);
-            while !measurement.is_small {
-                let may_stop = measurement.samples.len() >= CONCURRENT_QUERY_COUNT
-                    && !measurement.is_below(ROW_LIMITS.minimum);
-                match run_until_deadline(deadline.filter(|_| may_stop), answers.try_next())
-                    .await
-                    .transpose()?
-                {
-                    Some(Some(answer)) => measurement.add_answer(answer),
-                    Some(None) => break,
-                    None => measurement.is_small = true,
-                }
+            while let Some(answer) = answers.try_next().await? {
+                measurement.add_answer(answer);
             }
-            if measurement.is_small || measurement.is_decisive(threshold) {
+            if measurement.is_decisive(threshold) {
                 break;
             }
         }

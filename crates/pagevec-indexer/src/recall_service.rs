@@ -172,6 +172,10 @@ impl RecallService {
         )
         .await?;
         set.remove_rows(|id| snapshot.log.masks(id));
+        let unsearched_numbers = set.list_unsearched_numbers();
+        for query in set.queries.iter_mut().filter(|query| unsearched_numbers.contains(query.number)) {
+            query.exact.neighbors = NeighborList::new(top_k);
+        }
         let row_queries = set.queries.into_iter().filter(|query| query.class == QueryClass::Row);
         let mut queries: Vec<_> = row_queries.take(sample_count).map(|query| query.exact).collect();
         if queries.len() < sample_count {

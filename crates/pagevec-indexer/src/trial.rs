@@ -1,6 +1,6 @@
 //! A job's edit is loaded and measured on the index of that moment, outside the publisher's lock. If other measured
 //! edits are published first, the rebase reuses the settings, the ground truth and the shards, and confirms the recall
-//! with a bounded sample.
+//! of stored rows.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -160,7 +160,7 @@ impl<'a> Trial<'a> {
             return Ok(None);
         }
         let mut candidate = self.outcome.create_candidate(builder, snapshot, resolved, index, stored_set);
-        // A confirmation stops at its first good round, so it is reported only if it is below the trial's recall.
+        // The publication reports the lower of the two recalls.
         let publication = &mut candidate.change.publication;
         let (recall, query_count) = confirmation.unzip();
         if recall < self.outcome.report.recall {
@@ -182,9 +182,9 @@ impl<'a> Trial<'a> {
         if set.plan_refill(validator.bind_target_count(row_count)).contains(&QueryClass::Row) {
             return Ok(None);
         }
-        let (mut queries, unsearched_numbers) = (set.queries.clone(), set.list_unsearched_numbers());
-        queries.sort_by_key(|query| unsearched_numbers.contains(query.number));
         let searcher = &CandidateSearcher::new(validator, limits, artifacts, index, base.get_effort(), set);
+        let mut queries = set.queries.clone();
+        queries.sort_by_cached_key(|query| searcher.count_unsearched_rows(query));
         let check = RecallCheck { searcher, queries: &queries, row_count, deadline: None };
         check.confirm_recall(self.outcome.report.settings.effort).await
     }
@@ -226,11 +226,18 @@ impl SetChange<'_> {
         let mut new_numbers: RoaringBitmap =
             set.finish_task((*ground_truth).clone(), old_and_new_ids, &live_ids);
         new_numbers |= set.reset_depleted_queries(&run_ids);
-        if let Some(update) = update.filter(|update| update.applies_at(&base.cursor)) {
-            new_numbers |=
-                update.merge_into_set(&mut set, &run_ids, &base.cursor, list_added_ids(true), &live_ids);
-        }
         let get_target_count = builder.validator.bind_target_count(manifest.count_live_rows(&[]));
+        if let Some(update) = update.filter(|update| update.applies_at(&base.cursor)) {
+            let missing_classes = set.plan_refill(get_target_count);
+            new_numbers |= update.merge_into_set(
+                &mut set,
+                &run_ids,
+                &base.cursor,
+                list_added_ids(true),
+                &live_ids,
+                &missing_classes,
+            );
+        }
         set.evict_queries(&new_numbers, get_target_count, &builder.validator.environment);
         set
     }
@@ -282,7 +289,7 @@ async fn check_recall(
     };
     let report = check.choose_settings(get_settings(base), scope).await?;
     set.merge_searched_lists(searcher.into_searched_lists());
-    let is_partial = report.has_small_sample || report.scope < due_scope;
+    let is_partial = report.scope < due_scope;
     validator.environment.count_event_if(is_partial, "partial recall check");
     if report.alarm.is_some() {
         tracing::error!(namespace = %artifacts.namespace, ?report, "the recall check raised an alarm");

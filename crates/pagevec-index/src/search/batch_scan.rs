@@ -1,5 +1,5 @@
-//! Finds the exact nearest rows in batches, if the candidates of a search exceed `max_rescan_bytes`, or if it has found
-//! too few rows within its `distance_limit`.
+//! Finds the exact nearest rows in batches, if the candidates of a search exceed `max_rescan_bytes`, if it has found
+//! too few rows within its `distance_limit`, or to verify its answer.
 //!
 //! Each batch takes the next rows of some segments that may be within the bound, and reads them. Only the nearest rows
 //! outlast it, and they tighten the bound. See `journal/bug-candidates-exceed-memory.md`.
@@ -22,6 +22,8 @@ use crate::{Extent, FormatError, SegmentPruner};
 const MIN_TASK_ROW_COUNT: usize = 64;
 /// Each further task of a segment may return this many times as many, up to a whole batch.
 const TASK_GROWTH_FACTOR: usize = 4;
+/// Most of this many ties are in blocks of their own, so their lower bounds are almost their distance.
+const MIN_EXCLUDED_TIE_COUNT: usize = 512;
 
 /// A segment or a log object, and the position from which its rows are unscanned.
 type Cursor = (SegmentKey, u32);
@@ -34,11 +36,17 @@ struct BatchScan<'a, B> {
     /// No row of the answer has a larger distance.
     max_distance: f32,
     nearest_rows: Vec<(Hit, Candidate)>,
+    tie_tolerance: Option<f32>,
+    /// The largest lower bound of a candidate. It excludes further copies of the last row of the answer.
+    tie_bound: f32,
 }
 
-/// Fills the positions of the answer of `reranker` that are still open with the nearest other rows.
+/// Fills the positions of the answer of `reranker` that are still open with the nearest other rows of the log and
+/// the runs that `is_scanned_run` accepts. With `tie_tolerance`, only some rows within that distance of the last are read.
 pub(super) async fn search_in_batches<B: SearchBackend>(
     reranker: &mut Reranker<'_, B>,
+    is_scanned_run: impl Fn(u32) -> bool,
+    tie_tolerance: Option<f32>,
 ) -> Result<(), B::Error> {
     let context @ Context { index, log, request, .. } = reranker.context;
     let (width, parameters) = (context.get_width(context.last_step), context.query.parameters);
@@ -60,17 +68,23 @@ pub(super) async fn search_in_batches<B: SearchBackend>(
             .find_distance(width, usize::MAX)
             .min(request.distance_limit.unwrap_or(f32::INFINITY)),
         nearest_rows: Vec::new(),
+        tie_tolerance,
+        tie_bound: f32::INFINITY,
     };
     let (runs, pruner) = (index.get_runs(), SegmentPruner::new(context.query.get_filter()));
-    let segments =
-        index.list_segments().filter(|key| pruner.may_match_segment(&runs[key.0 as usize], key.1 as usize));
+    let segments = index.list_segments().filter(|key| {
+        is_scanned_run(key.0) && pruner.may_match_segment(&runs[key.0 as usize], key.1 as usize)
+    });
     let log_objects = (runs.len() as u32..).zip(log.get_entries());
     let log_objects = log_objects.filter(|(_, entry)| entry.index.get_segment().get_row_count() > 0);
     let mut cursors: Vec<Cursor> =
         segments.chain(log_objects.map(|(source, _)| (source, 0))).map(|key| (key, 0)).collect();
     let (batch_row_count, mut task_row_count) = (parameters.get_max_rescan_row_count(), MIN_TASK_ROW_COUNT);
     while !cursors.is_empty() {
-        task_row_count = task_row_count.max(batch_row_count / cursors.len()).min(batch_row_count);
+        // Batches stay small until `tie_bound` has converged, so that few copies are read.
+        let min_row_count = if tie_tolerance.is_some() { 0 } else { batch_row_count / cursors.len() };
+        task_row_count = task_row_count.max(min_row_count).min(batch_row_count);
+        let previous_tie_bound = scan.tie_bound;
         for batch in std::mem::take(&mut cursors).chunks(batch_row_count / task_row_count) {
             let replies = scan.scan_segments(batch, task_row_count, reranker).await?;
             let full_replies = replies.iter().filter(|reply| reply.candidates.len() >= task_row_count);
@@ -87,7 +101,9 @@ pub(super) async fn search_in_batches<B: SearchBackend>(
             }
             scan.read_candidates(candidates, width, reranker).await?;
         }
-        task_row_count *= TASK_GROWTH_FACTOR;
+        if scan.tie_bound == previous_tie_bound {
+            task_row_count *= TASK_GROWTH_FACTOR;
+        }
     }
     read_whole_rows(reranker, scan.nearest_rows.into_iter().map(|row| row.1).collect()).await?;
     reranker.extend_answer(width, usize::MAX);
@@ -137,7 +153,8 @@ impl<B: SearchBackend> BatchScan<'_, B> {
         reranker: &mut Reranker<'_, B>,
     ) -> Result<Vec<StepReply>, B::Error> {
         let (context, mut query) = (self.context, self.query.with_widths([row_count]));
-        query.steps[0].bound = convert_to_squared_distance(context.index.get_metric(), self.max_distance);
+        query.steps[0].bound =
+            convert_to_squared_distance(context.index.get_metric(), self.max_distance).min(self.tie_bound);
         let tasks = cursors.iter().map(|&(key, position)| (key, Work::ScanFrom(position)));
         let (run_tasks, log_tasks): (Vec<_>, Vec<_>) =
             tasks.partition(|(key, _)| context.get_log_entry(key.0).is_none());
@@ -156,6 +173,17 @@ impl<B: SearchBackend> BatchScan<'_, B> {
             }
         }
         Ok(replies)
+    }
+
+    /// Takes the distances and lower bounds of a batch. If it has many ties, `tie_bound` excludes at least half of them.
+    fn exclude_ties(&mut self, rows: impl Iterator<Item = (f32, f32)>) {
+        let Some(tolerance) = self.tie_tolerance else { return };
+        let ties = rows.filter(|(distance, _)| (distance - self.max_distance).abs() <= tolerance);
+        let mut lower_bounds: Vec<f32> = ties.map(|(_, lower_bound)| lower_bound).collect();
+        if lower_bounds.len() >= MIN_EXCLUDED_TIE_COUNT {
+            lower_bounds.sort_unstable_by(f32::total_cmp);
+            self.tie_bound = lower_bounds[lower_bounds.len() / 2].next_down();
+        }
     }
 
     /// Reads in one round the `candidates` that `reranker` lacks, and keeps the `width` nearest rows.
@@ -207,6 +235,9 @@ impl<B: SearchBackend> BatchScan<'_, B> {
             );
             FormatError::ensure(hits.len() - old_count >= records.len(), &records[0].0, "lack a candidate")?;
         }
+        self.exclude_ties(
+            hits.iter().map(|&(hit, index)| (hit.distance, candidates[index].estimate.lower_bound)),
+        );
         hits.retain(|(hit, _)| hit.distance <= self.max_distance);
         hits.sort_unstable_by(|left, right| compare_hits(left.0, right.0));
         hits.dedup_by_key(|hit| hit.1);

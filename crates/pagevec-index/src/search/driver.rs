@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use roaring::RoaringBitmap;
+
 use super::batch_scan::search_in_batches;
 use super::beam::search_beam;
 use super::candidates::{CandidateStream, TraversalCache};
@@ -19,6 +21,8 @@ use crate::{FormatError, LogView};
 
 /// About what a record holds besides its vector: the frame, the edges and the id.
 const RECORD_OVERHEAD_BYTES: u64 = 128;
+/// A verified search merges few ranges, because the network link of its node bounds a recall check.
+const VERIFICATION_RANGE_BYTES: u32 = 60_000;
 
 /// The inputs of a [`Search`] that do not depend on the log.
 #[derive(Debug)]
@@ -33,6 +37,7 @@ struct Inputs {
 pub struct Search {
     inputs: Inputs,
     offset: usize,
+    verified_run_indexes: Option<RoaringBitmap>,
     traversals: TraversalCache,
     reads: RerankCache,
 }
@@ -94,8 +99,25 @@ impl Search {
             parameters: parameters.scale_to_index(&index),
             steps: Vec::new(),
         };
-        let (offset, traversals, reads) = Default::default();
-        Self { inputs: Inputs { index, request, query }, offset, traversals, reads }
+        let (offset, verified_run_indexes, traversals, reads) = Default::default();
+        Self { inputs: Inputs { index, request, query }, offset, verified_run_indexes, traversals, reads }
+    }
+
+    /// Like [`Self::new`], but a scan of all codes of the runs `run_indexes` follows. It finds the rows that an exhaustive
+    /// search would, except that it reads only some of many tied rows. With a `distance_limit`, only that scan runs.
+    pub fn with_verification(
+        index: Arc<IndexView>,
+        request: SearchRequest,
+        effort: u8,
+        run_indexes: RoaringBitmap,
+    ) -> Self {
+        let parameters = SearchParameters {
+            read_cost: 1.0,
+            bytes_per_read: VERIFICATION_RANGE_BYTES as f32,
+            max_range_bytes: VERIFICATION_RANGE_BYTES,
+            ..SearchParameters::new(&request, effort)
+        };
+        Self { verified_run_indexes: Some(run_indexes), ..Self::with_parameters(index, request, parameters) }
     }
 
     /// Replaces the filter of the request.
@@ -185,7 +207,10 @@ impl Search {
         };
         let mut stream = CandidateStream::new(&context, &mut self.traversals);
         let mut reranker = Reranker::new(&context, &mut self.reads);
+        let verified_run_indexes = self.verified_run_indexes.as_ref();
+        let skips_search = verified_run_indexes.is_some() && context.request.distance_limit.is_some();
         let is_complete = match context.query.parameters.is_beam {
+            _ if skips_search => true,
             true => search_beam(&mut reranker, &mut stream).await?,
             false => {
                 LookAhead { reranker: &mut reranker, stream: &mut stream, plan: Default::default() }
@@ -197,9 +222,16 @@ impl Search {
             return Ok(None);
         }
         let work = std::mem::take(&mut stream.work);
-        if !is_complete {
+        let verifies_answer =
+            verified_run_indexes.is_some() && (skips_search || !context.query.parameters.is_exhaustive);
+        if verifies_answer {
+            reranker.clear_answer();
+        }
+        if !is_complete || verifies_answer {
             stream.release_candidates();
-            search_in_batches(&mut reranker).await?;
+            let is_scanned_run = |index| verified_run_indexes.is_none_or(|indexes| indexes.contains(index));
+            search_in_batches(&mut reranker, is_scanned_run, verifies_answer.then_some(work.tie_tolerance))
+                .await?;
         }
         reranker.finish(self.offset, work).map(Some)
     }

@@ -161,6 +161,11 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         self.find_nearest_rows(width, step).get(width - 1).map_or(f32::INFINITY, |row| row.1)
     }
 
+    /// Makes all positions of the answer open again.
+    pub fn clear_answer(&mut self) {
+        self.answer.clear();
+    }
+
     /// Appends to the answer the first of those rows that it lacks, until it has as many rows.
     pub fn extend_answer(&mut self, width: usize, step: usize) {
         let (nearest, old_keys) =

@@ -65,7 +65,7 @@ fn an_exhaustive_search_is_exact_for_a_query_along_the_error_of_a_code() {
 }
 
 /// Each row mixes one of 400 topics with one of 12,001 names. The queries stress a name.
-static SCATTERED_NEIGHBORS: LazyLock<(Model, Vec<Vec<f32>>)> = LazyLock::new(|| {
+pub static SCATTERED_NEIGHBORS: LazyLock<(Model, Vec<Vec<f32>>)> = LazyLock::new(|| {
     let mut random = StdRng::seed_from_u64(23);
     let [topics, names] =
         [400, 12_001].map(|count| Vec::from_iter((0..count).map(|_| draw_direction(&mut random, 128))));
@@ -85,21 +85,4 @@ fn neighbors_that_share_only_a_name_are_found_in_a_larger_index() {
     let (model, queries) = &*SCATTERED_NEIGHBORS;
     let (recall, _) = model.measure_queries(&queries.concat(), &Default::default());
     assert!(recall >= 0.95, "scattered neighbors have a recall of {recall}");
-}
-
-/// Until the recall check has compared a query with every run, it takes the neighbors from such a search.
-#[test]
-#[should_panic(expected = "the ground truth has a recall")]
-fn a_search_with_ten_more_effort_levels_gives_exact_ground_truth() {
-    let (model, queries) = &*SCATTERED_NEIGHBORS;
-    let measure_recall = |query: &Vec<f32>| {
-        let request = create_request(query, 10);
-        let hits = model.index.search(request.clone(), DEFAULT_EFFORT + 10).unwrap().hits;
-        pagevec_dataset::compute_recall(
-            &model.search_exactly(&request),
-            hits.iter().map(|hit| hit.distance.into()),
-        )
-    };
-    let recall = queries.iter().map(measure_recall).sum::<f64>() / queries.len() as f64;
-    assert!(recall == 1.0, "the ground truth has a recall of {recall}");
 }

@@ -11,6 +11,7 @@ mod model;
 mod noisy_copies;
 mod run_graph;
 mod unindexed_writes;
+mod verification;
 
 use std::collections::BTreeSet;
 use std::sync::LazyLock;

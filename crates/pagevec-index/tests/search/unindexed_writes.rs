@@ -128,3 +128,27 @@ fn duplicates_in_many_small_writes_cost_few_reads() {
         assert!(recall >= 0.95 && read_count <= 2.0 * baseline_count && round_count <= 1.05, "{summary}");
     }
 }
+
+/// No recall check measures the versions between two publications.
+#[test]
+fn recall_holds_while_the_log_deletes_most_rows() {
+    let (vectors, queries) = (GENERATOR.generate_rows(0..ROW_COUNT), GENERATOR.generate_queries(0..50));
+    let predicates: [fn(u64) -> bool; 5] = [
+        |id| id % 2 > 0,
+        |id| id % 10 > 0,
+        |id| id % 100 > 0,
+        |id| !GENERATOR.get_row_topic(id).is_multiple_of(10),
+        |id| GENERATOR.get_row_topic(id) < 144 && id % 100 > 0,
+    ];
+    for (index, is_deleted) in predicates.into_iter().enumerate() {
+        let ids: Vec<u64> = (0..ROW_COUNT).filter(|&id| is_deleted(id)).collect();
+        // The smaller writes do not count as bulk deletes.
+        for write_id_count in [100, ids.len()] {
+            let mut model = Model::new(Metric::Cosine, DIMENSION);
+            model.add_run(0, &vectors);
+            ids.chunks(write_id_count).for_each(|ids| model.add_log(0, &[], ids));
+            let (recall, _) = run_queries(&model, &queries, &Default::default());
+            assert!(recall >= 0.95, "predicate {index} in writes of {write_id_count} ids: recall {recall}");
+        }
+    }
+}

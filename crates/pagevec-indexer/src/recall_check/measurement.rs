@@ -84,8 +84,6 @@ pub(super) struct Measurement {
     pub samples: Vec<Sample>,
     /// The queries that have no answer or no ground truth. Each has a recall of 0.
     failed_count: usize,
-    /// See [`RecallReport::has_small_sample`](super::RecallReport::has_small_sample).
-    pub is_small: bool,
 }
 
 impl Measurement {

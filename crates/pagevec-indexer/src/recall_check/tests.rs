@@ -240,11 +240,11 @@ async fn after_the_deadline_only_a_passing_sample_ends_the_check() {
         let deadline = Some(Instant::now() + Duration::from_secs(timeout_seconds));
         let check = RecallCheck { searcher, queries: &create_queries(16), row_count: 50_000, deadline };
         let report = check.choose_settings(create_settings(15, 0.4, 2), Calibration).await?;
-        Result::<_>::Ok((report.query_count, report.has_small_sample, report.scope, report.settings))
+        Result::<_>::Ok((report.query_count, report.scope, report.settings))
     };
-    assert_eq!(run_slow_check(0.99, 1).await, Ok((16, true, Rows, create_settings(15, 0.4, 2))));
-    assert_eq!(run_slow_check(1.0, 30).await, Ok((64, false, Rows, create_settings(15, 0.4, 2))));
-    assert_eq!(run_slow_check(1.0, 900).await, Ok((64, false, Calibration, DEFAULT_SETTINGS)));
+    assert_eq!(run_slow_check(0.99, 1).await, Ok((128, Rows, create_settings(15, 0.4, 2))));
+    assert_eq!(run_slow_check(1.0, 30).await, Ok((64, Rows, create_settings(15, 0.4, 2))));
+    assert_eq!(run_slow_check(1.0, 900).await, Ok((64, Calibration, DEFAULT_SETTINGS)));
     assert!(run_slow_check(0.9, 1).await.is_err());
 }
 
@@ -292,8 +292,9 @@ fn a_search_that_misses_the_rows_behind_excluded_ones_raises_an_alarm() {
 }
 
 #[test]
-fn a_confirmation_takes_one_round_or_at_most_one_batch() {
-    for (recall, expected_counts) in [(0.98, (Some(16), 16)), (0.955, (Some(64), 64)), (0.94, (None, 64))] {
+fn a_confirmation_continues_until_its_mean_is_decisive() {
+    for (recall, expected_counts) in [(0.98, (Some(64), 64)), (0.955, (Some(192), 192)), (0.94, (None, 192))]
+    {
         let searcher = &create_searcher(|_, _| recall);
         let check = RecallCheck { searcher, queries: &create_queries(16), row_count: 50_000, deadline: None };
         let query_count = block_on(check.confirm_recall(DEFAULT_EFFORT)).unwrap().map(|(_, count)| count);
@@ -432,9 +433,8 @@ fn a_class_that_the_largest_boost_misses_raises_the_effort_while_that_helps() {
     }
 }
 
-/// A known issue. Of the queries after the first 16, one in ten has no answer.
+/// Of the queries after the first 16, one in ten has no answer.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "a lucky sample")]
 async fn a_slow_check_refuses_an_index_whose_first_queries_pass() {
     let latency = Some(Duration::from_secs(7));
     let searcher = &ModelSearcher { latency, failure_period: Some(10), ..create_searcher(|_, _| 1.0) };
@@ -447,4 +447,6 @@ async fn a_slow_check_refuses_an_index_whose_first_queries_pass() {
     run_slow_check(None).await.unwrap_err();
     let result = run_slow_check(Some(Instant::now() + Duration::from_secs(1))).await;
     assert!(result.is_err(), "a lucky sample has passed: {result:?}");
+    let check = RecallCheck { searcher, queries: &queries, row_count: 50_000, deadline: None };
+    assert_eq!(check.confirm_recall(DEFAULT_EFFORT).await, Ok(None));
 }

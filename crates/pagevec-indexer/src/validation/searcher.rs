@@ -1,13 +1,14 @@
 //! Runs validation queries on an index that the query nodes have loaded.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{
-    DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, MAX_EFFORT, Search, SearchOutput,
-    SearchParameters, SearchRequest,
+    DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, Search, SearchOutput, SearchParameters,
+    SearchRequest,
 };
 use pagevec_serving::{Artifacts, Backend, LoadedIndex, ReadSet};
 use parking_lot::Mutex;
@@ -20,11 +21,8 @@ use crate::recall_check::{CONCURRENT_QUERY_COUNT, SearchSettings, Searcher};
 use crate::retry::retry_transient;
 use crate::validator::Validator;
 
-/// Until a query has been compared with every run, a search with this much extra effort adds to its neighbors.
-const WIDE_SEARCH_EXTRA_EFFORT: u8 = 10;
-/// That search merges few ranges, because the leader's network link bounds a publication.
-const WIDE_SEARCH_BYTES_PER_READ: f32 = 60_000.0;
-/// It occupies a query node for several times as long, so it counts as this many searches.
+/// Until a query has been compared with every run, a *wide search* of the others' codes supplies its neighbors. It counts as
+/// this many searches.
 const WIDE_SEARCH_PERMIT_COUNT: u32 = 4;
 /// Concurrent searches of all jobs but the flush: about 70 queries per second.
 const BACKGROUND_PERMIT_COUNT: u64 = 8;
@@ -67,9 +65,9 @@ pub struct CandidateSearcher<'a> {
     limits: &'a SearchLimits,
     artifacts: &'a Artifacts,
     index: &'a LoadedIndex,
-    wide_search_effort: u8,
-    /// The queries that need a wide search, and the neighbors of those that have had it.
-    unsearched_numbers: RoaringBitmap,
+    published_effort: u8,
+    /// By query number, the runs that need a wide search, and the neighbors after it.
+    unsearched_runs: BTreeMap<u32, RoaringBitmap>,
     searched_lists: Mutex<NeighborLists>,
     /// Once a query node has refused a search, as one with too little memory does, searches run one at a time.
     is_overloaded: AtomicBool,
@@ -89,11 +87,17 @@ impl<'a> CandidateSearcher<'a> {
             limits,
             artifacts,
             index,
-            wide_search_effort: (published_effort + WIDE_SEARCH_EXTRA_EFFORT).min(MAX_EFFORT - 1),
-            unsearched_numbers: set.list_unsearched_numbers(),
+            published_effort,
+            unsearched_runs: set.list_unsearched_runs(&index.manifest),
             searched_lists: Mutex::default(),
             is_overloaded: AtomicBool::new(false),
         }
+    }
+
+    /// Returns the live rows that the wide search of `query` scans.
+    pub fn count_unsearched_rows(&self, query: &ValidationQuery) -> u64 {
+        let run_indexes = self.unsearched_runs.get(&query.number).into_iter().flatten();
+        run_indexes.map(|index| self.index.manifest.runs[index as usize].get_live_count()).sum()
     }
 
     pub fn into_searched_lists(self) -> NeighborLists {
@@ -157,15 +161,18 @@ impl Searcher for CandidateSearcher<'_> {
         if let Some(neighbors) = self.searched_lists.lock().get(&query.number) {
             return Ok(Some(ExactQuery { neighbors: neighbors.clone(), ..exact }));
         }
-        if self.unsearched_numbers.contains(query.number) {
-            let request = create_request(&exact, query.class.get_neighbor_count());
-            let parameters = SearchParameters {
-                read_cost: 1.0,
-                bytes_per_read: WIDE_SEARCH_BYTES_PER_READ,
-                ..SearchParameters::new(&request, self.wide_search_effort)
+        if let Some(run_indexes) = self.unsearched_runs.get(&query.number) {
+            // The neighbors among most rows bound the scan as well as an approximate search would.
+            let has_bound = 2 * self.count_unsearched_rows(query) <= self.index.live_row_count;
+            let request = SearchRequest {
+                distance_limit: has_bound.then(|| exact.neighbors.get_radius()),
+                ..create_request(&exact, query.class.get_neighbor_count())
             };
-            let create_search = |view| Search::with_parameters(view, request.clone(), parameters);
-            let Some(output) = self.run_search(WIDE_SEARCH_PERMIT_COUNT, create_search).await? else {
+            let create_search = |view| {
+                Search::with_verification(view, request.clone(), self.published_effort, run_indexes.clone())
+            };
+            let permit_count = if has_bound { 1 } else { WIDE_SEARCH_PERMIT_COUNT };
+            let Some(output) = self.run_search(permit_count, create_search).await? else {
                 return Ok(None);
             };
             output.hits.iter().for_each(|hit| exact.neighbors.insert_row(&hit.id, hit.distance));

@@ -39,14 +39,17 @@ pub struct ValidationSet {
     pub partial_check_count: u32,
     /// Whether the index combines edits that were measured separately.
     pub is_rebased: bool,
-    /// The queries that no wide search has followed since they last gained a pending run with unknown rows.
+    /// At least [`Self::list_unsearched_numbers`], for nodes that do not know [`PendingScan::searched`].
     unsearched_numbers: RoaringBitmap,
 }
 
 /// The queries, by number, that have not been compared with all rows of one run.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct PendingScan {
     waiting: RoaringBitmap,
+    /// Those for which a wide search has scanned all codes of the run.
+    #[serde(default, skip_serializing_if = "RoaringBitmap::is_empty")]
+    searched: RoaringBitmap,
     /// Format 2 had compared these with a part of the run. They count as waiting.
     #[serde(default, skip_serializing)]
     started: RoaringBitmap,
@@ -170,12 +173,29 @@ impl ValidationSet {
 
     /// Returns the queries whose neighbors are incomplete without a wide search.
     pub fn list_unsearched_numbers(&self) -> RoaringBitmap {
-        self.list_pending_numbers() & &self.unsearched_numbers
+        self.pending_scans
+            .values()
+            .fold(RoaringBitmap::new(), |numbers, scan| numbers | (&scan.waiting - &scan.searched))
+    }
+
+    /// Returns the indexes of the runs of `manifest` that a wide search must scan for each of those queries.
+    pub fn list_unsearched_runs(&self, manifest: &Manifest) -> BTreeMap<u32, RoaringBitmap> {
+        let (mut run_indexes, mut start) = (BTreeMap::<_, RoaringBitmap>::new(), 0);
+        let scans = Vec::from_iter(manifest.runs.iter().map(|run| self.pending_scans.get(&run.id)));
+        for equal_scans in scans.chunk_by(PartialEq::eq) {
+            let end = start + equal_scans.len() as u32;
+            for number in equal_scans[0].iter().flat_map(|scan| &scan.waiting - &scan.searched) {
+                run_indexes.entry(number).or_default().insert_range(start..end);
+            }
+            start = end;
+        }
+        run_indexes
     }
 
     /// Adds the results of wide searches.
     pub fn merge_searched_lists(&mut self, lists: NeighborLists) {
-        self.unsearched_numbers -= RoaringBitmap::from_iter(lists.keys());
+        let numbers = RoaringBitmap::from_iter(lists.keys());
+        self.pending_scans.values_mut().for_each(|scan| scan.searched |= &scan.waiting & &numbers);
         self.record_scan(&[], lists);
     }
 
@@ -208,7 +228,9 @@ impl ValidationSet {
         new_queries.retain(|query| query.source_ids.iter().all(|id| live_ids.contains(id)));
 
         let (old_ids, mut inherited_numbers) = (FxHashSet::from_iter(old_run_ids), RoaringBitmap::new());
+        let mut inherited_unsearched_numbers = RoaringBitmap::new();
         for (_, scan) in self.pending_scans.extract_if(.., |run_id, _| !old_ids.contains(run_id)) {
+            inherited_unsearched_numbers |= &scan.waiting - scan.searched;
             inherited_numbers |= scan.waiting;
         }
         // Other publications have added these queries since the task began.
@@ -223,10 +245,12 @@ impl ValidationSet {
                 unknown_numbers.insert(query.number);
             }
         }
-        self.add_pending_scans(new_run_ids, &unknown_numbers);
-        if task.adds_rows && !new_run_ids.is_empty() {
-            self.unsearched_numbers |= unknown_numbers;
-        }
+        let searched_numbers = if task.adds_rows {
+            RoaringBitmap::new()
+        } else {
+            &unknown_numbers - inherited_unsearched_numbers
+        };
+        self.add_pending_scans(new_run_ids, &unknown_numbers, &searched_numbers);
         self.add_queries(new_queries, old_run_ids)
     }
 
@@ -258,21 +282,21 @@ impl ValidationSet {
                 .collect()
         };
         // Most runs wait for the same queries as their predecessor.
-        let no_numbers = &RoaringBitmap::new();
-        let (mut last_waiting, mut compared_numbers) = (no_numbers, list_other_numbers(no_numbers));
-        let mut searched_numbers = list_other_numbers(&other.list_unsearched_numbers());
-        for (run_id, scan) in &mut self.pending_scans {
-            if !other_run_ids.contains(run_id) {
-                searched_numbers -= &scan.waiting;
-                continue;
-            }
-            let waiting = other.pending_scans.get(run_id).map_or(no_numbers, |scan| &scan.waiting);
-            if waiting != last_waiting {
-                (last_waiting, compared_numbers) = (waiting, list_other_numbers(waiting));
+        let no_scan = &PendingScan::default();
+        let translate_scan =
+            |scan: &PendingScan| [&scan.waiting, &(&scan.waiting - &scan.searched)].map(&list_other_numbers);
+        let (mut last_scan, [mut compared_numbers, mut searched_numbers]) =
+            (no_scan, translate_scan(no_scan));
+        for (run_id, scan) in
+            self.pending_scans.iter_mut().filter(|(run_id, _)| other_run_ids.contains(run_id))
+        {
+            let other_scan = other.pending_scans.get(run_id).unwrap_or(no_scan);
+            if other_scan != last_scan {
+                (last_scan, [compared_numbers, searched_numbers]) = (other_scan, translate_scan(other_scan));
             }
             scan.waiting -= &compared_numbers;
+            scan.searched |= &scan.waiting & &searched_numbers;
         }
-        self.unsearched_numbers -= searched_numbers;
         new_numbers
     }
 
@@ -284,14 +308,20 @@ impl ValidationSet {
             self.queries.push(ValidationQuery { number: self.next_query_number, ..query });
             self.next_query_number = self.next_query_number.wrapping_add(1);
         }
-        self.add_pending_scans(run_ids, &numbers);
-        self.unsearched_numbers |= &numbers;
+        self.add_pending_scans(run_ids, &numbers, &RoaringBitmap::new());
         numbers
     }
 
-    fn add_pending_scans(&mut self, run_ids: &[ArtifactId], numbers: &RoaringBitmap) {
+    fn add_pending_scans(
+        &mut self,
+        run_ids: &[ArtifactId],
+        numbers: &RoaringBitmap,
+        searched_numbers: &RoaringBitmap,
+    ) {
         for &run_id in run_ids.iter().filter(|_| !numbers.is_empty()) {
-            self.pending_scans.entry(run_id).or_default().waiting |= numbers;
+            let scan = self.pending_scans.entry(run_id).or_default();
+            scan.waiting |= numbers;
+            scan.searched |= searched_numbers;
         }
     }
 
@@ -315,6 +345,8 @@ impl ValidationSet {
             scan.waiting &= &live_numbers;
             // Consecutive numbers then take a few bytes.
             scan.waiting.optimize();
+            scan.searched &= &scan.waiting;
+            scan.searched.optimize();
             !scan.waiting.is_empty()
         });
         self.unsearched_numbers = self.list_unsearched_numbers();

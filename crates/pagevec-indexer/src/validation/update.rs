@@ -8,6 +8,7 @@ use pagevec_serving::state::Manifest;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashSet;
 
+use super::sampling::QueryClass;
 use super::set::ValidationSet;
 use crate::base::HistoryCursor;
 
@@ -37,7 +38,8 @@ impl SetUpdate {
     }
 
     /// Merges the copy into `set`, whose index has `run_ids` and the deletes up to `cursor`. The job's own runs have
-    /// lost `deleted_ids`, and still have `live_ids`. Returns the numbers of the added queries.
+    /// lost `deleted_ids`, and still have `live_ids`. It adds the drawn queries of `missing_classes`, which no other
+    /// publication has refilled, and returns their numbers.
     pub fn merge_into_set<'a>(
         &'a self,
         set: &mut ValidationSet,
@@ -45,12 +47,16 @@ impl SetUpdate {
         cursor: &HistoryCursor,
         deleted_ids: impl Iterator<Item = &'a RowId>,
         live_ids: &FxHashSet<RowId>,
+        missing_classes: &[QueryClass],
     ) -> RoaringBitmap {
         let mut copy = self.set.clone();
         let hashes: FxHashSet<_> =
             deleted_ids.map(RowId::compute_hash).chain(self.cursor.list_deleted_hashes(cursor)).collect();
         // A delete filter can match a row, and not the imported row that replaces it.
         copy.remove_rows(|id| hashes.contains(&id.compute_hash()) && !live_ids.contains(id));
+        copy.queries.retain(|query| {
+            !self.drawn_numbers.contains(query.number) || missing_classes.contains(&query.class)
+        });
         set.merge_set(run_ids, copy, &self.run_ids, &self.drawn_numbers)
     }
 }

@@ -29,9 +29,12 @@ struct StoredQuery {
 #[derive(Deserialize)]
 struct PendingScan {
     waiting: RoaringBitmap,
+    #[serde(default)]
+    searched: RoaringBitmap,
 }
 
-/// Panics if a query names a row outside `vectors` or a wrong distance, or lacks a neighbor without a pending scan.
+/// Panics if a query names a row outside `vectors` or a wrong distance, or lacks a neighbor although a recall check
+/// would use it as it is.
 pub fn check_ground_truth(objects: &Objects, name: &str, head: &Head, vectors: &BTreeMap<RowId, Vec<f32>>) {
     let Some((index, schema)) = head.index.zip(head.schema.as_ref()) else { return };
     let (key, bytes) = read_artifact(objects, name, index.probes_id);
@@ -47,7 +50,11 @@ pub fn check_ground_truth(objects: &Objects, name: &str, head: &Head, vectors: &
                 "neighbor {id:?} of {context}"
             );
         }
-        if !set.pending_scans.values().any(|scan| scan.waiting.contains(number)) {
+        if set
+            .pending_scans
+            .values()
+            .all(|scan| !scan.waiting.contains(number) || scan.searched.contains(number))
+        {
             let others = vectors.iter().filter(|(id, _)| Some(*id) != exact.excluded_id.as_ref());
             let mut expected: Vec<f32> = others.map(|(_, vector)| compute_distance(vector)).collect();
             expected.sort_by(f32::total_cmp);

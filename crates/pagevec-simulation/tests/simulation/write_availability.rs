@@ -251,7 +251,29 @@ fn flush_leaves_the_rest_of_a_slow_recall_check_to_a_validation_job() {
         simulation.wait_until("the check is complete", is_validated).await;
         let publications = simulation.get_head(NAME).publications;
         let (flush, validation) = (publications[0], publications[1]);
-        assert!((16..32).contains(&flush.probe_count) && flush.mean_query_recall.is_none(), "{flush:?}");
+        assert!(flush.probe_count == 32 && flush.mean_query_recall.is_none(), "{flush:?}");
         assert!(validation.probe_count == 32 && validation.mean_query_recall.is_some(), "{validation:?}");
+    });
+}
+
+/// The model checks the ground truth of each publication.
+#[test]
+fn import_with_a_slow_rebase_and_pending_ground_truth_is_published_between_continuous_flushes() {
+    let mut topology = create_topology();
+    (topology.indexer.max_probe_count, topology.indexer.max_run_row_count) = (512, 5_000);
+    (topology.indexer.min_segment_row_count, topology.indexer.ground_truth_scan_bytes) = (1_000, 0);
+    (topology.indexer.flush_interval, topology.limits.max_exact_bytes) = (Some(Duration::ZERO), 0);
+    run_scenario(topology, async |simulation| {
+        index_rows(&simulation, 0, 0..400).await;
+        let response_delay = Duration::from_millis(300);
+        simulation.set_store_faults(StoreFaults { response_delay, ..StoreFaults::default() });
+        let import_rows = async {
+            commit_import(&simulation, 400..4_096).await;
+            // The build and the trial take 45 s, and each of up to five preemptions another 10 s.
+            sleep(Duration::from_secs(150)).await;
+            assert!(!simulation.get_head(NAME).finished_imports.is_empty());
+        };
+        write_during(&simulation, &Cell::new(0), import_rows).await;
+        assert!(simulation.get_event_count("rebased import") > 0);
     });
 }
