@@ -5,6 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pagevec_catalog::{Recovery, RecoveryError, format_head_copy_key, format_head_key, make_artifact_id};
 use pagevec_node::{ErrorCode, ImportStatus};
+use pagevec_serving::state::find_import_commit;
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::{sleep, timeout};
 
@@ -405,6 +406,14 @@ async fn recover_old_head(simulation: &Simulation, old_head: Option<Bytes>) -> R
     simulation.recover_head(NAME, true).await.unwrap()
 }
 
+/// Restarts the indexers, which must then publish the import.
+async fn assert_import_is_published(simulation: &Arc<Simulation>, job_id: u64) {
+    INDEXERS.for_each(|index| simulation.restart_node(index));
+    sleep(Duration::from_secs(300)).await;
+    let status = simulation.call_node(0, async move |node| node.get_import(NAME, job_id).await).await;
+    assert!(matches!(status, Ok(ImportStatus::Done { .. })), "{status:?}");
+}
+
 #[test]
 fn recovered_import_replaces_a_row_that_a_discarded_version_has_deleted() {
     run_scenario(Topology::default(), async |simulation| {
@@ -427,11 +436,31 @@ fn recovered_import_replaces_a_row_that_a_discarded_version_has_deleted() {
         sleep(Duration::from_secs(10)).await;
 
         assert!(recover_old_head(&simulation, old_head).await.cancelled_import_ids.is_empty());
-        INDEXERS.for_each(|index| simulation.restart_node(index));
-        sleep(Duration::from_secs(300)).await;
-        let status = simulation.call_node(0, async move |node| node.get_import(NAME, job_id).await).await;
-        assert!(matches!(status, Ok(ImportStatus::Done { .. })), "{status:?}");
+        assert_import_is_published(&simulation, job_id).await;
         assert_eq!(request_count(&simulation, 0).await, Ok(101));
+    });
+}
+
+#[test]
+fn recovered_additive_import_does_not_conflict_with_a_later_write() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..100).await;
+        let job_id =
+            upload_import(&simulation, &[&simulation.generate_upserts(SHAPE, 99..101).upserts]).await;
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        upsert_rows(&simulation, 0, 99..100).await;
+        simulation.commit_import(0, NAME, job_id, 1).await.unwrap();
+        delete_rows(&simulation, 99..100).await;
+        INDEXERS.for_each(|index| simulation.restart_node(index));
+        while !find_import_commit(&simulation.get_head(NAME), job_id).unwrap().is_additive {
+            sleep(Duration::from_millis(10)).await;
+        }
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        sleep(Duration::from_secs(10)).await;
+
+        recover_old_head(&simulation, simulation.get_object(&format_head_key(NAME))).await;
+        assert_import_is_published(&simulation, job_id).await;
+        assert_eq!(request_count(&simulation, 0).await, Ok(100));
     });
 }
 
