@@ -8,6 +8,10 @@
 
 **Fix.** The key omits a directory whose column is stored in the file. The earlier key is still looked up.
 
-**Cost.** None. Paths that give different attributes remain different imports.
+That missed JSON Lines, excluded columns and null partitions, as a model tester of inputs showed. So before an upload, the command also looks up the keys
+that the files have from each other working directory. If one is committed, it fails without `--confirm-reimport`.
 
-**Test.** `a_relative_path_resumes_the_import_if_the_omitted_directory_gives_no_attribute`.
+**Cost.** One more request for files below `name=value` directories.
+
+**Test.** `a_relative_path_resumes_the_import_if_the_omitted_directory_gives_no_attribute`,
+`a_repetition_from_another_partition_directory_needs_a_confirmation`.

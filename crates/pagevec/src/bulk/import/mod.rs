@@ -116,6 +116,19 @@ async fn get_current_schema(pool: &NodePool, namespace_path: &str) -> anyhow::Re
     }
 }
 
+/// Returns whether a committed import still has one of `resume_keys`.
+async fn has_committed_import(
+    arguments: &ImportArguments,
+    pool: &NodePool,
+    resume_keys: Vec<String>,
+) -> anyhow::Result<bool> {
+    if resume_keys.is_empty() {
+        return Ok(false);
+    }
+    let path = format!("{}/imports/find", arguments.transfer.format_namespace_path());
+    Ok(!pool.post_json::<Json>(&path, &json!({"resume_keys": resume_keys})).await?["import_id"].is_null())
+}
+
 /// Returns `refusal`, unless an earlier release has accepted the input and committed it under one of `possible_keys`.
 /// The remedy, which follows the first semicolon, would then change the key, and so undo later writes.
 async fn explain_refusal(
@@ -124,11 +137,10 @@ async fn explain_refusal(
     pool: &NodePool,
     possible_keys: &PossibleKeys,
 ) -> anyhow::Error {
-    let path = format!("{}/imports/find", arguments.transfer.format_namespace_path());
     let resume_keys = &possible_keys.exact_keys | &possible_keys.legacy_keys;
-    let warning = match pool.post_json::<Json>(&path, &json!({"resume_keys": resume_keys})).await {
-        Ok(response) if response["import_id"].is_null() => return refusal,
-        Ok(_) => COMMITTED_INPUT_ADVICE.to_owned(),
+    let warning = match has_committed_import(arguments, pool, Vec::from_iter(resume_keys)).await {
+        Ok(false) => return refusal,
+        Ok(true) => COMMITTED_INPUT_ADVICE.to_owned(),
         Err(error) => format!("cannot determine whether this input is already imported: {error:#}"),
     };
     let message = format!("{refusal:#}");
@@ -178,10 +190,11 @@ async fn upload_files(
         anyhow::Ok((stream.parts.try_next().await?.context("the files have no rows")?, stream))
     };
     // The first part supplies the dimension and the id type, and most mistakes show before a job exists.
-    let (first_part, PartStream { parts, id_notice, partition_values }) = match read_first_part.await {
-        Err(error) => return Err(explain_refusal(error, arguments, pool, possible_keys).await),
-        Ok(start) => start,
-    };
+    let (first_part, PartStream { parts, id_notice, partition_values, alternative_partition_values }) =
+        match read_first_part.await {
+            Err(error) => return Err(explain_refusal(error, arguments, pool, possible_keys).await),
+            Ok(start) => start,
+        };
     let resume_key = compute_resume_key(arguments, files, &partition_values);
     let begin_job = || {
         let schema = first_part.schema.clone();
@@ -211,16 +224,27 @@ async fn upload_files(
         job.conflict_advice = Some(REIMPORT_ADVICE);
     }
     match job.get_state().await? {
-        // No conflict would reveal the repetition of an import whose rows are all deleted.
-        ImportState::Uploading { parts, .. }
-            if job.may_be_repetition && job.history.may_have_deleted_import =>
-        {
-            if parts.is_empty() {
-                job.abort_upload().await?;
-            }
-            bail!("nothing was imported: {}\n{REIMPORT_ADVICE}", ConflictPolicy::DELETED_IMPORT_MESSAGE)
-        }
         ImportState::Uploading { parts: stored_parts, .. } => {
+            let alternative_keys = alternative_partition_values
+                .iter()
+                .map(|values| compute_resume_key(arguments, files, values));
+            // No conflict would reveal the repetition of an import whose rows are all deleted.
+            let refusal_cause = if job.may_be_repetition && job.history.may_have_deleted_import {
+                Some(ConflictPolicy::DELETED_IMPORT_MESSAGE)
+            } else if arguments.confirm_reimport || files.iter().any(has_linked_values) {
+                None
+            } else {
+                let is_imported = has_committed_import(arguments, pool, alternative_keys.collect()).await?;
+                is_imported.then_some(
+                    "an import of these files is committed under paths with other name=value directories",
+                )
+            };
+            if let Some(cause) = refusal_cause {
+                if stored_parts.is_empty() {
+                    job.abort_upload().await?;
+                }
+                bail!("nothing was imported: {cause}\n{REIMPORT_ADVICE}");
+            }
             let parts = futures::stream::iter([Ok(first_part)]).chain(parts);
             job.upload_and_commit(parts, stored_parts.into_iter().collect(), total_bytes, concurrency)
                 .await?;

@@ -23,6 +23,9 @@ pub struct Partitions {
     pub column_names: ColumnNames,
     /// Describes the paths whose `name=value` directories give other attributes as typed than in their canonical form.
     pub noncanonical_values: String,
+    /// The share of each file in `noncanonical_values`, by the number of leading `name=value` directories that a
+    /// relative path omits.
+    relative_values: Vec<Vec<String>>,
 }
 
 fn list_pairs(path: &str) -> Vec<(&str, &str)> {
@@ -67,8 +70,14 @@ impl Partitions {
     pub fn add_file(&mut self, file: &InputFile, stored_names: &ColumnNames) -> anyhow::Result<()> {
         let direct_path = remove_parent_components(&file.name);
         let (path, pairs) = (&file.name, list_pairs(&direct_path));
-        self.noncanonical_values +=
-            &format_noncanonical_values(file, &direct_path, |name| !stored_names.contains(name));
+        let format_values =
+            |path: &str| format_noncanonical_values(file, path, |name| !stored_names.contains(name));
+        self.noncanonical_values += &format_values(&direct_path);
+        let directories =
+            Vec::from_iter(list_pairs(&file.revision).iter().map(|(name, text)| format!("{name}={text}/")));
+        self.relative_values.push(Vec::from_iter(
+            (0..=directories.len()).map(|count| format_values(&directories[count..].concat())),
+        ));
         let decode_text = |text| {
             let decoded = percent_decode_str(text).decode_utf8().map(String::from);
             decoded.with_context(|| format!("{path}: the percent-encoded text {text:?} is not UTF-8"))
@@ -84,6 +93,17 @@ impl Partitions {
             }
         }
         Ok(())
+    }
+
+    /// Returns the other values that `noncanonical_values` has for absolute and relative paths of the same files.
+    pub fn list_alternative_values(&self) -> Vec<String> {
+        let max_count = self.relative_values.iter().map(Vec::len).max().unwrap_or(0);
+        let join_shares = |count: usize| {
+            String::from_iter(
+                self.relative_values.iter().map(|shares| shares[count.min(shares.len() - 1)].as_str()),
+            )
+        };
+        (0..max_count).map(join_shares).filter(|values| *values != self.noncanonical_values).collect()
     }
 
     /// Adds the values of `path` to the rows that lack them. `known` has all types so far, and

@@ -20,6 +20,8 @@ pub struct PartStream {
     pub id_notice: Arc<OnceLock<String>>,
     /// Identifies the attributes that the paths supply, as far as their spelling changes them.
     pub partition_values: String,
+    /// The same for the paths that name these files from other working directories.
+    pub alternative_partition_values: Vec<String>,
 }
 
 /// The context of an error that a file's content causes, so that repeating the import cannot help.
@@ -68,6 +70,7 @@ pub async fn read_parts(
     });
     let headers: Vec<_> = checks.buffered(concurrency).try_collect().await?;
     let mut builder = PartBuilder::new(namespace_schema, options.clone(), types.clone(), &files, &headers)?;
+    let alternative_partition_values = builder.partitions.list_alternative_values();
     let partition_values = std::mem::take(&mut builder.partitions.noncanonical_values);
     let consistency_check = check_consistent_reads(files.clone());
 
@@ -115,5 +118,6 @@ pub async fn read_parts(
         parts: parts.chain(outcomes.filter_map(async |outcome| outcome.transpose())).boxed(),
         id_notice,
         partition_values,
+        alternative_partition_values,
     })
 }

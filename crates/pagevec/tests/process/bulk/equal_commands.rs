@@ -222,6 +222,32 @@ async fn a_relative_path_resumes_the_import_if_the_omitted_directory_gives_no_at
 }
 
 #[tokio::test]
+async fn a_repetition_from_another_partition_directory_needs_a_confirmation() {
+    let run_commands = async |first_depth: usize, second_depth: usize| {
+        let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+        let (node, components) = (Node::start(&store, &[]).await, ["matter=1/", "batch=7/", "rows.jsonl"]);
+        std::fs::create_dir_all(directory.path().join(components[..2].concat())).unwrap();
+        let row = json!({"id": 1, "vector": [1], "matter": 1, "batch": 7});
+        std::fs::write(directory.path().join(components.concat()), row.to_string()).unwrap();
+        let create_command = |api: &Api, depth: usize| {
+            let mut command = create_bulk_command("import", api, "docs", components[depth..].concat());
+            command.arg("--no-discovery").current_dir(directory.path().join(components[..depth].concat()));
+            command
+        };
+        let first = start_blocked_command(&node.api, "/acknowledge", |api| create_command(api, first_depth));
+        first.await.0.kill().await.unwrap();
+        node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
+        let mut command = create_command(&node.api, second_depth);
+        assert!(expect_failure(&mut command).await.contains("--confirm-reimport"));
+        assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
+        assert_eq!(get_metadata(&node.api).await["open_import_ids"], json!([]));
+        expect_success(command.arg("--confirm-reimport")).await;
+        assert_eq!(count_rows(&node.api).await, 1);
+    };
+    tokio::join!(run_commands(0, 2), run_commands(1, 0), run_commands(2, 1));
+}
+
+#[tokio::test]
 async fn a_confirmed_command_imports_again_after_a_shared_import_without_later_writes() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let (node, path) = (Node::start(&store, &[]).await, write_vectors(directory.path()));
