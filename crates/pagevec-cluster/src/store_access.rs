@@ -6,11 +6,15 @@
 //!
 //! Heartbeats are small, and use only one of the links to a store with several addresses. So a node is also
 //! disconnected while a transfer with the key, the directory or the size of a failed one succeeds only on its peers.
+//!
+//! A store that fails a fraction of all requests gives any node such results by chance. So the probes of a disconnected
+//! peer count as failed, which keeps the last connected query node from reporting.
 
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::{join_all, select_ok};
 use pagevec_storage::FailedTransfer;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
@@ -100,13 +104,13 @@ impl Cluster {
 
     pub(crate) fn register_store_access_handlers(self: &Arc<Self>) {
         self.register_method(self, async |cluster, ProbeObject(key)| {
-            Ok(cluster.store.probe_object(&key).await)
+            Ok(cluster.store.probe_object(&key).await && cluster.has_store_access())
         });
         self.register_method(self, async |cluster, ProbeUpload(directory)| {
-            Ok(cluster.probe_upload(&directory).await)
+            Ok(cluster.probe_upload(&directory).await && cluster.has_store_access())
         });
         self.register_method(self, async |cluster, ProbeTransfer(byte_count)| {
-            Ok(cluster.probe_transfer(byte_count).await)
+            Ok(cluster.probe_transfer(byte_count).await && cluster.has_store_access())
         });
         self.register_method(self, async |cluster, ReportTransferFault { id, is_failing }| {
             match is_failing {
@@ -118,7 +122,7 @@ impl Cluster {
         let cluster = self.clone();
         self.register(move |ProbeStore| {
             let cluster = cluster.clone();
-            async move { Ok(cluster.probe_store(PEER_PROBE_TIMEOUT).await) }
+            async move { Ok(cluster.probe_store(PEER_PROBE_TIMEOUT).await && cluster.has_store_access()) }
         });
         let cluster = self.clone();
         self.register(move |ReportDisconnection(id)| {
@@ -127,11 +131,11 @@ impl Cluster {
         });
     }
 
-    /// Reports the local node as disconnected if a peer's probe succeeds and a later local probe fails. That order
-    /// keeps the end of a store outage from causing a report.
+    /// Reports the local node as disconnected if the renewal of a heartbeat fails only locally.
     pub(crate) async fn check_store_access(self: &Arc<Self>) {
-        if self.probe_peers(ProbeStore, PEER_PROBE_TIMEOUT).await
-            && !self.probe_store(LOCAL_PROBE_TIMEOUT).await
+        if self
+            .fails_only_locally(ProbeStore, PEER_PROBE_TIMEOUT, self.probe_store(LOCAL_PROBE_TIMEOUT))
+            .await
         {
             tracing::warn!(
                 "this node cannot read or write the store, but its peers can; it withdraws from elections"
@@ -175,25 +179,35 @@ impl Cluster {
         }
     }
 
-    /// Returns whether a probe with the key, the directory or the size of `transfer` succeeds on a peer and then fails locally.
+    /// Returns whether a probe with the key, the directory or the size of `transfer` fails only locally.
     async fn is_local_fault(self: &Arc<Self>, transfer: &FailedTransfer) -> bool {
         let (key, byte_count) = (&transfer.key, transfer.byte_count);
-        if self.probe_peers(ProbeObject(key.clone()), PEER_PROBE_TIMEOUT).await
-            && timeout(LOCAL_PROBE_TIMEOUT, self.store.probe_object(key)).await != Ok(true)
-        {
+        let local_read =
+            async { timeout(LOCAL_PROBE_TIMEOUT, self.store.probe_object(key)).await == Ok(true) };
+        if self.fails_only_locally(ProbeObject(key.clone()), PEER_PROBE_TIMEOUT, local_read).await {
             return true;
         }
         // The first local probe saves the peers their transfers if the fault has ended.
         if let Some(directory) = &transfer.upload_directory
             && !self.probe_upload(directory).await
-            && self.probe_peers(ProbeUpload(directory.clone()), PEER_PROBE_TIMEOUT).await
-            && !self.probe_upload(directory).await
+            && self
+                .fails_only_locally(
+                    ProbeUpload(directory.clone()),
+                    PEER_PROBE_TIMEOUT,
+                    self.probe_upload(directory),
+                )
+                .await
         {
             return true;
         }
         !self.probe_transfer(byte_count).await
-            && self.probe_peers(ProbeTransfer(byte_count), PEER_TRANSFER_TIMEOUT).await
-            && !self.probe_transfer(byte_count).await
+            && self
+                .fails_only_locally(
+                    ProbeTransfer(byte_count),
+                    PEER_TRANSFER_TIMEOUT,
+                    self.probe_transfer(byte_count),
+                )
+                .await
     }
 
     /// `!` sorts before every namespace name and artifact id, so the listings that start at one omit the probe's key.
@@ -217,15 +231,27 @@ impl Cluster {
         self.broadcast(self.get_members().to_vec(), report, REPORT_TIMEOUT).await;
     }
 
-    /// Returns whether `probe` succeeds on any of [`PROBED_PEER_COUNT`] peers.
-    async fn probe_peers(
+    /// Returns whether `local_probe` fails between two successes of `probe` on one of [`PROBED_PEER_COUNT`] peers. The first
+    /// rules out the end of a store outage. The second rules out its start, and that the peer has disconnected meanwhile.
+    async fn fails_only_locally(
         self: &Arc<Self>,
         probe: impl Rpc<Reply = bool> + Clone + Sync,
         timeout: Duration,
+        local_probe: impl Future<Output = bool>,
     ) -> bool {
-        let ranked_members = self.rank(&self.local_id.to_string(), Role::Query).into_iter();
-        let peers = ranked_members.filter(|member| !self.is_local(member)).take(PROBED_PEER_COUNT).collect();
-        self.broadcast(peers, probe, timeout).await.contains(&true)
+        let probe_peer = |peer: Member| {
+            let probe = probe.clone();
+            Box::pin(
+                async move { (self.call(&peer, probe, timeout).await == Ok(true)).then_some(peer).ok_or(()) },
+            )
+        };
+        let mut peers = self.rank(&self.local_id.to_string(), Role::Query);
+        peers.retain(|member| !self.is_local(member));
+        peers.truncate(PROBED_PEER_COUNT);
+        let first_probes = Vec::from_iter(peers.into_iter().map(probe_peer));
+        let second_probes =
+            Vec::from_iter(join_all(first_probes).await.into_iter().flatten().map(probe_peer));
+        !second_probes.is_empty() && !local_probe.await && select_ok(second_probes).await.is_ok()
     }
 
     async fn probe_store(&self, timeout: Duration) -> bool {

@@ -447,3 +447,32 @@ fn namespace_that_no_node_can_read_keeps_no_node_unready() {
         }
     });
 }
+
+#[test]
+fn error_rate_of_the_whole_store_never_makes_all_query_nodes_unready() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..12).await;
+        let send_queries = async |index| {
+            loop {
+                simulation.query(index, NAME, Query::exact(5)).await.ok();
+                sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let check_readiness = async {
+            for error_rate in [0.5, 0.6, 0.75] {
+                simulation.set_store_faults(StoreFaults { error_rate, ..StoreFaults::default() });
+                for _ in 0..120 {
+                    sleep(Duration::from_millis(500)).await;
+                    let unready_count = list_unready_nodes(&simulation).await.len();
+                    assert!(unready_count < QUERY_NODES.len(), "no node is ready at error_rate {error_rate}");
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = check_readiness => {}
+            _ = futures::future::join_all(QUERY_NODES.map(send_queries)) => {}
+        }
+        simulation.set_store_faults(StoreFaults::default());
+    });
+}
