@@ -183,3 +183,29 @@ async fn searches_among_noisy_copies_reserve_memory_for_their_candidates() {
     };
     enforce_memory_limit(&[&node], LIMIT_MIB, workload).await;
 }
+
+/// Sends six searches that exclude `id_count` ids. The pool has room for the results of two.
+async fn check_burst_of_filtered_searches(id_count: u64) {
+    let store = start_store();
+    let node = start_query_node(&store).await;
+    let write = json!({"upsert_rows": [{"id": 1, "vector": [1, 2]}]});
+    node.api.post_body("docs", write).await.expect_success();
+    let ids = join_items(id_count, |index| (10_u64.pow(18) + index).to_string());
+    let query =
+        format!(r#"{{"rank_by":["vector","ANN",[1,2]],"top_k":1000,"filters":["id","NotIn",[{ids}]]}}"#);
+    store.configure(|settings| settings.added_latency_ms = 400);
+    for reply in join_all((0..6).map(|_| node.api.post_body("docs/query", &query))).await {
+        assert_eq!(reply.expect_success()["rows"][0]["id"], 1);
+    }
+}
+
+#[tokio::test]
+async fn searches_with_a_reserved_body_wait_for_the_memory_of_their_results() {
+    check_burst_of_filtered_searches(8000).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "fill this node's memory pool")]
+async fn searches_with_a_filter_of_megabytes_wait_for_the_memory_of_their_results() {
+    check_burst_of_filtered_searches(100_000).await;
+}
