@@ -11,6 +11,7 @@ use pagevec_cluster::Role;
 use parking_lot::Mutex;
 use reqwest::{Method, Url};
 use serde::de::{DeserializeOwned, IgnoredAny};
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use super::transfer_window::TransferWindow;
@@ -26,6 +27,8 @@ pub const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a node is avoided after it has failed.
 const AVOIDANCE_INTERVAL: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The uploads to an indexer take at most this fraction of its memory. It holds each part up to three times.
+const UPLOAD_MEMORY_DIVISOR: u64 = 4;
 
 /// Flags that `import` and `export` share.
 #[derive(Clone, Debug, clap::Args)]
@@ -52,6 +55,19 @@ impl TransferArguments {
     }
 }
 
+/// Limits the bytes of the concurrent uploads to one node. A larger upload runs alone.
+struct UploadLimit {
+    max_bytes: u32,
+    semaphore: Semaphore,
+}
+
+impl UploadLimit {
+    fn new(memory_bytes: u64) -> Self {
+        let max_bytes = u32::try_from(memory_bytes / UPLOAD_MEMORY_DIVISOR).unwrap_or(u32::MAX);
+        Self { max_bytes, semaphore: Semaphore::new(max_bytes as usize) }
+    }
+}
+
 struct PoolNode {
     client: Client,
     /// `None` for `--url`, which is trusted without verification.
@@ -61,11 +77,24 @@ struct PoolNode {
     /// Indexers are preferred, which keeps bulk traffic away from the query nodes.
     is_indexer: bool,
     avoided_until: Mutex<Instant>,
+    upload_limit: Option<UploadLimit>,
 }
 
 impl PoolNode {
     fn new(client: Client, id: Option<String>, is_indexer: bool) -> Self {
-        Self { client, id: id.into(), bucket_id: None, is_indexer, avoided_until: Instant::now().into() }
+        Self {
+            client,
+            id: id.into(),
+            bucket_id: None,
+            is_indexer,
+            avoided_until: Instant::now().into(),
+            upload_limit: None,
+        }
+    }
+
+    async fn acquire_upload_permit(&self, byte_count: usize) -> Option<SemaphorePermit<'_>> {
+        let limit = self.upload_limit.as_ref().filter(|_| byte_count > 0)?;
+        limit.semaphore.acquire_many(byte_count.min(limit.max_bytes as usize) as u32).await.ok()
     }
 
     /// An advertised address can lead to another cluster: behind a forwarded port, in an overlapping private
@@ -126,7 +155,8 @@ impl NodePool {
                 (is_loopback(url) || !is_loopback(&member_url)).then(|| client.with_url(member_url))?;
             let node = PoolNode::new(client, Some(member.id.clone()), member.role.includes(Role::Indexer));
             let NodeIdentity { node_id, bucket_id } = node.probe_identity().await?;
-            (node_id == member.id).then_some(PoolNode { bucket_id, ..node })
+            let upload_limit = node.is_indexer.then(|| UploadLimit::new(member.memory_bytes));
+            (node_id == member.id).then_some(PoolNode { bucket_id, upload_limit, ..node })
         });
         let discovered = join_all(probes).await.into_iter().flatten();
         Ok(Self {
@@ -147,6 +177,18 @@ impl NodePool {
         let candidates: Vec<_> =
             ranked_nodes.filter(|(_, rank)| best_rank.is_none_or(|best| best == *rank)).collect();
         candidates[self.request_count.fetch_add(1, Ordering::Relaxed) % candidates.len()].0
+    }
+
+    /// Chooses a node and waits until it has room for `upload_bytes`. Chooses again if it fails meanwhile.
+    async fn acquire_node(&self, upload_bytes: usize) -> (&PoolNode, Option<SemaphorePermit<'_>>) {
+        loop {
+            let node = self.choose_node();
+            let avoided_until = *node.avoided_until.lock();
+            let permit = node.acquire_upload_permit(upload_bytes).await;
+            if *node.avoided_until.lock() == avoided_until {
+                return (node, permit);
+            }
+        }
     }
 
     /// A restarted `node` has a new id, which is accepted if a verified node is connected to it. If none of those
@@ -181,10 +223,15 @@ impl NodePool {
     }
 
     /// Calls `send` with a node whose identity has just been verified, or else with `--url`.
-    async fn send_attempt<T>(&self, send: &impl AsyncFn(Client) -> anyhow::Result<T>) -> anyhow::Result<T> {
-        let mut node = self.choose_node();
+    async fn send_attempt<T>(
+        &self,
+        upload_bytes: usize,
+        send: &impl AsyncFn(Client) -> anyhow::Result<T>,
+    ) -> anyhow::Result<T> {
+        let (mut node, mut permit) = self.acquire_node(upload_bytes).await;
         if !node.verify_identity().await && !self.renew_identity(node).await {
             node.record_failure();
+            drop(permit.take());
             node = &self.nodes[0];
         }
         let outcome = send(node.client.clone()).await;
@@ -215,14 +262,15 @@ impl NodePool {
         &self,
         send: impl AsyncFn(Client) -> anyhow::Result<T>,
     ) -> anyhow::Result<T> {
-        self.repeat_attempt(async || self.send_attempt(&send).await).await
+        self.repeat_attempt(async || self.send_attempt(0, &send).await).await
     }
 
     /// Uploads `body` beside as many other uploads as the link can complete in time.
     pub async fn put_bytes(&self, path: &str, body: Bytes) -> anyhow::Result<Bytes> {
         let send = async |client: Client| client.send_bytes(Method::PUT, path, body.clone()).await;
-        let attempt =
-            async || self.upload_window.run_request(body.len() as u64, self.send_attempt(&send)).await;
+        let attempt = async || {
+            self.upload_window.run_request(body.len() as u64, self.send_attempt(body.len(), &send)).await
+        };
         // A restart can lower the body limit of a node, which is avoided after its 413.
         for _ in 1..self.nodes.len() {
             match self.repeat_attempt(&attempt).await {

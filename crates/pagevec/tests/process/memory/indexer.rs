@@ -1,7 +1,9 @@
 //! Indexers stay within twice their `--memory`, which by default is the memory of the machine.
 
+use pagevec_dataset::npy::encode_rows;
+
 use super::*;
-use crate::support::start_store;
+use crate::support::{create_command, start_store};
 
 const MEMORY_MIB: u64 = 160;
 
@@ -61,4 +63,29 @@ async fn an_import_reads_long_ids_in_bounded_groups() {
     let indexer = start_node(&store, "indexer", MEMORY_MIB, &[]).await;
     enforce_memory_limit(&[&indexer], 2 * MEMORY_MIB, wait_for_import(api, &path)).await;
     assert_eq!(get_row_count(api).await, 20_000);
+}
+
+#[tokio::test]
+async fn the_concurrent_parts_of_an_import_command_fit_the_memory_of_the_indexer() {
+    const INDEXER_MIB: u64 = 32;
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let _indexer = start_node(&store, "indexer", INDEXER_MIB, &[]).await;
+    let query_node = start_node(&store, "query", 1024, &[]).await;
+    let (path, content) = (directory.path().join("rows.npy"), encode_rows(&vec![1.0_f32; 768 * 10_000], 768));
+    std::fs::write(&path, &content).unwrap();
+    // The indexer holds each part until it is stored.
+    store.configure(|settings| settings.added_latency_ms = 200);
+    let mut command = create_command();
+    command.args(["import", "--url", &query_node.api.url, "--namespace", "docs", "--part-size", "3000000"]);
+    let _child = command.arg(path).kill_on_drop(true).spawn().unwrap();
+    let mut peak_bytes = 0;
+    wait_until("the parts are stored", async || {
+        let nodes = query_node.api.get_path("/v1/nodes").await.expect_success()["nodes"].take();
+        let sizes =
+            nodes.as_array().unwrap().iter().map(|node| node["memory_pool_used_bytes"].as_u64().unwrap());
+        peak_bytes = sizes.fold(peak_bytes, u64::max);
+        store.get_stats().total.write_bytes >= content.len() as u64
+    })
+    .await;
+    assert!((1..=INDEXER_MIB << 20).contains(&peak_bytes), "the parts have reserved {peak_bytes} bytes");
 }
