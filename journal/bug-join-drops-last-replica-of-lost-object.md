@@ -12,6 +12,6 @@ the coordinator calls the other nodes in turn. A transfer of segments between no
 **Cost.** One read per object when segments move. While an object is lost, its queries make a failed read and up to one call per node.
 
 **Remainder.** Only restoring the object repairs the loss. The last replica still ends with its process, or when the node needs that memory.
-It is not kept for an object that is damaged instead of missing, or for a lost delete bitmap.
+It is not kept for an object that is damaged instead of missing, or for a lost delete bitmap. [Lost top layers](bug-new-node-lacks-lost-top-layers.md) still fail a new node.
 
 **Tests.** `the_segments_of_a_lost_object_stay_available_after_a_node_has_joined`, `former_owners_serve_the_segments_of_a_lost_object_until_it_is_restored`.

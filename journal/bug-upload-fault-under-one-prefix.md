@@ -11,7 +11,7 @@ A name derived from the failed key was rejected: among the heads, it would short
 
 **Measured.** With real processes, one run each, writes were normal 3 s after the denial began, and 13 s after the stall. Before, neither ended within the 50 s of the fault.
 
-**Cost.** A PUT and a DELETE per probe. An empty object stays if that DELETE fails. Peers of an earlier release cannot confirm the fault.
+**Cost.** A PUT and a DELETE per probe. An empty object stays if that DELETE fails or overtakes a slow PUT. Peers of an earlier release cannot confirm the fault.
 The probe does not show a policy for single keys within `heads/` or `created/` that permits reading them.
 
 **Tests.** `committer_that_is_denied_only_uploads_of_data_is_replaced`, `leading_indexer_that_is_denied_only_uploads_of_data_is_replaced`,

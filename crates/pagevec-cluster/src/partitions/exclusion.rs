@@ -9,11 +9,16 @@ use crate::{Member, MemberState, NodeId, Role};
 
 /// The result does not depend on the order of `nodes` or `reports`. A link is broken if either end reports it.
 pub fn choose_excluded_nodes(nodes: &[Member], reports: &[Report]) -> BTreeSet<NodeId> {
-    // Joining nodes serve no segment yet, so their links count against no other node.
+    let excluded_ids = cover_broken_links(nodes.iter().collect(), reports, false);
+    let is_serving = |node: &&Member| node.role.includes(Role::Query) && !is_joining(node);
+    if nodes.iter().filter(is_serving).any(|node| !excluded_ids.contains(&node.id)) {
+        return excluded_ids;
+    }
+    // No remaining node would serve a segment, so the links of joining nodes count against no other node.
     let mut excluded_ids =
-        cover_broken_links(nodes.iter().filter(|node| !is_joining(node)).collect(), reports);
+        cover_broken_links(nodes.iter().filter(|node| !is_joining(node)).collect(), reports, false);
     let remaining_nodes = nodes.iter().filter(|node| !excluded_ids.contains(&node.id)).collect();
-    excluded_ids.extend(cover_broken_links(remaining_nodes, reports));
+    excluded_ids.extend(cover_broken_links(remaining_nodes, reports, true));
     excluded_ids
 }
 
@@ -21,7 +26,11 @@ fn is_joining(node: &Member) -> bool {
     node.state == MemberState::Joining
 }
 
-fn cover_broken_links(nodes: Vec<&Member>, reports: &[Report]) -> BTreeSet<NodeId> {
+fn cover_broken_links(
+    nodes: Vec<&Member>,
+    reports: &[Report],
+    excludes_joining_first: bool,
+) -> BTreeSet<NodeId> {
     let indexes: FxHashMap<_, _> =
         nodes.iter().enumerate().map(|(index, node)| (shorten_id(node.id), index)).collect();
     let (mut broken_links, mut report_counts) = (vec![BTreeSet::new(); nodes.len()], vec![0; nodes.len()]);
@@ -48,7 +57,9 @@ fn cover_broken_links(nodes: Vec<&Member>, reports: &[Report]) -> BTreeSet<NodeI
         let candidates =
             (0..nodes.len()).filter(|&index| !broken_links[index].is_empty() && !is_protected(index));
         let joining_index = (0..nodes.len()).find(|&index| {
-            is_joining(nodes[index]) && broken_links[index].iter().any(|&peer| !is_joining(nodes[peer]))
+            excludes_joining_first
+                && is_joining(nodes[index])
+                && broken_links[index].iter().any(|&peer| !is_joining(nodes[peer]))
         });
         let compute_rank = |&index: &usize| {
             let role_size =

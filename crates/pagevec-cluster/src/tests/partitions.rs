@@ -175,3 +175,19 @@ async fn joining_nodes_do_not_displace_fewer_active_ones() {
     sleep(Duration::from_secs(15)).await;
     assert_one_cluster(&nodes).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_joining_node_counts_for_the_side_of_an_active_one() {
+    for isolated_index in 0..2 {
+        let mut fixture = Fixture::new();
+        let mut nodes = fixture.start_nodes(2).await;
+        fixture.state = MemberState::Joining;
+        nodes.push(fixture.start_node("peer2").await);
+        fixture.network.isolate(&format!("peer{isolated_index}:1"));
+        let isolated_node = nodes.remove(isolated_index);
+        call_echo(&nodes[0], &isolated_node).await.unwrap_err();
+        sleep(RECOVERY_DELAY).await;
+        assert!(isolated_node.is_excluded(), "isolated_index is {isolated_index}");
+        assert_one_cluster(&nodes).await;
+    }
+}

@@ -141,3 +141,23 @@ fn delete_bitmap_is_retained_while_a_compaction_reads_it() {
         simulation.assert_no_garbage(NAME);
     });
 }
+
+/// A known issue: a node gets the top layers of a run only from the store.
+#[test]
+#[should_panic(expected = "a new node cannot open the namespace")]
+fn new_node_serves_a_namespace_whose_lost_top_layers_its_peers_hold() {
+    run_scenario(Topology::default(), async |simulation| {
+        index_rows(&simulation, 0, 0..100).await;
+        assert_eq!(simulation.count_rows(1, NAME, None).await, Ok(100));
+        let top = read_manifest(&simulation).runs[0].info.top;
+        simulation.replace_object(&format_part_key(NAME, top.artifact_id, top.part), None).unwrap();
+        simulation.restart_node(1);
+        simulation.wait_until_ready().await;
+        assert_eq!(simulation.count_rows(0, NAME, None).await, Ok(100));
+        assert_eq!(
+            simulation.count_rows(1, NAME, None).await,
+            Ok(100),
+            "a new node cannot open the namespace"
+        );
+    });
+}
