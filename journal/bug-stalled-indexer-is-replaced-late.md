@@ -10,6 +10,6 @@
 
 **Measured.** With real processes, one run each, the rows were indexed after 41 s instead of 86. Two stalled probes take 16 s of that.
 
-**Cost.** One probe after a timeout that a retry would have overcome. A node still withdraws only if two of its probes fail and one of a peer succeeds.
+**Cost.** One probe after a timeout that a retry would have overcome. On [a slow uplink](bug-flush-on-slow-uplink.md), probes started 220 MB of uploads instead of 50. A node still withdraws only if two of its probes fail and one of a peer succeeds.
 
 **Test.** `leading_indexer_whose_uploads_of_data_stall_is_replaced_before_their_retries_end`.
