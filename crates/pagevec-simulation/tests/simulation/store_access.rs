@@ -450,6 +450,16 @@ fn namespace_that_no_node_can_read_keeps_no_node_unready() {
 
 #[test]
 fn error_rate_of_the_whole_store_never_makes_all_query_nodes_unready() {
+    check_readiness_under_store_errors(QUERY_NODES.len() - 1);
+}
+
+#[test]
+#[should_panic(expected = "nodes are unready at error_rate")]
+fn error_rate_of_the_whole_store_makes_no_query_node_unready() {
+    check_readiness_under_store_errors(0);
+}
+
+fn check_readiness_under_store_errors(max_unready_count: usize) {
     run_scenario(Topology::default(), async |simulation| {
         index_rows(&simulation, 0, 0..12).await;
         let send_queries = async |index| {
@@ -464,7 +474,10 @@ fn error_rate_of_the_whole_store_never_makes_all_query_nodes_unready() {
                 for _ in 0..120 {
                     sleep(Duration::from_millis(500)).await;
                     let unready_count = list_unready_nodes(&simulation).await.len();
-                    assert!(unready_count < QUERY_NODES.len(), "no node is ready at error_rate {error_rate}");
+                    assert!(
+                        unready_count <= max_unready_count,
+                        "{unready_count} nodes are unready at error_rate {error_rate}"
+                    );
                 }
             }
         };
