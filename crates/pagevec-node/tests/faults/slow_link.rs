@@ -73,3 +73,33 @@ async fn large_log_loads_on_a_slow_link() {
     assert_eq!(timeout(Duration::from_secs(60), count_rows).await, Ok(30_000));
     node.stop();
 }
+
+/// Asserts that 8,000 rows are indexed within ten minutes, if each PUT transfers `bytes_per_second`.
+async fn flush_over_uplink(bytes_per_second: u32) {
+    let (bucket, network) =
+        (Bucket::new(Environment::simulated(0)), MemoryNetwork::new(Duration::from_millis(1)));
+    let start_role = async |role, number: u64| {
+        let (environment, address) = (Environment::simulated(number), format!("node:{number}"));
+        let store = Store::new(Arc::new(StoreLink::new(bucket.clone(), None)), environment.clone());
+        let transport = network.bind(&address);
+        Node::start(NodeConfig::new(role, 4 << 30, address), store, environment, transport).await.unwrap()
+    };
+    let node = start_role(Role::Query, 1).await;
+    write_log(&node, "documents", 8_000).await;
+    let _indexer = start_role(Role::Indexer, 2).await;
+    *bucket.upload_time_per_byte.lock() = Duration::from_secs(1) / bytes_per_second;
+    sleep(Duration::from_secs(600)).await;
+    let unindexed_bytes = node.describe_namespace("documents").await.unwrap().unindexed_bytes;
+    assert!(unindexed_bytes == 0, "{unindexed_bytes} bytes remain unindexed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn flush_finishes_on_an_uplink_of_3_mb_per_second() {
+    flush_over_uplink(3_000_000).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "bytes remain unindexed")]
+async fn flush_finishes_on_an_uplink_of_200_kb_per_second() {
+    flush_over_uplink(200_000).await;
+}

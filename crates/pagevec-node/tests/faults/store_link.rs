@@ -52,6 +52,8 @@ pub struct Bucket {
     pub latency_ms: Mutex<Range<u64>>,
     /// The time for which a byte of records occupies the link of its node.
     pub transfer_time_per_byte: Mutex<Duration>,
+    /// The same for a byte of a PUT. Concurrent PUTs do not slow each other.
+    pub upload_time_per_byte: Mutex<Duration>,
     pub shared_link: Mutex<SharedLink>,
     /// Range reads of keys that contain one of these strings never complete.
     pub stalled_key_patterns: Mutex<Vec<String>>,
@@ -68,6 +70,7 @@ impl Bucket {
             random,
             latency_ms: Mutex::new(NORMAL_LATENCY_MS),
             transfer_time_per_byte: Mutex::default(),
+            upload_time_per_byte: Mutex::default(),
             shared_link: Mutex::default(),
             stalled_key_patterns: Mutex::default(),
             segment_load_count: AtomicUsize::new(0),
@@ -135,6 +138,10 @@ impl StoreLink {
 #[async_trait]
 impl ObjectStore for StoreLink {
     async fn put_opts(&self, location: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let upload_time = *self.bucket.upload_time_per_byte.lock() * payload.content_length() as u32;
+        if !upload_time.is_zero() {
+            sleep(upload_time).await;
+        }
         self.bucket.wait_for_response().await;
         self.bucket.objects.put_opts(location, payload, options).await
     }
