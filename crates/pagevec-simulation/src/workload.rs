@@ -288,7 +288,19 @@ impl Simulation {
             let purge = self.get_head(name).purge;
             assert_eq!(purge.proof.erased_through_version, purge.requested_version, "{name} is not purged");
         }
+        let versions = NAMES.map(|name| self.get_head(name).version);
         sleep(Duration::from_secs(5)).await;
+        // A rebalancing for the last change of the fleet can begin after a namespace has settled.
+        for (name, version) in NAMES.into_iter().zip(versions) {
+            let is_new_placement = |publication: &pagevec_catalog::Publication| {
+                publication.version > version
+                    && publication.kind == pagevec_catalog::PublicationKind::Placement
+            };
+            if self.get_head(name).publications.iter().any(is_new_placement) {
+                self.wait_until_settled(name).await;
+                sleep(Duration::from_secs(5)).await;
+            }
+        }
         let request_count = self.count_data_requests();
         sleep(IDLE_DURATION).await;
         assert_eq!(self.count_data_requests(), request_count, "idle namespaces caused store requests");
