@@ -215,7 +215,6 @@ where
     }
     let objects = if commits_in_copy { [copy, current] } else { [current, copy] };
     replace_objects(store, namespace, objects, &source, &content).await?;
-    raise_marker_version(store, namespace, version).await?;
     Ok(Recovery { source_version, version, released_pins, cancelled_import_ids })
 }
 

@@ -62,6 +62,9 @@ pub async fn recover_head(
         reset_imports,
     )
     .await?;
+    if let Err(error) = pagevec_catalog::raise_marker_version(store, name, recovery.version).await {
+        tracing::warn!(%error, namespace = name, "cannot store the recovered version in the marker");
+    }
     request_rescan(store).await?;
     Ok(recovery)
 }

@@ -496,3 +496,15 @@ fn consecutive_recoveries_have_increasing_versions() {
         }
     });
 }
+
+#[test]
+fn recovery_reports_its_result_although_the_marker_cannot_be_written() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..4).await;
+        let is_marker_write = |_, access, key: &str| access != Access::Get && key.starts_with("created/");
+        let failing_requests = Some((is_marker_write as _, Duration::from_millis(30)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        let recovery = simulation.recover_head(NAME, false).await.unwrap();
+        assert_eq!(recovery.version, simulation.get_head(NAME).version);
+    });
+}
