@@ -6,8 +6,8 @@
 
 **Cause.** The PUTs of a commit, a creation, a recovery and the backfill were unconditional.
 
-**Fix.** All of them are conditional. A commit uses the ETag from its existing read of the marker. After a conflict, an error or 250 ms, it reads the marker again and retries.
+**Fix.** All of them are conditional. A commit uses the ETag from its existing read of the marker. After a conflict, it reads the marker again and retries.
 
-**Cost.** No further request, unless that retry runs. On MinIO, a stalled upload of the marker now blocks its reads, as one of the head does.
+**Cost.** No further request, unless that retry runs. On MinIO, a stalled upload of the marker now [stops writes](bug-stalled-marker-upload-stops-writes.md), as one of the head does.
 
 **Tests.** `delayed_put_of_an_earlier_commit_does_not_lower_the_marker`. `commit_reaches_the_marker_despite_a_stalled_put_or_a_conflict` covers the retry.

@@ -8,11 +8,9 @@
 //! conditional, so a delayed one cannot lower it. A failed PUT leaves the earlier version, which only proves less.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
-use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, seal, send_with_fallback, unseal};
-use tokio::time::Instant;
+use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, seal, unseal};
 
 use crate::head_copy::read_replaceable;
 use crate::keys::{ARTIFACT_KEY_END, parse_artifact_directory};
@@ -21,10 +19,6 @@ use crate::keys::{ARTIFACT_KEY_END, parse_artifact_directory};
 const BACKFILL_KEY: &str = "created/!complete";
 pub(crate) const MARKER_DIRECTORY: &str = "created";
 const MAX_SWAP_COUNT: u32 = 4;
-/// No further swap starts after this time, because the acknowledgement of a write waits for it.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(6);
-/// The store client hedges no conditional PUT itself.
-const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const BACKFILL_CONCURRENCY: usize = 32;
 const BACKFILL_PAGE_SIZE: usize = 1000;
 
@@ -65,39 +59,30 @@ impl StoredMarker {
         namespace: &str,
         version: u64,
     ) -> Result<(), StoreError> {
-        let swap = Box::pin(self.swap_version(store, namespace, version));
-        let fallback = Box::pin(raise_marker_version(store, namespace, version));
-        send_with_fallback(swap, HEDGE_DELAY, fallback, is_final_result).await
-    }
-
-    /// Tries once to store `version`, unless this marker has at least that version.
-    async fn swap_version(&self, store: &Store, namespace: &str, version: u64) -> Result<(), StoreError> {
-        if self.version >= Some(version) {
-            return Ok(());
-        }
-        let key = format_marker_key(namespace);
-        match store.swap(&key, seal(&key, &version), self.object_version.as_ref()).await.into_result()? {
-            Some(_) => Ok(()),
-            None => Err(StoreError::Unavailable { message: format!("another request has replaced {key}") }),
+        match self.swap_version(store, namespace, version).await? {
+            true => Ok(()),
+            false => Box::pin(raise_marker_version(store, namespace, version)).await,
         }
     }
-}
 
-fn is_final_result(result: &Result<(), StoreError>) -> bool {
-    !result.as_ref().is_err_and(StoreError::is_transient)
+    /// Stores `version`, unless this marker has at least that version. Returns false if the object has been replaced.
+    async fn swap_version(&self, store: &Store, namespace: &str, version: u64) -> Result<bool, StoreError> {
+        let (key, expected) = (format_marker_key(namespace), self.object_version.as_ref());
+        Ok(self.version >= Some(version)
+            || store.swap_with_retries(&key, seal(&key, &version), expected).await?.is_some())
+    }
 }
 
 /// Stores a published `version` in the marker of `namespace`, unless the marker has a later one.
 pub async fn raise_marker_version(store: &Store, namespace: &str, version: u64) -> Result<(), StoreError> {
-    let (start_time, mut swap_count) = (Instant::now(), 0);
-    loop {
-        let result =
-            StoredMarker::read(store, namespace).await?.swap_version(store, namespace, version).await;
-        swap_count += 1;
-        if is_final_result(&result) || swap_count == MAX_SWAP_COUNT || start_time.elapsed() >= RETRY_TIMEOUT {
-            return result;
+    for _ in 0..MAX_SWAP_COUNT {
+        if StoredMarker::read(store, namespace).await?.swap_version(store, namespace, version).await? {
+            return Ok(());
         }
     }
+    Err(StoreError::Unavailable {
+        message: format!("other nodes keep replacing {}", format_marker_key(namespace)),
+    })
 }
 
 fn decode_marker(key: &str, bytes: &[u8]) -> Result<u64, StoreError> {

@@ -324,6 +324,24 @@ impl Store {
         stream::iter(keys.into_iter().map(Ok)).try_for_each_concurrent(CONCURRENCY, put_object).await
     }
 
+    /// Like [`Store::swap`], with the retries and hedges of [`Store::put`]. `None` is a conflict, possibly with one of those.
+    pub async fn swap_with_retries(
+        &self,
+        key: &str,
+        bytes: Bytes,
+        expected: Option<&ObjectVersion>,
+    ) -> Result<Option<ObjectVersion>, StoreError> {
+        let request = Request {
+            operation: Operation::Put,
+            key,
+            byte_count: bytes.len() as u64,
+            priority: Priority::Head,
+        };
+        let attempt = || async { Ok(self.0.backend.swap(key, bytes.clone(), expected).await?) };
+        let result = self.0.scheduler.execute(request, attempt).await;
+        result.inspect_err(|error| self.record_failure(Operation::Put, key, bytes.len() as u64, error))
+    }
+
     /// Sends one conditional write. `expected` of `None` requires that the object does not exist.
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ObjectVersion>) -> SwapOutcome {
         let byte_count = bytes.len() as u64;

@@ -51,7 +51,12 @@ async fn lose_served_version(
     assert_eq!(simulation.count_rows(reader, NAME, None).await, Ok(5));
     let other_nodes = || QUERY_NODES.filter(|&index| index != reader);
     other_nodes().for_each(|index| simulation.kill_node(index));
-    sleep(Duration::from_secs(2)).await;
+    // A retry of `reader` that outlasts the fault would store version 2.
+    let mut request_count = 0;
+    while request_count < simulation.count_data_requests() {
+        request_count = simulation.count_data_requests();
+        sleep(Duration::from_secs(2)).await;
+    }
     simulation.disable_model();
     simulation.replace_object(&copy_key, old_copy);
     simulation.set_store_faults(StoreFaults::default());
@@ -64,6 +69,9 @@ fn query_includes_a_delete_that_reuses_the_version_of_a_lost_copy() {
     for (reader, is_deleted) in QUERY_NODES.flat_map(|index| [(index, false), (index, true)]) {
         run_scenario(create_query_topology(), async |simulation| {
             lose_served_version(&simulation, reader, is_deleted, follows_copy_swap).await;
+            let key = format!("created/{NAME}!marker");
+            let marker_version = unseal::<u64>(&key, &simulation.get_object(&key).unwrap());
+            assert_eq!(marker_version, Ok(1), "the lost version has reached the marker");
             simulation.pause_node(reader);
             assert_eq!(request_delete(&simulation, choose_other_query_node(reader), 0).await, Ok(2));
             simulation.resume_node(reader);

@@ -331,6 +331,23 @@ fn commit_reaches_the_marker_despite_a_stalled_put_or_a_conflict() {
 }
 
 #[test]
+fn commit_reaches_the_marker_after_a_burst_of_errors() {
+    run_scenario(create_query_topology(), async |simulation| {
+        let key = format!("created/{NAME}!marker");
+        upsert_rows(&simulation, 0, 0..2).await;
+        let is_marker_put = |_, access, key: &str| access == Access::Put && key.ends_with("!marker");
+        let failing_requests = Some((is_marker_put as _, Duration::from_millis(1)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        let end_errors = async {
+            sleep(Duration::from_secs(1)).await;
+            simulation.set_store_faults(StoreFaults::default());
+        };
+        let ((), version) = futures::join!(end_errors, delete_rows(&simulation, 0..1));
+        assert_eq!(pagevec_storage::unseal(&key, &simulation.get_object(&key).unwrap()), Ok(version));
+    });
+}
+
+#[test]
 fn former_committer_notices_the_rollback_of_both_objects_by_a_version_that_it_has_not_seen() {
     for is_query in [false, true] {
         run_scenario(create_query_topology(), async move |simulation| {
@@ -434,6 +451,19 @@ fn queries_succeed_while_the_store_blocks_the_head() {
 #[test]
 fn queries_succeed_while_the_store_blocks_the_marker() {
     check_queries_without_object(|_, _, key| key.starts_with("created/"));
+}
+
+#[test]
+#[should_panic(expected = "a blocked marker fails a write")]
+fn writes_succeed_while_the_store_blocks_the_marker() {
+    run_scenario(create_query_topology(), async |simulation| {
+        upsert_rows(&simulation, 0, 0..4).await;
+        let is_marker = |_, _, key: &str| key.ends_with("!marker");
+        let failing_requests = Some((is_marker as _, Duration::from_secs(30)));
+        simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
+        let result = simulation.write(0, NAME, SHAPE, Write::from_deletes([0])).await;
+        result.expect("a blocked marker fails a write");
+    });
 }
 
 #[test]
