@@ -19,6 +19,10 @@ const DENSITY_EXPONENT: f32 = 12.0;
 const MAX_PRIOR_SHIFT: f32 = 0.6;
 /// A row is *unresolved* if it was read and proved to be beyond the answer by less than this fraction of its error.
 const UNRESOLVED_ERROR_FRACTION: f32 = 0.5;
+/// The bound is far too small if it is farther below the answer than this many read rows per neighbor are above it.
+const DENSE_ROW_RATIO: usize = 2;
+/// One row per neighbor suffices if those are within this fraction of the last squared distance, as near-duplicates are.
+const MAX_NEAR_DUPLICATE_GAP_FRACTION: f32 = 0.01;
 /// Tied copies have a standard deviation of up to 4 rounding tolerances, and the nearest of millions is 8 of those from
 /// the farthest that a search returns. The recall check counts any larger difference as a miss.
 const MAX_COPY_TOLERANCE_RATIO: f32 = 32.0;
@@ -43,6 +47,8 @@ pub(super) struct ErrorModel {
     /// The [unresolved](UNRESOLVED_ERROR_FRACTION) rows per neighbor. From about 1 on, the order of the estimates is
     /// increasingly noise, and the plan has assumed too small a cutoff.
     unresolved_ratio: f32,
+    /// By how much the bound may be below `cutoff`. See [`DENSE_ROW_RATIO`].
+    dense_range: f32,
     /// The factor by which the codes understate their errors.
     error_factor: f32,
     /// The exact squared distance and the reported error of each candidate that is in the answer, less duplicates.
@@ -68,7 +74,7 @@ impl ErrorModel {
         let get_tolerance = |distance: f32| {
             if parameters.is_exhaustive { 0.0 } else { compute_tie_tolerance(metric, distance) }
         };
-        let (mut copy_tolerance, mut unresolved_count) = (0f32, 0);
+        let (mut copy_tolerance, mut unresolved_count, mut gaps) = (0f32, 0, Vec::new());
         let mut code_distances =
             FxHashMap::with_capacity_and_hasher(samples.size_hint().1.unwrap_or(0), Default::default());
         // Beside the measured errors, the reported ones have the weight of `width` rows.
@@ -81,10 +87,10 @@ impl ErrorModel {
                 neighbors
                     .extend((distance <= last_distance.min(limit)).then_some((distance, estimate.error)));
                 let gap = distance - last_distance;
-                unresolved_count += usize::from(
-                    gap > estimate.noise.tolerance + get_tolerance(distance)
-                        && gap < UNRESOLVED_ERROR_FRACTION * estimate.error,
-                );
+                if gap > estimate.noise.tolerance + get_tolerance(distance) {
+                    unresolved_count += usize::from(gap < UNRESOLVED_ERROR_FRACTION * estimate.error);
+                    gaps.push(gap);
+                }
                 distance
             });
             has_collision |=
@@ -93,7 +99,12 @@ impl ErrorModel {
                 copy_tolerance = copy_tolerance.max(estimate.noise.tolerance);
             }
         }
+        gaps.sort_unstable_by(f32::total_cmp);
+        let dense_gap =
+            (gaps.get(width).filter(|&&gap| gap < MAX_NEAR_DUPLICATE_GAP_FRACTION * last_distance))
+                .or(gaps.get(width.saturating_mul(DENSE_ROW_RATIO)));
         Self {
+            dense_range: dense_gap.map_or(f32::INFINITY, |&gap| gap),
             cutoff: if last_distance.is_finite() {
                 last_distance - get_tolerance(last_distance)
             } else {
@@ -157,6 +168,7 @@ impl ErrorModel {
             return unread.all(|row| row.lower_bound > self.cutoff);
         } else if bound < self.cutoff
             && (tight_bound <= self.cutoff
+                || self.cutoff - bound > self.dense_range
                 || (is_truncated && parameters.min_hop_share < MAX_STRICT_HOP_SHARE))
         {
             // Underestimates have set the bound, so rows with smaller errors may lie between it and the cutoff.

@@ -8,6 +8,7 @@ mod known_issues;
 mod layers;
 mod magnitudes;
 mod model;
+mod near_duplicates;
 mod noisy_copies;
 mod run_graph;
 mod unindexed_writes;
