@@ -11,6 +11,7 @@ The searches of one request that need over 8 MiB run one at a time. The reservat
 The repetition then peaks at 742 MiB. 13 searches succeed, and the others get 429.
 
 **Cost.** Concurrent searches of this kind queue, and get 429 after 5 s. A search with a large `top_k` reserves more than before.
+A reservation keeps its size until its query ends. While 24 such clients filled the pool, none of 171 ordinary searches was refused, but those with `top_k` 1,000 took 5.5 s.
 
 **Limit.** The replies of a search's first traversal are charged only after they have arrived.
 

@@ -19,6 +19,21 @@ A namespace in which every class passes without extra effort gains nothing.
 those no longer count. On 30,000 rows, recall without extra effort rose from 0.81 to 0.85 to about 0.97. The two constants were chosen on other seeds than that of the test.
 Such queries scan 26,000 codes instead of 18,000, queries inside those topics 2,000 instead of 300, and queries on generated embeddings 0.4% more. Real embeddings were not measured.
 
+**Further failed attempts.** These use 60 queries on one run of 128 dimensions, with the default segment size and ten rows per name. Cells are the recall and the scanned codes.
+
+| Search | 120,000 rows | 480,000 rows | 1.5M rows |
+|---|---|---|---|
+| No extra effort | 0.74, 45,000 | 0.70, 93,000 | 0.66, 96,000 |
+| 20 more levels if the query is outside the blocks of its nearest rows, and their margins are low | 0.79, 60,000 | 0.84, 219,000 | 0.72, 232,000 |
+| No `min_block_yield` | 0.74, 45,000 | 0.70, 93,000 | 0.66, 96,000 |
+| 8 more levels for every query | 0.92, 77,000 | 0.92, 227,000 | 0.82, 289,000 |
+| 16 more levels for every query | 1.00, 116,000 | 0.99, 424,000 | 0.98, 764,000 |
+| The effort of `recall_target` 0.99 | 0.91, 81,000 | 0.91, 224,000 | 0.81, 284,000 |
+| The effort of `recall_target` 0.999 | 1.00, 120,000 | 1.00, 467,000 | 1.00, 1,191,000 |
+
+Only searches that scanned at least half of the index reached 0.95, and no signal limits that to these queries. Their alignments are 0.17 to 0.40, and those of ordinary queries
+on generated embeddings 0.23 to 0.78, with a median of 0.38. With 16 more levels, those scan 169,000 of 200,000 codes instead of 23,000.
+
 **Limit.** No centroid shows a name, so recall depends on the share of the blocks that a query scans. No sublinear search of this layout finds such rows among billions.
 
 **Tests.** `a_class_just_below_its_target_gets_the_smallest_boost` and `neighbors_that_share_only_a_name_with_the_query_are_found_without_extra_effort`.
