@@ -71,7 +71,6 @@ async fn build_import(
     let has_earlier_import =
         list_earlier_imports(&job.term.namespace.get_newest_head(), commit).next().is_some();
     if commit.conflict_policy == ConflictPolicy::Fail
-        && !commit.is_additive
         && (has_rows || commit.write_set_version.is_some() || has_earlier_import)
     {
         refuse_conflicting_import(job, import_id, commit.part_count).await?;

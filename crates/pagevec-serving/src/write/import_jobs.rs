@@ -211,7 +211,11 @@ pub(crate) fn reset_imports(head: &mut Head, now_ms: u64) -> Vec<u64> {
     for job in &mut head.jobs {
         match &mut job.kind {
             JobKind::Import(ImportState { commit: Some(commit), .. }) => {
-                commit.recovery_version = head.version
+                commit.recovery_version = head.version;
+                // Only a checkpoint exempts an additive import from the check of `Fail`.
+                if std::mem::take(&mut commit.is_additive) {
+                    commit.conflict_policy = ConflictPolicy::Replace;
+                }
             }
             JobKind::Import(_) => cancelled_ids.push(job.id),
             _ => {}
