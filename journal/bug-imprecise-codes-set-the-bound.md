@@ -15,4 +15,6 @@ Two rows per neighbor alone left 0.945 near a cluster. One row in every case gav
 
 **Cost.** These queries take 1.4 to 2.3 rounds on average, and up to twice the reads. On uniform rows of 128 dimensions, the rule of two rows gave 17% of the queries a second round instead of 1%. On generated embeddings, none of 600 took one.
 
+**Limit.** On running nodes, the two reported cases have 0.963 instead of 0.903, and 0.990 instead of 0.853. In the first, the 50 queries near one of its three clusters still have 0.936.
+
 **Tests.** `recall_holds_near_a_large_cluster_of_near_duplicates` and `recall_holds_inside_a_large_cluster_of_near_duplicates`, which had 0.92 and 0.83.

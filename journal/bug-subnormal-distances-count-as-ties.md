@@ -10,7 +10,7 @@ Such rows also have equal estimates, and so passed for duplicates.
 **Fix.** The tolerance is relative at every positive distance, and equal estimates do not show duplicates if the distances are subnormal.
 Components up to 2e14, and cosine vectors from the smallest to the largest valid norm, had a recall of at least 0.985 before the fix.
 
-**Cost.** Codes cannot rank such rows, so a search reads all of them.
+**Cost.** Codes cannot rank such rows, so a search reads all of them, also in the recall check. On a busy machine, an import of 20,000 such rows took 73 s instead of 22, and raised `near_exhaustive_effort`. Larger ones were not measured.
 
 **Limit.** `$dist` is an `f32`. Squared distances below 7e-46 round to 0, and are ties.
 
