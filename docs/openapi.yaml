@@ -251,6 +251,9 @@ paths:
                     description: What `pagevec import` needs to decide whether it requires `--confirm-reimport`
                     properties:
                       is_ambiguous: {type: boolean}
+                      may_have_finished_client: {type: boolean}
+                      has_legacy_key: {type: boolean}
+                      node_time_ms: {type: integer}
                       unidentified_import_ms: {type: integer}
                       may_have_deleted_import: {type: boolean}
         default: {$ref: "#/components/responses/Error"}

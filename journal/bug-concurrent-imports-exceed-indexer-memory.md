@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. That fix explains why the pool is not smaller.
 
-**Test.** None.
+**Test.** The expected failure `test_concurrent_import_commands_fit_the_memory_of_the_indexer`.

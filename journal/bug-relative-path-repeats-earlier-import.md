@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** None.
+**Test.** The expected failure `an_absolute_path_does_not_repeat_a_relative_import_of_an_earlier_release`.

@@ -13,6 +13,6 @@ if that is the namespace's last change. Otherwise it fails without `--confirm-re
 
 **Cost.** After a resumed import and a later write, a deliberate re-import needs the flag once. The head has three more optional fields.
 
-**Limit.** A command that has `--confirm-reimport` also confirms its repetition.
+**Limit.** A command that has `--confirm-reimport` also confirms its repetition. The expected failure `test_repeating_a_confirmed_command_of_a_shared_import_keeps_a_delete` shows that.
 
 **Test.** `repeating_a_killed_command_keeps_a_delete_after_an_equal_command_has_finished`.

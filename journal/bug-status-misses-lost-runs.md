@@ -8,4 +8,4 @@
 
 **Fix.** None was tried.
 
-**Test.** None.
+**Test.** The expected failure `test_status_check_fails_while_a_run_is_lost`.

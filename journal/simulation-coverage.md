@@ -53,3 +53,6 @@ None fails without a change.
 | The deletes of an import's log entry count from its publication | 0 of 1,000 | None; one scenario of `purges.rs` fails |
 
 So only scripted scenarios cover the last two. Each test of `head_forks.rs` at that commit also fails with its own fix disabled, and no other test of that file does.
+
+About 40 of 450 seeds reached several partitioning tasks, and the coverage check requires 45. So 90% of the seeds that lower thresholds now lower `max_partition_input_bytes`, instead of 60%.
+Fewer seeds use its default, and those with the additional draw have other later draws. No assertion changed.

@@ -2,11 +2,16 @@
 
 import json
 
+import numpy as np
 import pytest
 from local_cluster import build_upserts, generate_vectors, map_concurrently, wait_until
 
 # What docs/operations.md tells operators to leave beside --memory.
 HEADROOM_MIB = 1024
+
+
+class PartsExceededMemory(Exception):
+    pass
 
 
 class RowsExceededCapacity(Exception):
@@ -50,3 +55,34 @@ def test_committer_receives_forwarded_writes_within_its_memory(cluster):
     map_concurrently(lambda node: node.send_request("POST", "/v2/namespaces/docs", body), nodes * 4, 32)
     peak_mib = max(node.read_memory_mib("VmHWM") for node in nodes)
     assert peak_mib <= memory_mib + HEADROOM_MIB
+
+
+# Not strict, because the overlap of the uploads depends on timing.
+@pytest.mark.xfail(raises=PartsExceededMemory, strict=False)
+def test_concurrent_import_commands_fit_the_memory_of_the_indexer(cluster, tmp_path):
+    memory_mib, command_count, vectors = 32, 6, generate_vectors(3000, 768)
+    cluster.start_node("indexer", memory_mib=memory_mib)
+    node, path, reserved_sizes = cluster.start_node("query"), tmp_path / "rows.npy", []
+    np.save(path, vectors)
+    # The indexer holds each part until it is stored.
+    cluster.configure_store(added_latency_ms=300)
+    commands = [
+        node.spawn_command("import", f"--namespace=docs-{index}", "--part-size=3000000", path)
+        for index in range(command_count)
+    ]
+
+    def sample_reservations():
+        nodes = node.retry_request("GET", "/v1/nodes")["nodes"]
+        reserved_sizes.extend(member.get("memory_pool_used_bytes") or 0 for member in nodes)
+        clients = cluster.store.retry_request("GET", "/_admin/stats")["clients"]
+        stored_bytes = sum(client["write_bytes"] for client in clients.values())
+        return max(reserved_sizes) > memory_mib << 20 or stored_bytes >= command_count * vectors.nbytes
+
+    try:
+        wait_until("the parts are stored or exceed the memory", sample_reservations)
+    finally:
+        for command in commands:
+            command.kill()
+            command.wait()
+    if max(reserved_sizes) > memory_mib << 20:
+        raise PartsExceededMemory(f"the parts have reserved {max(reserved_sizes)} bytes")

@@ -150,6 +150,17 @@ async fn only_a_completed_command_is_imported_again() {
 }
 
 #[tokio::test]
+async fn an_uninterrupted_command_is_imported_again_without_a_confirmation() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let node = Node::start(&store, &[]).await;
+    let mut command = create_import(&node.api, write_vectors(directory.path()));
+    expect_success(command.args(["--first-id", "0"])).await;
+    node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
+    expect_success(&mut command).await;
+    assert_has_vectors(&node.api, "docs").await;
+}
+
+#[tokio::test]
 async fn a_slower_equal_command_follows_the_committed_import() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &["--role", "query"]).await;
@@ -472,6 +483,30 @@ async fn a_link_with_another_partition_value_does_not_resume_an_import_of_format
     expect_success(command.arg("--confirm-reimport")).await;
     let rows = list_rows(&node.api, "docs").await;
     assert_eq!(rows[0]["privilege"], "yes", "the partition value of the link is not imported");
+}
+
+/// The resume key is that of `21941a4` for the path `rows.csv` in the working directory `batch=7`.
+#[tokio::test]
+#[should_panic(expected = "the deleted row is back")]
+async fn an_absolute_path_does_not_repeat_a_relative_import_of_an_earlier_release() {
+    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
+    let (node, content) = (Node::start(&store, &[]).await, "id,vector,batch\n1,[1],7\n");
+    let path = directory.path().canonicalize().unwrap().join("batch=7/rows.csv");
+    std::fs::create_dir(path.parent().unwrap()).unwrap();
+    std::fs::write(&path, content).unwrap();
+    File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let flags = format_flags("excluded_columns: [], unnested_columns: [], no_quoting: false");
+    let revision = format!("{}@0", path.display());
+    let key_text = format!("{flags}({revision:?}, {})({revision:?}, [])", content.len());
+    commit_earlier_import(&node.api, &key_text, json!([{"id": 1, "vector": [1], "batch": 7}])).await;
+    wait_until("the import is published", async || count_rows(&node.api).await == 1).await;
+    node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
+    // The original path finds the import, which shows that `key_text` is correct.
+    let message =
+        expect_failure(create_import(&node.api, "rows.csv").current_dir(path.parent().unwrap())).await;
+    assert!(message.contains("--confirm-reimport"), "{message}");
+    tokio::time::timeout(TIMEOUT, create_import(&node.api, &path).output()).await.unwrap().unwrap();
+    assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
 }
 
 /// Like [`publish_earlier_import`], and deletes the row.

@@ -1,0 +1,33 @@
+"""A namespace whose run objects are missing from the bucket."""
+
+import re
+
+import pytest
+from local_cluster import SETUP_TIMEOUT_S, generate_vectors, wait_until
+
+
+class StatusMissedLostRun(Exception):
+    pass
+
+
+# Not strict, because any transient warning also fails the command.
+@pytest.mark.xfail(raises=StatusMissedLostRun, strict=False)
+def test_status_check_fails_while_a_run_is_lost(cluster):
+    node, vectors = cluster.start_node("query", "--replicas=1"), generate_vectors(20_000, 64)
+    cluster.start_node("indexer", "--replicas=1")
+    node.import_vectors(vectors)
+
+    def is_status_healthy():
+        return node.spawn_command("status", "--check").wait(SETUP_TIMEOUT_S) == 0
+
+    wait_until("a search succeeds", lambda: node.send_search(vectors[0]).status == 200)
+    wait_until("the status is healthy", is_status_healthy)
+    listing = cluster.store.retry_request("GET", "/pagevec?list-type=2").decode()
+    for key, size in re.findall(r"<Key>(.*?)</Key>.*?<Size>(\d+)</Size>", listing, re.DOTALL):
+        if int(size) >= vectors.nbytes:
+            cluster.store.retry_request("DELETE", f"/pagevec/{key}")
+    assert any(node.send_search(vector).body.get("code") == "corrupt_data" for vector in vectors[:20]), (
+        listing
+    )
+    if is_status_healthy():
+        raise StatusMissedLostRun("status --check exits with 0 although a search got corrupt_data")
