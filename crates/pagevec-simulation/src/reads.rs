@@ -174,6 +174,7 @@ impl Simulation {
         let first_version = self.with_namespace(name, |namespace| namespace.head.version);
         let outcome = read.await.inspect_err(|error| {
             let awaits_import = error.code == pagevec_node::ErrorCode::NamespaceNotFound
+                && error.message.contains("its first import")
                 && self.with_namespace(name, |namespace| {
                     namespace.has_version(first_version, |version| {
                         version.awaits_first_import && !version.has_open_copy

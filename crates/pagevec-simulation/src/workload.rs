@@ -288,16 +288,20 @@ impl Simulation {
             let purge = self.get_head(name).purge;
             assert_eq!(purge.proof.erased_through_version, purge.requested_version, "{name} is not purged");
         }
-        let versions = NAMES.map(|name| self.get_head(name).version);
+        let get_fleet_hash = |name| Some(self.get_head(name).index.as_ref()?.placement?.goal?.fleet_hash);
+        let settled_states = NAMES.map(|name| (self.get_head(name).version, get_fleet_hash(name)));
         sleep(Duration::from_secs(5)).await;
         // A rebalancing for the last change of the fleet can begin after a namespace has settled.
-        for (name, version) in NAMES.into_iter().zip(versions) {
+        for (name, (version, fleet_hash)) in NAMES.into_iter().zip(settled_states) {
             let is_new_placement = |publication: &pagevec_catalog::Publication| {
                 publication.version > version
                     && publication.kind == pagevec_catalog::PublicationKind::Placement
             };
-            if self.get_head(name).publications.iter().any(is_new_placement) {
+            if self.get_head(name).publications.iter().any(is_new_placement)
+                && get_fleet_hash(name) != fleet_hash
+            {
                 self.wait_until_settled(name).await;
+                self.assert_no_garbage(name);
                 sleep(Duration::from_secs(5)).await;
             }
         }
