@@ -1,6 +1,6 @@
 # Concurrent import commands can take an indexer beyond its memory (open)
 
-**Found by.** A review of [the fix for one command](bug-import-command-exceeds-indexer-memory.md).
+**Found by.** A model's review of [the fix for one command](bug-import-command-exceeds-indexer-memory.md).
 
 **Symptom.** The parts of several commands can together reserve more than a small indexer's `--memory`. So can other clients, and `--no-discovery` with the indexer's URL.
 

@@ -1,6 +1,6 @@
 # A flush can wait 8 s for another job's rebase (open)
 
-**Found by.** A review of [the full sample](bug-small-sample-passes-recall-check.md).
+**Found by.** A model's review of [the full sample](bug-small-sample-passes-recall-check.md).
 
 **Symptom.** The documented limit of this wait was 0.5 s. The longer wait follows from the code, and was not measured.
 

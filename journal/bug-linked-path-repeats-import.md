@@ -1,6 +1,6 @@
 # A killed import through a link is imported again under another path (open)
 
-**Found by.** A review of [the fix for relative paths](bug-relative-path-repeats-import.md).
+**Found by.** A model's review of [the fix for relative paths](bug-relative-path-repeats-import.md).
 
 **Symptom.** A command reads its files through a symbolic link named `name=value`, and is killed after its commit. Repeated under the path of the target, it imports again and undoes later deletes.
 A model tester of the repairs showed the same in the reverse order, for a link `latest` to `batch=7`, and for `rows.jsonl ../batch=8/rows.jsonl` followed by the absolute paths.

@@ -1,6 +1,6 @@
 # A job or a recall check that needs a lost run fails (open)
 
-**Found by.** A review of [the fix for samples](bug-lost-run-fails-every-sample.md).
+**Found by.** A model's review of [the fix for samples](bug-lost-run-fails-every-sample.md).
 
 **Symptom.** Until the object is restored, a compaction or a purge that rewrites the run fails, as does any publication whose recall check reads it.
 

@@ -1,6 +1,6 @@
 # A killed import of `21941a4` is imported again under another path (open)
 
-**Found by.** A review of [the fix for relative paths](bug-relative-path-repeats-import.md).
+**Found by.** A model's review of [the fix for relative paths](bug-relative-path-repeats-import.md).
 
 **Symptom.** A command of that build runs inside `batch=7/` on a file that stores the column `batch`, and is killed after its commit. Repeated after the upgrade with the absolute path, it imports again and undoes later deletes.
 
