@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. The refusal loses no data.
 
-**Test.** None.
+**Test.** The expected failure `test_a_confirmed_import_under_a_relative_path_needs_no_second_confirmation`.

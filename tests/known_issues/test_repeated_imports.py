@@ -11,6 +11,10 @@ class DeletedRowWasRestored(Exception):
     pass
 
 
+class FinishedImportWasRefused(Exception):
+    pass
+
+
 def spawn_import(node, *arguments):
     return node.spawn_command("import", "--namespace=docs", *arguments)
 
@@ -53,3 +57,17 @@ def test_repeating_a_confirmed_command_of_a_shared_import_keeps_a_delete(cluster
     publish_killed_import(cluster, node, "--confirm-reimport", path)
     assert spawn_import(node, path).wait(SETUP_TIMEOUT_S) == 0
     check_repetition_keeps_delete(node, "--confirm-reimport", path)
+
+
+@pytest.mark.xfail(raises=FinishedImportWasRefused, strict=True)
+def test_a_confirmed_import_under_a_relative_path_needs_no_second_confirmation(
+    cluster, tmp_path, monkeypatch
+):
+    node, path = cluster.start_node("query"), tmp_path / "batch=7" / "rows.csv"
+    path.parent.mkdir()
+    path.write_text(CSV_CONTENT)
+    publish_killed_import(cluster, node, path)
+    monkeypatch.chdir(path.parent)
+    assert spawn_import(node, "--confirm-reimport", path.name).wait(SETUP_TIMEOUT_S) == 0
+    if spawn_import(node, path.name).wait(SETUP_TIMEOUT_S) != 0:
+        raise FinishedImportWasRefused("the repetition of a finished command needs --confirm-reimport")
