@@ -1,12 +1,11 @@
-# Waiting filtered searches delay smaller requests (open)
+# Waiting searches filled the express region with their filters
 
-**Found by.** A model tester of [their wait for memory](bug-filtered-searches-do-not-wait-for-memory.md).
+**Found by** a model tester of [the wait for result memory](bug-filtered-searches-do-not-wait-for-memory.md), which had caused it.
 
-**Symptom.** On a node of 512 MiB, 60 clients searched with `top_k` 10,000 and a filter of 30,000 ids. Another client's search for 200 rows took 4 to 5 s, against 0.1 s before that fix.
-Of 88 top-10 searches with such a filter, 52 got 429, against none of 58. With 24 clients, neither occurred.
+**Symptom.** While 60 searches with filters of 30,000 ids waited, another client's search for 200 rows took 4 to 5 s instead of 0.1 s, and 52 of 88 filtered top-10 searches got 429.
 
-**Cause.** By the code, the waiters keep their filters in the express region for 5 s. Other reservations then queue behind the large results.
+**Cause.** The waiters kept their filters in the express region, so smaller reservations queued behind the large ones.
 
-**Fix.** None was tried. The waiters could be limited to half of that region.
+**Fix.** That wait is undone. **Cost.** Its own bug is open again.
 
-**Test.** None.
+**Test.** None of its own. The expected failures of that bug detect a return of the wait.

@@ -14,7 +14,7 @@ const SCAN_DIVISOR: usize = 8;
 /// [`MemoryClass::Load`] has at most half of the node's memory in each region, or this if it is more.
 const MIN_LOAD_BYTES: usize = 16 << 20;
 
-/// What memory is for. A task that holds a reservation in the general region waits only for one of a later class, from [`Self::ExportPart`] on.
+/// What memory is for. A task that holds a reservation waits only for one of a later class, from [`Self::ExportPart`] on.
 /// Each such class can always have one reservation, even beyond the capacity. So there is no deadlock, also
 /// between nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -284,11 +284,6 @@ impl MemoryReservation {
         self.pool.get_max_reservation_bytes()
     }
 
-    /// Returns whether the holder may wait for another reservation of any class. No waiter depends on the express region.
-    pub fn permits_waiting(&self) -> bool {
-        self.grant.byte_count == 0 || self.grant.region == Region::Express
-    }
-
     /// Returns whether a request waits for the region of this reservation, and cannot fit beside `retained_bytes`.
     pub fn blocks_queued_request(&self, retained_bytes: usize) -> bool {
         let free_bytes = self.pool.get_max_reservation_bytes().saturating_sub(retained_bytes);

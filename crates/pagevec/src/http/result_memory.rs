@@ -45,12 +45,11 @@ impl QueryResources {
         .await
     }
 
-    /// Releases the permit while it waits, so that large queries cannot exhaust the permits. A query must not wait
-    /// if its filter holds memory that other waiters need.
+    /// Releases the permit while it waits, so that large queries cannot exhaust the permits. A query with a large
+    /// filter holds memory already, and so must not wait.
     async fn reserve_bytes(mut self, api: &Api, byte_count: usize) -> Result<Self, ApiError> {
         let pool = api.node.get_memory_pool();
-        if !self.body_reservation.permits_waiting() {
-            let body_bytes = self.body_reservation.get_byte_count();
+        if let body_bytes @ 1.. = self.body_reservation.get_byte_count() {
             self.reservation
                 .grow_to(byte_count.min(pool.get_max_reservation_bytes().saturating_sub(body_bytes)))?;
             return Ok(self);
@@ -75,7 +74,7 @@ impl QueryResources {
                 Ok(output) => return Ok((output, quota)),
                 Err(error) => error,
             };
-            let can_wait = self.body_reservation.permits_waiting();
+            let can_wait = self.body_reservation.get_byte_count() == 0;
             let refused_bytes = quota.get_refused_bytes().filter(|_| can_wait).ok_or(error)?;
             drop(quota.take_reservation(usize::MAX));
             self = self.reserve_bytes(api, 2 * refused_bytes).await?;

@@ -200,6 +200,7 @@ async fn check_burst_of_filtered_searches(id_count: u64) {
 }
 
 #[tokio::test]
+#[should_panic(expected = "fill this node's memory pool")]
 async fn searches_with_a_reserved_body_wait_for_the_memory_of_their_results() {
     check_burst_of_filtered_searches(8000).await;
 }
