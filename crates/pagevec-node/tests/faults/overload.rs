@@ -183,16 +183,23 @@ fn overloaded_replicas_keep_their_throughput_on_every_seed() {
     }
 }
 
-/// A known issue on only some seeds.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "queries fail 5 s after the overload of `find_capacity`")]
-async fn refusals_end_within_five_seconds_after_an_overload_on_every_seed() {
-    for seed in 1..128 {
+#[test]
+fn refusals_end_within_five_seconds_after_an_overload_on_every_seed() {
+    const THREAD_COUNT: u64 = 32;
+    #[tokio::main(flavor = "current_thread", start_paused = true)]
+    async fn run_seed(seed: u64) -> Outcomes {
         let fleet = Fleet::start_with_seed(12, Traffic::Uniform, seed).await;
         configure_idle_coordinators(&fleet);
-        let outcomes = fleet.send_queries(find_capacity(&fleet, 40).await / 3, 8).await.await;
-        let failure_count = outcomes.count_failures();
-        assert_eq!(failure_count, 0, "queries fail 5 s after the overload of `find_capacity`: {outcomes}");
+        fleet.send_queries(find_capacity(&fleet, 40).await / 3, 8).await.await
+    }
+    for first_seed in (1..128).step_by(THREAD_COUNT as usize) {
+        for outcomes in run_seeds(first_seed..(first_seed + THREAD_COUNT).min(128), run_seed) {
+            let failure_count = outcomes.count_failures();
+            assert_eq!(
+                failure_count, 0,
+                "queries fail 5 s after the overload of `find_capacity`: {outcomes}"
+            );
+        }
     }
 }
 
