@@ -2,7 +2,7 @@
 """Embed English text from Debian documentation packages as vectors.
 
 Requires: apt-get update; pip install numpy torch transformers selectolax
-Output: base.npy, queries.npy (float32, unit norm) and base_groups.npy (source index per row).
+Output: base.npy, queries.npy (float32, unit norm), base_groups.npy (source index per row) and base_texts.txt.
 Chunks are shuffled, so every prefix of base.npy is a uniform sample. Queries are held-out chunks.
 With --question-count, questions.npy holds short questions, which are unlike the data.
 With --short-query-count, short_queries.npy holds phrases of 3 to 6 words, as a person types a search.
@@ -198,6 +198,7 @@ def main() -> None:
     if arguments.row_count:
         groups = [source_index for _, source_index in pairs[base_rows]]
         np.save(output_directory / "base_groups.npy", np.array(groups, np.uint16))
+        (output_directory / "base_texts.txt").write_text("".join(f"{chunk}\n" for chunk in chunks[base_rows]))
 
 
 if __name__ == "__main__":
