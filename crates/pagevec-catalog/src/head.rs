@@ -140,7 +140,8 @@ pub struct IndexPointer {
     /// The manifest artifact.
     pub manifest_id: ArtifactId,
     /// The validation queries and their exact neighbors among the manifest's rows.
-    pub probes_id: ArtifactId,
+    #[serde(rename = "probes_id")]
+    pub validation_set_id: ArtifactId,
     /// Search effort level of queries.
     pub effort: u8,
     /// The effort that an out-of-distribution query can gain.

@@ -12,7 +12,7 @@ use crate::{ArtifactId, Head, Manifest, Pin, get_epoch};
 impl<S, I> Head<S, I> {
     /// Returns the artifacts that the head references directly. [`Manifest::list_artifact_ids`] has the others.
     pub fn list_artifact_ids(&self) -> impl Iterator<Item = ArtifactId> {
-        let index_ids = self.index.iter().flat_map(|index| [index.manifest_id, index.probes_id]);
+        let index_ids = self.index.iter().flat_map(|index| [index.manifest_id, index.validation_set_id]);
         let archive_ids = self.idempotency_archives.iter().map(|archive| archive.id);
         index_ids.chain(archive_ids).chain(self.log.iter().map(|entry| entry.id))
     }

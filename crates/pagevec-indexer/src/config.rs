@@ -138,7 +138,7 @@ impl Default for IndexerConfig {
             max_deduplication_id_count: 4_000_000,
             max_partition_input_bytes: 512 << 20,
             partition_object_bytes: 32 << 20,
-            region_sample_row_count: crate::worker::MIN_SAMPLE_ROW_COUNT,
+            region_sample_row_count: crate::building::worker::MIN_SAMPLE_ROW_COUNT,
             max_region_child_count: 256,
             prefetch_timeout: Duration::from_secs(8),
             max_serial_prefetch_bytes: 64 << 20,

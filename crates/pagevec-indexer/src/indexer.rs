@@ -6,24 +6,24 @@ use pagevec_cluster::{Cluster, Role};
 use pagevec_serving::{Limits, MemoryDemand, Serving, TrafficSample, Wake};
 use pagevec_storage::Store;
 
-use crate::admission::AdmissionQueues;
+use crate::building::memory_budget::{MemoryBudget, SelectBudget};
+use crate::building::run_builder::RunBuilder;
+use crate::building::source::SourceReader;
+use crate::building::worker::{Worker, register_worker};
+use crate::building::worker_pool::WorkerPool;
 use crate::config::IndexerConfig;
-use crate::export_service::ExportService;
-use crate::fleet_monitor::FleetMonitor;
-use crate::flush_policy::FlushPolicy;
-use crate::import_service::ImportService;
 use crate::jobs::JobServices;
-use crate::memory_budget::{MemoryBudget, SelectBudget};
-use crate::progress::{GetImportProgress, ImportFailure, ImportProgress, ImportProgressReply};
-use crate::recall_service::RecallService;
-use crate::run_builder::RunBuilder;
-use crate::source::SourceReader;
-use crate::supervisor::Supervisor;
-use crate::term::CatalogClient;
+use crate::placement::fleet_monitor::FleetMonitor;
+use crate::scheduling::admission::AdmissionQueues;
+use crate::scheduling::flush_policy::FlushPolicy;
+use crate::scheduling::supervisor::Supervisor;
+use crate::scheduling::term::CatalogClient;
+use crate::transfer::export_service::ExportService;
+use crate::transfer::import_service::ImportService;
+use crate::transfer::progress::{GetImportProgress, ImportFailure, ImportProgress, ImportProgressReply};
 use crate::validation::RowScanner;
-use crate::validator::Validator;
-use crate::worker::{Worker, register_worker};
-use crate::worker_pool::WorkerPool;
+use crate::validation::recall_service::RecallService;
+use crate::validation::validator::Validator;
 
 /// The components that other crates call. Nodes of every role have the three services.
 pub struct Indexer {
@@ -50,7 +50,7 @@ impl Indexer {
             store: store.clone(),
             namespaces: namespaces.clone(),
             head_reader: serving.head_reader.clone(),
-            snapshot_cache: serving.snapshot_cache.clone(),
+            version_cache: serving.version_cache.clone(),
             commit_client: serving.commit_client.clone(),
         };
         let budget = Arc::new(MemoryBudget::new(member.memory_bytes));
@@ -79,7 +79,7 @@ impl Indexer {
             recall_service: RecallService {
                 store: store.clone(),
                 namespaces: namespaces.clone(),
-                snapshot_cache: serving.snapshot_cache.clone(),
+                version_cache: serving.version_cache.clone(),
                 query_service: serving.query_service.clone(),
                 scanner: scanner.clone(),
                 ground_truth_scan_bytes: config.ground_truth_scan_bytes,

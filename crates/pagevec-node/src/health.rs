@@ -143,12 +143,14 @@ impl Node {
         let (serving, namespace) = (&self.serving, self.serving.namespaces.open(name)?);
         let read_health = || async {
             let head = namespace.get_newest_head();
-            let run_deletions = serving.snapshot_cache.read_run_deletions(&namespace, &head).await?;
+            let run_deletions = serving.version_cache.read_run_deletions(&namespace, &head).await?;
             Ok(self.describe_health(&namespace, &head, Some(run_deletions)))
         };
         let mut health = serving.query_service.run_read(read_health).await?;
         let committer = serving.metadata_service.elect_committer(&namespace);
-        if serving.snapshot_cache.get_snapshot(&namespace).is_none() && !self.cluster.is_local(&committer) {
+        if serving.version_cache.get_loaded_version(&namespace).is_none()
+            && !self.cluster.is_local(&committer)
+        {
             // A committer that does not answer has its own warning.
             let request = CountReplicas { namespace: namespace.name.clone() };
             health.min_replica_count =
@@ -159,7 +161,7 @@ impl Node {
 
     /// Returns `None` if this node has not loaded `namespace`, or if that has no segment.
     fn count_min_replicas(&self, namespace: &Namespace) -> Option<usize> {
-        let snapshot = self.serving.snapshot_cache.get_snapshot(namespace)?;
+        let snapshot = self.serving.version_cache.get_loaded_version(namespace)?;
         self.serving.segment_locator.count_min_replicas(&snapshot.index.run_set)
     }
 
@@ -168,7 +170,7 @@ impl Node {
         let namespaces = self.serving.metadata_service.list_committed_namespaces();
         let describe_namespace = |namespace: &Arc<Namespace>| {
             let head = namespace.get_newest_head();
-            let run_deletions = self.serving.snapshot_cache.poll_run_deletions(namespace, &head);
+            let run_deletions = self.serving.version_cache.poll_run_deletions(namespace, &head);
             (namespace.name.clone(), self.describe_health(namespace, &head, run_deletions))
         };
         namespaces.iter().map(describe_namespace).collect()

@@ -20,8 +20,8 @@ use pagevec_storage::{seal, unseal};
 use serde::{Deserialize, Serialize};
 
 use crate::artifacts::Artifacts;
-use crate::snapshot::Snapshot;
 use crate::state::{ConflictPolicy, ImportCommit, list_committed_imports};
+use crate::versions::LoadedVersion;
 
 /// The nonce of a write set is this plus the last version that it covers. Parts have smaller nonces.
 pub(crate) const FIRST_WRITE_SET_NONCE: u64 = 1 << 32;
@@ -73,7 +73,7 @@ pub fn append_delete_filter(namespace: &str, log_id: ArtifactId, filter: &Filter
 /// Reads the delete filters of the log entries that `is_selected` accepts.
 async fn read_delete_filters(
     artifacts: &Artifacts,
-    snapshot: &Snapshot,
+    snapshot: &LoadedVersion,
     is_selected: impl Fn(&LogEntry) -> bool,
 ) -> Result<Vec<Filter>> {
     let mut reads = Vec::new();
@@ -94,7 +94,7 @@ async fn read_delete_filters(
 /// Returns the writes in the log of `snapshot` that follow `commit`, without the filters up to `known_version`.
 pub(crate) async fn read_logged_writes(
     artifacts: &Artifacts,
-    snapshot: &Snapshot,
+    snapshot: &LoadedVersion,
     commit: ImportCommit,
     known_version: u64,
 ) -> Result<WriteSet> {
@@ -115,7 +115,7 @@ pub(crate) async fn read_logged_writes(
 
 /// Returns [`WriteSet::preexisting_ids`] of the logged `writes` of `snapshot` that follow `commit`.
 async fn find_preexisting_ids<F: Future<Output = Result<Vec<SelectMatch>>>>(
-    snapshot: &Snapshot,
+    snapshot: &LoadedVersion,
     commit: ImportCommit,
     writes: &WriteSet,
     find_indexed_rows: impl Fn(Vec<RowId>) -> F,
@@ -143,7 +143,7 @@ async fn find_preexisting_ids<F: Future<Output = Result<Vec<SelectMatch>>>>(
 /// Two leaders can store the same key. Both objects then hold every write since their `previous_version`.
 pub async fn store_write_sets<F: Future<Output = Result<Vec<SelectMatch>>>>(
     artifacts: &Artifacts,
-    snapshot: &Snapshot,
+    snapshot: &LoadedVersion,
     flushed_version: u64,
     find_indexed_rows: &impl Fn(Vec<RowId>) -> F,
 ) -> Result<()> {
@@ -170,7 +170,7 @@ pub async fn store_write_sets<F: Future<Output = Result<Vec<SelectMatch>>>>(
 /// It omits the write sets up to `known_version`, an earlier value of [`ImportCommit::write_set_version`].
 pub async fn read_later_writes<'a>(
     artifacts: &'a Artifacts,
-    snapshot: &Snapshot,
+    snapshot: &LoadedVersion,
     job_id: u64,
     commit: ImportCommit,
     known_version: Option<u64>,

@@ -23,8 +23,8 @@ mod run_queue;
 mod search_waits;
 mod segments;
 mod serving;
-mod snapshot;
 pub mod state;
+mod versions;
 mod write;
 
 pub use artifacts::Artifacts;
@@ -47,7 +47,7 @@ pub use segments::{
     SegmentLocator, SegmentsConfig, TrafficSample, compute_shard_capacity,
 };
 pub use serving::Serving;
-pub use snapshot::{Derivation, LoadedIndex, Prepare, Refresh, Snapshot, SnapshotCache};
+pub use versions::{Derivation, LoadedIndex, LoadedVersion, Prepare, Refresh, VersionCache};
 pub use write::{
     CommitClient, Committed, Control, CopyChange, ImportRequest, IndexChange, WriteTargets,
     conform_import_part, find_common_attributes,

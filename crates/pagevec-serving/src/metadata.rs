@@ -19,10 +19,10 @@ use crate::query::QueryService;
 use crate::request::{NamespaceDescription, NamespacePage};
 use crate::retention::PurgeStatus;
 use crate::run_deletions::RunDeletions;
-use crate::snapshot::{LoadedIndex, SnapshotCache};
 use crate::state::{
     Head, HeadPair, JobKind, Manifest, Run, create_missing_namespace_error, get_log_index_extent,
 };
+use crate::versions::{LoadedIndex, VersionCache};
 
 /// Answers the requests about namespaces as a whole.
 pub struct MetadataService {
@@ -32,7 +32,7 @@ pub struct MetadataService {
     pub(crate) election: Arc<Election>,
     pub(crate) head_reader: Arc<HeadReader>,
     pub(crate) indexer_notifier: Arc<IndexerNotifier>,
-    pub(crate) snapshot_cache: Arc<SnapshotCache>,
+    pub(crate) version_cache: Arc<VersionCache>,
     pub(crate) query_service: Arc<QueryService>,
 }
 
@@ -101,17 +101,17 @@ impl MetadataService {
         &self,
         namespace: &Arc<Namespace>,
     ) -> Result<(Arc<Head>, Either<Arc<LoadedIndex>, Manifest>, LogView)> {
-        if self.snapshot_cache.get_snapshot(namespace).is_some() {
-            let snapshot = self.snapshot_cache.confirm_snapshot(namespace).await?;
+        if self.version_cache.get_loaded_version(namespace).is_some() {
+            let snapshot = self.version_cache.confirm_version(namespace).await?;
             return Ok((snapshot.head.clone(), Either::Left(snapshot.index.clone()), snapshot.log.clone()));
         }
         let head = self.head_reader.confirm_head(namespace).await?;
         let extents = Vec::from_iter(head.log.iter().map(get_log_index_extent));
         let result = futures::try_join!(
-            self.snapshot_cache.read_manifest(&namespace.name, head.get_manifest_id()),
-            self.snapshot_cache.load_evictable_log(namespace.clone(), LogView::default(), &extents)
+            self.version_cache.read_manifest(&namespace.name, head.get_manifest_id()),
+            self.version_cache.load_evictable_log(namespace.clone(), LogView::default(), &extents)
         );
-        let (manifest, log) = self.snapshot_cache.check_for_lost_object(namespace, &head, result).await?;
+        let (manifest, log) = self.version_cache.check_for_lost_object(namespace, &head, result).await?;
         RunDeletions::record_manifest(namespace, &head, &manifest);
         Ok((head, Either::Right(manifest), log))
     }
@@ -195,7 +195,7 @@ impl MetadataService {
             .schema
             .as_ref()
             .ok_or_else(|| create_missing_namespace_error(name))?;
-        self.snapshot_cache.spawn_refresh(&namespace);
+        self.version_cache.spawn_refresh(&namespace);
         Ok(())
     }
 }

@@ -8,8 +8,8 @@ use pagevec_storage::Store;
 
 use crate::head::HeadReader;
 use crate::namespace::{NamespaceRegistry, check_namespace_name};
-use crate::snapshot::SnapshotCache;
 use crate::state::{Head, create_missing_namespace_error, find_import, find_snapshot};
+use crate::versions::VersionCache;
 use crate::write::{CommitClient, DELETION_SNAPSHOT_PREFIX, MAX_SNAPSHOT_NAME_LENGTH, RetentionChange};
 
 /// A named, pinned version.
@@ -93,7 +93,7 @@ pub struct RetentionService {
     pub(crate) store: Store,
     pub(crate) namespaces: Arc<NamespaceRegistry>,
     pub(crate) head_reader: Arc<HeadReader>,
-    pub(crate) snapshot_cache: Arc<SnapshotCache>,
+    pub(crate) version_cache: Arc<VersionCache>,
     pub(crate) commit_client: Arc<CommitClient>,
 }
 
@@ -181,7 +181,7 @@ impl RetentionService {
         let change =
             RetentionChange::RestoreSnapshot { snapshot_name: snapshot_name.to_owned(), pinned_head };
         let version = self.commit_client.commit_keyed_control(name, change, identity).await?.version;
-        self.snapshot_cache.spawn_refresh(&*self.namespaces.open(name)?);
+        self.version_cache.spawn_refresh(&*self.namespaces.open(name)?);
         Ok(version)
     }
 

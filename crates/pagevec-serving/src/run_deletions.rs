@@ -7,8 +7,8 @@ use pagevec_error::Result;
 use parking_lot::Mutex;
 
 use crate::namespace::Namespace;
-use crate::snapshot::SnapshotCache;
 use crate::state::{Head, Manifest};
+use crate::versions::VersionCache;
 
 /// The deleted and overwritten rows that the runs of one manifest hold.
 #[derive(Clone, Copy, Default)]
@@ -40,12 +40,12 @@ impl RunDeletions {
     }
 }
 
-impl SnapshotCache {
+impl VersionCache {
     fn find_run_deletions(&self, namespace: &Namespace, head: &Head) -> Option<RunDeletions> {
         let Some(manifest_id) = head.get_manifest_id() else { return Some(RunDeletions::default()) };
         let cached = *namespace.get_state::<CacheEntry>().deletions.lock();
         cached.filter(|(id, _)| *id == manifest_id).map(|(_, deletions)| deletions).or_else(|| {
-            let snapshot = self.get_snapshot(namespace)?;
+            let snapshot = self.get_loaded_version(namespace)?;
             (snapshot.index.manifest_id == Some(manifest_id))
                 .then(|| RunDeletions::record_manifest(namespace, head, &snapshot.index.manifest))
         })

@@ -19,7 +19,7 @@ use crate::segments::{
     Handover, PageLoader, SegmentCache, SegmentClient, SegmentLocator, SegmentServer, SegmentsConfig,
     report_memory_demand,
 };
-use crate::snapshot::{LogFetcher, Prepare, Refresh, SnapshotCache};
+use crate::versions::{LogFetcher, Prepare, Refresh, VersionCache};
 use crate::write::{
     CommitClient, CommitSender, Committer, CopyChecker, DeleteMatcher, IdempotencyStore, ImportReconciler,
     RepetitionResolver, TargetResolver,
@@ -30,7 +30,7 @@ pub struct Serving {
     pub namespaces: Arc<NamespaceRegistry>,
     pub indexer_notifier: Arc<IndexerNotifier>,
     pub head_reader: Arc<HeadReader>,
-    pub snapshot_cache: Arc<SnapshotCache>,
+    pub version_cache: Arc<VersionCache>,
     pub segment_locator: Arc<SegmentLocator>,
     pub segment_cache: Arc<SegmentCache>,
     pub segment_client: Arc<SegmentClient>,
@@ -78,7 +78,7 @@ impl Serving {
         });
         log_fetcher.register_handler();
         let (change_sender, change_receiver) = unbounded_channel();
-        let snapshot_cache = Arc::new(SnapshotCache {
+        let version_cache = Arc::new(VersionCache {
             cluster: cluster.clone(),
             store: store.clone(),
             namespaces: namespaces.clone(),
@@ -88,19 +88,19 @@ impl Serving {
             changes: change_sender,
             max_exact_bytes: limits.max_exact_bytes,
         });
-        cluster.spawn(snapshot_cache.clone().close_idle_namespaces());
+        cluster.spawn(version_cache.clone().close_idle_namespaces());
 
         let locator = Arc::new(SegmentLocator::new(cluster.clone(), &config));
         let segment_cache = SegmentCache::start(
             cluster.clone(),
             locator.clone(),
             page_loader.clone(),
-            snapshot_cache.clone(),
+            version_cache.clone(),
             change_receiver,
             config.warming_bytes_per_second,
         );
         cluster.spawn(report_memory_demand(cluster.clone(), segment_cache.clone()));
-        register_warming_handlers(&cluster, &snapshot_cache, segment_cache.clone());
+        register_warming_handlers(&cluster, &version_cache, segment_cache.clone());
         SegmentServer::register_handlers(
             &cluster,
             environment.clone(),
@@ -122,7 +122,7 @@ impl Serving {
             store: store.clone(),
             locator: locator.clone(),
             segment_cache: segment_cache.clone(),
-            source: snapshot_cache.clone(),
+            source: version_cache.clone(),
             config,
         });
 
@@ -131,7 +131,7 @@ impl Serving {
             store: store.clone(),
             environment: environment.clone(),
             namespaces: namespaces.clone(),
-            snapshot_cache: snapshot_cache.clone(),
+            version_cache: version_cache.clone(),
             segment_client: segment_client.clone(),
             indexer_notifier: indexer_notifier.clone(),
             admission: Admission::new(limits.max_query_count),
@@ -146,13 +146,13 @@ impl Serving {
             namespaces: namespaces.clone(),
             election: election.clone(),
             head_reader: head_reader.clone(),
-            snapshot_cache: snapshot_cache.clone(),
+            version_cache: version_cache.clone(),
             query_service: query_service.clone(),
         };
 
         let target_resolver = Arc::new(TargetResolver {
             store: store.clone(),
-            snapshot_cache: snapshot_cache.clone(),
+            version_cache: version_cache.clone(),
             query_service: query_service.clone(),
             limits: limits.clone(),
         });
@@ -161,7 +161,7 @@ impl Serving {
             store: store.clone(),
             environment: environment.clone(),
             head_reader: head_reader.clone(),
-            snapshot_cache: snapshot_cache.clone(),
+            version_cache: version_cache.clone(),
             query_service: query_service.clone(),
             retry_window: limits.idempotency.retention,
         };
@@ -178,17 +178,17 @@ impl Serving {
             store: store.clone(),
             namespaces: namespaces.clone(),
             head_reader: head_reader.clone(),
-            snapshot_cache: snapshot_cache.clone(),
+            version_cache: version_cache.clone(),
             commit_client: commit_client.clone(),
         };
         let import_reconciler = ImportReconciler {
             store: store.clone(),
-            snapshot_cache: snapshot_cache.clone(),
+            version_cache: version_cache.clone(),
             segment_client: segment_client.clone(),
             limits: limits.clone(),
         };
         let delete_matcher = DeleteMatcher {
-            snapshot_cache: snapshot_cache.clone(),
+            version_cache: version_cache.clone(),
             query_service: query_service.clone(),
             max_row_count: limits.max_filter_delete_count,
         };
@@ -209,7 +209,7 @@ impl Serving {
             segment_cache: segment_cache.clone(),
             delete_matcher,
             copy_checker: CopyChecker {
-                snapshot_cache: snapshot_cache.clone(),
+                version_cache: version_cache.clone(),
                 query_service: query_service.clone(),
             },
             target_resolver,
@@ -224,7 +224,7 @@ impl Serving {
             namespaces,
             indexer_notifier,
             head_reader,
-            snapshot_cache,
+            version_cache,
             segment_locator: locator,
             segment_cache,
             segment_client,
@@ -258,17 +258,17 @@ impl Serving {
 
 fn register_warming_handlers(
     cluster: &Cluster,
-    snapshot_cache: &Arc<SnapshotCache>,
+    version_cache: &Arc<VersionCache>,
     segment_cache: Arc<SegmentCache>,
 ) {
-    cluster.register_method(snapshot_cache, async |snapshot_cache, request: Refresh| {
-        snapshot_cache.refresh_namespace(&request.namespace).await
+    cluster.register_method(version_cache, async |version_cache, request: Refresh| {
+        version_cache.refresh_namespace(&request.namespace).await
     });
-    cluster.register_method(snapshot_cache, move |snapshot_cache, request: Prepare| {
+    cluster.register_method(version_cache, move |version_cache, request: Prepare| {
         let segment_cache = segment_cache.clone();
         let (manifest_id, base_manifest_id) = (request.manifest_id, request.derivation.base_manifest_id);
         async move {
-            let index = snapshot_cache.load_candidate(request).await?;
+            let index = version_cache.load_candidate(request).await?;
             segment_cache.prepare(&index.run_set, manifest_id, base_manifest_id).await
         }
     });

@@ -426,7 +426,7 @@ impl Model {
         ids.extend(head.idempotency_archives.iter().map(|archive| archive.id));
         if let Some(index) = head.index {
             let manifest = read_manifest(objects, name, index.manifest_id);
-            ids.extend([index.manifest_id, index.probes_id]);
+            ids.extend([index.manifest_id, index.validation_set_id]);
             ids.extend(&manifest.base_ids);
             if manifest.base_ids.len() > 1 {
                 self.count_event("version with several manifest deltas");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-use crate::scheduler::Operation;
+use crate::scheduler::RequestKind;
 use crate::{FailedTransfer, Store};
 
 /// The same failure in this many attempts shows that the stored bytes are corrupt.
@@ -60,7 +60,7 @@ pub(crate) fn record_reread(store: &Store, key: &str, byte_count: u64) {
     _ = LARGEST_REREAD.try_with(|largest| {
         let mut largest = largest.lock();
         if largest.as_ref().is_none_or(|(_, transfer)| transfer.byte_count < byte_count) {
-            *largest = Some((store.clone(), FailedTransfer::new(Operation::Get, key, byte_count)));
+            *largest = Some((store.clone(), FailedTransfer::new(RequestKind::Get, key, byte_count)));
         }
     });
 }

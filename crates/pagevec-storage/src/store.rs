@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use crate::backend::{Backend, ListCursor};
 use crate::corruption::record_reread;
 use crate::range_cache::{RangeCache, RangeRequest};
-use crate::scheduler::{Operation, Request, Scheduler};
+use crate::scheduler::{Request, RequestKind, Scheduler};
 use crate::transport::TransportFactory;
 use crate::versioning::VERSIONING_MARKER_KEY;
 use crate::warming_window::{WarmingWindow, WindowSuspension};
@@ -33,7 +33,7 @@ pub struct FailedTransfer {
 }
 
 impl FailedTransfer {
-    pub(crate) fn new(operation: Operation, key: &str, byte_count: u64) -> Self {
+    pub(crate) fn new(operation: RequestKind, key: &str, byte_count: u64) -> Self {
         let path = key.rsplit_once('/').filter(|_| operation.is_write());
         Self {
             key: key.to_owned(),
@@ -157,7 +157,7 @@ impl Store {
         let request = RangeRequest { key: key.into(), range, priority };
         let result =
             self.0.range_cache.get_or_read(request, |request| self.clone().read_chunks(request)).await;
-        result.inspect_err(|error| self.record_failure(Operation::Get, key, byte_count, error))
+        result.inspect_err(|error| self.record_failure(RequestKind::Get, key, byte_count, error))
     }
 
     /// Executes `request`, whose body has `byte_count` bytes, and records its timeouts as a [`FailedTransfer`].
@@ -175,7 +175,7 @@ impl Store {
         })
     }
 
-    fn record_failure(&self, operation: Operation, key: &str, byte_count: u64, error: &StoreError) {
+    fn record_failure(&self, operation: RequestKind, key: &str, byte_count: u64, error: &StoreError) {
         if error.is_access_failure() {
             self.record_failed_transfer(FailedTransfer::new(operation, key, byte_count));
         }
@@ -212,9 +212,9 @@ impl Store {
             |operation, byte_count| Request { operation, key, byte_count, priority: Priority::Head };
         let transfer = async {
             let upload = || backend.put(key, payload.clone());
-            scheduler.execute(create_request(Operation::Put, byte_count), upload).await?;
+            scheduler.execute(create_request(RequestKind::Put, byte_count), upload).await?;
             let download = || backend.get_range(key, 0..read_byte_count);
-            scheduler.execute(create_request(Operation::Get, read_byte_count), download).await
+            scheduler.execute(create_request(RequestKind::Get, read_byte_count), download).await
         };
         match transfer.await {
             Ok(bytes) => bytes.iter().all(|&byte| byte == 0),
@@ -224,7 +224,7 @@ impl Store {
 
     /// Returns whether an empty object can be written to `key`. Throttling is no failure.
     pub async fn probe_upload(&self, key: &str) -> bool {
-        let request = Request { operation: Operation::Put, key, byte_count: 0, priority: Priority::Head };
+        let request = Request { operation: RequestKind::Put, key, byte_count: 0, priority: Priority::Head };
         let result = self.0.scheduler.execute(request, || self.0.backend.put(key, Bytes::new().into())).await;
         !result.is_err_and(|error| error.is_access_failure())
     }
@@ -244,7 +244,8 @@ impl Store {
         let key = &*key;
         let read_chunk = |start: u64, max_length: u64| {
             let chunk = start..range.end.min(start.saturating_add(max_length));
-            let request = Request { operation: Operation::Get, key, byte_count: chunk.end - start, priority };
+            let request =
+                Request { operation: RequestKind::Get, key, byte_count: chunk.end - start, priority };
             self.execute_transfer(request, chunk.end - start, move || backend.get_range(key, chunk.clone()))
         };
         if priority == Priority::Query {
@@ -282,17 +283,17 @@ impl Store {
         key: &str,
         priority: Priority,
     ) -> Result<Option<(Bytes, ObjectVersion)>, StoreError> {
-        let request = Request { operation: Operation::Get, key, byte_count: 0, priority };
+        let request = Request { operation: RequestKind::Get, key, byte_count: 0, priority };
         let result = self.0.scheduler.execute(request, || self.0.backend.get(key)).await;
         if let Ok(Some((bytes, _))) = &result {
             record_reread(self, key, bytes.len() as u64);
         }
-        result.inspect_err(|error| self.record_failure(Operation::Get, key, ASSUMED_OBJECT_BYTES, error))
+        result.inspect_err(|error| self.record_failure(RequestKind::Get, key, ASSUMED_OBJECT_BYTES, error))
     }
 
     /// Writes an object unconditionally. A retried or hedged attempt can be applied after this call returns.
     pub async fn put(&self, key: &str, bytes: Bytes, priority: Priority) -> Result<(), StoreError> {
-        let request = Request { operation: Operation::Put, key, byte_count: bytes.len() as u64, priority };
+        let request = Request { operation: RequestKind::Put, key, byte_count: bytes.len() as u64, priority };
         self.execute_put(request, bytes).await
     }
 
@@ -301,7 +302,7 @@ impl Store {
         let result = self
             .execute_transfer(request, byte_count, || self.0.backend.put(key, bytes.clone().into()))
             .await;
-        result.inspect_err(|error| self.record_failure(Operation::Put, key, byte_count, error))
+        result.inspect_err(|error| self.record_failure(RequestKind::Put, key, byte_count, error))
     }
 
     /// Like [`Store::put`] in the background, with the timeouts and the in-flight bytes of an object that is
@@ -313,7 +314,8 @@ impl Store {
         slowdown_factor: u64,
     ) -> Result<(), StoreError> {
         let byte_count = bytes.len() as u64 * slowdown_factor;
-        let request = Request { operation: Operation::Put, key, byte_count, priority: Priority::Background };
+        let request =
+            Request { operation: RequestKind::Put, key, byte_count, priority: Priority::Background };
         self.execute_put(request, bytes).await
     }
 
@@ -332,20 +334,20 @@ impl Store {
         expected: Option<&ObjectVersion>,
     ) -> Result<Option<ObjectVersion>, StoreError> {
         let request = Request {
-            operation: Operation::Put,
+            operation: RequestKind::Put,
             key,
             byte_count: bytes.len() as u64,
             priority: Priority::Head,
         };
         let attempt = || async { Ok(self.0.backend.swap(key, bytes.clone(), expected).await?) };
         let result = self.0.scheduler.execute(request, attempt).await;
-        result.inspect_err(|error| self.record_failure(Operation::Put, key, bytes.len() as u64, error))
+        result.inspect_err(|error| self.record_failure(RequestKind::Put, key, bytes.len() as u64, error))
     }
 
     /// Sends one conditional write. `expected` of `None` requires that the object does not exist.
     pub async fn swap(&self, key: &str, bytes: Bytes, expected: Option<&ObjectVersion>) -> SwapOutcome {
         let byte_count = bytes.len() as u64;
-        let request = Request { operation: Operation::Swap, key, byte_count, priority: Priority::Head };
+        let request = Request { operation: RequestKind::Swap, key, byte_count, priority: Priority::Head };
         // The scheduler must see a refusal as an error, because it may lower the rate limit.
         let is_refused = AtomicBool::new(false);
         let attempt = || async {
@@ -353,7 +355,7 @@ impl Store {
             Ok(result.inspect_err(|error| is_refused.store(!error.may_take_effect, Ordering::Relaxed))?)
         };
         let result = self.0.scheduler.execute(request, attempt).await;
-        match result.inspect_err(|error| self.record_failure(Operation::Swap, key, byte_count, error)) {
+        match result.inspect_err(|error| self.record_failure(RequestKind::Swap, key, byte_count, error)) {
             Ok(Some(version)) => SwapOutcome::Applied(version),
             Ok(None) => SwapOutcome::Conflict,
             Err(error) if is_refused.load(Ordering::Relaxed) => SwapOutcome::Refused(error),
@@ -388,7 +390,7 @@ impl Store {
             async move {
                 let Some(cursor) = cursor.filter(|_| remaining_count > 0) else { return Ok(None) };
                 let request =
-                    Request { operation: Operation::List, key: &directory, byte_count: 0, priority };
+                    Request { operation: RequestKind::List, key: &directory, byte_count: 0, priority };
                 let list_page =
                     || backend.list_page(&directory, &cursor, sizes.key_count.min(remaining_count));
                 let (mut page, cursor) = scheduler.execute(request, list_page).await?;
@@ -406,7 +408,7 @@ impl Store {
         self.0.environment.count_event_if(keys.len() > self.0.sizes.key_count, "several bulk deletes");
         for batch in keys.chunks(self.0.sizes.key_count) {
             let priority = Priority::Background;
-            let request = Request { operation: Operation::Delete, key: &batch[0], byte_count: 0, priority };
+            let request = Request { operation: RequestKind::Delete, key: &batch[0], byte_count: 0, priority };
             let remaining_keys = Mutex::new(batch.iter().cloned().collect());
             self.0.scheduler.execute(request, || self.0.backend.delete(&remaining_keys)).await?;
         }

@@ -27,7 +27,7 @@ pub struct LookupFigures {
 }
 
 #[derive(Clone, Copy)]
-enum Operation {
+enum LookupKind {
     Count,
     List { include_attributes: bool },
 }
@@ -54,20 +54,20 @@ fn summarize_samples(name: &'static str, samples: &[(usize, f64)]) -> LookupFigu
 
 /// Times the read-only requests and checks every answer.
 pub async fn measure_lookups(target: &Target, documents: &[Document]) -> Result<Vec<LookupFigures>> {
-    type LookupCase = (&'static str, Operation, fn(&mut Context) -> Condition);
+    type LookupCase = (&'static str, LookupKind, fn(&mut Context) -> Condition);
     let [list_ids, list_rows] =
-        [false, true].map(|include_attributes| Operation::List { include_attributes });
+        [false, true].map(|include_attributes| LookupKind::List { include_attributes });
     let cases: [LookupCase; 7] = [
         ("get 1 row by id", list_rows, |context| select_ids(context, 1)),
         ("get 100 rows by id", list_rows, |context| select_ids(context, 100)),
         ("page of ids", list_ids, select_page),
         ("page of whole rows", list_rows, select_page),
-        ("count all", Operation::Count, |_| Condition {
+        ("count all", LookupKind::Count, |_| Condition {
             filter: Value::Null,
             matches: Box::new(|_, _| true),
         }),
-        ("count one matter", Operation::Count, |_| select_matters(&[SCATTERED_MATTERS.start])),
-        ("count a date range", Operation::Count, |context| select_dates(context, 0.5)),
+        ("count one matter", LookupKind::Count, |_| select_matters(&[SCATTERED_MATTERS.start])),
+        ("count a date range", LookupKind::Count, |context| select_dates(context, 0.5)),
     ];
     let mut context =
         Context { topics: &[], row_count: documents.len() as u64, random: &mut StdRng::seed_from_u64(0) };
@@ -78,14 +78,14 @@ pub async fn measure_lookups(target: &Target, documents: &[Document]) -> Result<
             let condition = choose_condition(&mut context);
             let (filter, expected_ids) = (&condition.filter, condition.iterate_ids(documents));
             samples.push(match operation {
-                Operation::Count => {
+                LookupKind::Count => {
                     let body = json!({"filters": filter, "aggregate_by": {"count": ["Count"]}});
                     let (response, latency_ms) = time_request(target, "/query", &body).await?;
                     let (actual, expected) = (&response["aggregations"]["count"], expected_ids.count());
                     ensure!(*actual == expected, "filter {filter} counts {actual} rows, expected {expected}");
                     (expected, latency_ms)
                 }
-                Operation::List { include_attributes } => {
+                LookupKind::List { include_attributes } => {
                     let body = json!({
                         "filters": filter, "rank_by": ["id", "asc"], "limit": PAGE_SIZE,
                         "include_attributes": include_attributes, "vector_encoding": "base64",

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 type Path = SmallVec<[u16; 8]>;
 
 #[derive(Clone, Debug, Default)]
-struct Region {
+struct RegionNode {
     /// The rows below the region, and those of its own runs.
     inner_row_count: u64,
     own_row_count: u64,
@@ -16,7 +16,7 @@ struct Region {
 /// The regions that have a run in or below them. A region contains those whose paths extend its own.
 #[derive(Clone, Debug, Default)]
 pub(super) struct RegionTree {
-    regions: FxHashMap<Path, Region>,
+    regions: FxHashMap<Path, RegionNode>,
     /// The path of each run's region, and the run's fraction of the rows in and below that region.
     runs: Vec<(Path, f32)>,
 }
@@ -24,7 +24,7 @@ pub(super) struct RegionTree {
 impl RegionTree {
     /// Takes the path of each run's region, and its row count.
     pub fn new<'a>(runs: impl Iterator<Item = (&'a [u16], u32)> + Clone) -> Self {
-        let mut regions = FxHashMap::<Path, Region>::default();
+        let mut regions = FxHashMap::<Path, RegionNode>::default();
         for (run, (path, row_count)) in (0..).zip(runs.clone()) {
             for length in 0..path.len() {
                 regions.entry(path[..length].into()).or_default().inner_row_count += u64::from(row_count);

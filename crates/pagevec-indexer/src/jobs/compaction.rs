@@ -4,25 +4,25 @@ use std::sync::Arc;
 
 use pagevec_catalog::{EditInput, ManifestEdit, RunPositions};
 use pagevec_error::Result;
-use pagevec_serving::Snapshot;
+use pagevec_serving::LoadedVersion;
 use tokio::sync::Mutex;
 
 use super::context::Job;
-use crate::base::Base;
-use crate::candidate::{EditKind, ResolvedEdit};
-use crate::delete_resolver::insert_positions;
-use crate::planner::{Compaction, list_input_runs};
-use crate::prefetcher::BACKGROUND_PREFETCH_TIMEOUT;
-use crate::purge::find_next_delete_version;
-use crate::run_builder::{BuildInput, BuildOutput};
-use crate::source::Source;
-use crate::step_runner::join_steps;
+use crate::building::run_builder::{BuildInput, BuildOutput};
+use crate::building::source::Source;
+use crate::building::step_runner::join_steps;
+use crate::collection::purge::find_next_delete_version;
+use crate::publication::base::Base;
+use crate::publication::candidate::{EditKind, ResolvedEdit};
+use crate::publication::delete_resolver::insert_positions;
+use crate::publication::prefetcher::BACKGROUND_PREFETCH_TIMEOUT;
+use crate::scheduling::planner::{Compaction, list_input_runs};
 
 /// Runs `compactions` and publishes them together. They were planned on `snapshot` at `now_ms`, and their inputs are
 /// locked for `job`.
 pub async fn run_compactions(
     job: Job,
-    snapshot: Arc<Snapshot>,
+    snapshot: Arc<LoadedVersion>,
     compactions: Vec<Compaction>,
     now_ms: u64,
 ) -> Result<()> {
@@ -57,7 +57,7 @@ pub async fn run_compactions(
     if output.runs.iter().map(|run| run.info.memory_bytes).sum::<u64>() > job.config.max_serial_prefetch_bytes
     {
         let prefetch = || async {
-            let base = job.term.confirm_snapshot().await?;
+            let base = job.term.confirm_version().await?;
             builder.prefetch_preview(&base, edit, BACKGROUND_PREFETCH_TIMEOUT).await
         };
         preview = Some(job.retry_step(prefetch).await?);

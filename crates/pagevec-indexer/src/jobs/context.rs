@@ -10,25 +10,25 @@ use pagevec_storage::Priority;
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::admission::AdmissionQueues;
-use crate::artifact_ids::IdAllocator;
-use crate::base::Base;
-use crate::candidate::{CandidateBuilder, ResolvedEdit};
-use crate::checkpoints::Checkpoints;
+use crate::building::artifact_ids::IdAllocator;
+use crate::building::checkpoints::Checkpoints;
+use crate::building::memory_budget::SelectBudget;
+use crate::building::run_builder::RunBuilder;
+use crate::building::step_runner::{StepMode, StepRunner};
+use crate::building::worker_pool::WorkerPool;
 use crate::config::IndexerConfig;
-use crate::delete_resolver::DeleteResolver;
-use crate::flush_policy::FlushPolicy;
-use crate::memory_budget::SelectBudget;
-use crate::prefetcher::Prefetcher;
-use crate::publisher::{JobTicket, Publisher};
-use crate::retry::retry_transient;
-use crate::run_builder::RunBuilder;
-use crate::run_locks::RunLocks;
-use crate::step_runner::{StepMode, StepRunner};
-use crate::term::Term;
+use crate::publication::base::Base;
+use crate::publication::candidate::{CandidateBuilder, ResolvedEdit};
+use crate::publication::delete_resolver::DeleteResolver;
+use crate::publication::prefetcher::Prefetcher;
+use crate::publication::publisher::{JobTicket, Publisher};
+use crate::scheduling::admission::AdmissionQueues;
+use crate::scheduling::flush_policy::FlushPolicy;
+use crate::scheduling::retry::retry_transient;
+use crate::scheduling::run_locks::RunLocks;
+use crate::scheduling::term::Term;
 use crate::validation::SearchLimits;
-use crate::validator::Validator;
-use crate::worker_pool::WorkerPool;
+use crate::validation::validator::Validator;
 
 /// Calibration costs several times as much as the recall check, so only one job in this many may start it to save effort.
 const LOWER_EFFORT_PERIOD: u32 = 32;
@@ -126,7 +126,7 @@ impl JobFactory {
                 prefetcher: Prefetcher {
                     cluster: services.cluster.clone(),
                     environment: environment.clone(),
-                    snapshot_cache: term.catalog.snapshot_cache.clone(),
+                    version_cache: term.catalog.version_cache.clone(),
                     namespace: term.namespace.clone(),
                 },
                 segment_locator: services.segment_locator.clone(),

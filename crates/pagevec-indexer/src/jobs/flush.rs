@@ -4,22 +4,22 @@ use std::sync::Arc;
 
 use pagevec_catalog::{EditInput, get_epoch};
 use pagevec_error::Result;
-use pagevec_serving::Snapshot;
+use pagevec_serving::LoadedVersion;
 use pagevec_serving::later_writes::store_write_sets;
 use pagevec_storage::Priority;
 use tokio::sync::Mutex;
 
 use super::context::Job;
 use super::flush_input::{FlushInput, prepare_flush_input};
-use crate::base::Base;
-use crate::candidate::{EditKind, ResolvedEdit};
-use crate::deleted_rows::LocatedRows;
-use crate::purge::{find_delete_version, find_next_delete_version};
-use crate::run_builder::BuildInput;
-use crate::source::Size;
+use crate::building::run_builder::BuildInput;
+use crate::building::source::Size;
+use crate::collection::purge::{find_delete_version, find_next_delete_version};
+use crate::publication::base::Base;
+use crate::publication::candidate::{EditKind, ResolvedEdit};
+use crate::publication::deleted_rows::LocatedRows;
 
 /// Indexes the log of `snapshot`. With `is_large`, its size has started the flush.
-pub async fn run_flush(job: Job, snapshot: Arc<Snapshot>, is_large: bool) -> Result<()> {
+pub async fn run_flush(job: Job, snapshot: Arc<LoadedVersion>, is_large: bool) -> Result<()> {
     let Some((first, last)) = snapshot.head.log.first().zip(snapshot.head.log.last()) else { return Ok(()) };
     let (job, flushed_version, oldest_ms) = (&job, get_epoch(last.id), first.time_ms);
     // An import that is published during the flush can make the basis of the new run stale.

@@ -3,13 +3,13 @@
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_error::Result;
 use pagevec_index::{Extent, IdUnion, SelectMatch};
-use pagevec_serving::Snapshot;
+use pagevec_serving::LoadedVersion;
 use pagevec_storage::Priority;
 use roaring::RoaringBitmap;
 
 use super::context::Job;
-use crate::patched_rows::PatchedRows;
-use crate::source::{Encoding, Source, encode_section};
+use crate::building::patched_rows::PatchedRows;
+use crate::building::source::{Encoding, Source, encode_section};
 
 const OBJECT_CONCURRENCY: usize = 2;
 
@@ -22,7 +22,7 @@ pub struct FlushInput {
 }
 
 /// Describes the log of `snapshot`. It reads the patched rows, and stores them with their patches applied.
-pub async fn prepare_flush_input(job: &Job, snapshot: &Snapshot) -> Result<FlushInput> {
+pub async fn prepare_flush_input(job: &Job, snapshot: &LoadedVersion) -> Result<FlushInput> {
     let (log, patches) = (&snapshot.log, snapshot.log.get_patches());
     let (mut sources, mut patched_rows) = (Vec::new(), Vec::new());
     for (loaded, entry) in log.get_entries().iter().zip(&snapshot.head.log) {
@@ -50,7 +50,11 @@ pub async fn prepare_flush_input(job: &Job, snapshot: &Snapshot) -> Result<Flush
 }
 
 /// Returns the key and the description of a new object with the current form of `rows`.
-async fn store_patched_rows(job: &Job, snapshot: &Snapshot, rows: PatchedRows) -> Result<(String, Source)> {
+async fn store_patched_rows(
+    job: &Job,
+    snapshot: &LoadedVersion,
+    rows: PatchedRows,
+) -> Result<(String, Source)> {
     let artifacts = job.term.open_artifacts(Priority::Background);
     let rows = rows.read_rows(&artifacts, snapshot).await?;
     let artifact_id = job.candidate_builder.ids.allocate_id();

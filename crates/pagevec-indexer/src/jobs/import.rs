@@ -12,11 +12,11 @@ use super::import_conflicts::ConflictCheck;
 use super::import_publication::{BuiltImport, publish_import};
 use super::pending_conflicts::list_earlier_imports;
 use crate::AUDIT_LOG_TARGET;
-use crate::deduplication::{DeduplicationPlan, list_import_sources};
-use crate::namespace_copy::release_copy_exports;
-use crate::progress::{ImportFailure, ImportProgress};
-use crate::run_builder::{BuildInput, BuildOutput};
-use crate::source::Size;
+use crate::building::deduplication::{DeduplicationPlan, list_import_sources};
+use crate::building::run_builder::{BuildInput, BuildOutput};
+use crate::building::source::Size;
+use crate::transfer::namespace_copy::release_copy_exports;
+use crate::transfer::progress::{ImportFailure, ImportProgress};
 
 /// Builds and publishes the import `import_id`. `cancellation` stops the build once the head no longer lists it.
 pub async fn run_import(

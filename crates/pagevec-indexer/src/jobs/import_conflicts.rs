@@ -12,7 +12,7 @@ use rustc_hash::FxHashSet;
 
 use super::context::Job;
 use super::pending_conflicts::{SharedIds, format_step_name, list_earlier_imports, open_shared_ids};
-use crate::delete_resolver::WriteStream;
+use crate::publication::delete_resolver::WriteStream;
 
 /// Ids in their shortest form.
 type IdBatch = FxHashSet<RowId>;
@@ -148,7 +148,7 @@ impl ConflictCheck<'_> {
         {
             // Compactions retire runs during the check.
             let find_rows = || async {
-                job.resolver.find_ids(&job.term.confirm_snapshot().await?.index.run_set, 0, &batch.ids).await
+                job.resolver.find_ids(&job.term.confirm_version().await?.index.run_set, 0, &batch.ids).await
             };
             ids.extend(
                 job.retry_step(find_rows).await?.into_iter().map(|found| found.id.into_shortest_form()),
@@ -163,7 +163,7 @@ impl ConflictCheck<'_> {
 
     /// Streams the logged writes since the commit, and then the stored write sets, newest first.
     async fn read_later_writes(&self) -> Result<WriteStream<'_>> {
-        let snapshot = self.job.term.confirm_snapshot().await?;
+        let snapshot = self.job.term.confirm_version().await?;
         let commit = find_import_commit(&snapshot.head, self.import_id)?;
         read_later_writes(&self.job.resolver.artifacts, &snapshot, self.import_id, commit, None).await
     }

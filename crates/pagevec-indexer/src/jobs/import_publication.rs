@@ -12,18 +12,18 @@ use pagevec_catalog::{EditInput, ManifestEdit, RunPositions};
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{Filter, RowId, RunInfo, SelectMatch};
 use pagevec_serving::state::{ConflictPolicy, ImportCommit, find_import_commit, list_committed_imports};
-use pagevec_serving::{LoadedIndex, Snapshot};
+use pagevec_serving::{LoadedIndex, LoadedVersion};
 use rustc_hash::FxHashSet;
 use tokio::sync::Mutex;
 
 use super::context::Job;
 use super::pending_conflicts::PendingConflictCheck;
-use crate::base::Base;
-use crate::candidate::{EditKind, ResolvedEdit};
-use crate::delete_resolver::{contains_position, insert_positions};
-use crate::deleted_rows::DeletedRows;
-use crate::prefetcher::BACKGROUND_PREFETCH_TIMEOUT;
-use crate::run_builder::BuildOutput;
+use crate::building::run_builder::BuildOutput;
+use crate::publication::base::Base;
+use crate::publication::candidate::{EditKind, ResolvedEdit};
+use crate::publication::delete_resolver::{contains_position, insert_positions};
+use crate::publication::deleted_rows::DeletedRows;
+use crate::publication::prefetcher::BACKGROUND_PREFETCH_TIMEOUT;
 
 const FLUSH_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -113,7 +113,7 @@ struct PreparedImport<'a> {
 
 impl<'a> PreparedImport<'a> {
     /// Extends `superseded_positions` to the writes up to `snapshot`.
-    async fn apply_later_writes(&mut self, snapshot: &Snapshot) -> Result<()> {
+    async fn apply_later_writes(&mut self, snapshot: &LoadedVersion) -> Result<()> {
         let (resolver, runs, import_id) = (&self.job.resolver, &self.preview.run_set, self.import.import_id);
         let first_run_index = self.preview.tops.len() - self.import.output.runs.len();
         let mut batches = resolver.read_later_writes(snapshot, import_id, self.write_set_version).await?;
@@ -135,7 +135,7 @@ impl<'a> PreparedImport<'a> {
     }
 
     /// Finds the later imports of `snapshot` that may not replace the rows of this one, but would.
-    async fn check_later_imports(&mut self, snapshot: &Snapshot) -> Result<()> {
+    async fn check_later_imports(&mut self, snapshot: &LoadedVersion) -> Result<()> {
         for (later_import_id, commit) in Vec::from_iter(list_committed_imports(&snapshot.head)) {
             if commit.version > self.checked_version && commit.conflict_policy == ConflictPolicy::Fail {
                 let check = PendingConflictCheck {

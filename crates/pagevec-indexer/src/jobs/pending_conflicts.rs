@@ -9,14 +9,14 @@ use pagevec_error::Result;
 use pagevec_index::{Filter, RowId};
 use pagevec_serving::later_writes::read_later_writes;
 use pagevec_serving::state::{Head, ImportCommit, find_import_commit, list_committed_imports};
-use pagevec_serving::{RunSet, Snapshot};
+use pagevec_serving::{LoadedVersion, RunSet};
 use pagevec_storage::Priority;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::context::Job;
-use crate::checkpoints::Checkpoints;
-use crate::delete_resolver::{WriteStream, contains_position};
+use crate::building::checkpoints::Checkpoints;
+use crate::publication::delete_resolver::{WriteStream, contains_position};
 
 /// Ids that an import shares with a later one, and that no write between their commits names, in their shortest form.
 /// It is a checkpoint of the later import, and counts only if the earlier one is published.
@@ -47,7 +47,7 @@ pub fn list_earlier_imports(head: &Head, commit: ImportCommit) -> impl Iterator<
 
 pub struct PendingConflictCheck<'a> {
     pub job: &'a Job,
-    pub snapshot: &'a Snapshot,
+    pub snapshot: &'a LoadedVersion,
     pub built_import_id: u64,
     /// The runs from `first_run_index` on have all rows of the built import.
     pub runs: &'a RunSet,

@@ -7,17 +7,17 @@ use pagevec_error::Result;
 use pagevec_serving::LoadedIndex;
 
 use super::context::Job;
-use crate::candidate::{EditKind, ResolvedEdit};
-use crate::code_width::{needs_width_change, plan_width_changes};
-use crate::fleet_monitor::PlacementBudget;
-use crate::rebalancer::{
+use crate::placement::code_width::{needs_width_change, plan_width_changes};
+use crate::placement::fleet_monitor::PlacementBudget;
+use crate::placement::rebalancer::{
     PlacementChange, RebalancingPlan, adopt_current_placement, needs_rebalancing, summarize_placement,
 };
+use crate::publication::candidate::{EditKind, ResolvedEdit};
 
 /// Does the first of these that is due: storing the current nodes, one change of widths, or a whole rebalancing.
 pub async fn run_placement(job: Job) -> Result<()> {
     let (snapshot, environment) =
-        (job.term.confirm_snapshot().await?, job.term.catalog.store.get_environment());
+        (job.term.confirm_version().await?, job.term.catalog.store.get_environment());
     let (index, has_summary) =
         (snapshot.index.clone(), snapshot.head.index.is_none_or(|index| index.placement.is_some()));
     drop(snapshot);
@@ -46,7 +46,7 @@ pub async fn run_placement(job: Job) -> Result<()> {
         .await?;
     environment.count_event_if(true, "rebalancing");
     loop {
-        let index = job.retry_step(|| job.term.confirm_snapshot()).await?.index.clone();
+        let index = job.retry_step(|| job.term.confirm_version()).await?.index.clone();
         let (summary, budget) = measure_placement(&job, &index);
         // The plan assumes these nodes and segment sizes. The next job continues from the table that this one has reached.
         if budget.goal.fleet_hash != plan.goal.fleet_hash || needs_width_change(&summary, &budget) {
@@ -70,8 +70,7 @@ fn measure_placement(job: &Job, index: &LoadedIndex) -> (PlacementSummary, Place
 
 async fn publish_change(job: &Job, change: &PlacementChange) -> Result<()> {
     let builder = &job.candidate_builder;
-    let prefetch =
-        || async { builder.prefetch_placement(&*job.term.confirm_snapshot().await?, change).await };
+    let prefetch = || async { builder.prefetch_placement(&*job.term.confirm_version().await?, change).await };
     let preview = &job.retry_step(prefetch).await?;
     let resolve_edit = |_| async move {
         let mut resolved = ResolvedEdit::without_rows(EditKind::Placement);

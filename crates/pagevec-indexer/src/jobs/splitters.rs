@@ -11,13 +11,13 @@ use pagevec_serving::LoadedIndex;
 use pagevec_serving::state::Manifest;
 
 use super::context::Job;
-use crate::base::Base;
-use crate::candidate::{EditKind, ResolvedEdit};
-use crate::planner::CompactionPolicy;
-use crate::purge::find_next_delete_version;
-use crate::source::Source;
-use crate::step_runner::join_steps;
-use crate::worker::{RefitSplitter, SampleRequest};
+use crate::building::source::Source;
+use crate::building::step_runner::join_steps;
+use crate::building::worker::{RefitSplitter, SampleRequest};
+use crate::collection::purge::find_next_delete_version;
+use crate::publication::base::Base;
+use crate::publication::candidate::{EditKind, ResolvedEdit};
+use crate::scheduling::planner::CompactionPolicy;
 
 /// Returns the regions whose splitters may derive from a row whose erasure `policy` requires at `now_ms`.
 pub fn list_stale_regions(

@@ -12,11 +12,11 @@ use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
 use super::context::Job;
-use crate::base::Base;
-use crate::candidate::{EditKind, ResolvedEdit};
-use crate::source::Source;
+use crate::building::source::Source;
+use crate::building::worker::ScanRows;
+use crate::publication::base::Base;
+use crate::publication::candidate::{EditKind, ResolvedEdit};
 use crate::validation::{SetUpdate, ValidationSet};
-use crate::worker::ScanRows;
 
 /// No step starts after this time, which bounds the work that a lost leader repeats.
 const SCAN_DURATION: Duration = Duration::from_secs(60);

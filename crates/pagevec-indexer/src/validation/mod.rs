@@ -5,12 +5,15 @@
 //! a validation job. Their results reach a later index as an `update`. `searcher` runs the queries.
 
 mod reading;
+pub mod recall_check;
+pub mod recall_service;
 mod sampling;
 mod searcher;
 mod set;
 #[cfg(test)]
 mod tests;
 mod update;
+pub mod validator;
 
 pub use self::reading::RowScanner;
 pub use self::sampling::{QueryClass, RECALL_DEPTH, ValidationQuery, derive_queries};

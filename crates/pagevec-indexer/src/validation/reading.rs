@@ -10,8 +10,8 @@ use pagevec_serving::Artifacts;
 use pagevec_storage::Environment;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::memory_budget::MemoryBudget;
-use crate::source::{Size, Source, SourceReader, group_sources};
+use crate::building::memory_budget::MemoryBudget;
+use crate::building::source::{Size, Source, SourceReader, group_sources};
 
 /// A sample reads at most this many objects, unless they have too few live rows. Each may hold a single topic.
 const MAX_SAMPLED_PART_COUNT: usize = 48;
@@ -142,7 +142,7 @@ mod tests {
     use pagevec_storage::{Priority, Store};
 
     use super::*;
-    use crate::source::{Encoding, encode_section};
+    use crate::building::source::{Encoding, encode_section};
 
     #[tokio::test(start_paused = true)]
     async fn the_only_live_row_among_many_parts_is_always_drawn() {

@@ -17,9 +17,9 @@ use tokio::sync::Semaphore;
 
 use super::sampling::{RECALL_DEPTH, ValidationQuery};
 use super::set::{NeighborLists, ValidationSet};
-use crate::recall_check::{CONCURRENT_QUERY_COUNT, SearchSettings, Searcher};
-use crate::retry::retry_transient;
-use crate::validator::Validator;
+use crate::scheduling::retry::retry_transient;
+use crate::validation::recall_check::{CONCURRENT_QUERY_COUNT, SearchSettings, Searcher};
+use crate::validation::validator::Validator;
 
 /// Until a query has been compared with every run, a *wide search* of the others' codes supplies its neighbors. It counts as
 /// this many searches.

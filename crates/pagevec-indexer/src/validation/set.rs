@@ -101,7 +101,7 @@ impl ValidationSet {
             probes: pagevec_catalog::version_1::Probes,
         }
         let Some(index) = head.index else { return Ok(Self::default()) };
-        match artifacts.read_upgrading::<Version1, Self>(index.probes_id, 0).await {
+        match artifacts.read_upgrading::<Version1, Self>(index.validation_set_id, 0).await {
             Err(error) if error.is_corrupt() || error.code == ErrorCode::VersionRetired => {
                 tracing::warn!(%error, namespace = %artifacts.namespace, "drawing new validation queries");
                 Ok(Self::default())

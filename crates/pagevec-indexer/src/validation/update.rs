@@ -10,7 +10,7 @@ use rustc_hash::FxHashSet;
 
 use super::sampling::QueryClass;
 use super::set::ValidationSet;
-use crate::base::HistoryCursor;
+use crate::publication::base::HistoryCursor;
 
 /// A job's copy of the validation set.
 pub struct SetUpdate {

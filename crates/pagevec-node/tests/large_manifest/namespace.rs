@@ -85,8 +85,8 @@ pub async fn store_namespace(store: &Store, run_count: u64, config: &IndexerConf
         });
     }
 
-    let [manifest_id, probes_id] = [0, 1].map(|offset| make_artifact_id(1, run_count + offset));
-    let [manifest_key, probes_key] = [manifest_id, probes_id].map(|id| format_part_key(NAME, id, 0));
+    let [manifest_id, validation_set_id] = [0, 1].map(|offset| make_artifact_id(1, run_count + offset));
+    let [manifest_key, probes_key] = [manifest_id, validation_set_id].map(|id| format_part_key(NAME, id, 0));
     let mut objects = objects.into_inner();
     objects.push((manifest_key.clone(), seal(&manifest_key, &manifest)));
     // An empty validation set, which the first publication fills.
@@ -106,7 +106,7 @@ pub async fn store_namespace(store: &Store, run_count: u64, config: &IndexerConf
         }),
         index: Some(IndexPointer {
             manifest_id,
-            probes_id,
+            validation_set_id,
             effort: DEFAULT_EFFORT,
             max_extra_effort: 0,
             alignment_threshold: 0.0,

@@ -42,7 +42,7 @@ pub enum MemoryClass {
 pub(super) const CLASS_COUNT: usize = MemoryClass::Load as usize + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Region {
+pub(super) enum PoolSection {
     /// Has no queue.
     Express,
     /// Serves each class in the order of arrival, and the classes in turn.
@@ -52,7 +52,7 @@ pub(super) enum Region {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Grant {
     pub class: MemoryClass,
-    pub region: Region,
+    pub region: PoolSection,
     pub byte_count: usize,
 }
 
@@ -103,8 +103,8 @@ impl Ledger {
 
     fn get_counter(&mut self, grant: Grant) -> &mut usize {
         match grant.region {
-            Region::Express => &mut self.express_bytes[grant.class as usize],
-            Region::General => &mut self.general_bytes[grant.class as usize],
+            PoolSection::Express => &mut self.express_bytes[grant.class as usize],
+            PoolSection::General => &mut self.general_bytes[grant.class as usize],
         }
     }
 

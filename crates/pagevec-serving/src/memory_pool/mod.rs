@@ -12,7 +12,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 pub use ledger::MemoryClass;
-use ledger::{CLASS_COUNT, Capacity, Grant, Ledger, Region};
+use ledger::{CLASS_COUNT, Capacity, Grant, Ledger, PoolSection};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_storage::{PageCache, Retention};
 use parking_lot::Mutex;
@@ -67,10 +67,10 @@ impl State {
         class: MemoryClass,
         byte_count: usize,
         has_precedence: bool,
-    ) -> Option<Region> {
+    ) -> Option<PoolSection> {
         let ledger = &self.ledger;
         if ledger.fits_express_region(capacity, class, byte_count) {
-            return Some(Region::Express);
+            return Some(PoolSection::Express);
         }
         let fits = ledger.fits_class_limit(capacity, class, byte_count)
             && ledger.fits_general_region(capacity, byte_count);
@@ -78,7 +78,7 @@ impl State {
             || (fits
                 && (has_precedence
                     || self.find_next_queue(capacity).is_none() && self.queues[class as usize].is_empty())))
-        .then_some(Region::General)
+        .then_some(PoolSection::General)
     }
 
     /// Returns whether the request with `token` may exceed the capacity, which it then can until it ends.
@@ -94,7 +94,7 @@ impl State {
         // Each waiter holds less than it waits for.
         let queued_sizes = self.queues[grant.class as usize].iter().map(|waiter| waiter.byte_count);
         let max_held_bytes = grant.byte_count + queued_sizes.clone().sum::<usize>();
-        grant.region == Region::Express
+        grant.region == PoolSection::Express
             || max_held_bytes + queued_sizes.fold(byte_count, usize::max)
                 <= capacity.get_class_bytes(grant.class)
     }
@@ -121,9 +121,9 @@ impl State {
             for _ in 0..queue.len() {
                 let waiter = queue.pop_front().expect("each iteration removes at most one waiter");
                 if self.ledger.fits_express_region(capacity, waiter.class, waiter.byte_count) {
-                    serve(&mut self.ledger, waiter, Region::Express);
+                    serve(&mut self.ledger, waiter, PoolSection::Express);
                 } else if self.ledger.may_exceed_capacity(waiter.class) {
-                    serve(&mut self.ledger, waiter, Region::General);
+                    serve(&mut self.ledger, waiter, PoolSection::General);
                 } else {
                     queue.push_back(waiter);
                 }
@@ -133,7 +133,7 @@ impl State {
             && let Some(entry) = self.queues[index]
                 .pop_front_if(|waiter| self.ledger.fits_general_region(capacity, waiter.byte_count))
         {
-            serve(&mut self.ledger, entry, Region::General);
+            serve(&mut self.ledger, entry, PoolSection::General);
             self.next_queue_index = index + 1;
         }
         grants
@@ -198,7 +198,7 @@ impl MemoryPool {
     pub fn create_reservation(self: &Arc<Self>, class: MemoryClass) -> MemoryReservation {
         MemoryReservation {
             pool: self.clone(),
-            grant: Grant { class, region: Region::Express, byte_count: 0 },
+            grant: Grant { class, region: PoolSection::Express, byte_count: 0 },
             request_token: None,
         }
     }
@@ -288,7 +288,7 @@ impl MemoryReservation {
     pub fn blocks_queued_request(&self, retained_bytes: usize) -> bool {
         let free_bytes = self.pool.get_max_reservation_bytes().saturating_sub(retained_bytes);
         let queues = &self.pool.state.lock().queues[..MemoryClass::ExportPart as usize];
-        self.grant.region == Region::General
+        self.grant.region == PoolSection::General
             && queues.iter().flatten().any(|waiter| waiter.byte_count > free_bytes)
     }
 
@@ -302,8 +302,9 @@ impl MemoryReservation {
         pool.update_state(|state, capacity| {
             state.ledger.remove_grant(*grant);
             let region =
-                state.choose_region(capacity, grant.class, byte_count, grant.region == Region::General);
-            let try_overcommit = || state.try_overcommit(request_token.as_ref()?).then_some(Region::General);
+                state.choose_region(capacity, grant.class, byte_count, grant.region == PoolSection::General);
+            let try_overcommit =
+                || state.try_overcommit(request_token.as_ref()?).then_some(PoolSection::General);
             if let Some(region) = region.or_else(try_overcommit) {
                 *grant = Grant { region, byte_count, ..*grant };
             }
@@ -367,7 +368,7 @@ impl MemoryReservation {
     /// Returns a reservation of no bytes for the same request.
     pub fn create_sibling(&mut self, class: MemoryClass) -> Self {
         let mut sibling = self.split_off(0);
-        sibling.grant = Grant { class, region: Region::Express, byte_count: 0 };
+        sibling.grant = Grant { class, region: PoolSection::Express, byte_count: 0 };
         sibling
     }
 }

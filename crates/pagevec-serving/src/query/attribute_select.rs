@@ -12,7 +12,7 @@ use super::backend::ReadSet;
 use super::service::QueryService;
 use crate::namespace::Namespace;
 use crate::request::{GroupCount, GroupCountRequest, GroupLimit, LookupRequest};
-use crate::snapshot::Snapshot;
+use crate::versions::LoadedVersion;
 
 /// The replies of one stage take at most this fraction of the largest reservation, unless they are from one run.
 const STAGE_MEMORY_DIVISOR: usize = 8;
@@ -31,7 +31,7 @@ impl QueryService {
     pub(super) async fn select_ordered_rows(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         request: &LookupRequest,
         reads: &ReadSet,
     ) -> Result<Vec<SelectMatch>> {
@@ -71,7 +71,7 @@ impl QueryService {
     pub(super) async fn count_groups(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         GroupCountRequest { filter, keys, limit }: &GroupCountRequest,
         reads: &ReadSet,
     ) -> Result<Vec<GroupCount>> {
@@ -104,7 +104,7 @@ impl QueryService {
 struct AttributeScan<'a> {
     service: &'a QueryService,
     namespace: &'a Namespace,
-    snapshot: &'a Snapshot,
+    snapshot: &'a LoadedVersion,
     reads: &'a ReadSet,
     charged_bytes: usize,
     filter: Option<Filter>,
@@ -116,7 +116,7 @@ impl<'a> AttributeScan<'a> {
     fn new(
         service: &'a QueryService,
         namespace: &'a Namespace,
-        snapshot: &'a Snapshot,
+        snapshot: &'a LoadedVersion,
         mut filter: Option<Filter>,
         reads: &'a ReadSet,
     ) -> Result<Self> {

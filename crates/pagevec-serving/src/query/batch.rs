@@ -22,7 +22,7 @@ use super::speculation::{drive_abandoned_rounds, speculate_read};
 use crate::artifacts::Artifacts;
 use crate::namespace::Namespace;
 use crate::request::{BatchOutcome, ReadRequest, ReadResult};
-use crate::snapshot::Snapshot;
+use crate::versions::LoadedVersion;
 
 /// The index of a search in its batch, and the part of it if it has a group limit.
 pub(super) type SearchKey = (usize, Option<PartialSearch>);
@@ -71,7 +71,7 @@ impl BatchReads {
 pub(super) struct VersionReader<'a> {
     pub service: &'a QueryService,
     pub namespace: &'a Namespace,
-    pub snapshot: &'a Snapshot,
+    pub snapshot: &'a LoadedVersion,
     pub reads: &'a BatchReads,
 }
 
@@ -104,11 +104,11 @@ impl QueryService {
     async fn read_confirmed_version(
         &self,
         namespace: &Arc<Namespace>,
-        known: Option<Arc<Snapshot>>,
+        known: Option<Arc<LoadedVersion>>,
         requests: &[ReadRequest],
         reads: &BatchReads,
     ) -> Result<BatchOutcome> {
-        let confirmation = pin!(self.confirm_readable_snapshot(namespace));
+        let confirmation = pin!(self.confirm_readable_version(namespace));
         let (confirmed, outcome) = match known {
             Some(known) => {
                 let reader = VersionReader { service: self, namespace, snapshot: &known, reads };

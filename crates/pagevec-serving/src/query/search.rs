@@ -19,10 +19,10 @@ use super::speculation::{drive_abandoned_rounds, speculate_read};
 use crate::artifacts::Artifacts;
 use crate::namespace::Namespace;
 use crate::request::QueryOutcome;
-use crate::snapshot::Snapshot;
+use crate::versions::LoadedVersion;
 
 /// Validates `request` against the schema of `snapshot`.
-pub(super) fn conform_search(snapshot: &Snapshot, mut request: SearchRequest) -> Result<SearchRequest> {
+pub(super) fn conform_search(snapshot: &LoadedVersion, mut request: SearchRequest) -> Result<SearchRequest> {
     let schema = snapshot.get_schema();
     schema.check_query_vector(&request.vector)?;
     if let Some(filter) = &mut request.filter {
@@ -33,7 +33,7 @@ pub(super) fn conform_search(snapshot: &Snapshot, mut request: SearchRequest) ->
 
 /// Returns whether a search for `request` that has run on `known` can continue on `confirmed`: both give
 /// the same search, and the log has only grown, as [`Search::run`] requires. A restore can shorten or replace it.
-fn has_same_search(known: &Snapshot, confirmed: &Snapshot, request: &SearchRequest) -> bool {
+fn has_same_search(known: &LoadedVersion, confirmed: &LoadedVersion, request: &SearchRequest) -> bool {
     let patches = [known.log.get_patches(), confirmed.log.get_patches()];
     let is_rewritten = |filter| patches.iter().any(|patches| patches.affects_filter(filter));
     known.head.index == confirmed.head.index
@@ -43,7 +43,7 @@ fn has_same_search(known: &Snapshot, confirmed: &Snapshot, request: &SearchReque
 }
 
 /// Turns the stored attributes of the hits into those of `snapshot`.
-pub(super) fn patch_hits(snapshot: &Snapshot, mut output: SearchOutput) -> SearchOutput {
+pub(super) fn patch_hits(snapshot: &LoadedVersion, mut output: SearchOutput) -> SearchOutput {
     for hit in &mut output.hits {
         if let Some(attributes) = &mut hit.attributes {
             snapshot.log.get_patches().patch_attributes(&hit.id, attributes);
@@ -55,7 +55,7 @@ pub(super) fn patch_hits(snapshot: &Snapshot, mut output: SearchOutput) -> Searc
 impl QueryService {
     pub(super) async fn create_search(
         &self,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         request: SearchRequest,
         offset: usize,
     ) -> Result<Search> {
@@ -65,7 +65,7 @@ impl QueryService {
     /// The filter of `request` must be derived from a conformed one, and may exceed the size limits.
     pub(super) async fn create_conformed_search(
         &self,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         request: SearchRequest,
         offset: usize,
     ) -> Result<Search> {
@@ -102,7 +102,7 @@ impl QueryService {
     async fn attempt_query(
         &self,
         namespace: &Arc<Namespace>,
-        known: Option<Arc<Snapshot>>,
+        known: Option<Arc<LoadedVersion>>,
         request: &SearchRequest,
         offset: usize,
         quota: &ReadQuota,
@@ -124,12 +124,12 @@ impl QueryService {
     async fn search_confirmed_version(
         &self,
         namespace: &Arc<Namespace>,
-        known: Option<Arc<Snapshot>>,
+        known: Option<Arc<LoadedVersion>>,
         request: &SearchRequest,
         offset: usize,
         reads: &ReadSet,
-    ) -> Result<(Arc<Snapshot>, SearchOutput)> {
-        let confirmation = self.confirm_readable_snapshot(namespace);
+    ) -> Result<(Arc<LoadedVersion>, SearchOutput)> {
+        let confirmation = self.confirm_readable_version(namespace);
         // A request that the known schema refuses may still be valid at the confirmed version.
         let mut speculation = match known {
             Some(known) => self.create_search(&known, request.clone(), offset).await.ok().zip(Some(known)),
@@ -170,9 +170,9 @@ impl QueryService {
     }
 
     /// Finds the nearest rows in exactly the version `snapshot`.
-    pub async fn search_snapshot(
+    pub async fn search_version(
         &self,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         request: SearchRequest,
         reads: &ReadSet,
     ) -> Result<SearchOutput> {
@@ -181,7 +181,11 @@ impl QueryService {
         Ok(patch_hits(snapshot, search.run(&snapshot.log, &backend).await?))
     }
 
-    pub(super) fn create_backend<'a>(&'a self, snapshot: &'a Snapshot, reads: &'a ReadSet) -> Backend<'a> {
+    pub(super) fn create_backend<'a>(
+        &'a self,
+        snapshot: &'a LoadedVersion,
+        reads: &'a ReadSet,
+    ) -> Backend<'a> {
         Backend::new(&self.segment_client, &snapshot.index.run_set, reads)
     }
 }

@@ -19,7 +19,7 @@ use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
 use crate::request::{FoundRow, LookupOutcome, LookupRequest};
 use crate::segments::RunState;
-use crate::snapshot::Snapshot;
+use crate::versions::LoadedVersion;
 
 /// The first round of [`QueryService::select_any_rows`] returns at most this fraction of its `limit`.
 const FIRST_ROUND_LIMIT_DIVISOR: usize = 1024;
@@ -31,7 +31,7 @@ impl QueryService {
     pub async fn lookup_rows(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         request: &LookupRequest,
         reads: &ReadSet,
     ) -> Result<LookupOutcome> {
@@ -68,7 +68,7 @@ impl QueryService {
     pub async fn select_rows(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         mut filter: Option<Filter>,
         mode: SelectMode,
     ) -> Result<SelectReply> {
@@ -87,7 +87,7 @@ impl QueryService {
     pub(crate) async fn select_any_rows(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         filter: Filter,
         limit: usize,
         max_count: u64,
@@ -132,7 +132,7 @@ impl QueryService {
     pub(crate) async fn select_conformed_rows(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         filter: Option<Filter>,
         mode: SelectMode,
     ) -> Result<SelectReply> {
@@ -144,7 +144,7 @@ impl QueryService {
     pub(super) async fn select_in_log_and_runs(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         run_indexes: Range<usize>,
         mut log_query: SelectQuery,
     ) -> Result<SelectReply> {

@@ -18,8 +18,8 @@ use crate::memory_pool::MemoryPool;
 use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::request::QueryStatistics;
 use crate::segments::SegmentClient;
-use crate::snapshot::{Snapshot, SnapshotCache};
 use crate::state::check_readable_namespace;
+use crate::versions::{LoadedVersion, VersionCache};
 
 /// The times that a query starts again because an object of its version was collected.
 const MAX_RESTART_COUNT: usize = 3;
@@ -31,7 +31,7 @@ pub struct QueryService {
     pub(crate) environment: Environment,
     pub(crate) namespaces: Arc<NamespaceRegistry>,
     pub(crate) indexer_notifier: Arc<IndexerNotifier>,
-    pub(crate) snapshot_cache: Arc<SnapshotCache>,
+    pub(crate) version_cache: Arc<VersionCache>,
     pub(crate) segment_client: Arc<SegmentClient>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) memory_pool: Arc<MemoryPool>,
@@ -55,11 +55,11 @@ impl QueryService {
     }
 
     /// Returns the current version, unless [`check_readable_namespace`] fails for it.
-    pub(super) async fn confirm_readable_snapshot(
+    pub(super) async fn confirm_readable_version(
         &self,
         namespace: &Arc<Namespace>,
-    ) -> Result<Arc<Snapshot>> {
-        let snapshot = self.snapshot_cache.confirm_snapshot(namespace).await?;
+    ) -> Result<Arc<LoadedVersion>> {
+        let snapshot = self.version_cache.confirm_version(namespace).await?;
         check_readable_namespace(&namespace.name, &snapshot.head)?;
         Ok(snapshot)
     }
@@ -125,7 +125,7 @@ impl QueryService {
 }
 
 pub fn collect_statistics(
-    snapshot: &Snapshot,
+    snapshot: &LoadedVersion,
     reads: &ReadSet,
     read_rounds: u32,
     scanned_code_count: u64,

@@ -12,8 +12,8 @@ use super::service::QueryService;
 use super::stages::{Stage, enter_stage};
 use crate::namespace::Namespace;
 use crate::request::{BatchOutcome, ReadRequest};
-use crate::snapshot::PinnedVersion;
 use crate::state::find_snapshot;
+use crate::versions::PinnedVersion;
 
 /// Reads one pinned version.
 pub struct SnapshotReader<'a> {
@@ -30,10 +30,10 @@ impl QueryService {
         let namespace = self.namespaces.open(name)?;
         let load_version = || async {
             let _stage = enter_stage(Stage::VersionCheck);
-            let head = self.snapshot_cache.head_reader.confirm_head(&namespace).await?;
+            let head = self.version_cache.head_reader.confirm_head(&namespace).await?;
             let _stage = enter_stage(Stage::VersionLoad);
             let (job_id, pin) = find_snapshot(name, &head, snapshot_name)?;
-            Ok((job_id, self.snapshot_cache.load_pinned_version(&namespace, pin.clone()).await?))
+            Ok((job_id, self.version_cache.load_pinned_version(&namespace, pin.clone()).await?))
         };
         let (job_id, version) = self.run_retained_read(load_version, || ready(Ok(true))).await?;
         Ok(SnapshotReader { service: self, namespace, job_id, version })
@@ -57,7 +57,7 @@ impl SnapshotReader<'_> {
             VersionReader { service, namespace, snapshot, reads: &reads }.execute_batch(requests).await
         };
         let is_pinned = || async {
-            Ok(service.snapshot_cache.head_reader.confirm_head(namespace).await?.find_job(*job_id).is_some())
+            Ok(service.version_cache.head_reader.confirm_head(namespace).await?.find_job(*job_id).is_some())
         };
         service.run_retained_read(attempt, is_pinned).await
     }

@@ -11,7 +11,7 @@ use pagevec_error::Result;
 use super::quota::ReadQuota;
 use super::service::QueryService;
 use crate::namespace::Namespace;
-use crate::snapshot::Snapshot;
+use crate::versions::LoadedVersion;
 
 impl QueryService {
     /// Like [`Self::run_read`], and passes `attempt` the version that the node holds. An attempt that has exceeded `quota`
@@ -20,10 +20,10 @@ impl QueryService {
         &self,
         namespace: &Namespace,
         quota: &ReadQuota,
-        attempt: impl Fn(Option<Arc<Snapshot>>) -> F,
+        attempt: impl Fn(Option<Arc<LoadedVersion>>) -> F,
     ) -> Result<T> {
         let read = || async {
-            let mut known = self.snapshot_cache.get_snapshot(namespace);
+            let mut known = self.version_cache.get_loaded_version(namespace);
             loop {
                 quota.release_charges();
                 let known_head = known.as_ref().map(|known| known.head.clone());
@@ -59,10 +59,10 @@ pub async fn drive_abandoned_rounds<T>(
 /// Runs `read`, which uses the version `known`, concurrently with `confirmation`. Returns the confirmed version,
 /// and the result of `read` if both versions have the same content. Otherwise `read` is not polled further.
 pub async fn speculate_read<T>(
-    confirmation: impl Future<Output = Result<Arc<Snapshot>>> + Unpin,
-    known: &Snapshot,
+    confirmation: impl Future<Output = Result<Arc<LoadedVersion>>> + Unpin,
+    known: &LoadedVersion,
     read: impl Future<Output = Result<T>> + Unpin,
-) -> Result<(Arc<Snapshot>, Option<T>)> {
+) -> Result<(Arc<LoadedVersion>, Option<T>)> {
     let (confirmed, read) = match select(confirmation, read).await {
         Either::Left((confirmed, read)) => (confirmed?, Either::Left(read)),
         Either::Right((result, confirmation)) => (confirmation.await?, Either::Right(ready(result))),

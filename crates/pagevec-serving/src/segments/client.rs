@@ -26,10 +26,10 @@ use super::fleet::Owner;
 use super::key_client::KeyClient;
 use super::locator::SegmentLocator;
 use super::pages::{NamespaceKey, PageLoader, SegmentPage, list_large_columns};
-use super::routing::{Exclusions, Group, Router, get_replica_health};
+use super::routing::{Exclusions, Group, ReplicaRouter, get_replica_health};
 use super::run_set::{Routes, RunSet, SegmentAddress};
 use super::subquery::{
-    MaskedSelect, MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem, SubqueryReply,
+    MaskedSelect, MissPolicy, RunDeletes, SegmentOperation, Subquery, SubqueryItem, SubqueryReply,
 };
 use super::traffic::{CODES_PER_TASK, TrafficSampler};
 use crate::memory_pool::MemoryClass;
@@ -70,7 +70,7 @@ impl Default for HedgeControl {
 }
 
 /// One operation in progress. An *item* is an index into `tasks`.
-struct Scatter<'a, O: Operation> {
+struct Scatter<'a, O: SegmentOperation> {
     client: &'a SegmentClient,
     run_set: &'a RunSet,
     routes: Arc<Routes>,
@@ -203,7 +203,7 @@ impl SegmentClient {
     }
 
     /// Repeats the operation if a segment has no live replica, and the membership has changed meanwhile.
-    async fn scatter<O: Operation>(
+    async fn scatter<O: SegmentOperation>(
         &self,
         run_set: &RunSet,
         operation: Arc<O>,
@@ -225,7 +225,7 @@ impl SegmentClient {
         self.scatter_once(run_set, operation, &tasks).await
     }
 
-    async fn scatter_once<O: Operation>(
+    async fn scatter_once<O: SegmentOperation>(
         &self,
         run_set: &RunSet,
         operation: Arc<O>,
@@ -240,7 +240,7 @@ impl SegmentClient {
     }
 }
 
-impl<O: Operation> Scatter<'_, O> {
+impl<O: SegmentOperation> Scatter<'_, O> {
     fn dispatch(&self, items: Vec<usize>, exclusions: Exclusions) -> BoxFuture<'_, Result<Vec<O::Output>>> {
         async move {
             let groups = (exclusions.failed.len() < MAX_FAILED_NODE_COUNT)
@@ -267,8 +267,14 @@ impl<O: Operation> Scatter<'_, O> {
         self.create_router(exclusions).route(addresses, !self.operation.is_long())
     }
 
-    fn create_router<'b>(&self, exclusions: &'b Exclusions) -> Router<'_, 'b> {
-        Router::new(&self.client.cluster, self.run_set, &self.routes, exclusions, self.get_avoided_health())
+    fn create_router<'b>(&self, exclusions: &'b Exclusions) -> ReplicaRouter<'_, 'b> {
+        ReplicaRouter::new(
+            &self.client.cluster,
+            self.run_set,
+            &self.routes,
+            exclusions,
+            self.get_avoided_health(),
+        )
     }
 
     /// A short stall is not worth repeating a long operation elsewhere.

@@ -8,7 +8,7 @@ use pagevec_error::{ErrorCode, Result};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::subquery::{Operation, Subquery, SubqueryReply};
+use super::subquery::{SegmentOperation, Subquery, SubqueryReply};
 use crate::lease::{LeaseTable, SENDER_RESPONSE_TIMEOUT, call_with_renewals};
 use crate::memory_pool::{MemoryClass, MemoryPool, MemoryReservation};
 
@@ -74,7 +74,7 @@ impl FilterLeases {
 }
 
 /// Like [`Cluster::call_with_response_timeout`], but `owner` first reserves memory for `filter_bytes` under `lease_id`.
-pub(super) async fn call_under_lease<O: Operation>(
+pub(super) async fn call_under_lease<O: SegmentOperation>(
     cluster: &Arc<Cluster>,
     owner: &Member,
     subquery: Subquery<O>,

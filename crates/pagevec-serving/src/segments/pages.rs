@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::config::SegmentsConfig;
 use crate::artifacts::Artifacts;
 use crate::memory_pool::{MemoryClass, MemoryPool};
-use crate::snapshot::LoadLimits;
+use crate::versions::LoadLimits;
 
 /// Caps the admitted bytes on large nodes at what the store delivers in a few seconds.
 const MAX_COLD_BYTES: u64 = 1 << 30;

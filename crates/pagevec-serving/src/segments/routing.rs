@@ -21,7 +21,7 @@ const COST_PER_OUTSTANDING_CALL: f32 = 0.25;
 const LOAD_COST_EXPONENT: i32 = 3;
 /// A local call needs no serialization and no system call.
 const LOCAL_COST_RATIO: f32 = 0.5;
-/// For a segment with more replicas, only the nodes of [`Router::mark_preferred_nodes`] are compared.
+/// For a segment with more replicas, only the nodes of [`ReplicaRouter::mark_preferred_nodes`] are compared.
 const MAX_COMPARED_REPLICA_COUNT: usize = 32;
 /// The number of nodes, from the local one on, that are always preferred.
 const PREFERRED_NEIGHBOR_COUNT: usize = 4;
@@ -61,11 +61,11 @@ struct Node<'a> {
     cost: f32,
 }
 
-/// The equally acceptable nodes for one segment, as indexes into `Router::nodes`.
+/// The equally acceptable nodes for one segment, as indexes into `ReplicaRouter::nodes`.
 type Choices = SmallVec<[usize; 4]>;
 
 /// Makes the routing decisions of one attempt.
-pub struct Router<'a, 'b> {
+pub struct ReplicaRouter<'a, 'b> {
     cluster: &'a Cluster,
     run_set: &'a RunSet,
     routes: &'a Routes,
@@ -77,7 +77,7 @@ pub struct Router<'a, 'b> {
     node_indexes: FxHashMap<NodeId, usize>,
 }
 
-impl<'a, 'b> Router<'a, 'b> {
+impl<'a, 'b> ReplicaRouter<'a, 'b> {
     pub fn new(
         cluster: &'a Cluster,
         run_set: &'a RunSet,

@@ -18,7 +18,7 @@ use super::filter_leases::FilterLeases;
 use super::key_server::KeyServer;
 use super::pages::{NamespaceKey, PageLoader, list_large_columns};
 use super::subquery::{
-    MaskedSelect, MissPolicy, Operation, RunDeletes, Subquery, SubqueryItem, SubqueryReply,
+    MaskedSelect, MissPolicy, RunDeletes, SegmentOperation, Subquery, SubqueryItem, SubqueryReply,
 };
 use crate::memory_pool::{MemoryClass, MemoryReservation};
 use crate::packing::pack_by_bytes;
@@ -49,9 +49,9 @@ struct LoadScope {
     item_count: usize,
 }
 
-type Input<O> = (<O as Operation>::Task, SegmentData);
+type Input<O> = (<O as SegmentOperation>::Task, SegmentData);
 /// An item, with its segment if that is resident.
-type AcceptedItem<O> = (SubqueryItem<<O as Operation>::Task>, Option<Arc<Segment>>);
+type AcceptedItem<O> = (SubqueryItem<<O as SegmentOperation>::Task>, Option<Arc<Segment>>);
 
 /// Handles the subqueries of all coordinators, the local one included.
 pub struct SegmentServer {
@@ -98,7 +98,7 @@ impl SegmentServer {
         cluster.register_method(&server, Self::handle_subquery::<MaskedSelect>);
     }
 
-    async fn handle_subquery<O: Operation>(
+    async fn handle_subquery<O: SegmentOperation>(
         self: Arc<Self>,
         Subquery { namespace, operation, runs, items }: Subquery<O>,
     ) -> Result<SubqueryReply<O::Output>> {
@@ -197,7 +197,7 @@ impl SegmentServer {
         ))
     }
 
-    async fn execute_in_batches<O: Operation>(
+    async fn execute_in_batches<O: SegmentOperation>(
         self: &Arc<Self>,
         context: &Context<O>,
         items: Vec<AcceptedItem<O>>,
@@ -226,7 +226,7 @@ impl SegmentServer {
         futures::stream::iter(batches).map(execute_batch).buffered(CONCURRENT_BATCH_COUNT).try_collect().await
     }
 
-    async fn load_inputs<O: Operation>(
+    async fn load_inputs<O: SegmentOperation>(
         self: &Arc<Self>,
         context: &Context<O>,
         items: Vec<AcceptedItem<O>>,
@@ -249,7 +249,7 @@ impl SegmentServer {
     }
 
     /// Adds the pages of the ids that the operation returns, which depend on the filter and the deletes.
-    async fn load_id_pages<O: Operation>(
+    async fn load_id_pages<O: SegmentOperation>(
         &self,
         context: &Context<O>,
         inputs: &mut [Input<O>],
@@ -295,7 +295,7 @@ impl SegmentServer {
     }
 
     /// The common case, without the cost of one future per segment.
-    fn find_resident_data<O: Operation>(
+    fn find_resident_data<O: SegmentOperation>(
         &self,
         Context { namespace, operation, runs }: &Context<O>,
         item: &SubqueryItem<O::Task>,
@@ -310,7 +310,7 @@ impl SegmentServer {
         Some(SegmentData { segment: segment.clone(), deleted, columns })
     }
 
-    async fn load_input<O: Operation>(
+    async fn load_input<O: SegmentOperation>(
         self: &Arc<Self>,
         Context { namespace, operation, runs }: &Context<O>,
         (item, segment): AcceptedItem<O>,

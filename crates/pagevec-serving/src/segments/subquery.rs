@@ -22,8 +22,8 @@ const CONDITIONS_PER_TASK_COST: usize = 4;
 const MIN_HEAVY_TASK_COST: usize = 16;
 
 /// Work that is done segment by segment. The merged outputs do not depend on how the segments are
-/// divided among calls of [`Operation::execute`].
-pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
+/// divided among calls of [`SegmentOperation::execute`].
+pub trait SegmentOperation: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: &'static str;
     /// See [`Rpc::IS_POSITIONAL`].
     const IS_POSITIONAL: bool = false;
@@ -79,7 +79,7 @@ pub trait Operation: Serialize + DeserializeOwned + Send + Sync + 'static {
     fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<Self::Output>;
 }
 
-impl Operation for ScanQuery {
+impl SegmentOperation for ScanQuery {
     const METHOD: &'static str = "segments.scan";
     const IS_POSITIONAL: bool = true;
     type Task = SegmentTask;
@@ -139,7 +139,7 @@ impl MaskedSelect {
     }
 }
 
-impl Operation for MaskedSelect {
+impl SegmentOperation for MaskedSelect {
     const METHOD: &'static str = "segments.select";
     /// The pages of the mask decide which rows are live, and the columns which of them are returned. Their pages follow.
     const ID_PAGE_ROUND_COUNT: usize = 1 + SelectQuery::PAGE_ROUND_COUNT;
@@ -192,7 +192,7 @@ pub enum MissPolicy {
 /// Names immutable pages and the deletes to apply, so an owner needs to know no version.
 #[derive(Serialize, Deserialize)]
 #[serde(bound = "")]
-pub struct Subquery<O: Operation> {
+pub struct Subquery<O: SegmentOperation> {
     pub namespace: NamespaceKey,
     pub operation: Arc<O>,
     pub runs: Vec<RunDeletes>,
@@ -225,7 +225,7 @@ pub struct SubqueryReply<T> {
     pub has_loaded: bool,
 }
 
-impl<O: Operation> Rpc for Subquery<O> {
+impl<O: SegmentOperation> Rpc for Subquery<O> {
     const METHOD: &'static str = O::METHOD;
     const IS_POSITIONAL: bool = O::IS_POSITIONAL;
     type Reply = SubqueryReply<O::Output>;

@@ -555,7 +555,7 @@ impl Committer {
         let entry = head.log.last().expect("the proposal has added an entry");
         let index_section = Bytes::copy_from_slice(&bytes[..entry.index_length as usize]);
         Artifacts::new(&self.store, &namespace.name, Priority::Head).put(entry.id, 0, bytes).await?;
-        self.target_resolver.snapshot_cache.log_fetcher.recent_logs.insert(
+        self.target_resolver.version_cache.log_fetcher.recent_logs.insert(
             &namespace.name,
             entry.id,
             index_section,

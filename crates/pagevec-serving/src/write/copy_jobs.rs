@@ -12,10 +12,10 @@ use super::operation::{Control, Operation};
 use crate::limits::Limits;
 use crate::namespace::Namespace;
 use crate::query::QueryService;
-use crate::snapshot::SnapshotCache;
 use crate::state::{
     ConflictPolicy, CopyState, Head, ImportState, JobKind, find_import, list_committed_imports, list_copies,
 };
+use crate::versions::VersionCache;
 
 /// A step of a copy in its destination.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -91,7 +91,7 @@ pub(super) fn create_result_record(
 
 /// Checks the destination of a copy at the base version of a swap.
 pub struct CopyChecker {
-    pub snapshot_cache: Arc<SnapshotCache>,
+    pub version_cache: Arc<VersionCache>,
     pub query_service: Arc<QueryService>,
 }
 
@@ -107,7 +107,7 @@ impl CopyChecker {
             return Ok(());
         }
         let count_rows = || async {
-            let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
+            let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
             self.query_service.select_conformed_rows(namespace, &snapshot, None, SelectMode::Count).await
         };
         let content = match list_committed_imports(head).next() {

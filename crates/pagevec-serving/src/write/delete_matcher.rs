@@ -12,8 +12,8 @@ use super::pending_schema::conform_write;
 use super::target_resolver::WriteTargets;
 use crate::namespace::Namespace;
 use crate::query::QueryService;
-use crate::snapshot::{Snapshot, SnapshotCache};
 use crate::state::Head;
+use crate::versions::{LoadedVersion, VersionCache};
 
 /// The rows that the filter of one write deletes.
 #[derive(Default)]
@@ -53,7 +53,7 @@ fn count_disjoint_rows(request: WriteRequest, matched_ids: &IdList) -> Option<Ap
 
 /// Finds the rows that a swap deletes by filter, which must be at most `max_row_count`.
 pub struct DeleteMatcher {
-    pub snapshot_cache: Arc<SnapshotCache>,
+    pub version_cache: Arc<VersionCache>,
     pub query_service: Arc<QueryService>,
     pub max_row_count: usize,
 }
@@ -77,7 +77,7 @@ impl DeleteMatcher {
         let conform = move || conform_write(&base, &mut request).map(|_| request);
         let mut request = self.query_service.environment.compute(conform).await?;
         let filter = request.delete_filter.take().expect("the request has a filter");
-        let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
+        let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
         if allows_partial_delete {
             self.check_delete_backlog(&snapshot)?;
         }
@@ -116,7 +116,7 @@ impl DeleteMatcher {
 
     /// Fails until the previous step of a partial delete is indexed, so that the steps cannot fill the log, which
     /// would refuse every other write.
-    fn check_delete_backlog(&self, snapshot: &Snapshot) -> Result<()> {
+    fn check_delete_backlog(&self, snapshot: &LoadedVersion) -> Result<()> {
         let delete_count: usize =
             snapshot.log.get_entries().iter().map(|entry| entry.index.get_deletes().len()).sum();
         if delete_count < self.max_row_count {
@@ -134,7 +134,7 @@ impl DeleteMatcher {
     async fn check_range_delete(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         filter: Filter,
     ) -> Result<()> {
         let mut strict_filter = filter.clone();

@@ -17,15 +17,15 @@ use crate::limits::Limits;
 use crate::namespace::Namespace;
 use crate::query::{ReadSet, read_matches};
 use crate::segments::SegmentClient;
-use crate::snapshot::SnapshotCache;
 use crate::state::{Head, find_import_commit};
+use crate::versions::VersionCache;
 
 /// The ids of this many rows take at most 32 MiB.
 const MAX_HIDDEN_ROW_COUNT: usize = 65_536;
 
 pub struct ImportReconciler {
     pub store: Store,
-    pub snapshot_cache: Arc<SnapshotCache>,
+    pub version_cache: Arc<VersionCache>,
     pub segment_client: Arc<SegmentClient>,
     pub limits: Limits,
 }
@@ -46,7 +46,7 @@ impl ImportReconciler {
         let Operation::Control(Control::Publish(change)) = operation else { return Ok(write) };
         let commit = change.import_id.and_then(|id| find_import_commit(head, id).ok());
         let Some(commit) = commit.filter(|_| !head.log.is_empty()) else { return Ok(write) };
-        let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
+        let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
         let open_artifacts = |priority| Artifacts::new(&self.store, &namespace.name, priority);
         let WriteSet { ids, delete_filters, matched_ids, .. } =
             read_logged_writes(&open_artifacts(Priority::Head), &snapshot, commit, change.base_version)
@@ -55,7 +55,7 @@ impl ImportReconciler {
             return Ok(write);
         }
         let (schema, manifest_id) = (snapshot.get_schema(), Some(change.index.manifest_id));
-        let index = self.snapshot_cache.load_index(namespace, schema, manifest_id, None).await?;
+        let index = self.version_cache.load_index(namespace, schema, manifest_id, None).await?;
         let (is_unnamed, max_count) = (!Filter::id_in(ids), self.limits.max_filter_delete_count);
         let select_imported_rows = |filter: &Filter, mode| {
             let filter = Some(Filter::And(vec![filter.clone(), is_unnamed.clone()]));

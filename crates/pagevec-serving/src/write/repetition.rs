@@ -19,8 +19,8 @@ use crate::head::HeadReader;
 use crate::namespace::Namespace;
 use crate::packing::pack_by_bytes;
 use crate::query::{QueryService, ReadSet, read_matches};
-use crate::snapshot::{Snapshot, SnapshotCache};
 use crate::state::{Head, JobKind};
+use crate::versions::{LoadedVersion, VersionCache};
 
 /// These bound the matches and the row records that one comparison holds in memory.
 const MAX_SELECTED_ID_COUNT: usize = 32_768;
@@ -59,7 +59,7 @@ pub struct RepetitionResolver {
     pub store: Store,
     pub environment: Environment,
     pub head_reader: Arc<HeadReader>,
-    pub snapshot_cache: Arc<SnapshotCache>,
+    pub version_cache: Arc<VersionCache>,
     pub query_service: Arc<QueryService>,
     pub target_resolver: Arc<TargetResolver>,
     pub retry_window: Duration,
@@ -145,7 +145,7 @@ impl RepetitionResolver {
         if head.schema.is_none() || has_import_after(&head, executed_version) {
             return Ok(None);
         }
-        let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
+        let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
         let targets =
             self.target_resolver.resolve_targets(namespace, &head, operation, &Default::default()).await?;
         let applied_counts = targets.as_ref().map(WriteTargets::count_rows);
@@ -164,7 +164,12 @@ impl RepetitionResolver {
         Ok(is_applied.then(|| Committed::from_record(head.version, matched_count as u32, applied_counts)))
     }
 
-    async fn count_rows(&self, namespace: &Namespace, snapshot: &Snapshot, filter: Filter) -> Result<u64> {
+    async fn count_rows(
+        &self,
+        namespace: &Namespace,
+        snapshot: &LoadedVersion,
+        filter: Filter,
+    ) -> Result<u64> {
         Ok(self
             .query_service
             .select_conformed_rows(namespace, snapshot, Some(filter), SelectMode::Count)
@@ -176,7 +181,7 @@ impl RepetitionResolver {
     async fn is_write_applied(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         mut request: WriteRequest,
         targets: Option<WriteTargets>,
     ) -> Result<bool> {
@@ -218,7 +223,7 @@ impl RepetitionResolver {
     async fn compare_rows<T>(
         &self,
         namespace: &Namespace,
-        snapshot: &Snapshot,
+        snapshot: &LoadedVersion,
         expectations: &[(&RowId, T)],
         is_expected: impl Fn(&T, &[f32], &Attributes) -> bool,
     ) -> Result<bool> {

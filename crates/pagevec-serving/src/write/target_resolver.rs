@@ -24,8 +24,8 @@ use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
 use crate::packing::pack_by_bytes;
 use crate::query::{QueryService, ReadSet, read_matches};
-use crate::snapshot::{Snapshot, SnapshotCache};
 use crate::state::{ConflictPolicy, Head, list_committed_imports};
+use crate::versions::{LoadedVersion, VersionCache};
 
 /// One select has a copy of a condition for each distinct `$ref_new` value, up to this size.
 const MAX_SELECT_CONDITION_BYTES: u64 = 8 << 10;
@@ -72,7 +72,7 @@ impl WriteTargets {
 
 pub struct TargetResolver {
     pub store: Store,
-    pub snapshot_cache: Arc<SnapshotCache>,
+    pub version_cache: Arc<VersionCache>,
     pub query_service: Arc<QueryService>,
     pub limits: Limits,
 }
@@ -102,7 +102,7 @@ impl TargetResolver {
         self.check_patch_backlog(head, request)?;
         let is_kept = request.delete_filter.as_ref().map(|_| !Filter::id_in(matched_ids.iter().collect()));
         let resolve = || async {
-            let snapshot = self.snapshot_cache.load_snapshot(namespace, head.clone()).await?;
+            let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
             let is_kept = is_kept.clone();
             let rows =
                 StoredRows { resolver: self, namespace, snapshot, schema, is_kept, filter_patch: None };
@@ -130,7 +130,7 @@ impl TargetResolver {
 struct StoredRows<'a> {
     resolver: &'a TargetResolver,
     namespace: &'a Namespace,
-    snapshot: Snapshot,
+    snapshot: LoadedVersion,
     /// Includes the attributes that the write adds.
     schema: &'a Schema,
     /// Matches the rows that the delete filter has left.

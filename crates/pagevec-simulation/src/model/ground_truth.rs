@@ -37,7 +37,7 @@ struct PendingScan {
 /// would use it as it is.
 pub fn check_ground_truth(objects: &Objects, name: &str, head: &Head, vectors: &BTreeMap<RowId, Vec<f32>>) {
     let Some((index, schema)) = head.index.zip(head.schema.as_ref()) else { return };
-    let (key, bytes) = read_artifact(objects, name, index.probes_id);
+    let (key, bytes) = read_artifact(objects, name, index.validation_set_id);
     let set: StoredSet = unseal(&key, bytes).expect("a new validation set is valid");
     for StoredQuery { number, source_ids, exact } in set.queries {
         let context = format!("query {number} of version {} of {name}", head.version);

@@ -148,8 +148,8 @@ fn missing_or_corrupt_validation_set_is_drawn_again() {
     for bytes in [None, Some("not an envelope".into())] {
         run_scenario(Topology::default(), async |simulation| {
             index_rows(&simulation, 0, 0..26).await;
-            let probes_id = simulation.get_head(NAME).index.unwrap().probes_id;
-            simulation.replace_object(&format_part_key(NAME, probes_id, 0), bytes.clone()).unwrap();
+            let validation_set_id = simulation.get_head(NAME).index.unwrap().validation_set_id;
+            simulation.replace_object(&format_part_key(NAME, validation_set_id, 0), bytes.clone()).unwrap();
             index_rows(&simulation, 0, 26..28).await;
             assert!(simulation.get_head(NAME).publications.back().unwrap().probe_count > 0);
             simulation.assert_no_garbage(NAME);

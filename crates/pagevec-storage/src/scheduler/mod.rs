@@ -21,7 +21,7 @@ use self::admission::Admission;
 use self::latency::TransferLatencyTracker;
 use self::rate_limit::RateLimits;
 pub use self::request::Priority;
-pub(crate) use self::request::{Operation, Request};
+pub(crate) use self::request::{Request, RequestKind};
 use self::telemetry::Telemetry;
 use crate::{Budget, Environment, StoreError, send_hedged};
 
@@ -124,7 +124,7 @@ impl Scheduler {
             attempt_count += 1;
             let attempt_start = Instant::now();
             let error = match self.send_attempt(request, &attempt).await {
-                Err(error) if error.is_transient() && request.operation != Operation::Swap => error,
+                Err(error) if error.is_transient() && request.operation != RequestKind::Swap => error,
                 result => return result,
             };
             if attempt_start.elapsed() >= request.compute_attempt_timeout() {
@@ -252,7 +252,7 @@ impl Scheduler {
                 if now - start <= tracker.get_hedge_delay(request.byte_count) {
                     tracker.record_timely_attempt();
                 }
-                if request.operation == Operation::Get {
+                if request.operation == RequestKind::Get {
                     state.last_successful_read_start = state.last_successful_read_start.max(Some(start));
                 }
                 state.admission.record_success();
@@ -281,7 +281,7 @@ impl Scheduler {
         for key in keys {
             let key = key.as_ref();
             let request =
-                Request { operation: Operation::Get, key, byte_count: 0, priority: Priority::Query };
+                Request { operation: RequestKind::Get, key, byte_count: 0, priority: Priority::Query };
             let debt = state.rate_limits.get_or_insert(&request, now).get_debt(now);
             if debt > MAX_ADMITTED_DEBT {
                 state.admission.record_refusal();

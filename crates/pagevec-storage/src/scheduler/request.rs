@@ -57,7 +57,7 @@ impl Priority {
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Operation {
+pub(crate) enum RequestKind {
     Get,
     List,
     Put,
@@ -66,7 +66,7 @@ pub(crate) enum Operation {
     Delete,
 }
 
-impl Operation {
+impl RequestKind {
     pub(super) const ALL: [Self; 5] = [Self::Get, Self::List, Self::Put, Self::Swap, Self::Delete];
 
     pub(super) fn as_str(self) -> &'static str {
@@ -79,7 +79,7 @@ impl Operation {
 }
 
 pub(crate) struct Request<'a> {
-    pub operation: Operation,
+    pub operation: RequestKind,
     pub key: &'a str,
     /// The length of the body, or 0 if it is unknown.
     pub byte_count: u64,
@@ -93,7 +93,7 @@ impl Request<'_> {
     }
 
     pub(super) fn is_hedged(&self) -> bool {
-        matches!(self.operation, Operation::Get | Operation::Put)
+        matches!(self.operation, RequestKind::Get | RequestKind::Put)
             && self.priority <= Priority::Query
             && self.byte_count <= MAX_HEDGED_BYTES
     }

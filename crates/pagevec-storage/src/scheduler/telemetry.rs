@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use metrics::{Counter, Histogram, counter, histogram};
 
-use super::{Operation, Priority, Request};
+use super::{Priority, Request, RequestKind};
 
 pub(super) struct Telemetry {
     /// Indexed by operation, then by priority.
@@ -25,7 +25,7 @@ struct AttemptCounters {
 
 impl Telemetry {
     pub fn new() -> Self {
-        let create_counters = |operation: Operation, priority: Priority| {
+        let create_counters = |operation: RequestKind, priority: Priority| {
             let labels = [("operation", operation.as_str()), ("priority", priority.as_str())];
             AttemptCounters {
                 requests: counter!("pagevec_store_requests_total", &labels),
@@ -33,9 +33,9 @@ impl Telemetry {
             }
         };
         Self {
-            attempts: Operation::ALL
+            attempts: RequestKind::ALL
                 .map(|operation| Priority::ALL.map(|priority| create_counters(operation, priority))),
-            durations: Operation::ALL.map(
+            durations: RequestKind::ALL.map(
                 |operation| histogram!("pagevec_store_duration_seconds", "operation" => operation.as_str()),
             ),
             retries: counter!("pagevec_store_retries_total"),

@@ -91,7 +91,7 @@ impl Fleet {
 
     async fn read(&self, node: usize, prefix: usize, priority: Priority) -> Result<(), StoreError> {
         let key = format!("{prefix}/part");
-        let request = Request { operation: Operation::Get, key: &key, byte_count: 4096, priority };
+        let request = Request { operation: RequestKind::Get, key: &key, byte_count: 4096, priority };
         let attempt = || async {
             let (result, latency_ms) = self.decide_response(prefix);
             sleep(Duration::from_millis(latency_ms as u64)).await;
@@ -175,7 +175,7 @@ async fn reads_are_not_hedged_while_all_attempts_are_late() {
     let (scheduler, attempt_count) = (Scheduler::new(Environment::simulated(1)), Mutex::new(0));
     let count_attempts = async |latency_ms| {
         let request =
-            Request { operation: Operation::Get, key: "0/part", byte_count: 1, priority: Priority::Query };
+            Request { operation: RequestKind::Get, key: "0/part", byte_count: 1, priority: Priority::Query };
         let attempt = || async {
             *attempt_count.lock() += 1;
             sleep(Duration::from_millis(latency_ms)).await;
@@ -284,7 +284,7 @@ async fn large_transfers_do_not_delay_urgent_reads() {
         let started_count = Mutex::new(0);
         let transfers = join_all((0..100).map(|_| {
             let request =
-                Request { operation: Operation::Put, key: "0/part", byte_count: 32 << 20, priority };
+                Request { operation: RequestKind::Put, key: "0/part", byte_count: 32 << 20, priority };
             fleet.nodes[0].execute(request, || {
                 *started_count.lock() += 1;
                 std::future::pending::<Result<(), StoreError>>()
@@ -307,7 +307,7 @@ async fn large_transfers_do_not_delay_urgent_reads() {
 async fn unresponsive_store_fails_a_query_read_in_bounded_time() {
     let (scheduler, start) = (Scheduler::new(Environment::simulated(1)), Instant::now());
     let request =
-        Request { operation: Operation::Get, key: "0/part", byte_count: 1, priority: Priority::Query };
+        Request { operation: RequestKind::Get, key: "0/part", byte_count: 1, priority: Priority::Query };
     let error = scheduler.execute(request, std::future::pending::<Result<(), StoreError>>).await.unwrap_err();
     assert!(matches!(error, StoreError::Unavailable { .. }) && start.elapsed() < Duration::from_secs(6));
 }

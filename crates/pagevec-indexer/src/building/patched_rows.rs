@@ -1,0 +1,53 @@
+//! Reads the rows that have unindexed patches, in batches that are bounded by their size with the patches applied.
+
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{Patch, RowBatch, SelectMatch};
+use pagevec_serving::{Artifacts, LoadedVersion, ReadSet, pack_by_bytes, read_matches};
+
+/// The records and the patches of one batch.
+const MAX_BATCH_BYTES: u64 = 4 << 20;
+/// A record of small numbers takes up to this many times its length once decoded.
+const MAX_DECODED_SIZE_RATIO: u64 = 20;
+/// The rows of one round of reads. A read also covers small gaps between records.
+const ROUND_ROW_COUNT: usize = 256;
+
+/// Some patched rows of one version, in the order of their records.
+pub struct PatchedRows(Vec<SelectMatch>);
+
+fn measure_patch(snapshot: &LoadedVersion, found: &SelectMatch) -> u64 {
+    snapshot.log.get_patches().find_patch(&found.id).map_or(0, Patch::get_memory_bytes) as u64
+}
+
+impl PatchedRows {
+    /// Divides `matches`, which must be all patched rows of `snapshot`. The result does not depend on their order.
+    pub fn pack_matches(snapshot: &LoadedVersion, mut matches: Vec<SelectMatch>) -> Result<Vec<Self>> {
+        let (found_count, expected_count) = (matches.len(), snapshot.log.get_patches().list_ids().len());
+        if found_count != expected_count {
+            let message =
+                format!("the log patches {expected_count} rows, but {found_count} live rows have their ids");
+            return Err(Error::new(ErrorCode::Internal, message));
+        }
+        matches.sort_unstable_by_key(|found| found.record);
+        let measure_row = |found: &SelectMatch| found.record.length + measure_patch(snapshot, found);
+        Ok(pack_by_bytes(matches, MAX_BATCH_BYTES, measure_row).into_iter().map(Self).collect())
+    }
+
+    /// Bounds the memory of the rows and of an encoded copy.
+    pub fn estimate_memory_bytes(&self, snapshot: &LoadedVersion) -> u64 {
+        let measure_row = |found: &SelectMatch| {
+            MAX_DECODED_SIZE_RATIO * found.record.length + measure_patch(snapshot, found)
+        };
+        self.0.iter().map(measure_row).sum()
+    }
+
+    /// Returns the rows as they are in `snapshot`.
+    pub async fn read_rows(&self, artifacts: &Artifacts, snapshot: &LoadedVersion) -> Result<RowBatch> {
+        let dimension = snapshot.get_schema().dimension;
+        let mut rows = RowBatch::new(dimension);
+        for round in self.0.chunks(ROUND_ROW_COUNT) {
+            rows.append(read_matches(&ReadSet::new(artifacts.clone()), round, dimension).await?);
+        }
+        snapshot.log.get_patches().patch_rows(&mut rows);
+        Ok(rows)
+    }
+}

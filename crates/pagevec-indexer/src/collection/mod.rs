@@ -1,0 +1,4 @@
+//! Deletes the objects that no version references, and proves erasure.
+
+pub mod garbage_collector;
+pub mod purge;

@@ -1,0 +1,184 @@
+//! Proves that a purge is complete. See `journal/pinned-versions.md`.
+//!
+//! The flush policy and the planner rewrite what holds a purged row. Once the current version references no such
+//! object and the jobs that could have copied one have ended, all of them are garbage or belong to a pin or an import.
+
+use pagevec_catalog::ErasureProof;
+use pagevec_serving::state::{ConflictPolicy, Head, Manifest, list_committed_imports};
+
+use crate::collection::garbage_collector::GcSchedule;
+
+/// The progress of one term toward an [`ErasureProof`].
+#[derive(Default)]
+pub struct PurgeVerifier {
+    /// The version through which runs are being rewritten. Later requests do not raise it, because they could keep
+    /// every rewrite from ending.
+    rewrite_version: Option<u64>,
+    /// The attempt whose rewrites have ended. Those for later requests overlap it.
+    attempt: Option<Attempt>,
+}
+
+struct Attempt {
+    purged_version: u64,
+    phase: Phase,
+}
+
+enum Phase {
+    /// The jobs with lower numbers began on a version that may hold purged rows.
+    WaitingForJobs {
+        first_clean_job_number: u32,
+    },
+    Collecting,
+}
+
+/// Returns whether the last purge has no proof, or a job that has limited its proof has ended.
+pub fn is_proof_due(head: &Head) -> bool {
+    let proof = &head.purge.proof;
+    proof.purged_version < head.purge.requested_version
+        || proof.blocking_job_ids.iter().any(|&job_id| head.find_job(job_id).is_none())
+}
+
+/// Returns a version such that no artifact that `head` or its `manifest` references holds a row that was deleted
+/// or overwritten up to it.
+pub fn find_erased_version(head: &Head, manifest: &Manifest) -> u64 {
+    if manifest.runs.iter().any(|run| run.info.has_older_basis()) {
+        return 0;
+    }
+    let run_versions = manifest.runs.iter().filter_map(|run| run.deletes.get_oldest_version());
+    let splitters = manifest.regions.values().filter(|region| region.splitter_id.is_some());
+    let index_versions = run_versions.chain(splitters.map(|region| region.oldest_delete_version));
+    let delete_versions =
+        index_versions.chain(list_replacing_versions(head)).chain(head.find_oldest_logged_version());
+    delete_versions.map(|version| version.saturating_sub(1)).fold(head.version, u64::min)
+}
+
+/// Returns whether a run of `manifest` must be rewritten for a delete up to `purged_version`.
+pub fn has_purged_runs(manifest: &Manifest, purged_version: u64) -> bool {
+    manifest
+        .runs
+        .iter()
+        .filter_map(|run| run.deletes.get_oldest_version())
+        .any(|oldest| oldest <= purged_version)
+}
+
+/// Returns the commit versions of the unpublished imports that have overwritten rows without marking them.
+fn list_replacing_versions(head: &Head) -> impl Iterator<Item = u64> {
+    list_committed_imports(head)
+        .filter(|(_, commit)| commit.conflict_policy == ConflictPolicy::Replace)
+        .map(|(_, commit)| commit.version)
+}
+
+/// Returns the version to record for rows that writes from `write_version` on delete. An unpublished import of
+/// `head` may have overwritten them earlier.
+pub fn find_delete_version(head: &Head, write_version: u64) -> u64 {
+    list_replacing_versions(head).fold(write_version, u64::min)
+}
+
+/// Returns a version at or before each delete that a publication after `head` applies to its runs.
+pub fn find_next_delete_version(head: &Head) -> u64 {
+    find_delete_version(head, head.find_oldest_logged_version().unwrap_or(head.version + 1))
+}
+
+impl PurgeVerifier {
+    /// Begins a rewrite if one is due, and returns the version through which deleted rows must be rewritten.
+    pub fn select_purged_version(&mut self, head: &Head) -> Option<u64> {
+        let requested_version = head.purge.requested_version;
+        let attempt_version = self.attempt.as_ref().map(|attempt| attempt.purged_version);
+        if attempt_version.map_or_else(|| is_proof_due(head), |version| version < requested_version) {
+            self.rewrite_version.get_or_insert(requested_version);
+        }
+        self.rewrite_version.or(attempt_version)
+    }
+
+    /// Takes the next step of the current attempt, and returns the proof to commit after the last one.
+    pub fn advance_proof(
+        &mut self,
+        head: &Head,
+        manifest: &Manifest,
+        oldest_running_job_number: Option<u32>,
+        next_job_number: u32,
+        gc_schedule: &mut GcSchedule,
+    ) -> Option<ErasureProof> {
+        if self.attempt.is_none()
+            && let Some(rewrite_version) = self.rewrite_version
+            // The publication of a committed import adds runs with the rows that later writes have deleted.
+            && let clean_version = list_committed_imports(head)
+                .map(|(_, commit)| commit.version - 1)
+                .fold(find_erased_version(head, manifest), u64::min)
+            && clean_version >= rewrite_version
+        {
+            // The rewrites can have erased the rows of later requests too.
+            let purged_version = clean_version.min(head.purge.requested_version);
+            self.rewrite_version = None;
+            tracing::debug!(purged_version, "no artifact of the current version holds a purged row");
+            let phase = Phase::WaitingForJobs { first_clean_job_number: next_job_number };
+            self.attempt = Some(Attempt { purged_version, phase });
+        }
+        let &mut Attempt { purged_version, ref mut phase } = self.attempt.as_mut()?;
+        if let Phase::WaitingForJobs { first_clean_job_number } = *phase
+            && oldest_running_job_number.is_none_or(|number| number >= first_clean_job_number)
+        {
+            // One of those jobs has added a run with a stale basis.
+            if has_purged_runs(manifest, purged_version) {
+                self.attempt = None;
+                self.rewrite_version = Some(purged_version);
+                return None;
+            }
+            tracing::debug!(purged_version, "no running job holds a purged row");
+            *phase = Phase::Collecting;
+            gc_schedule.request_full_collection();
+        }
+        let job_versions =
+            gc_schedule.get_collected_job_versions().filter(|_| matches!(phase, Phase::Collecting))?;
+        tracing::debug!(purged_version, "the artifacts with purged rows are collected");
+        self.attempt = None;
+        let (blocking_job_ids, versions): (_, Vec<_>) =
+            job_versions.iter().copied().filter(|&(_, version)| version < purged_version).unzip();
+        let erased_through_version = versions.into_iter().fold(purged_version, u64::min);
+        Some(ErasureProof { purged_version, erased_through_version, blocking_job_ids })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use pagevec_catalog::{Job, LogEntry, Pin, PinCache, Retained, format_part_key, make_artifact_id};
+    use pagevec_serving::state::JobKind;
+    use pagevec_storage::{Environment, Priority, Store, seal, seal_body};
+
+    use super::*;
+
+    #[test]
+    fn rewrites_for_later_purges_overlap_the_collection_for_an_earlier_one() {
+        let attempt = Some(Attempt { purged_version: 5, phase: Phase::Collecting });
+        let (mut verifier, mut head) = (PurgeVerifier { rewrite_version: None, attempt }, Head::default());
+        for (requested_version, expected_version) in [(5, 5), (8, 8), (9, 8)] {
+            head.purge.requested_version = requested_version;
+            assert_eq!(verifier.select_purged_version(&head), Some(expected_version));
+        }
+    }
+
+    #[tokio::test]
+    async fn pinned_head_of_format_3_proves_no_purge_during_an_import() {
+        for (format_version, expected_version) in [(3, 0), (4, 7)] {
+            let (store, pin) =
+                (Store::new(Arc::new(InMemory::new()), Environment::simulated(1)), Pin::new(8, None, 0));
+            // Format 3 has omitted the job of a replacing import that version 7 committed.
+            let log = vec![LogEntry { id: make_artifact_id(8, 0), ..LogEntry::default() }];
+            let key = format_part_key("name", pin.head_id, 0);
+            let bytes = seal(&key, &Head { version: 8, log, ..Head::default() });
+            store
+                .put(&key, seal_body(&key, format_version, &bytes[16..]).into(), Priority::Head)
+                .await
+                .unwrap();
+            let jobs = vec![Job { id: 9, expires_at_ms: None, kind: JobKind::Pin(pin) }];
+            let head = Head { version: 20, jobs, ..Head::default() };
+            let mut retained = Retained::new(&head, &Manifest::default(), None);
+            let versions =
+                PinCache::default().resolve_pins(&store, "name", &mut retained, find_erased_version).await;
+            assert_eq!(versions, Ok(vec![(9, expected_version)]));
+        }
+    }
+}

@@ -1,0 +1,91 @@
+//! Chooses the prefix of each run's codes that the query nodes hold. See `journal/spectral-codes.md`.
+//!
+//! All open namespaces get the same width. Replicas come before width: a narrower code costs a few reads, but a segment
+//! without a live replica fails queries.
+
+use std::collections::BTreeMap;
+
+use pagevec_catalog::{ArtifactId, IndexSize, PlacementSummary};
+use pagevec_index::CodeWidth;
+use pagevec_serving::LoadedIndex;
+use pagevec_serving::state::Run;
+
+use crate::placement::fleet_monitor::{FleetMonitor, PlacementBudget};
+
+/// Codes are widened only if they then take at most this fraction of the budget.
+const WIDENING_FILL_RATIO: f64 = 0.9;
+/// Both widths of a run are in memory during a publication, so one changes at most this fraction of the budget.
+const MAX_CHANGED_FRACTION: f64 = 1.0 / 16.0;
+
+pub type CodeWidthChanges = BTreeMap<ArtifactId, CodeWidth>;
+
+/// Returns the largest width at which the open namespaces fit into `limit_bytes`, or else the smallest one.
+fn find_fitting_width(budget: &PlacementBudget, limit_bytes: u64) -> CodeWidth {
+    let fits = |&width: &CodeWidth| budget.demand_bytes[width as usize] <= limit_bytes;
+    CodeWidth::ALL.into_iter().rfind(fits).unwrap_or(CodeWidth::Narrow)
+}
+
+/// Returns the smallest and the largest width that a run may keep.
+fn find_width_range(budget: &PlacementBudget) -> [CodeWidth; 2] {
+    match budget.is_complete {
+        true => [(budget.min_bytes as f64 * WIDENING_FILL_RATIO) as u64, budget.max_bytes]
+            .map(|limit_bytes| find_fitting_width(budget, limit_bytes)),
+        false => [CodeWidth::Narrow, CodeWidth::Full],
+    }
+}
+
+/// Returns the width of new runs of the namespace `name`, if `added_runs` join those of `index`.
+pub fn choose_initial_width(
+    monitor: &FleetMonitor,
+    name: &str,
+    index: &LoadedIndex,
+    added_runs: &[Run],
+) -> CodeWidth {
+    let added_sizes = added_runs.iter().map(|run| IndexSize {
+        top_bytes: run.info.top.length,
+        segment_bytes: CodeWidth::ALL.map(|width| run.info.compute_memory_bytes(width)),
+    });
+    let budget = monitor.measure_budget(name, added_sizes.chain([index.run_set.get_usage().size]).sum());
+    if budget.has_nodes { find_fitting_width(&budget, budget.max_bytes) } else { CodeWidth::Full }
+}
+
+/// Returns [`PlacementSummary::narrowable_width`].
+pub fn find_narrowable_width(runs: &[Run]) -> Option<u8> {
+    let infos = runs.iter().map(|run| &run.info);
+    let narrowable = infos.filter(|info| info.compute_memory_bytes(CodeWidth::Narrow) < info.memory_bytes);
+    narrowable.map(|info| info.code_width as u8).max()
+}
+
+/// Returns [`PlacementSummary::next_wider_width`].
+pub fn find_next_wider_width(runs: &[Run]) -> Option<u8> {
+    let find_wider_width = |Run { info, .. }: &Run| {
+        CodeWidth::ALL.into_iter().find(|&width| info.compute_memory_bytes(width) > info.memory_bytes)
+    };
+    runs.iter().filter_map(find_wider_width).map(|width| width as u8).min()
+}
+
+/// Returns whether [`plan_width_changes`] has a change for the runs with this `summary`.
+pub fn needs_width_change(summary: &PlacementSummary, budget: &PlacementBudget) -> bool {
+    let [min_width, max_width] = find_width_range(budget).map(|width| width as u8);
+    summary.narrowable_width.is_some_and(|width| width > max_width)
+        || summary.next_wider_width.is_some_and(|width| width <= min_width)
+}
+
+/// Returns the changes of the next publication.
+pub fn plan_width_changes(runs: &[Run], budget: &PlacementBudget) -> CodeWidthChanges {
+    let [min_width, max_width] = find_width_range(budget);
+    let (mut changes, mut remaining_bytes) =
+        (BTreeMap::new(), budget.min_bytes as f64 * MAX_CHANGED_FRACTION);
+    for run in runs {
+        let (width, single_run) =
+            (run.info.code_width.clamp(min_width, max_width), std::slice::from_ref(run));
+        let is_due = find_narrowable_width(single_run).is_some_and(|old_width| old_width > width as u8)
+            || find_next_wider_width(single_run).is_some_and(|next_width| next_width <= width as u8);
+        let memory_bytes = run.info.compute_memory_bytes(width) as f64;
+        if is_due && (changes.is_empty() || memory_bytes <= remaining_bytes) {
+            remaining_bytes -= memory_bytes;
+            changes.insert(run.id, width);
+        }
+    }
+    changes
+}

@@ -1,0 +1,94 @@
+//! Has the query nodes load the segments that a manifest adds, before it is published.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use pagevec_catalog::{ArtifactId, ManifestDelta};
+use pagevec_cluster::{BROADCAST_CONCURRENCY, Cluster, Member, MemberState, Role};
+use pagevec_error::Result;
+use pagevec_serving::state::Manifest;
+use pagevec_serving::{Derivation, LoadedIndex, LoadedVersion, Namespace, Prepare, VersionCache};
+use pagevec_storage::Environment;
+use tokio::sync::oneshot;
+
+/// Limits a prefetch for which no other job waits.
+pub const BACKGROUND_PREFETCH_TIMEOUT: Duration = Duration::from_secs(3600);
+/// A node continues to load for this long after the leader has stopped waiting for it.
+const LATE_LOAD_TIMEOUT: Duration = Duration::from_secs(30);
+const DISCONNECTION_POLL_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Prefetcher {
+    pub cluster: Arc<Cluster>,
+    pub environment: Environment,
+    pub version_cache: Arc<VersionCache>,
+    pub namespace: Arc<Namespace>,
+}
+
+impl Prefetcher {
+    /// Returns `manifest` with its top layers, most of which `base` and `known` have.
+    pub async fn load_manifest(
+        &self,
+        base: &LoadedVersion,
+        manifest_id: ArtifactId,
+        manifest: Manifest,
+        known: Option<Arc<LoadedIndex>>,
+    ) -> Result<Arc<LoadedIndex>> {
+        let (schema, known) = (base.get_schema(), known.into_iter().chain([base.index.clone()]));
+        let loaded = self.version_cache.list_loaded_indexes(&self.namespace, schema, known);
+        self.version_cache.create_index(&self.namespace, schema, Some(manifest_id), manifest, loaded).await
+    }
+
+    /// Describes `manifest`, which follows `base`, to the query nodes.
+    pub fn create_request(
+        &self,
+        base: &LoadedVersion,
+        manifest_id: ArtifactId,
+        manifest: &Manifest,
+    ) -> Prepare {
+        let delta = ManifestDelta::compute(&base.index.manifest, manifest).into();
+        Prepare {
+            namespace: self.namespace.name.clone(),
+            schema: base.get_schema().clone(),
+            manifest_id,
+            derivation: Derivation { base_manifest_id: base.index.manifest_id, delta },
+        }
+    }
+
+    /// Waits up to `timeout` for the query nodes that take traffic. A node that misses it loads segments on demand.
+    pub async fn prefetch_segments(&self, request: Prepare, timeout: Duration) {
+        let members = self.cluster.list_members_with_role(Role::Query);
+        let (joining, serving) = members.into_iter().partition(|member| member.state == MemberState::Joining);
+        drop(self.spawn_broadcast(joining, request.clone()));
+        let prefetch = tokio::time::timeout(timeout, self.spawn_broadcast(serving, request)).await;
+        self.environment.count_event_if(prefetch.is_err(), "missed prefetch deadline");
+    }
+
+    /// Returns a receiver that completes when all of `members` have answered, failed or lost the store.
+    fn spawn_broadcast(&self, members: Vec<Member>, request: Prepare) -> oneshot::Receiver<()> {
+        let ((mut sender, receiver), cluster) = (oneshot::channel(), self.cluster.clone());
+        self.cluster.spawn(async move {
+            let expiration = async {
+                sender.closed().await;
+                tokio::time::sleep(LATE_LOAD_TIMEOUT).await;
+            };
+            let prepare_member = |member: Member| {
+                let (cluster, request) = (&cluster, request.clone());
+                async move {
+                    let mut call = pin!(cluster.call(&member, request, BACKGROUND_PREFETCH_TIMEOUT));
+                    while !cluster.is_disconnected(&member)
+                        && tokio::time::timeout(DISCONNECTION_POLL_INTERVAL, &mut call).await.is_err()
+                    {
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                () = stream::iter(members).for_each_concurrent(BROADCAST_CONCURRENCY, prepare_member) => {}
+                () = expiration => {}
+            }
+        });
+        receiver
+    }
+}

@@ -1,0 +1,11 @@
+//! Decides which indexer leads a namespace, and which jobs it starts.
+
+pub mod admission;
+pub mod flush_policy;
+pub mod indexer_monitor;
+pub mod planner;
+pub mod retry;
+pub mod run_locks;
+pub mod scheduler;
+pub mod supervisor;
+pub mod term;

@@ -1,0 +1,91 @@
+//! One term of a namespace's maintenance leader, as the head records it.
+//!
+//! A term gets every version from here, and only durable ones: see [`is_durable_head`].
+
+use std::sync::Arc;
+
+use pagevec_cluster::NodeId;
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_serving::state::{Head, create_missing_job_error};
+use pagevec_serving::{
+    Artifacts, CommitClient, Control, HeadReader, LoadedVersion, Namespace, NamespaceRegistry, VersionCache,
+    is_durable_head,
+};
+use pagevec_storage::{Priority, Store};
+
+/// Reads and commits versions of namespaces.
+#[derive(Clone)]
+pub struct CatalogClient {
+    pub store: Store,
+    pub namespaces: Arc<NamespaceRegistry>,
+    pub head_reader: Arc<HeadReader>,
+    pub version_cache: Arc<VersionCache>,
+    pub commit_client: Arc<CommitClient>,
+}
+
+pub struct Term {
+    pub catalog: CatalogClient,
+    pub namespace: Arc<Namespace>,
+    /// The id of the maintenance job in the head.
+    pub id: u64,
+}
+
+impl Term {
+    /// Registers the maintenance job, which ends the term of any other leader.
+    pub async fn begin_term(
+        catalog: CatalogClient,
+        namespace: Arc<Namespace>,
+        leader_id: NodeId,
+    ) -> Result<Self> {
+        let control = Control::BeginMaintenance { leader_id: leader_id.0 };
+        let id = catalog.commit_client.commit_control(&namespace, control).await?.version;
+        Ok(Self { catalog, namespace, id })
+    }
+
+    pub fn open_artifacts(&self, priority: Priority) -> Artifacts {
+        Artifacts::new(&self.catalog.store, &self.namespace.name, priority)
+    }
+
+    /// Returns the version that committed `control`.
+    pub async fn commit_control(&self, control: Control) -> Result<u64> {
+        Ok(self.catalog.commit_client.commit_control(&self.namespace, control).await?.version)
+    }
+
+    pub async fn confirm_head(&self) -> Result<Arc<Head>> {
+        self.catalog.head_reader.confirm_durable_head(&self.namespace).await
+    }
+
+    /// Returns the loaded snapshot, which may be stale, if it is durable and belongs to this term.
+    pub fn get_loaded_version(&self) -> Option<Arc<LoadedVersion>> {
+        self.catalog.version_cache.get_loaded_version(&self.namespace).filter(|snapshot| {
+            snapshot.head.find_job(self.id).is_some() && is_durable_head(&self.namespace, &snapshot.head)
+        })
+    }
+
+    /// Returns the current head, and its snapshot if the namespace exists. Fails if the term has ended.
+    pub async fn confirm_head_and_version(&self) -> Result<(Arc<Head>, Option<Arc<LoadedVersion>>)> {
+        loop {
+            let (head, snapshot) = match self.catalog.version_cache.confirm_version(&self.namespace).await {
+                Ok(snapshot) => (snapshot.head.clone(), Some(snapshot)),
+                Err(error) if error.code == ErrorCode::NamespaceNotFound => {
+                    let head = self.namespace.get_newest_head();
+                    if head.schema.is_some() {
+                        let message = format!("namespace {:?} has just been created", self.namespace.name);
+                        return Err(Error::new(ErrorCode::VersionRetired, message));
+                    }
+                    (head, None)
+                }
+                Err(error) => return Err(error),
+            };
+            head.find_job(self.id).ok_or_else(|| create_missing_job_error(self.id))?;
+            if self.catalog.head_reader.wait_for_durability(&self.namespace, &head).await? {
+                return Ok((head, snapshot));
+            }
+        }
+    }
+
+    /// Returns the current snapshot. Fails if the term has ended.
+    pub async fn confirm_version(&self) -> Result<Arc<LoadedVersion>> {
+        self.confirm_head_and_version().await?.1.ok_or_else(|| create_missing_job_error(self.id))
+    }
+}

@@ -1,0 +1,469 @@
+//! The client's side of a bulk import: parts are staged under a job, and become visible all at once.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagevec_catalog::{WriteIdentity, get_epoch, get_nonce, list_artifacts, make_artifact_id};
+use pagevec_cluster::Cluster;
+use pagevec_error::{Error, ErrorCode, Result};
+use pagevec_index::{RowBatch, Schema, WriteRequest};
+use pagevec_serving::state::{ConflictPolicy, Head, find_import, may_have_deleted_import};
+use pagevec_serving::{
+    Artifacts, Control, ImportRequest, NamespaceRegistry, conform_import_part, find_common_attributes,
+    find_job_holder,
+};
+use pagevec_storage::{Priority, SwapOutcome};
+
+use crate::scheduling::term::CatalogClient;
+use crate::transfer::progress::{BuildProgress, GetImportProgress, ImportProgressReply};
+use crate::transfer::staged::{
+    PartSummary, ROWS_PART, SUMMARY_PART, decode_part, encode_part, has_type_conflict, match_stored_part,
+    read_summary,
+};
+
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_ATTEMPT_COUNT: usize = 4;
+
+/// The progress of an import.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ImportStatus {
+    /// Parts are accepted.
+    Uploading {
+        /// Indexes of the stored parts, ascending.
+        part_indexes: Vec<u32>,
+    },
+    /// The import is committed and the indexers are building it.
+    Building {
+        /// `None` until the rows have been counted, and while no leader answers.
+        progress: Option<BuildProgress>,
+    },
+    /// Every row is indexed and published.
+    Done {
+        /// The version that published the rows.
+        version: u64,
+    },
+}
+
+/// What a client needs to tell the repetition of an interrupted command from a new import.
+#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
+pub struct ImportHistory {
+    /// See [`Head::is_import_ambiguous`].
+    pub is_ambiguous: bool,
+    /// See [`Head::may_have_finished_client`].
+    #[serde(default)]
+    pub may_have_finished_client: bool,
+    /// See [`Head::find_unidentified_import_ms`].
+    pub unidentified_import_ms: u64,
+    /// See [`may_have_deleted_import`].
+    #[serde(default)]
+    pub may_have_deleted_import: bool,
+    /// Whether only a legacy resume key has selected the import.
+    #[serde(default)]
+    pub has_legacy_key: bool,
+    /// The wall-clock time of the node.
+    pub node_time_ms: Option<u64>,
+}
+
+/// Accepts the parts of imports, and commits them.
+pub struct ImportService {
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) namespaces: Arc<NamespaceRegistry>,
+    pub(crate) catalog: CatalogClient,
+}
+
+impl ImportService {
+    /// Opens or resumes an import, and returns its job id. Nothing changes in the namespace until the commit.
+    pub async fn begin_import(
+        &self,
+        name: &str,
+        request: ImportRequest,
+        identity: Option<WriteIdentity>,
+    ) -> Result<u64> {
+        self.join_import(name, request, identity).await.map(|(job_id, _)| job_id)
+    }
+
+    /// Like [`Self::begin_import`], with the result of [`Self::record_resumed_import`].
+    pub async fn join_import(
+        &self,
+        name: &str,
+        request: ImportRequest,
+        identity: Option<WriteIdentity>,
+    ) -> Result<(u64, u64)> {
+        let namespace = self.namespaces.open(name)?;
+        // The result of a repeated idempotency key has precedence.
+        let mut may_resume =
+            request.resume_key.is_some() && identity.is_none_or(|identity| identity.key_hash.is_none());
+        let mut conflict_count = 0;
+        loop {
+            if may_resume
+                && let Some(job_id) = request
+                    .find_resumed_import(&*self.catalog.head_reader.confirm_durable_head(&namespace).await?)
+            {
+                return self.record_resumed_import(name, job_id, identity).await;
+            }
+            let control = Control::BeginImport(request.clone());
+            match self.catalog.commit_client.commit_keyed_control(name, control, identity).await {
+                // The conflict persists if the committer's build ignores `part_layout`.
+                Err(error) if error.code == ErrorCode::Conflict && conflict_count < MAX_ATTEMPT_COUNT => {
+                    may_resume = true;
+                    conflict_count += 1;
+                }
+                result => return result.map(|committed| (committed.get_job_id(), committed.version)),
+            }
+        }
+    }
+
+    /// Makes `job_id` the result of the key in `identity`, if there is one. Returns the first result of that key, and the
+    /// version that recorded it, or `u64::MAX` without a key.
+    pub async fn record_resumed_import(
+        &self,
+        name: &str,
+        job_id: u64,
+        identity: Option<WriteIdentity>,
+    ) -> Result<(u64, u64)> {
+        if identity.is_none_or(|identity| identity.key_hash.is_none()) {
+            return Ok((job_id, u64::MAX));
+        }
+        let control = Control::ResumeImport { job_id };
+        let committed = self.catalog.commit_client.commit_keyed_control(name, control, identity).await?;
+        Ok((committed.get_job_id(), committed.version))
+    }
+
+    /// Returns the job id of an import with one of `resume_keys` that is committed and not acknowledged. One of
+    /// `legacy_keys` selects such an import only if no client awaits it, and the second value tells whether one did.
+    pub async fn find_committed_import(
+        &self,
+        name: &str,
+        resume_keys: &[u128],
+        legacy_keys: &[u128],
+    ) -> Result<Option<(u64, bool)>> {
+        if resume_keys.is_empty() && legacy_keys.is_empty() {
+            return Ok(None);
+        }
+        let head = self.catalog.head_reader.confirm_durable_head(&self.namespaces.open(name)?).await?;
+        let find_job_id = |&key: &u128| {
+            let request =
+                ImportRequest { resume_key: Some(key), resumes_published: true, ..Default::default() };
+            let is_uploading = |id| find_import(&head, id).is_ok_and(|import| import.commit.is_none());
+            request.find_resumed_import(&head).filter(|&id| !is_uploading(id))
+        };
+        let is_awaited = |id| {
+            find_import(&head, id).is_ok_and(|import| import.is_awaited)
+                || head.unacknowledged_imports.iter().any(|import| import.id == id && import.is_awaited)
+        };
+        let legacy_id = legacy_keys.iter().filter_map(find_job_id).find(|&id| !is_awaited(id));
+        let exact_id = resume_keys.iter().find_map(find_job_id);
+        Ok(exact_id.or(legacy_id).map(|job_id| (job_id, exact_id.is_none())))
+    }
+
+    /// Returns what the head leaves open about earlier imports of the input of `job_id`, for a client that has been
+    /// running since `join_version`.
+    pub async fn describe_import_history(
+        &self,
+        name: &str,
+        job_id: u64,
+        join_version: u64,
+    ) -> Result<ImportHistory> {
+        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+        Ok(ImportHistory {
+            is_ambiguous: head.is_import_ambiguous(job_id, join_version),
+            may_have_finished_client: head.may_have_finished_client(job_id, join_version),
+            unidentified_import_ms: head.find_unidentified_import_ms(),
+            may_have_deleted_import: may_have_deleted_import(&head),
+            has_legacy_key: false,
+            node_time_ms: Some(self.catalog.store.get_environment().get_unix_time_ms()),
+        })
+    }
+
+    /// Adds the attributes of `schema` to an uploading import, so that later parts do not have to imply their types.
+    pub async fn extend_import_schema(
+        &self,
+        name: &str,
+        job_id: u64,
+        schema: Schema,
+        identity: Option<WriteIdentity>,
+    ) -> Result<()> {
+        let control = Control::ExtendImportSchema { job_id, schema, common_attribute_hashes: None };
+        self.catalog.commit_client.commit_job_control(name, Ok(control), identity).await
+    }
+
+    /// Validates and stores one part. Repeating the call with the same rows has no further effect.
+    pub async fn put_import_part(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_index: u32,
+        rows: RowBatch,
+    ) -> Result<()> {
+        let mut unstored_rows = Some(rows);
+        while let Some(rows) = unstored_rows {
+            unstored_rows = self.try_store_part(name, job_id, part_index, rows).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the rows if they must be conformed again, because a concurrent part has fixed other types.
+    async fn try_store_part(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_index: u32,
+        rows: RowBatch,
+    ) -> Result<Option<RowBatch>> {
+        let namespace = self.namespaces.open(name)?;
+        let head = self.catalog.head_reader.confirm_head(&namespace).await?;
+        if find_import(&head, job_id)?.commit.is_some() {
+            return Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} is already committed")));
+        }
+        let id = make_artifact_id(job_id, part_index.into());
+        let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);
+        let key = artifacts.format_key(id, ROWS_PART);
+        let (sealed_key, base) = (key.clone(), head.clone());
+        let encode = move || {
+            let import = find_import(&head, job_id)?;
+            let mut request =
+                WriteRequest { upserts: rows, schema: import.declaration.clone(), ..WriteRequest::default() };
+            let schema = conform_import_part(&head, import, &mut request)?;
+            let common_attribute_hashes = find_common_attributes(import, &request.upserts);
+            let is_covered = import.schema.as_ref() == Some(&schema)
+                && import.common_attribute_hashes == common_attribute_hashes;
+            let extension = (!is_covered).then_some(Control::ExtendImportSchema {
+                job_id,
+                schema,
+                common_attribute_hashes,
+            });
+            Ok::<_, Error>((extension, encode_part(id, &sealed_key, request.upserts)))
+        };
+        let (extension, (bytes, summary)) = self.catalog.store.get_environment().compute(encode).await?;
+        let base_schema = find_import(&base, job_id)?.schema.as_ref();
+        let Some(summary) = create_part(&artifacts, &key, &bytes, Arc::new(summary), base_schema).await?
+        else {
+            let message = format!("part {part_index} of import {job_id} is already stored with other rows");
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        };
+        // Only the summary makes the part present, so the schema covers every part and no refused one.
+        let store_summary = async {
+            if let Some(control) = extension {
+                self.catalog.commit_client.commit_control(&namespace, control).await?;
+            }
+            artifacts.put_sealed(id, SUMMARY_PART, &*summary).await
+        };
+        let result = store_summary.await;
+        // If the import has ended during the upload, its objects may have been collected, and a purge completed.
+        let head = self.catalog.head_reader.confirm_head(&namespace).await;
+        let has_ended =
+            |head: &Result<Arc<Head>>| head.as_ref().is_ok_and(|head| head.find_job(job_id).is_none());
+        if has_ended(&head) && has_ended(&self.catalog.head_reader.confirm_durable_head(&namespace).await) {
+            artifacts.store.delete(vec![key.clone(), artifacts.format_key(id, SUMMARY_PART)]).await?;
+        }
+        let has_new_schema = |head: Arc<Head>| {
+            find_import(&head, job_id).is_ok_and(|import| import.schema.as_ref() != base_schema)
+        };
+        match result {
+            Err(error) if error.code == ErrorCode::InvalidInput && has_new_schema(head.clone()?) => {
+                let decode = move || decode_part(&key, &bytes, summary.rows);
+                artifacts
+                    .store
+                    .get_environment()
+                    .compute(decode)
+                    .await
+                    .map(|(rows, _)| Some(rows))
+                    .ok_or(error)
+            }
+            result => result.map(|()| None),
+        }
+    }
+
+    /// Returns the row count of a stored part, and the XXH3-128 of its encoded rows unless it predates format 4.
+    pub async fn describe_import_part(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_index: u32,
+    ) -> Result<(usize, Option<u128>)> {
+        let namespace = self.namespaces.open(name)?;
+        find_import(&*self.catalog.head_reader.confirm_head(&namespace).await?, job_id)?;
+        let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);
+        match read_summary(&artifacts, job_id, part_index).await {
+            Err(error) if error.code == ErrorCode::VersionRetired => {
+                Err(Error::new(ErrorCode::InvalidInput, format!("import {job_id} has no part {part_index}")))
+            }
+            result => result.map(|summary| (summary.ids.len(), summary.digest)),
+        }
+    }
+
+    /// Returns the progress of an import or of the one that has superseded it, or the error that ended it.
+    pub async fn get_import(&self, name: &str, job_id: u64) -> Result<ImportStatus> {
+        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+        let job_id = head.resolve_import_id(job_id);
+        if let Some(version) = head.find_import_version(job_id) {
+            return Ok(ImportStatus::Done { version });
+        }
+        if head.refused_imports.contains(&(job_id, 0)) {
+            let message = format!(
+                "import {job_id} was not applied: an object that it needs stayed missing or damaged, as the indexer's \
+                 log shows; import the rows again"
+            );
+            return Err(Error::new(ErrorCode::CorruptData, message));
+        }
+        if let Some((_, conflict_count)) = head.refused_imports.iter().find(|(id, _)| *id == job_id) {
+            let message = format!(
+                "import {job_id} was not applied: it would replace at least {conflict_count} existing rows of \
+                 namespace {name:?}; import under unused ids, or allow it to replace rows"
+            );
+            return Err(Error::new(ErrorCode::InvalidInput, message));
+        }
+        if find_import(&head, job_id)?.commit.is_some() {
+            let mut reply = ImportProgressReply::default();
+            if let Some(leader) = find_job_holder(&self.cluster, &head) {
+                let request = GetImportProgress { namespace: name.into(), import_id: job_id };
+                reply = self.cluster.call(&leader, request, PROGRESS_TIMEOUT).await.unwrap_or_default();
+            }
+            if let Some((failed_id, error)) = reply.failure.filter(|(id, _)| head.find_job(*id).is_some()) {
+                let message = format!(
+                    "import {failed_id} keeps failing, and later imports wait for it: {error}. It continues once \
+                     the cause is removed; to cancel it, send DELETE /v1/namespaces/{name}/imports/{failed_id}"
+                );
+                let code =
+                    if error.code == ErrorCode::Internal { error.code } else { ErrorCode::CorruptData };
+                return Err(Error::new(code, message));
+            }
+            return Ok(ImportStatus::Building { progress: reply.progress });
+        }
+        let is_part = |id| get_epoch(id) == job_id && u32::try_from(get_nonce(id)).is_ok();
+        let (artifacts, _) =
+            list_artifacts(&self.catalog.store, name, make_artifact_id(job_id, 0), is_part).await?;
+        let parts = artifacts.into_iter().filter(|(_, keys)| keys.len() == 2);
+        Ok(ImportStatus::Uploading { part_indexes: parts.map(|(id, _)| get_nonce(id) as u32).collect() })
+    }
+
+    /// Declares that the import consists of the parts `0..part_count`, and hands it to the indexers. Where
+    /// parts share an id, the later part wins. A repetition has no further effect, and fails if its parameters differ.
+    pub async fn commit_import(
+        &self,
+        name: &str,
+        job_id: u64,
+        part_count: u32,
+        conflict_policy: ConflictPolicy,
+        identity: Option<WriteIdentity>,
+    ) -> Result<()> {
+        let control = (self.check_parts(name, job_id, part_count).await).map(|()| Control::CommitImport {
+            job_id,
+            part_count,
+            conflict_policy,
+        });
+        self.catalog.commit_client.commit_job_control(name, control, identity).await
+    }
+
+    /// Fails if the import is uploading, and its stored parts are not `0..part_count`.
+    async fn check_parts(&self, name: &str, job_id: u64, part_count: u32) -> Result<()> {
+        let ImportStatus::Uploading { part_indexes } = self.get_import(name, job_id).await? else {
+            return Ok(());
+        };
+        let missing_index = (0..part_count).find(|&index| part_indexes.get(index as usize) != Some(&index));
+        let problem = match missing_index {
+            Some(index) => format!("part {index} is missing"),
+            None if part_indexes.len() > part_count as usize => {
+                format!("{} parts are stored", part_indexes.len())
+            }
+            None => return Ok(()),
+        };
+        let message = format!("cannot commit import {job_id} with part_count {part_count}: {problem}");
+        Err(Error::new(ErrorCode::InvalidInput, message))
+    }
+
+    /// Cancels an import that has not been published, or releases an export.
+    pub async fn cancel_job(&self, name: &str, job_id: u64, identity: Option<WriteIdentity>) -> Result<()> {
+        self.catalog.commit_client.commit_job_control(name, Ok(Control::EndJob { job_id }), identity).await
+    }
+
+    /// Like [`Self::cancel_job`], but fails if the job is an export. For a superseded import, it cancels the successor.
+    pub async fn cancel_import(
+        &self,
+        name: &str,
+        job_id: u64,
+        identity: Option<WriteIdentity>,
+    ) -> Result<()> {
+        let commit_cancellation = |job_id| {
+            self.catalog.commit_client.commit_job_control(
+                name,
+                Ok(Control::CancelImport { job_id }),
+                identity,
+            )
+        };
+        match commit_cancellation(job_id).await {
+            Err(error) if error.code == ErrorCode::JobNotFound => {
+                let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
+                let successor_id = head.resolve_import_id(job_id);
+                if successor_id == job_id { Err(error) } else { commit_cancellation(successor_id).await }
+            }
+            result => result,
+        }
+    }
+
+    /// Cancels an import, and fails if it is committed.
+    pub async fn abort_import(&self, name: &str, job_id: u64, identity: Option<WriteIdentity>) -> Result<()> {
+        self.catalog
+            .commit_client
+            .commit_job_control(name, Ok(Control::AbortImport { job_id }), identity)
+            .await
+    }
+
+    /// Records that a client has seen the publication of an import. See [`Head::acknowledge_import`].
+    pub async fn acknowledge_import(
+        &self,
+        name: &str,
+        job_id: u64,
+        keeps_shared_key: bool,
+        identity: Option<WriteIdentity>,
+    ) -> Result<()> {
+        let control = self.get_import(name, job_id).await.and_then(|status| match status {
+            ImportStatus::Done { .. } => Ok(Control::AcknowledgeImport { job_id, keeps_shared_key }),
+            _ => Err(Error::new(ErrorCode::Conflict, format!("import {job_id} is not published yet"))),
+        });
+        self.catalog.commit_client.commit_job_control(name, control, identity).await
+    }
+}
+
+/// Stores `bytes`, which `summary` describes, unless `key` exists. Returns the summary of the stored object, or `None`
+/// if that has other rows. It replaces rows that conflict with the import's `schema`, since no summary can follow those.
+async fn create_part(
+    artifacts: &Artifacts,
+    key: &str,
+    bytes: &Bytes,
+    summary: Arc<PartSummary>,
+    schema: Option<&Schema>,
+) -> Result<Option<Arc<PartSummary>>> {
+    let (mut result, mut replaced_version) = (Ok(None), None);
+    for _ in 0..MAX_ATTEMPT_COUNT {
+        result = match artifacts.store.swap(key, bytes.clone(), replaced_version.take().as_ref()).await {
+            SwapOutcome::Applied(_) => Ok(Some(summary.clone())),
+            // A difference can also come from corruption in transit, so it has to repeat.
+            SwapOutcome::Conflict => Ok(match artifacts.store.get(key, artifacts.priority).await? {
+                Some((stored, _)) if stored == *bytes => Some(summary.clone()),
+                Some((stored, version)) => {
+                    let (key, summary, schema) = (key.to_owned(), summary.clone(), schema.cloned());
+                    let match_part = move || {
+                        let matched = match_stored_part(&key, &stored, &summary).map(Arc::new);
+                        let is_refused = matched.is_none()
+                            && schema.is_some_and(|schema| {
+                                decode_part(&key, &stored, summary.rows)
+                                    .is_some_and(|(rows, _)| has_type_conflict(&rows, &schema))
+                            });
+                        (matched, is_refused)
+                    };
+                    let (matched, is_refused) = artifacts.store.get_environment().compute(match_part).await;
+                    replaced_version = is_refused.then_some(version);
+                    matched
+                }
+                None => None,
+            }),
+            SwapOutcome::Refused(error) | SwapOutcome::Unknown(error) => Err(error.into()),
+        };
+        if let Ok(Some(_)) = result {
+            break;
+        }
+    }
+    result
+}

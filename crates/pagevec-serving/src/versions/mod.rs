@@ -1,0 +1,19 @@
+//! The versions of namespaces that are loaded for queries.
+
+mod cache;
+mod candidates;
+mod detached_load;
+mod load_limits;
+mod loaded;
+mod log_prefix;
+mod log_residency;
+mod log_sections;
+mod pinned;
+mod recent_logs;
+mod tops;
+
+pub use self::cache::{Derivation, Prepare, Refresh, VersionCache};
+pub(crate) use self::load_limits::LoadLimits;
+pub use self::loaded::{LoadedIndex, LoadedVersion};
+pub use self::pinned::PinnedVersion;
+pub use self::recent_logs::LogFetcher;
