@@ -708,7 +708,8 @@ components:
                   invalid_input, malformed_json, wrong_json_type, unsupported, unauthorized, forbidden,
                   namespace_not_found, job_not_found, snapshot_not_found, conflict, route_not_found, method_not_allowed, request_timeout,
                   body_too_large, overloaded, write_backlog, store_throttled, store_unavailable, node_unreachable,
-                  deadline_exceeded, version_retired, head_lost, not_ready, outcome_unknown, corrupt_data, internal,
+                  deadline_exceeded, version_retired, head_lost, unsupported_format, not_ready,
+                  outcome_unknown, corrupt_data, internal,
                 ]
 
   schemas:

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactId, IdempotencyArchive, Pin};
+use crate::{ArtifactId, Features, IdempotencyArchive, LogEntry, Pin};
 
 pub(crate) const HISTORY_LENGTH: usize = 64;
 /// As many as a namespace can have open imports.
@@ -17,6 +17,9 @@ const REFUSAL_HISTORY_LENGTH: usize = 16;
 pub struct Head<S, I> {
     /// Increases by one with each swap, also across deletion and re-creation. 0 means no head object.
     pub version: u64,
+    /// What a node must implement to read or to change this version.
+    #[serde(default, skip_serializing_if = "Features::is_empty")]
+    pub features: Features,
     /// Whether the swap of the copy commits the next version. Before format 5, the swap of the head did.
     #[serde(default)]
     pub commits_in_copy: bool,
@@ -157,53 +160,6 @@ pub struct IndexPointer {
     pub placement: Option<crate::PlacementSummary>,
 }
 
-/// A committed log object. The epoch of its id is the version that committed it.
-///
-/// It is stored as a tuple, so the order of the fields is the stored format. Formats 1 and 2 name the fields.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(into = "LogEntryTuple")]
-pub struct LogEntry {
-    /// The log artifact, which has a single part.
-    pub id: ArtifactId,
-    /// Length of the leading section that query nodes keep in memory.
-    pub index_length: u64,
-    /// Length of the object.
-    pub length: u64,
-    /// Number of upserted rows.
-    pub row_count: u32,
-    /// Number of deleted ids. Formats 1 and 2 do not record it.
-    #[serde(default, rename = "deletes")]
-    pub delete_count: u32,
-    /// Memory of the upserted rows once they are decoded. Formats 1 and 2 do not record it.
-    #[serde(default)]
-    pub row_bytes: u64,
-    /// Memory of the patches on a query node.
-    #[serde(default)]
-    pub patch_bytes: u64,
-    /// Wall-clock time of the commit.
-    pub time_ms: u64,
-}
-
-type LogEntryTuple = (ArtifactId, u64, u64, u32, u32, u64, u64, u64);
-
-impl From<LogEntry> for LogEntryTuple {
-    fn from(entry: LogEntry) -> Self {
-        let LogEntry { id, index_length, length, row_count, delete_count, row_bytes, patch_bytes, time_ms } =
-            entry;
-        (id, index_length, length, row_count, delete_count, row_bytes, patch_bytes, time_ms)
-    }
-}
-
-impl LogEntry {
-    /// Returns the size of the decoded index section. Each id adds a table slot, and a deleted one is also expanded.
-    pub fn estimate_index_bytes(&self) -> u64 {
-        self.index_length
-            + 32 * u64::from(self.row_count)
-            + 56 * u64::from(self.delete_count)
-            + self.patch_bytes
-    }
-}
-
 /// A registration that protects the artifacts whose epoch is `id`. Removing it revokes the job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Job<I> {
@@ -314,6 +270,7 @@ impl<S, I> Default for Head<S, I> {
     fn default() -> Self {
         Self {
             version: 0,
+            features: Features::default(),
             commits_in_copy: false,
             swap_id: 0,
             base_swap_id: 0,
@@ -362,6 +319,11 @@ impl<S, I> Head<S, I> {
     /// Returns the id of the manifest.
     pub fn get_manifest_id(&self) -> Option<ArtifactId> {
         self.index.map(|index| index.manifest_id)
+    }
+
+    /// Returns the log entry that this version has committed.
+    pub fn find_new_log_entry(&self) -> Option<&LogEntry> {
+        self.log.last().filter(|entry| entry.version == self.version)
     }
 
     /// Returns the bytes of the log that each query node keeps in memory.

@@ -80,9 +80,10 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadCopy<
     /// Reads the copy of the head of `namespace`.
     pub async fn read(store: &Store, namespace: &str, priority: Priority) -> Result<Self, StoreError> {
         let key = format_head_copy_key(namespace);
-        let (content, object_version) =
-            read_replaceable(store, &key, priority, |key, bytes| decode_head_content(store, key, bytes))
-                .await?;
+        let (content, object_version) = read_replaceable(store, &key, priority, |key, bytes| {
+            decode_head_content(store, namespace, key, bytes)
+        })
+        .await?;
         let (head, receipts) = content.unwrap_or_default();
         Ok(Self { head, receipts, object_version })
     }
@@ -179,6 +180,12 @@ impl<S: Clone + Serialize + DeserializeOwned, I: Clone + Serialize + Deserialize
         if self.is_copy_ahead() { &self.copy.head } else { &self.stored.head }
     }
 
+    /// Fails unless this build may replace both objects. See [`crate::Features::check_writer_support`].
+    pub fn check_writer_support(&self, namespace: &str) -> Result<(), StoreError> {
+        self.stored.head.features.check_writer_support(namespace)?;
+        self.copy.head.features.check_writer_support(namespace)
+    }
+
     /// Returns the head if a commit may start from it.
     pub fn get_swap_base(&self) -> Option<StoredHead<S, I>> {
         let (head, copy) = (&self.stored.head, &self.copy.head);
@@ -197,6 +204,7 @@ impl<S: Clone + Serialize + DeserializeOwned, I: Clone + Serialize + Deserialize
         store: &Store,
         namespace: &str,
     ) -> Result<Option<Self>, SwapError> {
+        self.check_writer_support(namespace).map_err(SwapError::without_effect)?;
         if self.is_copy_ahead() {
             let content = (self.copy.head.clone(), self.copy.receipts.clone());
             return Ok(self
@@ -221,6 +229,7 @@ impl<S: Clone + Serialize + DeserializeOwned, I: Clone + Serialize + Deserialize
     /// Like [`Self::synchronize_objects`], but first upgrades a head of formats 1 to 4, without a new version. Nodes
     /// of those formats commit by swapping the head, and can neither read nor swap it afterwards.
     pub async fn prepare_swap(mut self, store: &Store, namespace: &str) -> Result<Option<Self>, SwapError> {
+        self.check_writer_support(namespace).map_err(SwapError::without_effect)?;
         if self.stored.head.version > 0 && !self.stored.head.commits_in_copy {
             let receipts = if self.is_copy_ahead() { &self.copy.receipts } else { &self.stored.receipts };
             let head = Head { commits_in_copy: true, ..Head::clone(self.get_newest_head()) };

@@ -4,34 +4,25 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
-use pagevec_storage::{
-    ObjectVersion, Priority, Store, StoreError, SwapError, read_format_version, retry_on_corruption, seal,
-    unseal_upgrading,
-};
+use pagevec_storage::{ObjectVersion, Priority, Store, StoreError, SwapError, retry_on_corruption, seal};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::keys::{HEAD_DIRECTORY, format_head_key, parse_head_key};
 use crate::tombstones::format_tombstone_key;
-use crate::{Head, Receipts, version_1};
+use crate::{Head, Receipts, upgrade};
 
 /// The body of a head or of its copy.
 pub type HeadContent<S, I> = (Arc<Head<S, I>>, Receipts);
 
-/// Decodes a head or a copy of any format, and notes which idempotency records that format lacks.
+/// Decodes the head of `namespace` or its copy, which has just been read from `key`.
 pub(crate) fn decode_head_content<S: DeserializeOwned, I: DeserializeOwned>(
     store: &Store,
+    namespace: &str,
     key: &str,
     bytes: &[u8],
 ) -> Result<HeadContent<S, I>, StoreError> {
-    let (head, mut receipts) = unseal_upgrading::<version_1::HeadObject, HeadContent<S, I>>(key, bytes)?;
-    // Format 2 recorded some keyless deletions under another fingerprint, and format 3 only writes and keyed requests.
-    // Formats 4 and 5 do not show when they replaced one of those.
-    if let Some(format_version @ 1..=5) = read_format_version(bytes) {
-        receipts.idempotency.unrecorded_through_ms = Some(store.get_environment().get_unix_time_ms());
-        receipts.idempotency.lacks_all_records = format_version == 1;
-    }
-    Ok((head, receipts))
+    upgrade::decode_head_content(namespace, key, bytes, store.get_environment().get_unix_time_ms())
 }
 
 /// The content of a head object as it was read or written, with the token for replacing it.
@@ -60,7 +51,7 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
                     copy_object_version: None,
                 });
             };
-            let (head, receipts) = decode_head_content(store, &key, &bytes)?;
+            let (head, receipts) = decode_head_content(store, namespace, &key, &bytes)?;
             Ok(Self { head, receipts, object_version: Some(object_version), copy_object_version: None })
         })
         .await
@@ -77,11 +68,12 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHea
     pub fn propose_successor(
         &self,
         store: &Store,
-        head: Head<S, I>,
+        mut head: Head<S, I>,
         receipts: Receipts,
     ) -> HeadContent<S, I> {
         // An ETag may be a hash of the body. The version makes every body unique, which rules out ABA.
         assert_eq!(head.version, self.head.version + 1, "a swap must advance the version by one");
+        head.features.inherit_features(&self.head.features);
         let (swap_id, base_swap_id) = (store.get_environment().draw_u64(), self.head.swap_id);
         (
             Arc::new(Head { swap_id, base_swap_id, commits_in_copy: true, recovered_version: None, ..head }),

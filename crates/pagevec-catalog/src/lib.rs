@@ -7,12 +7,14 @@
 mod creation_markers;
 mod delete_set;
 mod delta;
+mod features;
 mod garbage;
 mod head;
 mod head_copy;
 mod head_store;
 mod idempotency;
 mod keys;
+mod log_entry;
 mod manifest;
 mod manifest_chain;
 mod manifest_edit;
@@ -23,7 +25,7 @@ mod recovery;
 mod retention;
 mod tombstones;
 mod unidentified_imports;
-pub mod version_1;
+pub mod upgrade;
 
 pub use creation_markers::{
     StoredMarker, backfill_creation_markers, list_names_with_artifacts, raise_marker_version,
@@ -31,13 +33,13 @@ pub use creation_markers::{
 };
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
+pub use features::Features;
 pub use garbage::{
     GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
     list_artifacts,
 };
 pub use head::{
-    ErasureProof, Head, IndexPointer, Job, JobKind, LogEntry, Publication, PublicationKind, Purge,
-    RecallAlarm,
+    ErasureProof, Head, IndexPointer, Job, JobKind, Publication, PublicationKind, Purge, RecallAlarm,
 };
 pub use head_copy::{HeadCopy, HeadPair};
 pub use head_store::{HeadContent, StoredHead, list_namespace_names, list_recent_namespace_names};
@@ -46,6 +48,7 @@ pub use keys::{
     ArtifactId, format_head_copy_key, format_head_key, format_part_key, get_epoch, get_nonce,
     make_artifact_id, parse_artifact_id, parse_head_key,
 };
+pub use log_entry::LogEntry;
 pub use manifest::{GraphNode, Manifest, Region, RegionPath, Run};
 pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_edit, preview_edit};
 pub use pins::{Pin, write_pinned_head};

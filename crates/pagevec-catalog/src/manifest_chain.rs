@@ -7,7 +7,8 @@ use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, un
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactId, Manifest, ManifestDelta, format_part_key, version_1};
+use crate::upgrade::version_1;
+use crate::{ArtifactId, Manifest, ManifestDelta, format_part_key};
 
 const BITMAP_READ_CONCURRENCY: usize = 64;
 

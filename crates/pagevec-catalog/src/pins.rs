@@ -5,13 +5,12 @@
 
 use std::borrow::Cow;
 
-use pagevec_storage::{
-    Priority, Store, StoreError, read_format_version, retry_on_corruption, seal, unseal_upgrading,
-};
+use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactId, Head, Job, JobKind, format_part_key, make_artifact_id, version_1};
+use crate::upgrade::decode_pinned_head;
+use crate::{ArtifactId, Head, Job, JobKind, format_part_key, make_artifact_id};
 
 /// Retains the artifact `head_id` and everything that the head in it references.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -73,8 +72,7 @@ impl Pin {
         retry_on_corruption(StoreError::is_corrupt, || async {
             let object = store.get(&key, Priority::Warming).await?;
             let (bytes, _) = object.ok_or_else(|| StoreError::NotFound { key: key.clone() })?;
-            let head = unseal_upgrading::<version_1::Head, _>(&key, &bytes)?;
-            Ok((head, read_format_version(&bytes).expect("a valid object has a header")))
+            decode_pinned_head(&key, &bytes)
         })
         .await
     }

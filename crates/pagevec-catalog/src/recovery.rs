@@ -80,12 +80,15 @@ struct HeadObject<S, I> {
 }
 
 impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadObject<S, I> {
-    async fn read_key(store: &Store, key: String) -> Result<Self, StoreError> {
+    /// Fails if this build may not change the content, which a recovery would store again or discard.
+    async fn read_key(store: &Store, namespace: &str, key: String) -> Result<Self, StoreError> {
         let (content, object_version) = read_replaceable(store, &key, Priority::Head, |key, bytes| {
-            decode_head_content(store, key, bytes)
+            decode_head_content(store, namespace, key, bytes)
         })
         .await?;
-        Ok(Self { key, content: content.unwrap_or_default(), object_version })
+        let (head, receipts): HeadContent<S, I> = content.unwrap_or_default();
+        head.features.check_writer_support(namespace)?;
+        Ok(Self { key, content: (head, receipts), object_version })
     }
 
     /// Returns whether `body` has replaced the object as it was read.
@@ -126,11 +129,11 @@ async fn inspect_namespace<S: Serialize + DeserializeOwned, I: Serialize + Deser
     let marker_version = read_marker_version(store, namespace).await?;
     let max_epoch = max_epoch.max(marker_version);
     let artifact = match copy_artifacts.into_values().flatten().next_back() {
-        Some(key) => HeadObject::read_key(store, key).await?.content,
+        Some(key) => HeadObject::read_key(store, namespace, key).await?.content,
         None => HeadContent::default(),
     };
-    let head = HeadObject::read_key(store, format_head_key(namespace)).await?;
-    let copy = HeadObject::read_key(store, format_head_copy_key(namespace)).await?;
+    let head = HeadObject::read_key(store, namespace, format_head_key(namespace)).await?;
+    let copy = HeadObject::read_key(store, namespace, format_head_copy_key(namespace)).await?;
     if head.object_version.is_none() && copy.object_version.is_none() && max_epoch == 0 {
         return Err(RecoveryError::NamespaceNotFound);
     }
@@ -229,12 +232,16 @@ async fn replace_objects<S: Serialize + DeserializeOwned, I: Serialize + Deseria
 ) -> Result<(), RecoveryError> {
     // A gateway can have repeated the applied request.
     if !first.swap_body(store, seal(&first.key, content)).await?
-        && !HeadObject::read_key(store, first.key.clone()).await?.content.0.is_same_swap(&content.0)
+        && !HeadObject::read_key(store, namespace, first.key.clone())
+            .await?
+            .content
+            .0
+            .is_same_swap(&content.0)
     {
         return Err(RecoveryError::Conflict);
     }
     while !second.swap_body(store, seal(&second.key, content)).await? {
-        second = HeadObject::read_key(store, second.key).await?;
+        second = HeadObject::read_key(store, namespace, second.key).await?;
         let current = &second.content.0;
         if current.version >= content.0.version {
             break;
@@ -249,7 +256,7 @@ async fn replace_objects<S: Serialize + DeserializeOwned, I: Serialize + Deseria
         if has_other_writes {
             // `first` was deleted or rolled back after those writes, so its precondition has missed them. An empty
             // body makes it count as lost again.
-            let first = HeadObject::read_key(store, first.key).await?;
+            let first = HeadObject::read_key(store, namespace, first.key).await?;
             if first.content.0.is_same_swap(&content.0) {
                 first.swap_body(store, Bytes::new()).await?;
             }

@@ -20,9 +20,9 @@ impl<S, I> Head<S, I> {
     /// Returns a version at or before every delete and overwrite in the log. The entry that the publication of an
     /// import adds has the deletes of earlier filters, so it counts from the beginning of that import.
     pub fn find_oldest_logged_version(&self) -> Option<u64> {
-        let is_logged = |version| self.log.binary_search_by_key(version, |entry| get_epoch(entry.id)).is_ok();
+        let is_logged = |version| self.log.binary_search_by_key(version, |entry| entry.version).is_ok();
         let imports = self.finished_imports.iter().filter(|(_, version)| is_logged(version));
-        Some(imports.map(|(job_id, _)| *job_id).fold(get_epoch(self.log.first()?.id), u64::min))
+        Some(imports.map(|(job_id, _)| *job_id).fold(self.log.first()?.version, u64::min))
     }
 
     /// Replaces the log with that of `pinned`, and keeps the history that tells the age of its deletes.
@@ -31,7 +31,7 @@ impl<S, I> Head<S, I> {
         // An import is built only after the entries of all earlier imports are flushed.
         let import = pinned.finished_imports.back().filter(|import| !self.finished_imports.contains(import));
         if let Some(&import) =
-            import.filter(|(_, version)| self.log.iter().any(|entry| get_epoch(entry.id) == *version))
+            import.filter(|(_, version)| self.log.iter().any(|entry| entry.version == *version))
         {
             self.finished_imports.push_front(import);
         }
@@ -156,7 +156,7 @@ mod tests {
     use crate::{Job, JobKind, LogEntry, make_artifact_id};
 
     fn find_retained_epochs(jobs: &[(u64, JobKind<()>)], own_job_id: Option<u64>) -> Vec<u64> {
-        let entry = LogEntry { id: make_artifact_id(8, 0), ..LogEntry::default() };
+        let entry = LogEntry { id: make_artifact_id(8, 0), version: 9, ..LogEntry::default() };
         let jobs = jobs.iter().cloned().map(|(id, kind)| Job { id, expires_at_ms: None, kind }).collect();
         let head = Head::<(), ()> { version: 9, log: vec![entry], jobs, ..Head::default() };
         let retained = Retained::new(&head, &Manifest::<()>::default(), own_job_id);
@@ -177,7 +177,11 @@ mod tests {
 
     #[test]
     fn a_restored_log_entry_of_an_import_keeps_the_age_of_its_deletes() {
-        let log = [7, 8].map(|epoch| LogEntry { id: make_artifact_id(epoch, 0), ..LogEntry::default() });
+        let log = [7, 8].map(|version| LogEntry {
+            id: make_artifact_id(5, version),
+            version,
+            ..LogEntry::default()
+        });
         let finished_imports = [(1, 2), (3, 8)].into();
         let pinned = Head::<(), ()> { log: log.into(), finished_imports, ..Head::default() };
         let mut head = Head::default();

@@ -2,7 +2,7 @@
 //! reveals a repetition.
 
 use crate::head::HISTORY_LENGTH;
-use crate::{Head, PublicationKind, get_epoch};
+use crate::{Head, PublicationKind};
 
 impl<S, I> Head<S, I> {
     /// Returns a wall-clock time at or after each publication of an import by formats 1 to 3, which discarded its resume
@@ -38,7 +38,7 @@ impl<S, I> Head<S, I> {
         let import_ms = Some(self.find_unidentified_import_ms()).filter(|time_ms| *time_ms > 0)?;
         let indexed_count =
             self.unidentified_row_count.unwrap_or_else(|| self.bound_published_rows(import_ms));
-        let entries = self.log.iter().filter(|entry| get_epoch(entry.id) <= version);
+        let entries = self.log.iter().filter(|entry| entry.version <= version);
         Some(entries.fold(indexed_count, |count, entry| match (entry.delete_count, entry.row_bytes) {
             // Formats 1 and 2 record neither.
             (0, 0) if entry.patch_bytes == 0 => 0,
@@ -51,7 +51,7 @@ impl<S, I> Head<S, I> {
         if self.publications.len() >= HISTORY_LENGTH {
             return 0;
         }
-        let first_logged_version = self.log.first().map_or(u64::MAX, |entry| get_epoch(entry.id));
+        let first_logged_version = self.log.first().map_or(u64::MAX, |entry| entry.version);
         let (mut added_counts, mut previous_count, mut flush_version) = (Vec::new(), 0, 0);
         for publication in &self.publications {
             let may_delete_rows = match publication.kind {
@@ -121,7 +121,7 @@ mod tests {
     fn append_entry(head: &mut Head<(), ()>, delete_count: u32, row_bytes: u64) {
         head.version += 1;
         let id = make_artifact_id(head.version, 0);
-        head.log.push(LogEntry { id, delete_count, row_bytes, ..LogEntry::default() });
+        head.log.push(LogEntry { id, version: head.version, delete_count, row_bytes, ..LogEntry::default() });
     }
 
     #[test]

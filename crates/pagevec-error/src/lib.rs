@@ -54,6 +54,8 @@ pub enum ErrorCode {
     SnapshotNotFound,
     /// The state of the namespace forbids the request, as a snapshot forbids its deletion.
     Conflict,
+    /// The namespace uses a format version or a feature of a later release. An operator must upgrade the node.
+    UnsupportedFormat,
 }
 
 impl Error {

@@ -11,9 +11,7 @@ use std::future::ready;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use pagevec_catalog::{
-    ArtifactId, LogEntry, format_part_key, get_epoch, get_nonce, list_artifacts, make_artifact_id,
-};
+use pagevec_catalog::{ArtifactId, LogEntry, format_part_key, get_nonce, list_artifacts, make_artifact_id};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Extent, Filter, RowId, SelectMatch};
 use pagevec_storage::{seal, unseal};
@@ -108,7 +106,7 @@ pub(crate) async fn read_logged_writes(
             writes.matched_ids.extend(matched_ids);
         }
     }
-    let has_new_filter = |entry: &LogEntry| is_later(entry) && get_epoch(entry.id) > known_version;
+    let has_new_filter = |entry: &LogEntry| is_later(entry) && entry.version > known_version;
     writes.delete_filters = read_delete_filters(artifacts, snapshot, has_new_filter).await?;
     Ok(writes)
 }

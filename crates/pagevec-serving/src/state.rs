@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_catalog::{ArtifactId, LogEntry, Pin, get_epoch, make_artifact_id};
+use pagevec_catalog::{ArtifactId, LogEntry, Pin, make_artifact_id};
 use pagevec_error::{Error, ErrorCode};
 use pagevec_index::{Extent, RunInfo, Schema, SchemaUpdate};
 use serde::{Deserialize, Serialize};
@@ -117,7 +117,7 @@ impl ImportCommit {
     /// Returns whether `entry`, of the log of `head`, wins over the import. An entry that was added by the
     /// publication of an earlier import deletes rows of that import only, and counts as a part of it.
     pub fn is_before(&self, entry: &LogEntry, head: &Head) -> bool {
-        let entry_version = get_epoch(entry.id);
+        let entry_version = entry.version;
         self.version < entry_version
             && head.finished_imports.iter().all(|(_, version)| *version != entry_version)
     }

@@ -119,7 +119,7 @@ impl NamespaceModel {
 
     /// Returns the ids that the log of the head upserts or deletes.
     fn list_logged_ids(&self) -> BTreeSet<u64> {
-        self.head.log.iter().flat_map(|entry| &self.logged_ids[&get_epoch(entry.id)]).copied().collect()
+        self.head.log.iter().flat_map(|entry| &self.logged_ids[&entry.version]).copied().collect()
     }
 
     /// Returns whether some version from `first_version` on satisfies `predicate`.
@@ -269,7 +269,7 @@ impl Model {
         let marker_ids = self.list_conditional_deletes(objects, name, &head, receipts);
         let mut affected_ids = self.apply_writes(name, &mut namespace, &marker_ids, &mut next.table);
         let finished_import = head.finished_imports.back().filter(|(_, end)| *end == version);
-        if let Some(entry) = head.log.last().filter(|entry| get_epoch(entry.id) == version) {
+        if let Some(entry) = head.log.last().filter(|entry| entry.version == version) {
             let index = read_log_index(objects, name, entry);
             let deleted_ids: Vec<_> = index.get_deletes().iter().map(|id| get_integer_id(&id)).collect();
             let upserted_ids = index.list_upserted_ids().map(|id| get_integer_id(&id));
@@ -300,7 +300,7 @@ impl Model {
                 namespace.imports.entry(*job_id).or_default().extend(Table::clone(&rows));
             }
             let import = namespace.imports.remove(job_id).expect("an import is published once");
-            let first_logged_version = head.log.first().map_or(version, |entry| get_epoch(entry.id));
+            let first_logged_version = head.log.first().map_or(version, |entry| entry.version);
             let commit_version = commit_version.expect("an import is committed before its publication");
             let (table, events) =
                 namespace.history.insert_import(import, commit_version, first_logged_version);

@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::StoreError;
 
 const MAGIC: [u8; 4] = *b"PVEC";
-const FORMAT_VERSION: u32 = 6;
+const FORMAT_VERSION: u32 = 7;
 const HEADER_LENGTH: usize = 16;
 
 type DecodeResult<T> = Result<T, Box<dyn std::error::Error>>;
@@ -94,10 +94,10 @@ fn decode_envelope<T: DeserializeOwned>(
         2..=FORMAT_VERSION => rmp_serde::from_slice(body).map_err(Into::into),
         _ => {
             let message = format!(
-                "object {context} has format version {version}, and this build reads versions 1 to \
-                 {FORMAT_VERSION}: upgrade this node"
+                "object {context} has format version {version}, and this release reads versions 1 to \
+                 {FORMAT_VERSION}: upgrade pagevec"
             );
-            return Err(StoreError::Configuration { message });
+            return Err(StoreError::UnsupportedFormat { message });
         }
     };
     decoded.or_else(|error| fail(format!("cannot decode the body: {error}")))
@@ -144,8 +144,8 @@ mod tests {
 
     #[test]
     fn a_newer_format_version_is_not_reported_as_corruption() {
-        let error = unseal::<Original>("key", &encode_positionally(7, &Original { id: 1 })).unwrap_err();
-        assert!(!error.is_corrupt() && error.to_string().contains("format version 7"), "{error}");
+        let error = unseal::<Original>("key", &encode_positionally(8, &Original { id: 1 })).unwrap_err();
+        assert!(!error.is_corrupt() && error.to_string().contains("format version 8"), "{error}");
     }
 
     #[test]

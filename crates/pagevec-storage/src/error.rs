@@ -20,6 +20,9 @@ pub enum StoreError {
     /// The settings, the permissions, the key or the store itself are unsuitable. A retry cannot succeed.
     #[error("invalid object store configuration: {message}")]
     Configuration { message: String },
+    /// The object is intact, but uses a format version or a feature of a later release.
+    #[error("{message}")]
+    UnsupportedFormat { message: String },
 }
 
 impl StoreError {
@@ -46,6 +49,7 @@ impl From<StoreError> for Error {
             StoreError::Throttled { .. } => ErrorCode::StoreThrottled,
             StoreError::Unavailable { .. } | StoreError::Configuration { .. } => ErrorCode::StoreUnavailable,
             StoreError::Corrupt { .. } => ErrorCode::CorruptData,
+            StoreError::UnsupportedFormat { .. } => ErrorCode::UnsupportedFormat,
         };
         Self::new(code, error.to_string())
     }

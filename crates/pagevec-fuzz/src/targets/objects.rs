@@ -1,6 +1,7 @@
 //! The bodies of sealed objects, with a valid checksum. The selector is the format version.
 
-use pagevec_catalog::{IdempotencyRecord, ManifestDelta, version_1};
+use pagevec_catalog::upgrade::{decode_head_content, version_1};
+use pagevec_catalog::{IdempotencyRecord, ManifestDelta};
 use pagevec_index::build::Splitter;
 use pagevec_index::{RowBatch, RunInfo};
 use pagevec_serving::state::{HeadContent, Manifest};
@@ -34,7 +35,7 @@ fn check_input(input: &Input) -> bool {
 fn upgrade_object(input: &Input) -> Vec<Vec<u8>> {
     let bytes = &seal_body(KEY, input.selector.into(), &input.payload);
     let objects = [
-        unseal_upgrading::<version_1::HeadObject, HeadContent>(KEY, bytes).map(seal_again),
+        decode_head_content("namespace", KEY, bytes, 0).map(seal_again::<HeadContent>),
         unseal_upgrading::<version_1::Manifest, Manifest>(KEY, bytes).map(seal_again),
         unseal::<ManifestDelta<RunInfo>>(KEY, bytes).map(seal_again),
         unseal::<RoaringBitmap>(KEY, bytes).map(seal_again),

@@ -370,8 +370,9 @@ impl PassState {
 /// from an older one needs the garbage.
 async fn read_stored_head(term: &Term, version: u64) -> Result<Arc<Head>> {
     let read_head = async || {
-        let HeadPair { stored, copy } =
-            HeadPair::read(&term.catalog.store, &term.namespace.name, Priority::Head).await?;
+        let pair = HeadPair::read(&term.catalog.store, &term.namespace.name, Priority::Head).await?;
+        pair.check_writer_support(&term.namespace.name)?;
+        let HeadPair { stored, copy } = pair;
         Result::<_>::Ok(
             (stored.head.version.min(copy.get_proven_version()) >= version).then_some(stored.head),
         )

@@ -166,7 +166,7 @@ mod tests {
             let (store, pin) =
                 (Store::new(Arc::new(InMemory::new()), Environment::simulated(1)), Pin::new(8, None, 0));
             // Format 3 has omitted the job of a replacing import that version 7 committed.
-            let log = vec![LogEntry { id: make_artifact_id(8, 0), ..LogEntry::default() }];
+            let log = vec![LogEntry { id: make_artifact_id(8, 0), version: 8, ..LogEntry::default() }];
             let key = format_part_key("name", pin.head_id, 0);
             let bytes = seal(&key, &Head { version: 8, log, ..Head::default() });
             store

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::{EditInput, get_epoch};
+use pagevec_catalog::EditInput;
 use pagevec_error::Result;
 use pagevec_serving::LoadedVersion;
 use pagevec_serving::later_writes::store_write_sets;
@@ -21,7 +21,7 @@ use crate::publication::deleted_rows::LocatedRows;
 /// Indexes the log of `snapshot`. With `is_large`, its size has started the flush.
 pub async fn run_flush(job: Job, snapshot: Arc<LoadedVersion>, is_large: bool) -> Result<()> {
     let Some((first, last)) = snapshot.head.log.first().zip(snapshot.head.log.last()) else { return Ok(()) };
-    let (job, flushed_version, oldest_ms) = (&job, get_epoch(last.id), first.time_ms);
+    let (job, flushed_version, oldest_ms) = (&job, last.version, first.time_ms);
     // An import that is published during the flush can make the basis of the new run stale.
     let oldest_version = find_next_delete_version(&snapshot.head);
     let FlushInput { sources, masked_ids, temporary_keys } = prepare_flush_input(job, &snapshot).await?;

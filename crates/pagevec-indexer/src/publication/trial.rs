@@ -5,9 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_catalog::{
-    ArtifactId, EditInput, IndexPointer, Publication, PublicationKind, RecallAlarm, get_epoch,
-};
+use pagevec_catalog::{ArtifactId, EditInput, IndexPointer, Publication, PublicationKind, RecallAlarm};
 use pagevec_error::Result;
 use pagevec_index::{DEFAULT_EFFORT, RowId, SelectMatch};
 use pagevec_serving::state::Manifest;
@@ -372,7 +370,7 @@ impl CheckOutcome {
             alarm: lasting_alarm.or(report.alarm),
         };
         let added_row_count = if let EditInput::NewRows(row_count) = edit.input { row_count } else { 0 };
-        let mut flushed_entries = head.log.iter().filter(|entry| get_epoch(entry.id) <= flushed_version);
+        let mut flushed_entries = head.log.iter().filter(|entry| entry.version <= flushed_version);
         let written_row_count =
             added_row_count.max(flushed_entries.clone().map(|entry| u64::from(entry.row_count)).sum());
         let change = IndexChange {

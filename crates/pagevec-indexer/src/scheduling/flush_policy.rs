@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use pagevec_catalog::{ArtifactId, get_epoch};
+use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Cluster;
 use pagevec_serving::Limits;
 use pagevec_serving::state::{Head, list_committed_imports};
@@ -73,7 +73,7 @@ impl FlushPolicy {
             let max_delay = config.erasure_deadline / MAX_DEFERRAL_FRACTION;
             let age = Duration::from_millis(now_ms.saturating_sub(first.time_ms));
             let limit = (arrival_time + max_delay).min(now + max_delay.saturating_sub(age));
-            let is_requested = get_epoch(first.id) <= state.requested_version.load(Ordering::SeqCst);
+            let is_requested = first.version <= state.requested_version.load(Ordering::SeqCst);
             // The publication of an import can wait for a flush.
             let has_import = list_committed_imports(head).next().is_some();
             plan.is_deferred = plan.log_size == LogSize::Small

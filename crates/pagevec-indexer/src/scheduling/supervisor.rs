@@ -23,7 +23,7 @@ use pagevec_serving::{
     Control, LATE_SWAP_DELAY, Namespace, NamespaceRegistry, WAKE_TIMEOUT, Wake, check_namespace_name,
     find_job_holder,
 };
-use pagevec_storage::{Environment, Priority};
+use pagevec_storage::{Environment, Priority, StoreError};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -159,7 +159,10 @@ impl Supervisor {
                 Err(error)
                     if matches!(
                         error.code,
-                        ErrorCode::HeadLost | ErrorCode::CorruptData | ErrorCode::VersionRetired
+                        ErrorCode::HeadLost
+                            | ErrorCode::CorruptData
+                            | ErrorCode::UnsupportedFormat
+                            | ErrorCode::VersionRetired
                     ) =>
                 {
                     if retry_delay > RETRY_DELAY || error.code != ErrorCode::VersionRetired {
@@ -191,6 +194,7 @@ impl Supervisor {
                 sleep(STANDBY_INTERVAL).await;
             }
             let head = self.catalog.head_reader.confirm_head(namespace).await?;
+            head.features.check_writer_support(&namespace.name)?;
             if head.schema.is_none() || (head.index.is_none() && head.created_at_ms >= self.start_ms) {
                 state.is_head_verified.store(head.schema.is_some(), Ordering::SeqCst);
             }
@@ -279,7 +283,7 @@ impl Supervisor {
             Term::begin_term(self.catalog.clone(), namespace.clone(), self.cluster.get_local_member().id)
                 .await?;
         let (term_id, first_head) = (term.id, term.confirm_head().await?);
-        let is_write = |version| first_head.log.iter().rev().any(|entry| get_epoch(entry.id) == version);
+        let is_write = |version| first_head.log.iter().rev().any(|entry| entry.version == version);
         let cause = match head.find_maintenance_job() {
             Some(_) => TermCause::Takeover,
             None if is_log_only && (head.version + 1..term.id).all(is_write) => TermCause::Writes,
@@ -443,9 +447,11 @@ impl Supervisor {
                     if pair.stored.head.maintenance_due_ms.is_none()
                         && !pair.is_copy_ahead()
                         && !is_proof_due(&pair.stored.head) => {}
-                Err(error) if !error.is_corrupt() => return Err(error.into()),
-                // The supervisor retries a corrupt head, which must not keep the scan from the other namespaces.
-                _ => self.wake_namespace(Wake { namespace: name.into(), flush_version: 0 })?,
+                // The supervisor retries an unreadable head, which must not keep the scan from the other namespaces.
+                Ok(_) | Err(StoreError::Corrupt { .. } | StoreError::UnsupportedFormat { .. }) => {
+                    self.wake_namespace(Wake { namespace: name.into(), flush_version: 0 })?;
+                }
+                Err(error) => return Err(error.into()),
             }
             Ok::<_, Error>(())
         };

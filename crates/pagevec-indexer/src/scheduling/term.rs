@@ -1,6 +1,6 @@
 //! One term of a namespace's maintenance leader, as the head records it.
 //!
-//! A term gets every version from here, and only durable ones: see [`is_durable_head`].
+//! A term gets every version from here, and only durable ones that this build may change: see [`is_durable_head`].
 
 use std::sync::Arc;
 
@@ -52,13 +52,17 @@ impl Term {
     }
 
     pub async fn confirm_head(&self) -> Result<Arc<Head>> {
-        self.catalog.head_reader.confirm_durable_head(&self.namespace).await
+        let head = self.catalog.head_reader.confirm_durable_head(&self.namespace).await?;
+        head.features.check_writer_support(&self.namespace.name)?;
+        Ok(head)
     }
 
     /// Returns the loaded snapshot, which may be stale, if it is durable and belongs to this term.
     pub fn get_loaded_version(&self) -> Option<Arc<LoadedVersion>> {
         self.catalog.version_cache.get_loaded_version(&self.namespace).filter(|snapshot| {
-            snapshot.head.find_job(self.id).is_some() && is_durable_head(&self.namespace, &snapshot.head)
+            snapshot.head.find_job(self.id).is_some()
+                && snapshot.head.features.check_writer_support(&self.namespace.name).is_ok()
+                && is_durable_head(&self.namespace, &snapshot.head)
         })
     }
 
@@ -77,6 +81,7 @@ impl Term {
                 }
                 Err(error) => return Err(error),
             };
+            head.features.check_writer_support(&self.namespace.name)?;
             head.find_job(self.id).ok_or_else(|| create_missing_job_error(self.id))?;
             if self.catalog.head_reader.wait_for_durability(&self.namespace, &head).await? {
                 return Ok((head, snapshot));

@@ -98,7 +98,7 @@ impl ValidationSet {
         /// The ground truth of format 1 came from codes. It is ignored, and the next publication draws new queries.
         #[derive(Serialize, Deserialize)]
         struct Version1 {
-            probes: pagevec_catalog::version_1::Probes,
+            probes: pagevec_catalog::upgrade::version_1::Probes,
         }
         let Some(index) = head.index else { return Ok(Self::default()) };
         match artifacts.read_upgrading::<Version1, Self>(index.validation_set_id, 0).await {

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use pagevec_catalog::{format_head_key, version_1};
+use pagevec_catalog::format_head_key;
+use pagevec_catalog::upgrade::version_1;
 use pagevec_index::FORMAT_VERSION;
 use pagevec_storage::{Priority, Store};
 

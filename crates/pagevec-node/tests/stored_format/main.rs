@@ -7,6 +7,7 @@
 mod conversion;
 mod delete_counts;
 mod deployment;
+mod features;
 mod format_3;
 mod generator;
 mod head_copies;
@@ -57,7 +58,7 @@ async fn read_state(store: &Store, name: &str) -> (Arc<Head>, Manifest) {
     let head = StoredHead::read(store, name, Priority::Query).await.unwrap().head;
     let key = format_part_key(name, head.get_manifest_id().unwrap(), 0);
     let (bytes, _) = store.get(&key, Priority::Query).await.unwrap().unwrap();
-    (head, unseal_upgrading::<pagevec_catalog::version_1::Manifest, _>(&key, &bytes).unwrap())
+    (head, unseal_upgrading::<pagevec_catalog::upgrade::version_1::Manifest, _>(&key, &bytes).unwrap())
 }
 
 fn is_export(kind: &JobKind) -> bool {

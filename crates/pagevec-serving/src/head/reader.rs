@@ -126,6 +126,8 @@ impl HeadReader {
             record_ambiguous_version(&namespace, head.version);
             head = self.join_head_read(&namespace).await?;
         }
+        // The caller may implement a feature whose fields this node has not decoded.
+        head.features.check_writer_support(&namespace.name)?;
         let delta = (head.version > request.known.version)
             .then(|| HeadDelta::new(Head::clone(&head), &request.known));
         let is_pending = !is_durable_head(&namespace, &head);
@@ -138,6 +140,7 @@ impl HeadReader {
         let min_version = namespace.get_min_version().max(get_ambiguous_version(namespace) + 1);
         get_newest_stored_head(namespace)
             .filter(|stored| stored.head.version >= min_version && !self.guard.has_fault(namespace))
+            .filter(|stored| stored.head.features.check_writer_support(&namespace.name).is_ok())
     }
 
     /// Returns a version at least as new as every version that was published before this call.

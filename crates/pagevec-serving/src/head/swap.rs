@@ -43,7 +43,7 @@ pub(super) fn needs_marker_update(base: &Head, head: &Head) -> bool {
         head.jobs.iter().map(|job| &job.kind).filter(|kind| !matches!(kind, JobKind::Maintenance { .. }))
     });
     base.version > 0
-        && (head.log.last().is_some_and(|entry| get_epoch(entry.id) == head.version)
+        && (head.find_new_log_entry().is_some()
             || base.schema != head.schema
             || base.updated_at_ms != head.updated_at_ms
             || base.purge.requested_version != head.purge.requested_version
@@ -86,9 +86,12 @@ impl HeadReader {
         Ok(marker.filter(|_| is_current))
     }
 
-    /// Deletes the log object that `proposed` adds, in the background. No version may reference it.
+    /// Deletes the log object that `proposed` adds, in the background. No version may reference it. An object
+    /// of an earlier epoch remains, because another swap can still commit it.
     pub(crate) fn discard_log_object(&self, namespace: &Namespace, proposed: &Head) {
-        let Some(entry) = proposed.log.last().filter(|entry| get_epoch(entry.id) == proposed.version) else {
+        let Some(entry) =
+            proposed.find_new_log_entry().filter(|entry| get_epoch(entry.id) == proposed.version)
+        else {
             return;
         };
         let (store, key) = (self.store.clone(), format_part_key(&namespace.name, entry.id, 0));

@@ -25,9 +25,9 @@ impl VersionCache {
     /// Releases logs of other namespaces until that of `head` fits. If it still does not, a large load waits for those
     /// in progress, whose logs it can then release. The result counts the load until it is dropped.
     pub(super) async fn admit_log_load(&self, namespace: &Namespace, head: &Head) -> impl Drop {
-        let loaded_id =
-            self.get_loaded_version(namespace).and_then(|loaded| Some(loaded.head.log.last()?.id));
-        let new_entries = head.log.iter().rev().take_while(|entry| Some(entry.id) > loaded_id);
+        let loaded_version =
+            self.get_loaded_version(namespace).and_then(|loaded| Some(loaded.head.log.last()?.version));
+        let new_entries = head.log.iter().rev().take_while(|entry| Some(entry.version) > loaded_version);
         let byte_count: u64 = new_entries.map(|entry| entry.estimate_index_bytes()).sum();
         let log_loads = &self.page_loader.load_limits.log_loads;
         let get_loading_bytes = || log_loads.byte_count.load(Ordering::SeqCst);

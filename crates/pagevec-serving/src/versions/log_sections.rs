@@ -37,7 +37,9 @@ impl VersionCache {
         previous: Option<&LoadedVersion>,
     ) -> Result<(LogView, Vec<Arc<ReservedLog>>)> {
         let find_loaded = |entry: &LogEntry| {
-            let position = previous?.head.log.binary_search_by_key(&entry.id, |entry| entry.id).ok()?;
+            let loaded_entries = &previous?.head.log;
+            let start = loaded_entries.partition_point(|loaded| loaded.version < entry.version);
+            let position = start + loaded_entries[start..].iter().position(|loaded| loaded.id == entry.id)?;
             Some(previous?.log_indexes[position].clone())
         };
         let mut sections: Vec<_> = entries.iter().map_while(find_loaded).collect();

@@ -204,7 +204,8 @@ impl Group {
         if rows.is_empty() && edits.deletes.is_empty() && patch_bytes == 0 && delete_filter.is_none() {
             return None;
         }
-        let id = make_artifact_id(self.base.version + 1, self.log_nonce);
+        let version = self.base.version + 1;
+        let id = make_artifact_id(version, self.log_nonce);
         let mut near_duplicates = self.duplicate_detector.lock().find_near_duplicates(&rows, schema.metric);
         // Their 8-bit vectors only save reads, so they must not bring the log near its limit.
         let spare_bytes = (self.log_byte_limit / 2).saturating_sub(self.base.get_log_index_bytes());
@@ -219,7 +220,17 @@ impl Group {
         let (length, row_count) = (bytes.len() as u64, rows.len() as u32);
         let time_ms = self.now_ms;
         Some((
-            LogEntry { id, index_length, length, row_count, delete_count, row_bytes, patch_bytes, time_ms },
+            LogEntry {
+                id,
+                version,
+                index_length,
+                length,
+                row_count,
+                delete_count,
+                row_bytes,
+                patch_bytes,
+                time_ms,
+            },
             bytes.into(),
         ))
     }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_catalog::{ArtifactId, ErasureProof, IndexPointer, Job, Pin, Publication, get_epoch};
+use pagevec_catalog::{ArtifactId, ErasureProof, IndexPointer, Job, Pin, Publication};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, WriteRequest};
 use serde::{Deserialize, Serialize};
@@ -351,7 +351,7 @@ impl IndexChange {
             self.import_id.is_some() && self.discards_rows,
         );
         head.index = Some(self.index);
-        head.log.retain(|entry| get_epoch(entry.id) > self.flushed_version);
+        head.log.retain(|entry| entry.version > self.flushed_version);
         for job in &mut head.jobs {
             if let JobKind::Import(ImportState { commit: Some(commit), .. }) = &mut job.kind
                 && commit.version < self.flushed_version
@@ -435,6 +435,7 @@ mod tests {
         let id = pagevec_catalog::make_artifact_id(version, u64::MAX);
         let entry = LogEntry {
             id,
+            version,
             index_length: 1 << 27,
             length: 1 << 28,
             row_count: 1 << 20,

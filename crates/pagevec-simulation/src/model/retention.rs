@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pagevec_catalog::{ArtifactId, Job, PublicationKind, get_epoch};
+use pagevec_catalog::{ArtifactId, Job, PublicationKind};
 use pagevec_serving::state::Head;
 
 use super::NamespaceModel;
@@ -71,7 +71,7 @@ impl RetentionModel {
         let is_explained = head.schema.is_none()
             || get_content(head) == get_content(previous)
             || (previous.schema.is_none() && head.index.is_none() && head.log.is_empty())
-            || head.log.last().is_some_and(|entry| get_epoch(entry.id) == version)
+            || head.log.last().is_some_and(|entry| entry.version == version)
             || head
                 .publications
                 .back()

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{FutureExt, join};
-use pagevec_catalog::{get_epoch, parse_artifact_id};
+use pagevec_catalog::parse_artifact_id;
 use pagevec_node::{ErrorCode, WriteIdentity};
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::sleep;
@@ -257,9 +257,8 @@ fn retry_after_a_refusal_is_applied_once_through_any_node() {
                     node.write_with_identity(NAME, request, Some(identity)).await
                 });
                 let result = write.await.map_err(|error| error.code);
-                result.map(|_| {
-                    simulation.get_head(NAME).log.iter().any(|entry| get_epoch(entry.id) > first_version)
-                })
+                result
+                    .map(|_| simulation.get_head(NAME).log.iter().any(|entry| entry.version > first_version))
             };
             let other_index = choose_other_query_node(refusing_index);
             upsert_rows(&simulation, other_index, 0..1).await;

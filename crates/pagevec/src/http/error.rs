@@ -56,6 +56,7 @@ impl Code {
                 ErrorCode::DeadlineExceeded => ("deadline_exceeded", StatusCode::SERVICE_UNAVAILABLE),
                 ErrorCode::VersionRetired => ("version_retired", StatusCode::SERVICE_UNAVAILABLE),
                 ErrorCode::HeadLost => ("head_lost", StatusCode::SERVICE_UNAVAILABLE),
+                ErrorCode::UnsupportedFormat => ("unsupported_format", StatusCode::SERVICE_UNAVAILABLE),
                 // Not 502 to 504, which proxies repeat.
                 ErrorCode::OutcomeUnknown => ("outcome_unknown", StatusCode::INTERNAL_SERVER_ERROR),
                 ErrorCode::CorruptData => ("corrupt_data", StatusCode::INTERNAL_SERVER_ERROR),

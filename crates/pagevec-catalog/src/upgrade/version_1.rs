@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use roaring::RoaringBitmap;
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 /// The body of a head object.
@@ -23,13 +23,7 @@ pub struct Head {
     jobs: Vec<Job>,
     finished_imports: Vec<(u64, u64)>,
     publications: Vec<Publication>,
-    #[serde(serialize_with = "serialize_due_now")]
     maintenance_due_ms: Option<u64>,
-}
-
-/// Even a settled namespace of format 1 has work for an indexer: the conversion of its runs.
-fn serialize_due_now<T, S: Serializer>(_stored_due_ms: &T, serializer: S) -> Result<S::Ok, S::Error> {
-    Some(0u64).serialize(serializer)
 }
 
 #[derive(Serialize, Deserialize)]

@@ -1,0 +1,62 @@
+//! Feature flags: the additions to the stored format that a namespace uses.
+//!
+//! A node that does not implement one of them refuses the namespace, instead of misreading or dropping its data.
+//! The names of fields and features are the stored format: see `docs/format.md`.
+
+use std::collections::BTreeSet;
+
+use pagevec_storage::StoreError;
+use serde::{Deserialize, Serialize};
+
+/// The names of the features that this build implements. A name is never reused for another meaning.
+const SUPPORTED_FEATURES: &[&str] = &[];
+
+/// The features that this version or an earlier one has used. The swap that first stores the data of a feature inserts
+/// its name. No later swap removes it, because pins and restores retain that data.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Features {
+    /// A node without one of these would fail to decode the namespace, or return wrong results.
+    pub reader: BTreeSet<String>,
+    /// A node without one of these reads correctly, but its changes would drop data or violate an invariant.
+    pub writer: BTreeSet<String>,
+}
+
+impl Features {
+    /// Returns whether the namespace uses no feature.
+    pub fn is_empty(&self) -> bool {
+        self.reader.is_empty() && self.writer.is_empty()
+    }
+
+    /// Adds the features of `base`.
+    pub(crate) fn inherit_features(&mut self, base: &Self) {
+        self.reader.extend(base.reader.iter().cloned());
+        self.writer.extend(base.writer.iter().cloned());
+    }
+
+    /// Fails unless this build may read `namespace`.
+    pub fn check_reader_support(&self, namespace: &str) -> Result<(), StoreError> {
+        check_support(namespace, "read", self.reader.iter())
+    }
+
+    /// Fails unless this build may change `namespace`: by a write, maintenance, a recovery or garbage collection.
+    pub fn check_writer_support(&self, namespace: &str) -> Result<(), StoreError> {
+        self.check_reader_support(namespace)?;
+        check_support(namespace, "change", self.writer.iter())
+    }
+}
+
+fn check_support<'a>(
+    namespace: &str,
+    action: &str,
+    names: impl Iterator<Item = &'a String>,
+) -> Result<(), StoreError> {
+    let unsupported_names = Vec::from_iter(names.filter(|name| !SUPPORTED_FEATURES.contains(&name.as_str())));
+    if unsupported_names.is_empty() {
+        return Ok(());
+    }
+    let message = format!(
+        "this release cannot {action} namespace {namespace:?}, which uses the features {unsupported_names:?} of a \
+         later release: upgrade pagevec"
+    );
+    Err(StoreError::UnsupportedFormat { message })
+}

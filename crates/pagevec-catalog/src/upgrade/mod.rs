@@ -1,0 +1,73 @@
+//! Decodes the catalog's objects of every stored format into the current types.
+//!
+//! A conversion happens in memory, on every read. The next swap stores a converted head in the current format, and
+//! immutable objects, such as pinned heads, keep theirs.
+
+pub mod version_1;
+
+use pagevec_storage::{StoreError, read_format_version, unseal, unseal_upgrading};
+use serde::Deserialize;
+use serde::de::{DeserializeOwned, IgnoredAny};
+
+use crate::{Features, Head, HeadContent, Receipts};
+
+/// The part of a head that every later release keeps decodable.
+#[derive(Deserialize)]
+struct FeatureHeader {
+    features: Features,
+}
+
+/// Decodes the head of `namespace` or its copy, which was read from `key` at the wall-clock time `now_ms`.
+pub fn decode_head_content<S: DeserializeOwned, I: DeserializeOwned>(
+    namespace: &str,
+    key: &str,
+    bytes: &[u8],
+    now_ms: u64,
+) -> Result<HeadContent<S, I>, StoreError> {
+    let decoded = unseal_upgrading::<version_1::HeadObject, (Head<S, I>, Receipts)>(key, bytes);
+    // The data of an unknown feature can fail to decode. Such an object must not be replaced as a corrupt one is.
+    if decoded.is_err()
+        && let Ok((header, IgnoredAny)) = unseal::<(FeatureHeader, _)>(key, bytes)
+    {
+        header.features.check_writer_support(namespace)?;
+    }
+    let (mut head, mut receipts) = decoded?;
+    head.features.check_reader_support(namespace)?;
+    let format_version = get_format_version(bytes);
+    upgrade_head(&mut head, format_version);
+    upgrade_receipts(&mut receipts, format_version, now_ms);
+    Ok((head.into(), receipts))
+}
+
+/// Decodes a pinned head, and also returns its format version. The head with the pin has all of its features.
+pub(crate) fn decode_pinned_head<S: DeserializeOwned, I: DeserializeOwned>(
+    key: &str,
+    bytes: &[u8],
+) -> Result<(Head<S, I>, u32), StoreError> {
+    let mut head = unseal_upgrading::<version_1::Head, _>(key, bytes)?;
+    let format_version = get_format_version(bytes);
+    upgrade_head(&mut head, format_version);
+    Ok((head, format_version))
+}
+
+fn get_format_version(bytes: &[u8]) -> u32 {
+    read_format_version(bytes).expect("a decoded object has a header")
+}
+
+/// Sets the fields of `head` whose defaults do not describe a head of `format_version`.
+fn upgrade_head<S, I>(head: &mut Head<S, I>, format_version: u32) {
+    if format_version == 1 {
+        // Even a settled namespace has work for an indexer: the conversion of its runs.
+        head.maintenance_due_ms = Some(0);
+    }
+}
+
+/// Records which idempotency records a head of `format_version` can lack.
+fn upgrade_receipts(receipts: &mut Receipts, format_version: u32, now_ms: u64) {
+    // Format 2 recorded some keyless deletions under another fingerprint, and format 3 only writes and keyed requests.
+    // Formats 4 and 5 do not show when they replaced one of those.
+    if format_version <= 5 {
+        receipts.idempotency.unrecorded_through_ms = Some(now_ms);
+        receipts.idempotency.lacks_all_records = format_version == 1;
+    }
+}
