@@ -1,6 +1,6 @@
 # Committing in the head's copy: the evidence
 
-`f512058` makes the swap of the copy the commit point ([the design](bug-former-committer-overwrites-head-copy.md)), and the next commit reverts it.
+`f512058` makes the swap of the copy the commit point ([the design](bugs/former-committer-overwrites-head-copy.md)), and the next commit reverts it.
 A change of the commit protocol needs 10,000 clean new simulation seeds, and two of the seeds 9,000,000 to 9,009,999 failed. Neither lost a write or gave a wrong answer.
 
 | Failure | What its log shows |
@@ -12,7 +12,7 @@ Without the change, 6,000 other seeds pass, which is too few to attribute either
 
 ## The second attempt
 
-`1c954c6` applies it again, under format 5. The two failures had [a timer's load](bug-idle-node-loads-segments.md) and [serial purges](bug-repeated-purges.md) as their likely causes.
+`1c954c6` applies it again, under format 5. The two failures had [a timer's load](bugs/idle-node-loads-segments.md) and [serial purges](bugs/repeated-purges.md) as their likely causes.
 
 - Two later commits each passed 10,000 new seeds, from 2,000,000 on. The slowest of 2,022 repeated purges took 45.6 of its 60 s.
 - Six histories with 49,826 requests ran on 3 and 52 query nodes and on MinIO. Two each reported a patch that did not wait for an import. Both imports had `on_conflict: fail` and were refused, so no result depended on them.

@@ -11,7 +11,7 @@ These loads are far below those of the reports, so a case without failures here 
 | Stalls, a slow store and high load | 400 ms more latency, a node paused half of the time, up to 300 searches/s | No failed request, p99 1.0 s. This load did not exceed the capacity |
 | Refusals despite capacity | A latency step of 400 ms; a node resumed after 6 s | No refusal |
 | All replicas of a segment are silent | 6 of 10 nodes paused for 40 s | As documented: 401 of 1,201 queries failed, each within 2.3 s, and none after 19.6 s |
-| The committer loses the store | Its requests stalled | 16 writes failed, the last at 12.2 s. An import of 2,000 rows took 22.7 s ([since fixed](bug-publication-waits-for-disconnected-node.md)). No query failed. Two committers in a partition were not tried |
+| The committer loses the store | Its requests stalled | 16 writes failed, the last at 12.2 s. An import of 2,000 rows took 22.7 s ([since fixed](bugs/publication-waits-for-disconnected-node.md)). No query failed. Two committers in a partition were not tried |
 | Patches wait for an import | All indexers paused | As documented: 429 after 24.6 s, no delay of other writes, and success once the indexers resumed |
 | One client causes refusals for all | 32 connections with multi-queries of 16 searches | No refusal, and p99 0.15 s for the others. There is still no quota per client |
 | Writes wait for a filter delete | 40,000 matches | At most 0.5 s |
@@ -21,4 +21,4 @@ These loads are far below those of the reports, so a case without failures here 
 | Replicas share a zone | Zones of 6 and 3 nodes, each paused for 12 s | No failed request |
 
 A committed import with a lost object still blocks later imports until it is restored or cancelled ([why](unscripted-observations.md)). Publishing a later one first would let
-the earlier one replace its rows afterwards. [Starved builds](bug-starved-builds.md) are fixed.
+the earlier one replace its rows afterwards. [Starved builds](bugs/starved-builds.md) are fixed.

@@ -36,7 +36,7 @@ The first fault was an endless loop: if a segment placed a row at the address of
 The seeded test reached it within its 20,000 cases, and libFuzzer within 1,000.
 
 The second was another endless loop, which also filled the memory: for two mutated pages no step of the look-ahead was ever sufficient. The search now
-fails once the width of its steps saturates. Only libFuzzer found it. [A NaN in a record](bug-endless-search-on-nan-record.md) reproduces it.
+fails once the width of its steps saturates. Only libFuzzer found it. [A NaN in a record](bugs/endless-search-on-nan-record.md) reproduces it.
 
 A wrong guess of the harness: it inferred each artifact's dimension as one at which a record decodes. Records also decode at wrong dimensions, so the
 dimensions are now listed.

@@ -1,6 +1,6 @@
 # Detecting and repairing a lost head
 
-The order of the swaps [has changed since](bug-former-committer-overwrites-head-copy.md).
+The order of the swaps [has changed since](bugs/former-committer-overwrites-head-copy.md).
 
 ## Problem
 

@@ -95,4 +95,4 @@ supplies the version, since a delayed report could otherwise cover the retry's o
 A 429 from a proxy stays unknowable. "Set, clear, refused set, retry" then gives the server the same requests as "set with a lost response, clear,
 retry", and the second must not be applied. Both get `outcome_unknown`.
 
-These rules lost data in several ways, and [one rule](bug-retried-restore.md#fix) has replaced them.
+These rules lost data in several ways, and [one rule](bugs/retried-restore.md#fix) has replaced them.

@@ -23,4 +23,4 @@ Six other seeds have 0.993 to 1.000. The original seed stays, as an expected fai
 
 ## The text of the log
 
-A text filter loaded 1,502 bytes for each unindexed row with 1,500 bytes of text. [Log objects now have pages](bug-text-filter-loads-log-text.md).
+A text filter loaded 1,502 bytes for each unindexed row with 1,500 bytes of text. [Log objects now have pages](bugs/text-filter-loads-log-text.md).

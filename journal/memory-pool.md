@@ -133,7 +133,7 @@ when the pool had up to 138 MiB reserved, within its minimum of 512.
 - **Freed memory.** I took the id pages of four concurrent batches for most of the 856 MiB above. Reserving them gave 738 and 673. In a smaller
   test, nodes reached 301 MiB, and 172 without huge pages and with immediate purging.
 - **Record reads in flight** have the store client's limit of 256 MiB. With the 100 KB rows, the peak was 1,129 MiB for a pool of 512.
-- **Messages between nodes.** A coordinator and an owner reserve only [filters of over 1 MiB](bug-owners-receive-filters-without-a-limit.md).
+- **Messages between nodes.** A coordinator and an owner reserve only [filters of over 1 MiB](bugs/owners-receive-filters-without-a-limit.md).
 
 ## Releasing idle memory
 

@@ -19,7 +19,7 @@ The node id is a hash of the certificate, so TLS authenticates the id that is lo
 
 A rejection is no proof of a copy: a paused node's heartbeat is deleted too. So the client only drops the server from its view, and
 tries again after each of its heartbeats. Copying `nodes/` in both directions defeated this check, so the heartbeat must now
-[have a new key](bug-copied-heartbeats-merge-clusters.md).
+[have a new key](bugs/copied-heartbeats-merge-clusters.md).
 
 ## Cost per call
 

@@ -28,7 +28,7 @@ At first a rebased index as a whole was measured only by the next publication, w
 |---|---|
 | A merge queue, in which each job measures its edit on top of the unpublished ones | A stalled job blocks the flush behind it, or voids its measurement. Not built |
 | Rebase and measure outside the lock, until no other job comes between | Progress needs a turn that excludes other swaps, which is the same lock. Not built |
-| A small sample inside the lock, beside the uploads | Chosen, and later [enlarged](bug-small-sample-passes-recall-check.md) |
+| A small sample inside the lock, beside the uploads | Chosen, and later [enlarged](bugs/small-sample-passes-recall-check.md) |
 
 The sample is 16 stored rows. While their mean is below 0.96 it grows, up to 64, and below 0.95 the trial is repeated. Queries with known neighbors go first. That rule favors lucky samples,
 so the publication reports the lower of this recall and the trial's. In 4,000 seeds, whose samples have two queries, 78 of 42,040 rebases were not confirmed. A validation job still measures
@@ -80,7 +80,7 @@ On a fleet at 7,000 rows/s, a publication had waited behind queued writes, and h
 |---|---|
 | Score each query's previous answer against the new ground truth | A valid lower bound, but a query without an answer would count as a success. Not built |
 | Search the flushed run on the indexer | Not the search that clients get. Not built |
-| After 2 s, 16 stored rows with a mean of 0.96 suffice, and a background job does the rest | Chosen, and later [replaced](bug-small-sample-passes-recall-check.md) |
+| After 2 s, 16 stored rows with a mean of 0.96 suffice, and a background job does the rest | Chosen, and later [replaced](bugs/small-sample-passes-recall-check.md) |
 
 The smallest namespaces have 16 such queries anyway. They are a prefix of a random order, since the first 16 to finish would be the easy ones.
 A sample that fails continues, however long that takes. So a flush waits for about one query latency, or for 16 once a node refuses searches.

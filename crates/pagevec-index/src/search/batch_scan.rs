@@ -2,7 +2,7 @@
 //! too few rows within its `distance_limit`, or to verify its answer.
 //!
 //! Each batch takes the next rows of some segments that may be within the bound, and reads them. Only the nearest rows
-//! outlast it, and they tighten the bound. See `journal/bug-candidates-exceed-memory.md`.
+//! outlast it, and they tighten the bound. See `journal/bugs/candidates-exceed-memory.md`.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! The distances that an approximate search treats as equal. See `journal/bug-noisy-copies-stop-flushes.md`.
+//! The distances that an approximate search treats as equal. See `journal/bugs/noisy-copies-stop-flushes.md`.
 //!
 //! *Noisy copies* are the rows of a block that differ only by rounding, as embeddings of one text do. No code can
 //! separate them, so the search gives them equal estimates and treats them like identical rows, provided that their

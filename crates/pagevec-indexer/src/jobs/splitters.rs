@@ -1,6 +1,6 @@
 //! The job that fits splitters to the live rows again, so that none is derived from a deleted row.
 //!
-//! No row moves: a splitter only chooses the regions of later rows. See `journal/bug-splitter-keeps-purged-near-duplicates.md`.
+//! No row moves: a splitter only chooses the regions of later rows. See `journal/bugs/splitter-keeps-purged-near-duplicates.md`.
 
 use std::collections::BTreeMap;
 use std::future::ready;

@@ -2,7 +2,7 @@
 //!
 //! A sender includes writes in its calls only up to a small total. It announces any other write, and keeps it until
 //! the committer has answered. If the committer cannot call it, it leases that memory and then sends the write. See
-//! `journal/bug-forwarded-writes.md`.
+//! `journal/bugs/forwarded-writes.md`.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicU64, Ordering};

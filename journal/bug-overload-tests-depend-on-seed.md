@@ -1,22 +1,0 @@
-# Overload tests fail on some seeds (open)
-
-**Found by** a model developer, with other values of `FLEET_SEED`.
-
-**Throughput.** Overloaded replicas serve 197 to 222 queries/s on seeds 1 to 6. The test requires 90% of a capacity that it finds in steps of a quarter, 187 or 233, so one of these seeds fails.
-`overloaded_replicas_keep_their_throughput_on_every_seed` is expected to fail. [One attempt](bug-fleet-collapses-on-saturated-link.md) gained 3%.
-It asserts only the throughput, because one build ended it with another failure: on seed 3, two queries were refused in the sixth second after the overload of the capacity search.
-The cause of those refusals is not investigated. They no longer occur on the 127 seeds of `refusals_end_within_five_seconds_after_an_overload_on_every_seed`, although no change was aimed at them.
-
-**Latency.** After a slow store, the p99 of 8 s can exceed 1.5 times that before it, such as 169 ms against 109. One of eight seeds failed before the second fix for saturated links, and two after it,
-including the default seed. No query is refused.
-
-The cause is that a search starts on the loaded index while the head is confirmed. If that head has another index, the search is repeated, with a second, sequential read round and twice the CPU time.
-On seeds 0 to 11, 166 of the 179 traced queries of 150 to 250 ms were such repetitions, and only one of those waited for the load of a version. A publication delays up to about 1% of the queries of 8 s,
-so the p99 depends on the number of publications in them, and the jobs that a slow store has delayed end close together.
-`overloaded_cpus_keep_throughput_and_latency`, `overloaded_links_to_the_store_keep_throughput_and_latency` and `stalls_fail_few_queries_and_move_no_segment` assert the same ratio during publications.
-
-One attempt restarted the search as soon as the node had loaded another index, without waiting for the query's own confirmation. The ratio then failed in 3 of the 48 runs of these four tests on seeds 0 to 11,
-against 1 without it, so it was dropped. Two options are untried. Searching the prepared index too doubles the work until its publication. Answering from the older index changes the version that a query sees.
-
-`store_that_is_slow_at_any_load_causes_no_refusal` asserts the ratio. It holds on the default seed by chance, and any change of the code can alter that.
-`latency_is_normal_after_a_slow_store_on_every_seed` is expected to fail. Requesting a flush each second does not reproduce the failure on any of 32 seeds.
