@@ -21,9 +21,9 @@ pub use pagevec_serving::state::ConflictPolicy;
 pub use pagevec_serving::{
     BatchOutcome, Control, CountOutcome, DeletionOutcome, FoundRow, GroupCount, GroupCountRequest, GroupKey,
     GroupLimit, IdempotencyLimits, ImportRequest, Limits, LookupOutcome, LookupRequest, MemoryClass,
-    MemoryPool, MemoryPoolConfig, MemoryReservation, NamespaceDescription, NamespacePage, PurgeStatus,
-    QueryOutcome, QueryPermit, QueryStatistics, ReadQuota, ReadRequest, ReadResult, RetentionService,
-    SnapshotDescription, SnapshotReader, SortKey, Stage, StageDurations, WriteOutcome, check_namespace_name,
-    get_stage_durations, measure_stages, recover_head,
+    MemoryPool, MemoryPoolConfig, MemoryReservation, NamespaceDescription, NamespacePage, OpenSnapshot,
+    PurgeStatus, QueryOutcome, QueryPermit, QueryStatistics, ReadBatch, ReadQuota, ReadRequest, ReadResult,
+    ReadVersion, RetentionService, SnapshotDescription, SortKey, Stage, StageDurations, WriteOutcome,
+    check_namespace_name, get_stage_durations, measure_stages, recover_head,
 };
 pub use process_usage::ProcessUsage;

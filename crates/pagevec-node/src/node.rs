@@ -13,8 +13,8 @@ use pagevec_indexer::{
 use pagevec_serving::state::{ConflictPolicy, Head};
 use pagevec_serving::{
     BatchOutcome, CountOutcome, ImportRequest, LookupOutcome, LookupRequest, MemoryPool, MemoryReservation,
-    NamespaceDescription, NamespacePage, QueryOutcome, QueryPermit, ReadQuota, ReadRequest, ReadResult,
-    RetentionService, Serving, SnapshotReader, WriteOutcome,
+    NamespaceDescription, NamespacePage, OpenSnapshot, QueryOutcome, QueryPermit, ReadBatch, ReadQuota,
+    ReadRequest, ReadResult, ReadVersion, RetentionService, Serving, WriteOutcome,
 };
 use pagevec_storage::{Environment, Store};
 
@@ -166,30 +166,45 @@ impl Node {
         self.serving.query_service.run_with_deadline(request).await
     }
 
-    /// Finds the nearest rows in a version that includes every write acknowledged before this call.
-    pub async fn query(&self, name: &str, request: SearchRequest) -> Result<QueryOutcome> {
-        self.query_page(name, request, 0).await
-    }
-
-    /// Like [`Self::query`], without the first `offset` of the `request.top_k` rows.
-    pub async fn query_page(
+    /// Answers `batch`, if `permit` can be extended to all of its requests. Its records and rows are charged to `quota`.
+    pub async fn execute_batch(
         &self,
         name: &str,
-        request: SearchRequest,
-        offset: usize,
-    ) -> Result<QueryOutcome> {
-        self.serving.query_service.query_page(name, request, offset, &ReadQuota::default()).await
+        batch: ReadBatch<'_>,
+        permit: &mut QueryPermit,
+        quota: &ReadQuota,
+    ) -> Result<BatchOutcome> {
+        self.serving.query_service.execute_batch(name, batch, permit, quota).await
     }
 
-    /// Answers `requests` from one version that includes every write acknowledged before this call. Their records and
-    /// rows are charged to `quota`.
+    /// Admits `requests`, and answers them from one version that includes every write acknowledged before this call.
     pub async fn read_batch(
         &self,
         name: &str,
         requests: &[ReadRequest],
         quota: &ReadQuota,
     ) -> Result<BatchOutcome> {
-        self.serving.query_service.read_batch(name, requests, quota).await
+        let batch = ReadBatch { requests, version: ReadVersion::Current };
+        self.execute_batch(name, batch, &mut self.admit_query()?, quota).await
+    }
+
+    /// Like [`Self::read_batch`], for the version of `snapshot`.
+    pub async fn read_snapshot(
+        &self,
+        name: &str,
+        snapshot: &OpenSnapshot,
+        requests: &[ReadRequest],
+    ) -> Result<BatchOutcome> {
+        let batch = ReadBatch { requests, version: ReadVersion::Snapshot(snapshot) };
+        self.execute_batch(name, batch, &mut self.admit_query()?, &ReadQuota::default()).await
+    }
+
+    /// Finds the nearest rows.
+    pub async fn query(&self, name: &str, request: SearchRequest) -> Result<QueryOutcome> {
+        let BatchOutcome { version, mut results, statistics } =
+            self.read_batch(name, &[request.into()], &ReadQuota::default()).await?;
+        let Some(ReadResult::Hits(hits)) = results.pop() else { unreachable!("a search returns hits") };
+        Ok(QueryOutcome { version, hits, statistics })
     }
 
     /// Returns the first matching rows.
@@ -244,8 +259,8 @@ impl Node {
         &self.serving.retention_service
     }
 
-    /// Returns a reader of the snapshot `snapshot_name`.
-    pub async fn open_snapshot(&self, name: &str, snapshot_name: &str) -> Result<SnapshotReader<'_>> {
+    /// Loads the snapshot `snapshot_name` for queries.
+    pub async fn open_snapshot(&self, name: &str, snapshot_name: &str) -> Result<OpenSnapshot> {
         self.serving.query_service.open_snapshot(name, snapshot_name).await
     }
 

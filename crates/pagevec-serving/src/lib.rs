@@ -16,11 +16,11 @@ mod namespace;
 mod namespace_listing;
 mod packing;
 mod query;
+mod query_waits;
 mod request;
 mod retention;
 mod run_deletions;
 mod run_queue;
-mod search_waits;
 mod segments;
 mod serving;
 pub mod state;
@@ -36,8 +36,8 @@ pub use metadata::MetadataService;
 pub use namespace::{Namespace, NamespaceRegistry, check_namespace_name};
 pub use packing::pack_by_bytes;
 pub use query::{
-    Backend, QueryPermit, QueryService, ReadQuota, ReadSet, SnapshotReader, Stage, StageDurations,
-    get_stage_durations, measure_stages, read_matches,
+    Backend, OpenSnapshot, QueryPermit, QueryService, ReadBatch, ReadQuota, ReadSet, ReadVersion, Stage,
+    StageDurations, get_stage_durations, measure_stages, read_matches,
 };
 pub use request::*;
 pub use retention::{DeletionOutcome, PurgeStatus, RetentionService, SnapshotDescription};

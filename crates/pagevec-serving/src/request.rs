@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use pagevec_catalog::Publication;
 use pagevec_error::Error;
-use pagevec_index::{Attributes, Filter, Hit, IdList, RowId, Schema, SearchRequest, Value};
+use pagevec_index::{
+    Attributes, Filter, Hit, IdList, InvalidInput, RowId, ScalarType, Schema, SearchRequest, Value,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::retention::PurgeStatus;
@@ -71,6 +73,12 @@ pub enum ReadRequest {
     GroupCounts(GroupCountRequest),
 }
 
+impl From<SearchRequest> for ReadRequest {
+    fn from(request: SearchRequest) -> Self {
+        Self::Search { request, offset: 0, group_limit: None }
+    }
+}
+
 impl ReadRequest {
     pub fn get_filter(&self) -> Option<&Filter> {
         match self {
@@ -88,6 +96,10 @@ impl ReadRequest {
             | Self::Count(filter)
             | Self::GroupCounts(GroupCountRequest { filter, .. }) => filter.as_mut(),
         }
+    }
+
+    pub(crate) fn is_search(&self) -> bool {
+        matches!(self, Self::Search { .. })
     }
 
     /// Returns whether it reads row records from the store.
@@ -120,12 +132,6 @@ pub struct BatchOutcome {
     pub statistics: QueryStatistics,
 }
 
-impl From<QueryOutcome> for BatchOutcome {
-    fn from(QueryOutcome { version, hits, statistics }: QueryOutcome) -> Self {
-        Self { version, results: vec![ReadResult::Hits(hits)], statistics }
-    }
-}
-
 /// Admits only the first `max_row_count` of the rows that are equal in all of the scalar `attributes`. Missing values
 /// are equal.
 #[derive(Clone, Debug)]
@@ -134,6 +140,13 @@ pub struct GroupLimit {
     pub attributes: Vec<String>,
     /// At least 1.
     pub max_row_count: usize,
+}
+
+impl GroupLimit {
+    /// Returns the type of each attribute.
+    pub(crate) fn get_types(&self, schema: &Schema) -> Result<Vec<ScalarType>, InvalidInput> {
+        self.attributes.iter().map(|name| schema.get_column_type("limit.per", name, false)).collect()
+    }
 }
 
 /// A scalar attribute that orders rows. A missing value is smaller than all others.

@@ -80,10 +80,7 @@ impl Simulation {
     pub async fn query(&self, index: usize, name: &'static str, query: Query) -> Result<QueryOutcome> {
         let shape = self.choose_shape(name);
         let request = query.create_request(shape);
-        let read = self.call_node(index, async move |node| {
-            let _permit = node.admit_query()?;
-            node.query(name, request).await
-        });
+        let read = self.call_node(index, async move |node| node.query(name, request).await);
         let (outcome, version) =
             self.check_version(name, Some(shape), read, |outcome| outcome.version).await?;
         self.check_answer(name, &version, &query, &outcome);

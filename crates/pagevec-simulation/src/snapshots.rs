@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_node::{
-    BatchOutcome, ErrorCode, QueryOutcome, ReadQuota, ReadRequest, ReadResult, Result, WriteIdentity,
-};
+use pagevec_node::{BatchOutcome, ErrorCode, QueryOutcome, ReadRequest, ReadResult, Result, WriteIdentity};
 use tokio::time::sleep;
 
 use crate::model::Mutation;
@@ -98,15 +96,15 @@ impl Simulation {
         let batch = if expected.lacks_attributes { vec![ReadRequest::Count(None)] } else { batch };
         let (owned_name, sent_batch) = (snapshot_name.to_owned(), batch.clone());
         let read = self.call_node(index, async move |node| {
-            let reader = node.open_snapshot(name, &owned_name).await?;
+            let snapshot = node.open_snapshot(name, &owned_name).await?;
             let requests =
                 [ReadRequest::Search { request, offset: 0, group_limit: None }, ReadRequest::Count(None)];
             let BatchOutcome { version, results, statistics } =
-                reader.read_batch(&requests, &ReadQuota::default()).await?;
+                node.read_snapshot(name, &snapshot, &requests).await?;
             let [ReadResult::Hits(hits), ReadResult::Count(count)] = &results[..] else {
                 panic!("{results:?}")
             };
-            let batch_outcome = reader.read_batch(&sent_batch, &ReadQuota::default()).await?;
+            let batch_outcome = node.read_snapshot(name, &snapshot, &sent_batch).await?;
             Ok((QueryOutcome { version, hits: hits.clone(), statistics }, *count, batch_outcome))
         });
         let (outcome, row_count, batch_outcome) = read.await.inspect_err(|error| {

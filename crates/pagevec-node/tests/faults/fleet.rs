@@ -8,13 +8,16 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
 use pagevec_cluster::MemoryNetwork;
-use pagevec_index::{Metric, SchemaUpdate, SearchRequest, WriteRequest};
-use pagevec_node::{ConflictPolicy, ImportStatus, IndexerConfig, Node, NodeConfig, Role};
+use pagevec_index::{Metric, SchemaUpdate, SearchRequest, Value, WriteRequest};
+use pagevec_node::{
+    ConflictPolicy, ImportStatus, IndexerConfig, Node, NodeConfig, ReadQuota, ReadResult, Role,
+};
 use pagevec_storage::{CpuCosts, Environment, ProcessState, Store};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::client::Client;
 use crate::outcomes::{Outcome, Outcomes};
 use crate::store_link::{Bucket, StoreLink};
 use crate::workload::{DIMENSION, Traffic, generate_query, generate_rows};
@@ -46,6 +49,14 @@ pub struct Fleet {
 
 pub fn format_address(index: usize) -> String {
     format!("node-{index}:1")
+}
+
+fn check_hit_counts(results: &[ReadResult]) {
+    for result in results {
+        if let ReadResult::Hits(hits) = result {
+            assert_eq!(hits.len(), 10);
+        }
+    }
 }
 
 async fn wait_until(condition: impl AsyncFn() -> bool) {
@@ -150,6 +161,20 @@ impl Fleet {
         self.kill_node(INDEXER_INDEX);
     }
 
+    /// Adds the attribute `name` to the schema and to one new row.
+    pub async fn add_attribute(&self, name: &str) {
+        let id = self.row_count.fetch_add(1, Ordering::Relaxed);
+        let mut upserts = generate_rows(id..id + 1, DIMENSION);
+        upserts.attributes[0].insert(name, Value::Uint(id));
+        let request = WriteRequest { upserts, ..WriteRequest::default() };
+        self.draw_machine().node.write(NAME, request).await.unwrap();
+    }
+
+    pub async fn create_snapshot(&self, snapshot_name: &str) {
+        let node = self.draw_machine().node;
+        node.get_retention_service().create_snapshot(NAME, snapshot_name, None).await.unwrap();
+    }
+
     pub async fn find_committer(&self) -> usize {
         let committer = self.draw_machine().node.describe_namespace(NAME).await.unwrap().committer_address;
         *self.machines.lock().keys().find(|&&index| *format_address(index) == *committer).unwrap()
@@ -177,20 +202,35 @@ impl Fleet {
 
     /// Sends one query. The result is `None` if its own coordinator ends first.
     pub fn send_query(&self, vector_seed: u64, second: u64) -> BoxFuture<'static, Option<Outcome>> {
+        self.send_client_query(Client::DEFAULT, vector_seed, second)
+    }
+
+    fn send_client_query(
+        &self,
+        client: Client,
+        vector_seed: u64,
+        second: u64,
+    ) -> BoxFuture<'static, Option<Outcome>> {
         let Machine { node, environment } = self.draw_machine();
         let vector = generate_query(self.traffic, &Environment::simulated(vector_seed));
         let (sent_at, (sender, receiver)) = (Instant::now(), oneshot::channel());
         tokio::spawn(environment.bind_task(async move {
-            let search = async {
-                let _permit = node.admit_query()?;
-                node.query(NAME, SearchRequest { vector, ..SearchRequest::default() }).await
+            let requests = (client.create_requests)(SearchRequest { vector, ..SearchRequest::default() });
+            let query = async {
+                match client.snapshot_name {
+                    None => node.read_batch(NAME, &requests, &ReadQuota::default()).await,
+                    Some(name) => {
+                        node.read_snapshot(NAME, &node.open_snapshot(NAME, name).await?, &requests).await
+                    }
+                }
             };
-            let result = search.await.map(|outcome| outcome.hits.len());
+            let result = query.await;
             sender.send((result, sent_at.elapsed().as_millis()))
         }));
         Box::pin(async move {
             let (result, latency_ms) = receiver.await.ok()?;
-            let error_code = result.map(|hit_count| assert_eq!(hit_count, 10)).err().map(|error| error.code);
+            let error_code =
+                result.map(|outcome| check_hit_counts(&outcome.results)).err().map(|error| error.code);
             Some(Outcome { second, latency_ms, error_code, vector_seed })
         })
     }
@@ -198,6 +238,16 @@ impl Fleet {
     /// Sends `rate` queries per second at random times, and returns after the last one. The result waits for the
     /// responses.
     pub async fn send_queries(&self, rate: usize, seconds: u64) -> BoxFuture<'static, Outcomes> {
+        self.send_client_queries(Client::DEFAULT, rate, seconds).await
+    }
+
+    /// Like [`Self::send_queries`], with the requests of `client`.
+    pub async fn send_client_queries(
+        &self,
+        client: Client,
+        rate: usize,
+        seconds: u64,
+    ) -> BoxFuture<'static, Outcomes> {
         let (start, mut queries) = (Instant::now(), Vec::new());
         let (mut offset, mut write_offset) = (Duration::ZERO, Duration::ZERO);
         while offset.as_secs() < seconds {
@@ -206,7 +256,7 @@ impl Fleet {
                 self.send_write();
                 write_offset += WRITE_INTERVAL;
             }
-            queries.push(self.send_query(self.random.draw_u64(), offset.as_secs()));
+            queries.push(self.send_client_query(client, self.random.draw_u64(), offset.as_secs()));
             offset += Duration::from_secs_f64(-(1.0 - self.random.draw_fraction()).ln() / rate as f64);
         }
         join_all(queries).map(|outcomes| Outcomes(outcomes.into_iter().flatten().collect())).boxed()

@@ -1,5 +1,6 @@
 //! The latencies and the refusals of whole fleets under overload and faults, in simulated time.
 
+mod client;
 mod fleet;
 mod forwarded_writes;
 mod full_logs;
@@ -7,6 +8,7 @@ mod large_filters;
 mod lost_nodes;
 mod outcomes;
 mod overload;
+mod query_forms;
 mod slow_link;
 mod store_link;
 #[path = "../placement/workload.rs"]

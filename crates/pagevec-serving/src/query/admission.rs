@@ -15,8 +15,8 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use self::latency_trend::{LatencyTrend, MAX_QUEUED_LATENCY};
+use crate::query_waits::{get_query_waits, track_query};
 use crate::run_queue::RunQueueMonitor;
-use crate::search_waits::{get_search_waits, track_search};
 
 /// The limit falls to the number of queries that the node finishes in this time. By Little's law, that is then their
 /// mean latency, wherever they queue.
@@ -69,14 +69,73 @@ struct State {
     arrival_count: u32,
 }
 
-/// The right to run one query. It is taken before the request is parsed, so that a refusal is cheap.
-pub struct QueryPermit(Arc<Admission>);
+/// The right to run one request. It is taken before the request is parsed, so that a refusal is cheap.
+pub struct QueryPermit {
+    admission: Arc<Admission>,
+    query_count: usize,
+}
+
+impl QueryPermit {
+    /// Counts the request as `query_count` queries. It needs room for only one, because it would otherwise starve under a
+    /// limit. The others then delay further admissions.
+    pub(super) fn grow_to(&mut self, query_count: usize) -> Result<()> {
+        if query_count > self.query_count {
+            let mut state = self.admission.state.lock();
+            let other_count = state.running_count - self.query_count;
+            self.admission.check_limit(&mut state, other_count)?;
+            state.running_count = other_count + query_count;
+            self.query_count = query_count;
+        }
+        Ok(())
+    }
+
+    /// Runs `query` and records its latency. Cancelling old queries empties a queue that formed before the limit fell.
+    pub(crate) async fn run_query<T>(&self, query: impl Future<Output = Result<T>> + Unpin) -> Result<T> {
+        track_query(async {
+            let result = tokio::select! {
+                biased;
+                result = query => result,
+                error = self.wait_for_shedding() => Err(error),
+            };
+            let waits = get_query_waits();
+            let latency = waits.compute_latency();
+            let has_failed = result.is_err() && (latency >= SHEDDING_AGE || waits.is_sheddable);
+            // Queries without reads would hide a queue of reads.
+            if has_failed || result.is_ok() && waits.longest_read_round.is_some() {
+                let mut state = self.admission.state.lock();
+                if has_failed {
+                    // Otherwise the quick refusals of overloaded replicas would raise the limit.
+                    state.finished_count -= self.query_count as f64;
+                }
+                state.record_search(latency, waits.longest_read_round.unwrap_or_default(), has_failed);
+            }
+            result
+        })
+        .await
+    }
+
+    async fn wait_for_shedding(&self) -> Error {
+        sleep(SHEDDING_AGE).await;
+        let cause = loop {
+            let waits = get_query_waits();
+            if waits.compute_latency() >= SHEDDING_AGE {
+                if waits.is_sheddable {
+                    break "needs a replica that is overloaded, or that is loading the segments of lost nodes";
+                } else if self.admission.state.lock().should_shed(self.query_count) {
+                    break "runs on an overloaded node";
+                }
+            }
+            sleep(SHEDDING_CHECK_INTERVAL).await;
+        };
+        Error::new(ErrorCode::Overloaded, format!("the query has taken over {SHEDDING_AGE:?}, and {cause}"))
+    }
+}
 
 impl Drop for QueryPermit {
     fn drop(&mut self) {
-        let mut state = self.0.state.lock();
-        state.running_count -= 1;
-        state.finished_count += 1.0;
+        let mut state = self.admission.state.lock();
+        state.running_count -= self.query_count;
+        state.finished_count += self.query_count as f64;
     }
 }
 
@@ -110,34 +169,22 @@ impl Admission {
             >= state.min_limit.max(MIN_QUEUED_QUERY_COUNT.min(state.limit as usize))
             && (has_run_queue || has_backlog() || cluster.get_local_member().state < MemberState::Active);
         state.update_limit(has_local_queue, now);
+        let running_count = state.running_count;
+        self.check_limit(&mut state, running_count)?;
+        state.running_count += 1;
+        Ok(QueryPermit { admission: self.clone(), query_count: 1 })
+    }
+
+    /// Fails unless a further query can run beside `other_count` ones.
+    fn check_limit(&self, state: &mut State, other_count: usize) -> Result<()> {
         let limit = self.max_limit.min(state.limit as usize);
         self.limit_gauge.set(limit as f64);
-        if state.running_count >= limit {
-            state.record_evidence(now);
+        if other_count >= limit {
+            state.record_evidence(Instant::now());
             let message = format!("the node is running its current limit of {limit} queries");
             return Err(Error::new(ErrorCode::Overloaded, message));
         }
-        state.running_count += 1;
-        Ok(QueryPermit(self.clone()))
-    }
-
-    /// Runs `search` and records its latency. Cancelling old searches empties a queue that formed before the limit fell.
-    pub async fn run_search<T>(&self, search: impl Future<Output = Result<T>> + Unpin) -> Result<T> {
-        let start = Instant::now();
-        track_search(async {
-            let result = tokio::select! {
-                biased;
-                result = search => result,
-                error = self.wait_for_shedding() => Err(error),
-            };
-            let latency = start.elapsed();
-            let has_failed = result.is_err() && (latency >= SHEDDING_AGE || get_search_waits().is_sheddable);
-            if result.is_ok() || has_failed {
-                self.state.lock().record_search(latency, get_search_waits().longest_read_round, has_failed);
-            }
-            result
-        })
-        .await
+        Ok(())
     }
 
     /// Records that a read has timed out. After slow reads that is evidence, seconds before its search fails.
@@ -146,19 +193,6 @@ impl Admission {
         if state.latency_trend.has_slow_reads() {
             state.record_read_queue(now, now);
         }
-    }
-
-    async fn wait_for_shedding(&self) -> Error {
-        sleep(SHEDDING_AGE).await;
-        let cause = loop {
-            if get_search_waits().is_sheddable {
-                break "needs a replica that is overloaded, or that is loading the segments of lost nodes";
-            } else if self.state.lock().should_shed() {
-                break "runs on an overloaded node";
-            }
-            sleep(SHEDDING_CHECK_INTERVAL).await;
-        };
-        Error::new(ErrorCode::Overloaded, format!("the query has taken over {SHEDDING_AGE:?}, and {cause}"))
     }
 }
 
@@ -186,14 +220,14 @@ impl State {
         self.slow_since = Some(slow_since);
     }
 
-    /// Up to `min_limit` queries are spared, so that some finish even if all are slow.
-    fn should_shed(&self) -> bool {
-        self.limit.is_finite() && self.has_evidence(Instant::now()) && self.running_count > self.min_limit
+    /// A request of `query_count` queries is spared beside fewer than `min_limit` others, so that some finish even if all are slow.
+    fn should_shed(&self, query_count: usize) -> bool {
+        self.limit.is_finite()
+            && self.has_evidence(Instant::now())
+            && self.running_count - query_count >= self.min_limit
     }
 
     fn record_search(&mut self, latency: Duration, read_latency: Duration, has_failed: bool) {
-        // Otherwise the quick refusals of overloaded replicas would raise the limit.
-        self.finished_count -= f64::from(has_failed);
         let now = Instant::now();
         if let Some((interval, is_evidence)) =
             self.latency_trend.record_search(latency, read_latency, has_failed)

@@ -21,7 +21,7 @@ use super::read_memo::ReadMemo;
 use super::shared_round::RoundTicket;
 use super::stages::{Stage, enter_stage};
 use crate::artifacts::Artifacts;
-use crate::search_waits::time_read_round;
+use crate::query_waits::time_read_round;
 use crate::segments::{RunSet, SegmentClient};
 
 /// A larger round would take all of the store client's in-flight bytes, and other queries would queue behind it.
@@ -141,6 +141,12 @@ impl ReadSet {
             self.artifacts.store.check_read_admission(object_keys)?;
         }
         let _stage = enter_stage(Stage::Read);
+        // The reads hold the timer, because they outlast a query that is repeated on a newer version.
+        let round_timer = (!keys.is_empty()).then(|| Arc::new(time_read_round()));
+        let decode = move |key: &K, bytes| {
+            drop(round_timer);
+            decode(key, bytes)
+        };
         let ticket = self.ticket.lock().take().filter(|_| keys.len() <= MAX_CONCURRENT_READ_COUNT);
         let create_read = |key: &K| {
             let (extent, key) = (get_extent(key), key.clone());
@@ -195,6 +201,10 @@ impl<'a> Backend<'a> {
         let candidate_charge = CandidateCharge::new(reads.quota.clone()).into();
         Self { segments, run_set, reads, candidate_charge }
     }
+
+    pub(super) fn has_large_candidate_set(&mut self) -> bool {
+        self.candidate_charge.get_mut().is_large()
+    }
 }
 
 impl SearchBackend for Backend<'_> {
@@ -219,15 +229,12 @@ impl SearchBackend for Backend<'_> {
     }
 
     async fn read_scored(&self, reads: Vec<RangeRead>, scorer: Arc<RangeScorer>) -> Result<Vec<ScoredRange>> {
-        // The reads hold the timer, because they outlast a search that is repeated on a newer version.
-        let round_timer = Arc::new(time_read_round());
         let (scored_reads, quota) = match scorer.is_transient {
             true => Default::default(),
             false => (self.reads.open_scored_reads(&scorer), self.reads.quota.clone()),
         };
         let is_costly = scorer.is_costly();
         let score = move |read: &RangeRead, bytes: Bytes| {
-            drop(round_timer);
             let range = scorer.score_range(read, &bytes)?;
             quota.charge_bytes(
                 range.iter().map(|record| size_of_val(&**record) + record.hit.get_memory_bytes()).sum(),

@@ -1,27 +1,28 @@
 //! The coordinator: answers each read from one confirmed version.
 
 mod admission;
-mod attribute_select;
+mod attribute_scan;
 mod backend;
-mod batch;
 mod deadline;
-mod group_search;
+mod executor;
+mod forms;
 mod quota;
 mod read_memo;
-mod search;
 mod select;
 mod service;
 mod shared_round;
-mod snapshot_reader;
+mod snapshot;
 mod speculation;
 mod stages;
+mod version_reader;
 
 pub use self::admission::{Admission, QueryPermit};
 pub use self::backend::{Backend, ReadSet};
 pub(crate) use self::deadline::compute_deadline;
+pub use self::executor::{ReadBatch, ReadVersion};
 pub use self::quota::ReadQuota;
 pub use self::select::read_matches;
 pub use self::service::QueryService;
-pub use self::snapshot_reader::SnapshotReader;
+pub use self::snapshot::OpenSnapshot;
 pub(crate) use self::stages::enter_stage;
 pub use self::stages::{Stage, StageDurations, get_stage_durations, measure_stages};

@@ -90,6 +90,11 @@ impl CandidateCharge {
         Self { quota, byte_count: 0, large_search_guard: None }
     }
 
+    /// Returns whether it excludes the request's other large searches.
+    pub fn is_large(&self) -> bool {
+        self.large_search_guard.is_some()
+    }
+
     /// Raises the charge to `byte_count` bytes. Calls `before_lock` before it excludes the request's other large searches.
     pub async fn grow_to(&mut self, byte_count: usize, before_lock: impl FnOnce()) -> Result<()> {
         let Some(account) = self.quota.0.as_ref().filter(|_| byte_count > self.byte_count) else {

@@ -1,4 +1,4 @@
-//! Reads without a query vector: lookups and counts.
+//! Finds the rows of a version that match a filter, and reads their records.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,12 +12,11 @@ use pagevec_index::{
 use rustc_hash::FxHashMap;
 
 use super::backend::ReadSet;
-use super::service::{QueryService, collect_statistics};
+use super::service::QueryService;
 use super::shared_round::merge_extents;
 use super::stages::{Stage, enter_stage};
 use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
-use crate::request::{FoundRow, LookupOutcome, LookupRequest};
 use crate::segments::RunState;
 use crate::versions::LoadedVersion;
 
@@ -27,55 +26,18 @@ const FIRST_ROUND_LIMIT_DIVISOR: usize = 1024;
 const MATCH_COPY_COUNT: usize = 3;
 
 impl QueryService {
-    /// Returns the first matching rows of exactly the version `snapshot`.
-    pub async fn lookup_rows(
-        &self,
-        namespace: &Namespace,
-        snapshot: &LoadedVersion,
-        request: &LookupRequest,
-        reads: &ReadSet,
-    ) -> Result<LookupOutcome> {
-        let matches = if request.sort_keys.is_empty() && request.group_limit.is_none() {
-            let mode = SelectMode::FirstById { limit: request.limit, descending: request.descending };
-            self.select_rows(namespace, snapshot, request.filter.clone(), mode).await?.matches
-        } else {
-            self.select_ordered_rows(namespace, snapshot, request, reads).await?
-        };
-        let needs_records = (request.include_vector || request.include_attributes) && !matches.is_empty();
-        let rows = if needs_records {
-            let mut batch = read_matches(reads, &matches, snapshot.get_schema().dimension).await?;
-            snapshot.log.get_patches().patch_rows(&mut batch);
-            let attributes = std::mem::take(&mut batch.attributes);
-            let rows = matches.into_iter().zip(attributes).enumerate().map(|(index, (found, attributes))| {
-                FoundRow {
-                    id: found.id,
-                    vector: request.include_vector.then(|| batch.get_vector(index).to_vec()),
-                    attributes: request.include_attributes.then_some(attributes),
-                }
-            });
-            rows.collect()
-        } else {
-            matches
-                .into_iter()
-                .map(|found| FoundRow { id: found.id, vector: None, attributes: None })
-                .collect()
-        };
-        let statistics = collect_statistics(snapshot, reads, needs_records.into(), 0);
-        Ok(LookupOutcome { version: snapshot.head.version, rows, statistics })
-    }
-
-    /// Evaluates `filter` on the live rows of `snapshot`: on the runs' owners, and locally on the log.
+    /// Evaluates `filter` on the live rows of `version`: on the runs' owners, and locally on the log.
     pub async fn select_rows(
         &self,
         namespace: &Namespace,
-        snapshot: &LoadedVersion,
+        version: &LoadedVersion,
         mut filter: Option<Filter>,
         mode: SelectMode,
     ) -> Result<SelectReply> {
         if let Some(filter) = &mut filter {
-            snapshot.get_schema().conform_filter(filter)?;
+            version.get_schema().conform_filter(filter)?;
         }
-        self.select_conformed_rows(namespace, snapshot, filter, mode).await
+        self.select_conformed_rows(namespace, version, filter, mode).await
     }
 
     /// Counts the rows that match the conformed `filter`, and returns the ids of any `limit` of them, or none if the count
@@ -87,18 +49,18 @@ impl QueryService {
     pub(crate) async fn select_any_rows(
         &self,
         namespace: &Namespace,
-        snapshot: &LoadedVersion,
+        version: &LoadedVersion,
         filter: Filter,
         limit: usize,
         max_count: u64,
         allows_digests: bool,
     ) -> Result<SelectReply> {
-        let runs = snapshot.index.run_set.get_runs();
+        let runs = version.index.run_set.get_runs();
         let select_in_runs = |run_count, limit, uses_digests| {
             let mode = SelectMode::Ids { limit, uses_digests };
             self.select_in_log_and_runs(
                 namespace,
-                snapshot,
+                version,
                 0..run_count,
                 SelectQuery { filter: Some(filter.clone()), mode },
             )
@@ -132,28 +94,28 @@ impl QueryService {
     pub(crate) async fn select_conformed_rows(
         &self,
         namespace: &Namespace,
-        snapshot: &LoadedVersion,
+        version: &LoadedVersion,
         filter: Option<Filter>,
         mode: SelectMode,
     ) -> Result<SelectReply> {
-        let run_indexes = 0..snapshot.index.run_set.get_runs().len();
-        self.select_in_log_and_runs(namespace, snapshot, run_indexes, SelectQuery { filter, mode }).await
+        let run_indexes = 0..version.index.run_set.get_runs().len();
+        self.select_in_log_and_runs(namespace, version, run_indexes, SelectQuery { filter, mode }).await
     }
 
     /// The log counts as part of the first run, so consecutive `run_indexes` cover each row once.
     pub(super) async fn select_in_log_and_runs(
         &self,
         namespace: &Namespace,
-        snapshot: &LoadedVersion,
+        version: &LoadedVersion,
         run_indexes: Range<usize>,
         mut log_query: SelectQuery,
     ) -> Result<SelectReply> {
         let _stage = enter_stage(Stage::Search);
         let mode = log_query.mode.clone();
         if let Some(filter) =
-            log_query.filter.take_if(|filter| snapshot.log.get_patches().affects_filter(filter))
+            log_query.filter.take_if(|filter| version.log.get_patches().affects_filter(filter))
         {
-            let (patches, is_costly) = (snapshot.log.get_patches().clone(), filter.is_costly());
+            let (patches, is_costly) = (version.log.get_patches().clone(), filter.is_costly());
             let rewrite = move || patches.rewrite_filter(filter);
             log_query.filter =
                 Some(if is_costly { self.environment.compute_heavy(rewrite).await } else { rewrite() }?);
@@ -163,7 +125,7 @@ impl QueryService {
             run_indexes.start == 0
                 && log_query.get_positions().is_none_or(|positions| positions.contains_key(&id))
         };
-        let entries = Vec::from_iter(snapshot.log.get_entries().iter().filter(is_selected));
+        let entries = Vec::from_iter(version.log.get_entries().iter().filter(is_selected));
         let log_segments = try_join_all(entries.into_iter().map(|entry| async {
             let segment = entry.index.get_segment().clone();
             let mut data = self
@@ -182,7 +144,7 @@ impl QueryService {
             Ok::<_, Error>(data)
         }))
         .await?;
-        let log = snapshot.log.clone();
+        let log = version.log.clone();
         let (log_reply, (filter, log_mask)) = self
             .environment
             .compute(move || {
@@ -201,7 +163,7 @@ impl QueryService {
             })
             .await;
         let _stage = enter_stage(Stage::Subquery);
-        let (run_set, run_query) = (&snapshot.index.run_set, SelectQuery { filter, mode: mode.clone() });
+        let (run_set, run_query) = (&version.index.run_set, SelectQuery { filter, mode: mode.clone() });
         let run_reply =
             self.segment_client.select_with_mask(run_set, run_indexes, run_query, log_mask).await?;
         Ok(SelectReply::merge(vec![run_reply, log_reply?], &mode))

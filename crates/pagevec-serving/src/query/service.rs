@@ -1,4 +1,4 @@
-//! Admission, the timeout and the restarts that all kinds of reads share.
+//! The timeout and the restarts, which client reads share with the node's own.
 
 use std::future::ready;
 use std::pin::pin;
@@ -15,10 +15,9 @@ use super::backend::ReadSet;
 use super::deadline::{compute_deadline, set_query_deadline};
 use crate::indexer_notifier::IndexerNotifier;
 use crate::memory_pool::MemoryPool;
-use crate::namespace::{Namespace, NamespaceRegistry};
+use crate::namespace::NamespaceRegistry;
 use crate::request::QueryStatistics;
 use crate::segments::SegmentClient;
-use crate::state::check_readable_namespace;
 use crate::versions::{LoadedVersion, VersionCache};
 
 /// The times that a query starts again because an object of its version was collected.
@@ -52,16 +51,6 @@ impl QueryService {
             self.admission.record_read_timeout();
         }
         self.admission.admit_query(&self.cluster)
-    }
-
-    /// Returns the current version, unless [`check_readable_namespace`] fails for it.
-    pub(super) async fn confirm_readable_version(
-        &self,
-        namespace: &Arc<Namespace>,
-    ) -> Result<Arc<LoadedVersion>> {
-        let snapshot = self.version_cache.confirm_version(namespace).await?;
-        check_readable_namespace(&namespace.name, &snapshot.head)?;
-        Ok(snapshot)
     }
 
     /// Runs a read within the query timeout. It starts again on the current version if it meets corrupt
@@ -125,7 +114,7 @@ impl QueryService {
 }
 
 pub fn collect_statistics(
-    snapshot: &LoadedVersion,
+    version: &LoadedVersion,
     reads: &ReadSet,
     read_rounds: u32,
     scanned_code_count: u64,
@@ -136,7 +125,7 @@ pub fn collect_statistics(
         store_read_bytes,
         read_rounds,
         scanned_code_count,
-        unindexed_row_count: snapshot.log.get_live_row_count(),
-        approximate_row_count: snapshot.get_approximate_row_count(),
+        unindexed_row_count: version.log.get_live_row_count(),
+        approximate_row_count: version.get_approximate_row_count(),
     }
 }

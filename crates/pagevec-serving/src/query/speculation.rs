@@ -8,38 +8,7 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use pagevec_error::Result;
 
-use super::quota::ReadQuota;
-use super::service::QueryService;
-use crate::namespace::Namespace;
 use crate::versions::LoadedVersion;
-
-impl QueryService {
-    /// Like [`Self::run_read`], and passes `attempt` the version that the node holds. An attempt that has exceeded `quota`
-    /// with the records of two versions is repeated without the older one.
-    pub(super) async fn run_speculative_read<T, F: Future<Output = Result<T>>>(
-        &self,
-        namespace: &Namespace,
-        quota: &ReadQuota,
-        attempt: impl Fn(Option<Arc<LoadedVersion>>) -> F,
-    ) -> Result<T> {
-        let read = || async {
-            let mut known = self.version_cache.get_loaded_version(namespace);
-            loop {
-                quota.release_charges();
-                let known_head = known.as_ref().map(|known| known.head.clone());
-                let result = attempt(known.take()).await;
-                if result.is_ok()
-                    || !quota.is_exceeded()
-                    || known_head.is_none_or(|head| head.has_same_content(&namespace.get_newest_head()))
-                {
-                    return result;
-                }
-            }
-        };
-        // Each attempt confirms its version.
-        self.run_retained_read(read, || ready(Ok(true))).await
-    }
-}
 
 /// Awaits `read`, and calls `poll_abandoned_rounds` after each poll of it.
 pub async fn drive_abandoned_rounds<T>(

@@ -33,7 +33,7 @@ use super::subquery::{
 };
 use super::traffic::{CODES_PER_TASK, TrafficSampler};
 use crate::memory_pool::MemoryClass;
-use crate::search_waits::mark_search_sheddable;
+use crate::query_waits::{mark_query_sheddable, time_long_scan};
 
 const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const LONG_CALL_TIMEOUT: Duration = Duration::from_secs(600);
@@ -209,6 +209,7 @@ impl SegmentClient {
         operation: Arc<O>,
         tasks: Vec<(SegmentAddress, O::Task)>,
     ) -> Result<Vec<O::Output>> {
+        let _timer = operation.is_long().then(time_long_scan);
         for _ in 1..MAX_FAILED_NODE_COUNT {
             let members = self.cluster.get_members();
             match self.scatter_once(run_set, operation.clone(), &tasks).await {
@@ -325,7 +326,7 @@ impl<O: SegmentOperation> Scatter<'_, O> {
                 repeat_elsewhere(false).await
             }
             Err(error) if error.code == ErrorCode::Overloaded => {
-                mark_search_sheddable();
+                mark_query_sheddable();
                 repeat_elsewhere(true).await.or(Err(error))
             }
             // The other replicas may reach the store, or need no page.
@@ -450,7 +451,7 @@ impl<O: SegmentOperation> Scatter<'_, O> {
             && !self.operation.is_heavy()
             && locator.has_lost_replicas_within(RELOAD_DURATION)
         {
-            mark_search_sheddable();
+            mark_query_sheddable();
         }
         let timeout = if self.operation.is_long() { LONG_CALL_TIMEOUT } else { SHORT_CALL_TIMEOUT };
         let response_timeout =

@@ -411,9 +411,9 @@ async fn snapshot_accepts_a_full_list_that_hundreds_of_patched_conditions_leave_
     let count = ReadRequest::Count(Some(Filter::Or((0..300).map(create_pair).chain([list]).collect())));
     let node = &archive.nodes[0];
     node.get_retention_service().create_snapshot(NAME, "hold", None).await.unwrap();
-    let reader = node.open_snapshot(NAME, "hold").await.unwrap();
+    let snapshot = node.open_snapshot(NAME, "hold").await.unwrap();
     let requests = [count];
-    let outcome = reader.read_batch(&requests, &ReadQuota::default()).await.unwrap();
+    let outcome = node.read_snapshot(NAME, &snapshot, &requests).await.unwrap();
     assert_eq!(outcome.results, archive.read_checked(&requests).await.results);
 }
 

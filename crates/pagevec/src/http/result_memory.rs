@@ -1,6 +1,6 @@
 //! Charges queries to the memory pool: an estimate before they start, then what they read and decode.
 
-use pagevec_node::{MemoryClass, MemoryReservation, QueryPermit, ReadQuota};
+use pagevec_node::{BatchOutcome, MemoryClass, MemoryReservation, QueryPermit, ReadBatch, ReadQuota};
 
 use super::{Api, ApiError};
 
@@ -59,18 +59,19 @@ impl QueryResources {
         Ok(Self { permit: api.node.admit_query()?, reservation, body_reservation: self.body_reservation })
     }
 
-    /// Runs `execute` with a quota that grows the reservation, and returns that quota with the result.
+    /// Answers `batch` with a quota that grows the reservation, and returns that quota with the result.
     ///
     /// If the pool refuses, the query frees its memory, waits for twice the refused size and restarts. Thus no holder
     /// waits, and the restarts end at the latest when the reservation has its maximum size.
-    pub async fn run_query<T, F: Future<Output = Result<T, ApiError>>>(
+    pub async fn execute_batch(
         mut self,
         api: &Api,
-        execute: impl Fn(ReadQuota) -> F,
-    ) -> Result<(T, ReadQuota), ApiError> {
+        namespace: &str,
+        batch: ReadBatch<'_>,
+    ) -> Result<(BatchOutcome, ReadQuota), ApiError> {
         loop {
             let quota = ReadQuota::new(self.reservation.split_off(usize::MAX));
-            let error = match execute(quota.clone()).await {
+            let error = match api.node.execute_batch(namespace, batch, &mut self.permit, &quota).await {
                 Ok(output) => return Ok((output, quota)),
                 Err(error) => error,
             };

@@ -12,7 +12,7 @@ use tokio::sync::Semaphore;
 use tokio::time::sleep_until;
 
 use super::*;
-use crate::search_waits::time_read_round;
+use crate::query_waits::{mark_query_sheddable, time_long_scan, time_read_round};
 
 /// The queue serves 1,000 queries per second.
 const SERVER_COUNT: usize = 10;
@@ -110,7 +110,7 @@ impl Model {
 
     async fn run_query(self: Arc<Self>) -> Result<()> {
         let (cluster, admission) = self.draw_coordinator();
-        let _permit = admission.admit_query(cluster)?;
+        let permit = admission.admit_query(cluster)?;
         let search = async {
             let draw_latency = |latency_ms: &Mutex<Range<u64>>| {
                 let Range { start, end } = *latency_ms.lock();
@@ -124,7 +124,7 @@ impl Model {
             sleep((0..READ_COUNT).map(|_| draw_latency(&self.unqueued_latency_ms)).max().unwrap()).await;
             Ok(())
         };
-        admission.run_search(search.boxed()).await
+        permit.run_query(search.boxed()).await
     }
 
     async fn offer_load(self: &Arc<Self>, rate: u32, seconds: u32) -> BoxFuture<'static, Latencies> {
@@ -174,8 +174,8 @@ async fn many_nodes_keep_half_of_their_throughput_on_a_saturated_link() {
             };
             let query = async move {
                 let (cluster, admission) = model.draw_coordinator();
-                let _permit = admission.admit_query(cluster)?;
-                admission.run_search(search.boxed()).await
+                let permit = admission.admit_query(cluster)?;
+                permit.run_query(search.boxed()).await
             };
             query.boxed()
         };
@@ -274,5 +274,38 @@ async fn a_limit_without_refusals_is_lifted_only_if_it_is_mostly_unused() {
         (state.limit, state.running_count, state.last_evidence) = (100.0, running_count, Some(start));
         (1..=20).for_each(|step| state.update_limit(false, start + RELEASE_DELAY * step / 10));
         assert_eq!(state.limit.is_infinite(), is_lifted, "{running_count} queries");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn multi_query_counts_as_all_of_its_queries() {
+    let cluster = start_clusters(1).await.remove(0);
+    let admission = Admission::new(20);
+    let mut permits = Vec::from_iter((0..3).map(|_| admission.admit_query(&cluster).unwrap()));
+    permits[0].grow_to(16).unwrap();
+    assert_eq!(Vec::from_iter((0..20).flat_map(|_| admission.admit_query(&cluster))).len(), 2);
+    permits[1].grow_to(16).unwrap();
+    assert_eq!(permits[2].grow_to(2).unwrap_err().code, ErrorCode::Overloaded);
+    assert!(admission.admit_query(&cluster).is_err());
+    drop(permits);
+    assert_eq!(Vec::from_iter((0..30).flat_map(|_| admission.admit_query(&cluster))).len(), 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_scan_defers_shedding_unless_reads_are_waiting() {
+    const SCAN_DURATION: Duration = Duration::from_secs(3);
+    let cluster = start_clusters(1).await.remove(0);
+    for (has_read_round, expected_age) in [(false, SCAN_DURATION + SHEDDING_AGE), (true, SHEDDING_AGE)] {
+        let query = async move {
+            mark_query_sheddable();
+            let _round = has_read_round.then(time_read_round);
+            let scan = time_long_scan();
+            sleep(SCAN_DURATION).await;
+            drop(scan);
+            std::future::pending::<Result<()>>().await
+        };
+        let start = Instant::now();
+        Admission::new(1).admit_query(&cluster).unwrap().run_query(query.boxed()).await.unwrap_err();
+        assert_eq!(start.elapsed(), expected_age);
     }
 }

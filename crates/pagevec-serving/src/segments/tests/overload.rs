@@ -6,7 +6,8 @@ use crate::query::Admission;
 async fn measure_search(node: &TestNode, seed: u64, start_delay: Duration) -> (Result<Vec<RowId>>, Duration) {
     sleep(start_delay).await;
     let start = Instant::now();
-    (Admission::new(1).run_search(Box::pin(node.search(seed, Strategy::LookAhead))).await, start.elapsed())
+    let permit = Admission::new(1).admit_query(&node.cluster).unwrap();
+    (permit.run_query(Box::pin(node.search(seed, Strategy::LookAhead))).await, start.elapsed())
 }
 
 #[tokio::test(start_paused = true)]
@@ -35,7 +36,7 @@ async fn a_stalled_replica_causes_no_refusal() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_search_waits_for_a_slow_reload_after_a_tenth_of_the_nodes_is_lost() {
+async fn no_query_waits_for_a_slow_reload_after_a_tenth_of_the_nodes_is_lost() {
     let fixture = Fixture::new(0.4, 2).await;
     let nodes = fixture.start_warm_nodes(20).await;
     let (expected, _) = nodes[0].run_searches().await;

@@ -171,6 +171,26 @@ fn first_answers_after_each_kind_of_write_equal_their_repetitions() {
     });
 }
 
+#[test]
+fn searches_repeat_no_scan_after_an_insert() {
+    run_with_index(false, async |simulation| {
+        for search_count in [1, 4] {
+            let searches = (0..search_count).map(|seed| create_search(seed, Strategy::LookAhead, None));
+            let requests = [searches.collect()];
+            let count_scans = async || {
+                let initial_count = simulation.get_event_count("approximate search");
+                delay_confirmation(simulation, CONFIRMATION_DELAY, send_requests(simulation, &requests))
+                    .await;
+                simulation.get_event_count("approximate search") - initial_count
+            };
+            assert!(count_scans().await >= search_count);
+            let insert = simulation.generate_upserts(SHAPE, [3000 + search_count]);
+            simulation.write(0, NAME, SHAPE, insert).await.unwrap();
+            assert_eq!(count_scans().await, count_scans().await);
+        }
+    });
+}
+
 /// A patch of a hit that was no candidate leaves the read plan unchanged.
 #[test]
 fn first_answers_after_a_patch_of_one_hit_equal_their_repetitions() {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pagevec_node::{Node, ReadQuota, ReadRequest};
+use pagevec_node::{Node, ReadRequest};
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::{sleep, timeout};
 
@@ -121,8 +121,8 @@ fn run_with_large_snapshots(scenario: impl AsyncFn(&Simulation) + Sync) {
 fn log_of_a_snapshot_evicts_no_replica() {
     run_with_large_snapshots(async |simulation| {
         let check_replicas = simulation.call_node(0, async |node| {
-            let reader = node.open_snapshot(NAME, "first").await?;
-            reader.read_batch(&[ReadRequest::Count(None)], &ReadQuota::default()).await?;
+            let snapshot = node.open_snapshot(NAME, "first").await?;
+            node.read_snapshot(NAME, &snapshot, &[ReadRequest::Count(None)]).await?;
             for health in node.collect_node_health().await {
                 assert_eq!(health.missing_segment_count, 0);
             }

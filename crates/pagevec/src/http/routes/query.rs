@@ -5,11 +5,11 @@ use std::time::Instant;
 
 use axum::extract::{Request, State};
 use axum::response::Response;
-use futures::FutureExt;
 use pagevec_index::limits::MAX_DIMENSION;
 use pagevec_index::{Filter, format_metric, round_top_k};
 use pagevec_node::{
-    BatchOutcome, MemoryReservation, QueryPermit, ReadQuota, ReadRequest, RecallSample, SnapshotReader,
+    BatchOutcome, MemoryReservation, OpenSnapshot, QueryPermit, ReadBatch, ReadRequest, ReadVersion,
+    RecallSample,
 };
 use serde::Serialize;
 
@@ -56,7 +56,7 @@ async fn answer_query(
         Some(snapshot_name) => Some(state.node.open_snapshot(namespace, snapshot_name).await?),
         None => None,
     };
-    let snapshot_schema = snapshot.as_ref().map(SnapshotReader::get_schema);
+    let snapshot_schema = snapshot.as_ref().map(OpenSnapshot::get_schema);
     let (mut row_count, mut dimension) = (0, snapshot_schema.map(|schema| schema.dimension));
     for request in &query.requests {
         match request {
@@ -100,8 +100,15 @@ async fn answer_query(
     }
 
     let execution_start_time = Instant::now();
-    let execute = |quota| execute_query(state, namespace, snapshot.as_ref(), &query, quota);
-    let (BatchOutcome { version, results, statistics }, quota) = resources.run_query(state, execute).await?;
+    let version = snapshot.as_ref().map_or(ReadVersion::Current, ReadVersion::Snapshot);
+    let batch = ReadBatch { requests: &query.requests, version };
+    let (BatchOutcome { version, results, statistics }, quota) =
+        resources.execute_batch(state, namespace, batch).await?;
+    // The node now holds the schema of the version that was read, or of a later one.
+    let head = state.node.get_cached_head(namespace)?;
+    if let Some(schema) = snapshot_schema.or(head.schema.as_ref()) {
+        query.formats.iter().try_for_each(|format| format.projection.check_names(schema))?;
+    }
     let results =
         results.into_iter().zip(query.formats).map(|(result, format)| QueryResult::new(result, format));
     let mut results = results.collect::<Result<Vec<_>, _>>()?;
@@ -113,25 +120,6 @@ async fn answer_query(
     let response =
         QueryResponse::new(result, version, statistics, execution_start_time.elapsed(), start_time.elapsed());
     Ok((response, reservation))
-}
-
-async fn execute_query(
-    state: &ApiState,
-    namespace: &str,
-    snapshot: Option<&SnapshotReader<'_>>,
-    query: &ParsedQuery,
-    quota: ReadQuota,
-) -> Result<BatchOutcome, ApiError> {
-    let outcome = match snapshot {
-        Some(snapshot) => snapshot.read_batch(&query.requests, &quota).boxed().await?,
-        None => state.node.read_batch(namespace, &query.requests, &quota).await?,
-    };
-    // The node now holds the schema of the version that was read, or of a later one.
-    let head = state.node.get_cached_head(namespace)?;
-    if let Some(schema) = snapshot.map(SnapshotReader::get_schema).or(head.schema.as_ref()) {
-        query.formats.iter().try_for_each(|format| format.projection.check_names(schema))?;
-    }
-    Ok(outcome)
 }
 
 #[derive(Serialize)]

@@ -4,14 +4,12 @@ use std::sync::Arc;
 
 use pagevec_error::Result;
 use pagevec_index::{
-    AttributeOutput, AttributeReply, AttributeSelect, Filter, ID_FIELD, InvalidInput, KeyedRow, Operator,
-    RowOrder, ScalarType, Schema, SelectMatch, SelectMode, SelectQuery,
+    AttributeOutput, AttributeReply, AttributeSelect, Filter, Operator, SelectMode, SelectQuery,
 };
 
 use super::backend::ReadSet;
 use super::service::QueryService;
 use crate::namespace::Namespace;
-use crate::request::{GroupCount, GroupCountRequest, GroupLimit, LookupRequest};
 use crate::versions::LoadedVersion;
 
 /// The replies of one stage take at most this fraction of the largest reservation, unless they are from one run.
@@ -21,90 +19,11 @@ const INITIAL_ENTRY_BYTES: usize = 256;
 /// An entry exists on its owner or in a message, and decoded.
 const ENTRY_COPY_COUNT: usize = 2;
 
-/// Returns the type of each attribute of `limit`.
-pub(super) fn get_group_types(schema: &Schema, limit: &GroupLimit) -> Result<Vec<ScalarType>, InvalidInput> {
-    limit.attributes.iter().map(|name| schema.get_column_type("limit.per", name, false)).collect()
-}
-
-impl QueryService {
-    /// Returns the rows of a `request` that has sort keys or a group limit.
-    pub(super) async fn select_ordered_rows(
-        &self,
-        namespace: &Namespace,
-        snapshot: &LoadedVersion,
-        request: &LookupRequest,
-        reads: &ReadSet,
-    ) -> Result<Vec<SelectMatch>> {
-        let (schema, mut attributes) = (snapshot.get_schema(), Vec::new());
-        for key in &request.sort_keys {
-            schema.get_column_type("rank_by", &key.attribute, false)?;
-            attributes.push(key.attribute.clone());
-        }
-        if let Some(group_limit) = &request.group_limit {
-            get_group_types(schema, group_limit)?;
-            attributes.extend_from_slice(&group_limit.attributes);
-        }
-        let create_select = |is_id_descending| AttributeSelect {
-            attributes: attributes.clone(),
-            output: AttributeOutput::FirstRows(RowOrder {
-                is_descending: request.sort_keys.iter().map(|key| key.is_descending).collect(),
-                is_id_descending,
-                limit: request.limit,
-                max_group_row_count: request.group_limit.as_ref().map(|limit| limit.max_row_count),
-            }),
-        };
-        let mut scan = AttributeScan::new(self, namespace, snapshot, request.filter.clone(), reads)?;
-        if schema.id_type == pagevec_index::IdType::Text && !request.sort_keys.is_empty() {
-            // This narrows the filter. Otherwise every segment would load the pages of its own first ids.
-            scan.select_entries(create_select(None)).await?;
-        }
-        let create_match = |KeyedRow { id, position, record, .. }| SelectMatch {
-            id: id.unwrap_or_else(|| panic!("an order that includes {ID_FIELD} returns it")),
-            run_id: record.artifact_id,
-            position,
-            record,
-        };
-        let reply = scan.select_entries(create_select(Some(request.descending))).await?;
-        Ok(reply.rows.into_iter().map(create_match).collect())
-    }
-
-    pub(super) async fn count_groups(
-        &self,
-        namespace: &Namespace,
-        snapshot: &LoadedVersion,
-        GroupCountRequest { filter, keys, limit }: &GroupCountRequest,
-        reads: &ReadSet,
-    ) -> Result<Vec<GroupCount>> {
-        if keys.is_empty() || keys.iter().filter(|key| key.is_per_element).count() > 1 {
-            return Err(InvalidInput::new(
-                "group_by needs at least one attribute, and at most one ForEachUnique",
-            )
-            .into());
-        }
-        let schema = snapshot.get_schema();
-        let types =
-            keys.iter().map(|key| schema.get_column_type("group_by", &key.attribute, key.is_per_element));
-        let types = types.collect::<Result<Vec<_>, _>>()?;
-        let select = AttributeSelect {
-            attributes: keys.iter().map(|key| key.attribute.clone()).collect(),
-            output: AttributeOutput::GroupCounts { limit: *limit },
-        };
-        let reply = AttributeScan::new(self, namespace, snapshot, filter.clone(), reads)?
-            .select_entries(select)
-            .await?;
-        let groups = reply.groups.into_iter().map(|(keys, row_count)| GroupCount {
-            values: keys.iter().zip(&types).map(|(key, &scalar_type)| key.to_scalar(scalar_type)).collect(),
-            row_count,
-        });
-        Ok(groups.collect())
-    }
-}
-
 /// The live rows of a version that match a filter.
-struct AttributeScan<'a> {
+pub(super) struct AttributeScan<'a> {
     service: &'a QueryService,
     namespace: &'a Namespace,
-    snapshot: &'a LoadedVersion,
+    version: &'a LoadedVersion,
     reads: &'a ReadSet,
     charged_bytes: usize,
     filter: Option<Filter>,
@@ -113,32 +32,32 @@ struct AttributeScan<'a> {
 }
 
 impl<'a> AttributeScan<'a> {
-    fn new(
+    pub fn new(
         service: &'a QueryService,
         namespace: &'a Namespace,
-        snapshot: &'a LoadedVersion,
+        version: &'a LoadedVersion,
         mut filter: Option<Filter>,
         reads: &'a ReadSet,
     ) -> Result<Self> {
         if let Some(filter) = &mut filter {
-            snapshot.get_schema().conform_filter(filter)?;
+            version.get_schema().conform_filter(filter)?;
         }
-        Ok(Self { service, namespace, snapshot, reads, charged_bytes: 0, filter, bound: None })
+        Ok(Self { service, namespace, version, reads, charged_bytes: 0, filter, bound: None })
     }
 
     /// Executes `select` on the current attributes. The columns lack the log's patches, so the patched rows are fetched
     /// whole, and the owners evaluate the others.
-    async fn select_entries(&mut self, select: AttributeSelect) -> Result<AttributeReply> {
-        let Self { service, namespace, snapshot, .. } = *self;
+    pub async fn select_entries(&mut self, select: AttributeSelect) -> Result<AttributeReply> {
+        let Self { service, namespace, version, .. } = *self;
         let select = Arc::new(select);
-        let (patches, runs) = (snapshot.log.get_patches(), snapshot.index.run_set.get_runs());
+        let (patches, runs) = (version.log.get_patches(), version.index.run_set.get_runs());
         let is_patched = patches.select_patched_rows(&select.attributes);
         let mut reply = AttributeReply::default();
         if is_patched.is_some() {
             let all_rows =
                 AttributeSelect { attributes: select.attributes.clone(), output: AttributeOutput::AllRows };
             let SelectQuery { filter, mode } = self.create_query(all_rows.into(), is_patched.clone());
-            let stored = service.select_conformed_rows(namespace, snapshot, filter, mode).await?.attributes;
+            let stored = service.select_conformed_rows(namespace, version, filter, mode).await?.attributes;
             self.charge_peak(stored.get_memory_bytes())?;
             service.environment.count_event_if(!stored.rows.is_empty(), "patched sort or group key");
             let (select, patches) = (select.clone(), patches.clone());
@@ -176,7 +95,7 @@ impl<'a> AttributeScan<'a> {
             let query = self.create_query(select.clone(), is_patched.clone().map(|filter| !filter));
             reply.append(
                 service
-                    .select_in_log_and_runs(namespace, snapshot, run_indexes.clone(), query)
+                    .select_in_log_and_runs(namespace, version, run_indexes.clone(), query)
                     .await?
                     .attributes,
             );
@@ -207,7 +126,7 @@ impl<'a> AttributeScan<'a> {
     fn find_bound(&self, select: &AttributeSelect, reply: &AttributeReply) -> Option<Filter> {
         let AttributeOutput::FirstRows(order) = &select.output else { return None };
         let (is_descending, name) = (*order.is_descending.first()?, &select.attributes[0]);
-        let scalar_type = self.snapshot.get_schema().attributes[name].attribute_type.scalar;
+        let scalar_type = self.version.get_schema().attributes[name].attribute_type.scalar;
         let value = reply.rows.get(order.limit.checked_sub(1)?)?.keys[0].to_scalar(scalar_type);
         let operator = match (is_descending, &value) {
             (true, Some(_)) => Operator::Gte,

@@ -18,10 +18,10 @@ use pagevec_index::{
 use rustc_hash::FxHashSet;
 
 use self::plan::Planner;
-use super::attribute_select::get_group_types;
-use super::batch::VersionReader;
-use super::search::conform_search;
-use super::shared_round::RoundTicket;
+use super::ReadOutput;
+use super::search::{conform_search, run_search};
+use crate::query::shared_round::RoundTicket;
+use crate::query::version_reader::VersionReader;
 use crate::request::GroupLimit;
 
 const MAX_CONCURRENT_GROUP_COUNT: usize = 128;
@@ -33,7 +33,7 @@ type GroupedHit = (Group, Arc<Hit>);
 
 /// A search for the `top_k` nearest rows inside or outside `groups`.
 #[derive(Clone, PartialEq, Eq, Hash)]
-pub(super) struct PartialSearch {
+pub struct PartialSearch {
     groups: BTreeSet<Group>,
     is_outside: bool,
     top_k: usize,
@@ -42,7 +42,7 @@ pub(super) struct PartialSearch {
 /// The hits of a [`PartialSearch`], and its work as an output without hits.
 type PartialOutput = (Vec<GroupedHit>, SearchOutput);
 
-pub(super) struct GroupSearch<'a> {
+struct GroupSearch<'a> {
     reader: VersionReader<'a>,
     request_index: usize,
     /// Conforms to the schema.
@@ -75,23 +75,28 @@ fn extend_answer(answer: &mut Vec<GroupedHit>, mut step_hits: Vec<GroupedHit>, m
     }
 }
 
-impl<'a> GroupSearch<'a> {
-    pub fn new(
-        reader: VersionReader<'a>,
+impl VersionReader<'_> {
+    pub(super) async fn execute_group_search(
+        self,
         request_index: usize,
         request: &SearchRequest,
-        limit: &'a GroupLimit,
-    ) -> Result<Self> {
-        let request = conform_search(reader.snapshot, request.clone())?;
-        let group_types = get_group_types(reader.snapshot.get_schema(), limit)?;
-        Ok(Self { reader, request_index, request, limit, group_types })
+        offset: usize,
+        limit: &GroupLimit,
+        ticket: Option<RoundTicket>,
+    ) -> Result<ReadOutput> {
+        let request = conform_search(self.version, request.clone())?;
+        let group_types = limit.get_types(self.version.get_schema())?;
+        let search = GroupSearch { reader: self, request_index, request, limit, group_types };
+        Ok(search.find_page(offset, ticket).await?.into())
     }
+}
 
+impl GroupSearch<'_> {
     /// Returns the rows from position `offset` to `top_k`.
     ///
     /// As in an ordinary search, each step fills the positions up to its width and does not depend on later steps. So
     /// pages are disjoint. Exact answers agree without common steps.
-    pub async fn find_page(self, offset: usize, ticket: Option<RoundTicket>) -> Result<SearchOutput> {
+    async fn find_page(self, offset: usize, ticket: Option<RoundTicket>) -> Result<SearchOutput> {
         let SearchRequest { top_k, strategy, .. } = self.request;
         let widths =
             if strategy == Strategy::Exhaustive { vec![top_k.max(1)] } else { list_step_widths(top_k) };
@@ -187,8 +192,11 @@ impl<'a> GroupSearch<'a> {
         ticket: Option<RoundTicket>,
     ) -> Result<PartialOutput> {
         let request = SearchRequest { include_attributes: true, ..self.request.clone() };
-        let search = self.create_search(request, &partial).await?;
-        let mut output = self.reader.run_search((self.request_index, Some(partial)), search, ticket).await?;
+        let mut search = self.create_search(request, &partial).await?;
+        let VersionReader { service, version, state, .. } = self.reader;
+        let reads = &state.open_search((self.request_index, Some(partial))).reads;
+        let _membership = reads.join_round(ticket);
+        let mut output = run_search(&mut search, version, &service.create_backend(version, reads)).await?;
         let add_group = |mut hit: Hit| {
             let values = self.limit.attributes.iter().map(|name| hit.attributes.as_ref()?.get(name));
             let group = values.map(ValueKey::from_value).collect();
@@ -206,7 +214,7 @@ impl<'a> GroupSearch<'a> {
         let filter =
             condition.into_iter().chain(request.filter).reduce(|left, right| Filter::And(vec![left, right]));
         let request = SearchRequest { filter, top_k: partial.top_k, ..request };
-        self.reader.service.create_conformed_search(self.reader.snapshot, request, 0).await
+        self.reader.service.create_conformed_search(self.reader.version, request, 0).await
     }
 
     /// Matches the rows of the sorted `groups`, among those with their common first `depth` values.

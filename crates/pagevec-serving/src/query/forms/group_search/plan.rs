@@ -11,7 +11,7 @@ use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
 
 use super::{Group, GroupSearch, PartialSearch};
-use crate::query::batch::VersionReader;
+use crate::query::version_reader::VersionReader;
 
 /// The largest width of one search or estimate.
 pub(super) const MAX_ROW_COUNT: usize = 20_000;
@@ -98,16 +98,16 @@ impl<'a> Planner<'a> {
 
     async fn estimate_rows(&mut self, top_k: usize) -> Result<Vec<(f32, Group)>> {
         let GroupSearch {
-            reader: VersionReader { service, namespace, snapshot, reads }, request, limit, ..
+            reader: VersionReader { service, namespace, version, state }, request, limit, ..
         } = self.search;
         let request = SearchRequest { strategy: Strategy::LookAhead, recall_target: None, ..request.clone() };
         let partial =
             PartialSearch { groups: self.large_groups.keys().cloned().collect(), is_outside: true, top_k };
         let (mut search, backend) = (
             self.search.create_search(request, &partial).await?,
-            service.create_backend(snapshot, &reads.lookups),
+            service.create_backend(version, &state.lookups),
         );
-        let estimates = search.estimate_nearest_rows(&snapshot.log, &backend).await?;
+        let estimates = search.estimate_nearest_rows(&version.log, &backend).await?;
         self.scanned_code_count += estimates.scanned_code_count;
         let mut positions = BTreeMap::<_, RoaringBitmap>::new();
         estimates
@@ -118,9 +118,9 @@ impl<'a> Planner<'a> {
             attributes: limit.attributes.clone(),
             output: AttributeOutput::RowsAt(positions),
         };
-        let _guard = reads.lookups.lock_stage().await;
+        let _guard = state.lookups.lock_stage().await;
         let reply = service
-            .select_conformed_rows(namespace, snapshot, None, SelectMode::Attributes(select.into()))
+            .select_conformed_rows(namespace, version, None, SelectMode::Attributes(select.into()))
             .await?;
         let mut groups: FxHashMap<_, _> = reply
             .attributes

@@ -1,0 +1,164 @@
+//! The one path of all client reads: admission, latency reporting, restarts and the choice of the version.
+//!
+//! Reads of records start on the version that the node already holds, while the head is being confirmed. If the
+//! confirmed version has other content, they are repeated on it once, and reuse their work.
+
+use std::pin::pin;
+use std::sync::Arc;
+
+use pagevec_error::Result;
+use pagevec_storage::Priority;
+
+use super::admission::QueryPermit;
+use super::quota::ReadQuota;
+use super::service::QueryService;
+use super::snapshot::OpenSnapshot;
+use super::speculation::{drive_abandoned_rounds, speculate_read};
+use super::version_reader::{BatchState, VersionReader};
+use crate::artifacts::Artifacts;
+use crate::namespace::Namespace;
+use crate::request::{BatchOutcome, ReadRequest};
+use crate::state::check_readable_namespace;
+use crate::versions::LoadedVersion;
+
+/// Selects the version that a query reads.
+#[derive(Clone, Copy)]
+pub enum ReadVersion<'a> {
+    /// One that includes every write acknowledged before the query.
+    Current,
+    Snapshot(&'a OpenSnapshot),
+}
+
+/// Reads that are answered from one version.
+#[derive(Clone, Copy)]
+pub struct ReadBatch<'a> {
+    pub requests: &'a [ReadRequest],
+    pub version: ReadVersion<'a>,
+}
+
+impl QueryService {
+    /// Answers `batch`, if `permit` can be extended to all of its requests. Its records and rows are charged to `quota`.
+    pub async fn execute_batch(
+        &self,
+        name: &str,
+        batch: ReadBatch<'_>,
+        permit: &mut QueryPermit,
+        quota: &ReadQuota,
+    ) -> Result<BatchOutcome> {
+        permit.grow_to(batch.requests.len())?;
+        let execution = Execution { service: self, namespace: self.namespaces.open(name)?, batch, quota };
+        let read = self.run_retained_read(|| execution.run_attempt(), || execution.is_version_retained());
+        permit.run_query(pin!(read)).await
+    }
+}
+
+struct Execution<'a> {
+    service: &'a QueryService,
+    namespace: Arc<Namespace>,
+    batch: ReadBatch<'a>,
+    quota: &'a ReadQuota,
+}
+
+impl Execution<'_> {
+    /// Returns whether the version of the last attempt was current or pinned when that began.
+    async fn is_version_retained(&self) -> Result<bool> {
+        match self.batch.version {
+            ReadVersion::Current => Ok(true),
+            ReadVersion::Snapshot(OpenSnapshot { job_id, .. }) => {
+                let head = self.service.version_cache.head_reader.confirm_head(&self.namespace).await?;
+                Ok(head.find_job(*job_id).is_some())
+            }
+        }
+    }
+
+    /// Returns the version to start on. Without a read round, too little would overlap the confirmation.
+    fn find_speculative_version(&self) -> Option<Arc<LoadedVersion>> {
+        let needs_records = self.batch.requests.iter().any(ReadRequest::needs_records);
+        match self.batch.version {
+            ReadVersion::Current if needs_records => {
+                self.service.version_cache.get_loaded_version(&self.namespace)
+            }
+            ReadVersion::Current | ReadVersion::Snapshot(_) => None,
+        }
+    }
+
+    /// An attempt that has exceeded the quota with the records of two versions is repeated without the older one.
+    async fn run_attempt(&self) -> Result<BatchOutcome> {
+        let Self { service, namespace, batch, quota } = self;
+        let mut known = self.find_speculative_version();
+        loop {
+            quota.release_charges();
+            let artifacts = Artifacts::new(&service.store, &namespace.name, Priority::Query);
+            let mut state = BatchState::new(artifacts, batch.requests, quota);
+            let known_head = known.as_ref().map(|known| known.head.clone());
+            let result = match batch.version {
+                ReadVersion::Current => {
+                    let read = pin!(self.read_current_version(known.take(), &state));
+                    drive_abandoned_rounds(read, |context| state.poll_abandoned_rounds(context)).await
+                }
+                ReadVersion::Snapshot(snapshot) => {
+                    // The segments may never fit in memory. Concurrent stages would then always exceed the limit on cold bytes.
+                    state.lookups.stage_lock = Some(Arc::default());
+                    self.create_reader(snapshot.get_version(), &state).execute_batch(batch.requests).await
+                }
+            };
+            if result.is_ok()
+                || !quota.is_exceeded()
+                || known_head.is_none_or(|head| head.has_same_content(&namespace.get_newest_head()))
+            {
+                return result;
+            }
+        }
+    }
+
+    async fn read_current_version(
+        &self,
+        known: Option<Arc<LoadedVersion>>,
+        state: &BatchState,
+    ) -> Result<BatchOutcome> {
+        let Self { service, namespace, batch: ReadBatch { requests, .. }, .. } = self;
+        let (confirmed, outcome) = match &known {
+            Some(known) => {
+                let reader = self.create_reader(known, state);
+                let confirmation = pin!(async {
+                    let confirmed = self.confirm_version().await?;
+                    reader.wait_for_traversals(requests, &confirmed).await;
+                    Ok(confirmed)
+                });
+                speculate_read(confirmation, known, pin!(reader.execute_batch(requests))).await?
+            }
+            None => (self.confirm_version().await?, None),
+        };
+        let has_search = requests.iter().any(ReadRequest::is_search);
+        let outcome = match outcome {
+            Some(outcome) => BatchOutcome { version: confirmed.head.version, ..outcome },
+            None => {
+                metrics::counter!("pagevec_queries_brought_forward_total").increment(has_search.into());
+                service
+                    .environment
+                    .count_event_if(has_search && known.is_some(), "search that began on other content");
+                drop(known);
+                self.create_reader(&confirmed, state).execute_batch(requests).await?
+            }
+        };
+        if has_search {
+            let (read_count, _) = state.count_search_reads();
+            service.indexer_notifier.record_search(namespace, &confirmed.head, read_count as usize);
+        }
+        Ok(outcome)
+    }
+
+    async fn confirm_version(&self) -> Result<Arc<LoadedVersion>> {
+        let version = self.service.version_cache.confirm_version(&self.namespace).await?;
+        check_readable_namespace(&self.namespace.name, &version.head)?;
+        Ok(version)
+    }
+
+    fn create_reader<'a>(
+        &'a self,
+        version: &'a Arc<LoadedVersion>,
+        state: &'a BatchState,
+    ) -> VersionReader<'a> {
+        VersionReader { service: self.service, namespace: &self.namespace, version, state }
+    }
+}
