@@ -1,14 +1,14 @@
 //! Files in a bucket, named by URLs such as `s3://bucket/directory/file`.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
+use std::ops::{ControlFlow, Range};
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use pagevec_storage::{Environment, ObjectEntry, Priority, Store, StoreError};
 use rustc_hash::FxHashMap;
 use xxhash_rust::xxh3::xxh3_128;
@@ -112,7 +112,7 @@ pub async fn list_directory(
                 || key.ends_with("_$folder$")
                 || path.ends_with("_SUCCESS")
                 || parents.contains(path)
-                || !has_object(store, key).await?);
+                || is_directory(store, key).await?);
         if !is_marker {
             objects.push(entry.clone());
         }
@@ -143,26 +143,23 @@ async fn list_confirmed_entries(
     )
 }
 
-/// Passes each object in `directory` whose key starts with `key_prefix` to `visit_entry`, at least once. It lists twice,
-/// because one listing can omit objects.
+/// Passes each object in `directory` whose key starts with `key_prefix` to `visit_entry`, at least once, until that
+/// breaks. It lists twice, because one listing can omit objects.
 pub async fn visit_entries(
     bucket: &Bucket,
     directory: &str,
     key_prefix: Option<&str>,
-    mut visit_entry: impl FnMut(&ObjectEntry) -> anyhow::Result<()>,
-) -> anyhow::Result<()> {
+    mut visit_entry: impl FnMut(&ObjectEntry) -> ControlFlow<()>,
+) -> Result<(), StoreError> {
     let has_prefix = |entry: &&ObjectEntry| key_prefix.is_none_or(|prefix| entry.key.starts_with(prefix));
     for _ in 0..2 {
         let pages =
             bucket.store.list_pages(directory.into(), key_prefix.map(Into::into), None, Priority::Background);
         let mut pages = std::pin::pin!(pages);
-        while let Some(page) = pages.next().await {
-            let entries = match page {
-                // A policy may permit listings of the input's own prefix only.
-                Err(StoreError::Configuration { .. }) => return Ok(()),
-                entries => entries.with_context(|| format!("cannot list {}/{directory}", bucket.url))?,
-            };
-            entries.iter().filter(has_prefix).try_for_each(&mut visit_entry)?;
+        while let Some(entries) = pages.try_next().await? {
+            if entries.iter().filter(has_prefix).try_for_each(&mut visit_entry).is_break() {
+                return Ok(());
+            }
             if entries.last().is_some_and(|entry| !has_prefix(&entry)) {
                 break;
             }
@@ -171,13 +168,10 @@ pub async fn visit_entries(
     Ok(())
 }
 
-/// Distinguishes the empty object `key` from the marker `key/`.
-async fn has_object(store: &Store, key: &str) -> Result<bool, StoreError> {
-    match store.get(key, Priority::Background).await {
-        // S3 denies the read of an absent object if a policy restricts listings.
-        Err(StoreError::Configuration { .. }) => Ok(false),
-        object => Ok(object?.is_some()),
-    }
+/// Distinguishes the marker `key/` from the empty object `key`. A read of `key` could not, because S3 denies the read
+/// of an absent object if a policy restricts listings.
+async fn is_directory(store: &Store, key: &str) -> Result<bool, StoreError> {
+    Ok(!store.list(key, None, Some(1), Priority::Background).await?.is_empty())
 }
 
 /// Finds the size and version of one object. Only a second listing confirms its absence.

@@ -57,6 +57,18 @@ async fn start_store_proxy<F: Future<Output = Response<Bytes>> + Send>(
     start_server(axum::Router::new().fallback(serve_request)).await
 }
 
+/// Returns the URL of a proxy that denies the listings of exactly `denied_prefix`.
+pub async fn start_listing_policy(store: &TestStore, denied_prefix: &'static str) -> String {
+    start_store_proxy(store, async move |request| {
+        let url = reqwest::Url::parse(&format!("{}{}", request.store_api.url, request.target)).unwrap();
+        if url.query_pairs().any(|(name, value)| name == "prefix" && value == denied_prefix) {
+            return create_error(StatusCode::FORBIDDEN, "AccessDenied");
+        }
+        request.forward_to_store().await
+    })
+    .await
+}
+
 /// Returns the command of a node that uses [`start_store_proxy`].
 async fn start_gateway<F: Future<Output = Response<Bytes>> + Send>(
     store: &TestStore,

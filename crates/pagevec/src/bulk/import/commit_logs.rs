@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::BufRead;
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
@@ -11,6 +12,7 @@ use serde::Deserialize;
 use walkdir::WalkDir;
 
 use super::files::is_hidden_path;
+use super::table_logs::{TableCheck, list_local_names};
 use crate::bulk::bucket::{Bucket, split_bucket_url, visit_entries};
 use crate::bulk::input::InputFile;
 use crate::bulk::run_blocking;
@@ -198,49 +200,66 @@ fn find_log_owner<'a>(path: &'a Path, root: &str) -> Option<&'a Path> {
     } else {
         is_log_file(name).then_some(parent)
     };
-    owner.filter(|owner| !owner.strip_prefix(root).is_ok_and(|path| is_hidden_path(&path.to_string_lossy())))
+    owner.filter(|owner| !is_hidden_below(owner, root))
+}
+
+fn is_hidden_below(path: &Path, root: &str) -> bool {
+    path.strip_prefix(root).is_ok_and(|relative_path| is_hidden_path(&relative_path.to_string_lossy()))
+}
+
+fn find_local_log_directories(root: &str) -> anyhow::Result<BTreeSet<Directory>> {
+    let is_skipped = |path: &Path| {
+        let owner = path.parent().filter(|_| path.ends_with(STREAM_LOG_DIRECTORY)).unwrap_or(path);
+        is_hidden_below(owner, root)
+    };
+    let mut owners = BTreeSet::new();
+    for entry in WalkDir::new(root).follow_links(true).min_depth(1) {
+        let entry = match entry {
+            Err(error) if error.path().is_some_and(is_skipped) => continue,
+            entry => entry.with_context(|| format!("cannot list {root}"))?,
+        };
+        owners.extend(find_log_owner(entry.path(), root).map(Path::to_owned));
+    }
+    owners.iter().map(|owner| locate_argument(&owner.to_string_lossy())).collect()
 }
 
 /// Returns the directories with a log in or below `path`, which is local without a `bucket`. All their files may be lost.
 async fn find_log_directories(bucket: Option<&Bucket>, path: &str) -> anyhow::Result<BTreeSet<Directory>> {
-    let Some(bucket) = bucket else {
-        let entries = WalkDir::new(path).follow_links(true).min_depth(1).into_iter().flatten();
-        let owners = BTreeSet::from_iter(
-            entries.filter_map(|entry| Some(find_log_owner(entry.path(), path)?.to_owned())),
-        );
-        return owners.iter().map(|owner| locate_argument(&owner.to_string_lossy())).collect();
-    };
+    let Some(bucket) = bucket else { return find_local_log_directories(path) };
     let mut directories = BTreeSet::new();
     visit_entries(bucket, path, None, |entry| {
         let owner = find_log_owner(Path::new(&entry.key), path);
         directories
             .extend(owner.map(|owner| (Some(bucket.url.to_string()), owner.to_string_lossy().into_owned())));
-        Ok(())
+        ControlFlow::Continue(())
     })
-    .await?;
+    .await
+    .with_context(|| format!("cannot list {}/{path}", bucket.url))?;
     Ok(directories)
 }
 
-fn list_local_logs(directory: &str) -> anyhow::Result<LogListing> {
-    let entries = WalkDir::new(directory).follow_links(true).min_depth(1).max_depth(2).into_iter();
+fn list_local_logs(directory: &Path, table_check: TableCheck) -> anyhow::Result<LogListing> {
+    let list_names = |path: &Path| table_check.require_listing(path.display(), list_local_names(path));
+    let batch_names = list_names(&directory.join(STREAM_LOG_DIRECTORY))?;
+    let batch_paths = batch_names.iter().flatten().map(|name| format!("{STREAM_LOG_DIRECTORY}/{name}"));
     let mut files = BTreeMap::new();
-    // A user may lack the permission to list the directory of an input.
-    for entry in entries
-        .filter_entry(|entry| entry.depth() == 2 || entry.file_name().to_string_lossy().starts_with('_'))
-        .flatten()
-    {
-        let relative_path = entry.path().strip_prefix(directory)?.to_string_lossy();
+    for relative_path in list_names(directory)?.into_iter().flatten().chain(batch_paths) {
         if is_log_file(&relative_path) {
-            files.insert(relative_path.into_owned(), InputFile::from_path(&entry.path().to_string_lossy())?);
+            let file = InputFile::from_path(&directory.join(&relative_path).to_string_lossy())?;
+            files.insert(relative_path, file);
         }
     }
-    Ok(LogListing { files, has_stream_log: Path::new(directory).join(STREAM_LOG_DIRECTORY).is_dir() })
+    Ok(LogListing { files, has_stream_log: batch_names.is_some() })
 }
 
-async fn list_bucket_logs(bucket: &Bucket, directory: &str) -> anyhow::Result<LogListing> {
+async fn list_bucket_logs(
+    bucket: &Bucket,
+    directory: &str,
+    table_check: TableCheck,
+) -> anyhow::Result<LogListing> {
     let prefix = if directory.is_empty() { String::new() } else { format!("{directory}/") };
-    let (key_prefix, mut listing) = (format!("{prefix}_"), LogListing::default());
-    visit_entries(bucket, directory, Some(&key_prefix), |entry| {
+    let mut listing = LogListing::default();
+    let outcome = visit_entries(bucket, directory, Some(&format!("{prefix}_")), |entry| {
         let relative_path = &entry.key[prefix.len()..];
         // The marker of a directory is listed without its slash, or has the suffix of EMR.
         listing.has_stream_log |=
@@ -248,9 +267,10 @@ async fn list_bucket_logs(bucket: &Bucket, directory: &str) -> anyhow::Result<Lo
         if is_log_file(relative_path) {
             listing.files.insert(relative_path.to_owned(), InputFile::from_object(bucket, entry));
         }
-        Ok(())
+        ControlFlow::Continue(())
     })
-    .await?;
+    .await;
+    table_check.require_listing(format!("{}/{prefix}", bucket.url), outcome)?;
     Ok(listing)
 }
 
@@ -269,6 +289,7 @@ pub async fn find_log_mismatch(
     arguments: &[String],
     files: &[InputFile],
     connection: &ConnectionArguments,
+    table_check: TableCheck,
 ) -> anyhow::Result<Option<LogMismatch>> {
     let locations: Vec<_> = files.iter().map(locate_file).collect::<anyhow::Result<_>>()?;
     let file_paths = BTreeSet::from_iter(files.iter().map(|file| &*file.name));
@@ -290,8 +311,8 @@ pub async fn find_log_mismatch(
     );
     let reads = directories.into_iter().map(async |directory| {
         let listing = match directory {
-            (Some(bucket_url), path) => list_bucket_logs(&buckets[bucket_url], path).await?,
-            (None, path) => list_local_logs(path)?,
+            (Some(bucket_url), path) => list_bucket_logs(&buckets[bucket_url], path, table_check).await?,
+            (None, path) => list_local_logs(Path::new(path), table_check)?,
         };
         anyhow::Ok((directory, run_blocking(move || CommitLog::read_log(&listing)).await?))
     });

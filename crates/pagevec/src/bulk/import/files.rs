@@ -7,7 +7,9 @@ use pagevec_storage::ObjectEntry;
 use walkdir::WalkDir;
 
 use super::commit_logs::is_log_file;
-use super::table_logs::{check_bucket_ancestors, check_local_ancestors, check_table_log, is_table_log};
+use super::table_logs::{
+    TableCheck, check_bucket_ancestors, check_local_ancestors, check_table_log, is_table_log,
+};
 use crate::bulk::bucket::{Bucket, find_object, list_directory, split_bucket_url};
 use crate::bulk::input::InputFile;
 use crate::cli::ConnectionArguments;
@@ -17,11 +19,12 @@ use crate::cli::ConnectionArguments;
 pub async fn resolve_files(
     locations: &[String],
     connection: &ConnectionArguments,
+    table_check: TableCheck,
 ) -> anyhow::Result<Vec<InputFile>> {
     let (mut files, mut buckets, mut checked_urls) = (Vec::new(), BTreeMap::new(), BTreeSet::new());
     for location in locations.iter().filter(|location| locations.len() == 1 || !is_job_marker(location)) {
         let Some((bucket_url, key)) = split_bucket_url(location) else {
-            files.extend(resolve_local_path(location)?);
+            files.extend(resolve_local_path(location, table_check)?);
             continue;
         };
         if !buckets.contains_key(bucket_url) {
@@ -29,7 +32,7 @@ pub async fn resolve_files(
         }
         let bucket = &buckets[bucket_url];
         let entries = resolve_key(bucket, location, key).await?;
-        check_bucket_ancestors(bucket, key, &mut checked_urls).await?;
+        check_bucket_ancestors(bucket, key, &mut checked_urls, table_check).await?;
         files.extend(entries.iter().map(|entry| InputFile::from_object(bucket, entry)));
     }
     Ok(files)
@@ -75,14 +78,15 @@ fn is_job_marker(path: &str) -> bool {
         || is_log_file(name)
 }
 
-pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
+pub fn resolve_local_path(location: &str, table_check: TableCheck) -> anyhow::Result<Vec<InputFile>> {
     let root = std::path::Path::new(location);
-    check_local_ancestors(&root.canonicalize().with_context(|| format!("cannot open {location}"))?)?;
+    let canonical_root = root.canonicalize().with_context(|| format!("cannot open {location}"))?;
+    check_local_ancestors(&canonical_root, table_check)?;
     // A symbolic link can lead out of a table. The components before a `..` are not ancestors of `root`.
     for ancestor in root.ancestors() {
         let (Some(parent), Some(name)) = (ancestor.parent(), ancestor.file_name()) else { break };
         let parent = parent.join(".").canonicalize().with_context(|| format!("cannot open {location}"))?;
-        check_local_ancestors(&parent.join(name))?;
+        check_local_ancestors(&parent.join(name), table_check)?;
     }
     if !root.is_dir() {
         return Ok(vec![InputFile::from_path(location)?]);
@@ -115,7 +119,7 @@ pub fn resolve_local_path(location: &str) -> anyhow::Result<Vec<InputFile>> {
     for path in &paths {
         let target = std::fs::canonicalize(path).with_context(|| format!("cannot open {path}"))?;
         if checked_directories.insert(target.parent().map(ToOwned::to_owned)) {
-            check_local_ancestors(&target)?;
+            check_local_ancestors(&target, table_check)?;
         }
     }
     paths.iter().map(|path| InputFile::from_path(path)).collect()

@@ -35,6 +35,7 @@ use self::job::{ImportJob, PartMismatch};
 use self::partitions::has_linked_values;
 use self::parts::{PartStream, read_parts};
 use self::resume_keys::{PossibleKeys, compute_resume_key, list_possible_keys};
+use self::table_logs::TableCheck;
 #[cfg(feature = "test-support")]
 pub use self::test_support::read_file_rows;
 use self::types::TypeOptions;
@@ -71,6 +72,8 @@ pub struct ImportArguments {
     confirm_reimport: bool,
     #[command(flatten)]
     read_options: ReadOptions,
+    #[command(flatten)]
+    table_check: TableCheck,
     #[command(flatten, next_help_heading = "Files in a bucket")]
     connection: ConnectionArguments,
 }
@@ -78,10 +81,12 @@ pub struct ImportArguments {
 /// Imports the files, and returns once their rows are indexed and published.
 pub async fn run_import(arguments: ImportArguments) -> anyhow::Result<()> {
     let start_time = Instant::now();
-    let files = resolve_files(&arguments.files, &arguments.connection).await?;
+    let files = resolve_files(&arguments.files, &arguments.connection, arguments.table_check).await?;
     let (possible_keys, files) = (list_possible_keys(&arguments, &files), remove_markers(&files));
     let pool = NodePool::connect(&arguments.transfer).await?;
-    if let Some(mismatch) = find_log_mismatch(&arguments.files, &files, &arguments.connection).await? {
+    if let Some(mismatch) =
+        find_log_mismatch(&arguments.files, &files, &arguments.connection, arguments.table_check).await?
+    {
         return Err(explain_refusal(mismatch.into(), &arguments, &pool, &possible_keys).await);
     }
     let mut outcome = upload_files(&arguments, &files, &pool, &possible_keys, None).await;

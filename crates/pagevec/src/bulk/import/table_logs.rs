@@ -2,6 +2,9 @@
 //! rows, and only its log tells which are current.
 
 use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::io::{self, ErrorKind};
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 
 use anyhow::bail;
@@ -9,6 +12,43 @@ use anyhow::bail;
 use crate::bulk::bucket::{Bucket, visit_entries};
 
 const LOG_DIRECTORIES: [&str; 2] = ["_delta_log", ".hoodie"];
+
+/// What an import does if it cannot list a directory that may hold the log of a table or of a Spark job.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct TableCheck {
+    /// Import although the parent directories cannot be listed. If they hold the log of a table, this imports its deleted rows
+    #[arg(long)]
+    skip_table_check: bool,
+}
+
+impl TableCheck {
+    /// Returns the `listing` of `directory`. A failed one counts as empty only with `--skip-table-check`.
+    pub fn require_listing<T: Default>(
+        self,
+        directory: impl Display,
+        listing: Result<T, impl Display>,
+    ) -> anyhow::Result<T> {
+        match listing {
+            Err(error) if !self.skip_table_check => bail!(
+                "cannot list {directory}: {error}\nThe input may belong to a Delta Lake, Hudi or Iceberg table or to \
+                 a Spark job, whose files include deleted rows. Permit the listing, or pass --skip-table-check if \
+                 the input belongs to neither"
+            ),
+            listing => Ok(listing.unwrap_or_default()),
+        }
+    }
+}
+
+/// Returns the names in `directory`, or `None` if it is absent or a file. A dangling symbolic link is an error.
+pub fn list_local_names(directory: &Path) -> io::Result<Option<Vec<String>>> {
+    match directory.read_dir() {
+        Err(error) if error.kind() == ErrorKind::NotADirectory => Ok(None),
+        Err(error) if error.kind() == ErrorKind::NotFound && !directory.is_symlink() => Ok(None),
+        entries => {
+            entries?.map(|entry| Ok(Some(entry?.file_name().to_string_lossy().into_owned()))).collect()
+        }
+    }
+}
 
 pub fn is_table_log(name: &str) -> bool {
     LOG_DIRECTORIES.contains(&name)
@@ -53,12 +93,11 @@ fn list_possible_logs(path: &Path) -> Vec<(PathBuf, NamePredicate)> {
 }
 
 /// Fails if the canonical `path` is a partition or a file of a table.
-pub fn check_local_ancestors(path: &Path) -> anyhow::Result<()> {
+pub fn check_local_ancestors(path: &Path, table_check: TableCheck) -> anyhow::Result<()> {
     for (directory, is_log_name) in list_possible_logs(path) {
-        let Ok(entries) = directory.read_dir() else { continue };
+        let names = table_check.require_listing(directory.display(), list_local_names(&directory))?;
         // The entry `.` makes an empty log directory count.
-        let mut names = std::iter::once(".".into()).chain(entries.flatten().map(|entry| entry.file_name()));
-        if names.any(|name| is_log_name(&name.to_string_lossy())) {
+        if names.is_some_and(|names| is_log_name(".") || names.iter().any(|name| is_log_name(name))) {
             refuse_table(&directory.to_string_lossy())?;
         }
     }
@@ -70,16 +109,23 @@ pub async fn check_bucket_ancestors(
     bucket: &Bucket,
     key: &str,
     checked_urls: &mut BTreeSet<String>,
+    table_check: TableCheck,
 ) -> anyhow::Result<()> {
     for (directory, is_log_name) in list_possible_logs(Path::new(key)) {
         let url = format!("{}/{}", bucket.url, directory.display());
         if !checked_urls.insert(url.clone()) {
             continue;
         }
-        visit_entries(bucket, &directory.to_string_lossy(), None, |entry| {
-            if entry.key.rsplit('/').next().is_some_and(is_log_name) { refuse_table(&url) } else { Ok(()) }
+        let mut has_log = false;
+        let outcome = visit_entries(bucket, &directory.to_string_lossy(), None, |entry| {
+            has_log = entry.key.rsplit('/').next().is_some_and(is_log_name);
+            if has_log { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
         })
-        .await?;
+        .await;
+        table_check.require_listing(&url, outcome)?;
+        if has_log {
+            refuse_table(&url)?;
+        }
     }
     Ok(())
 }

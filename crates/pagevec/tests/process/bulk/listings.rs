@@ -5,6 +5,7 @@ use axum::http::StatusCode;
 use super::faults::put_object;
 use super::proxy::start_refusing_proxy;
 use super::*;
+use crate::gateways::start_listing_policy;
 
 async fn put_objects(store: &TestStore, prefix: &str, count: usize) {
     let api = Api::new(&store.get_endpoint());
@@ -51,6 +52,61 @@ async fn an_object_is_found_after_any_number_of_similar_keys() {
     put_objects(&store, "table/data/shard1", 1).await;
     expect_success(&mut create_import(&store, &node)).await;
     assert_eq!(node.api.count_rows("docs").await.body["aggregations"]["count"], 101);
+}
+
+#[tokio::test]
+async fn a_denied_listing_above_the_input_fails_the_import_unless_the_table_check_is_skipped() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    put_object(&store.get_endpoint(), "table/data/day=1/0.csv", "id,vector\n1,[1]".into()).await;
+    let create_denied_import = async |namespace: &str, denied_prefix: &'static str| {
+        let gateway = start_listing_policy(&store, denied_prefix).await;
+        let mut command =
+            create_bulk_command("import", &node.api, namespace, "s3://pagevec/table/data/day=1/");
+        command
+            .args(["--endpoint", &gateway])
+            .envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test")]);
+        command
+    };
+    for (namespace, denied_prefix) in [
+        ("delta", "table/_delta_log/"),
+        ("hudi", ".hoodie/"),
+        ("iceberg", "table/metadata/"),
+        ("spark", "table/data/"),
+    ] {
+        let mut command = create_denied_import(namespace, denied_prefix).await;
+        let message = expect_failure(&mut command).await;
+        let url = format!("cannot list s3://pagevec/{}", denied_prefix.trim_end_matches('/'));
+        assert!(message.contains(&url) && message.contains("--skip-table-check"), "{message}");
+        assert_eq!(node.api.count_rows(namespace).await.status, 404);
+        expect_success(command.arg("--skip-table-check")).await;
+    }
+    put_object(&store.get_endpoint(), "table/_delta_log/0.json", "{}".into()).await;
+    let mut command = create_denied_import("visible", "table/data/.hoodie/").await;
+    let message = expect_failure(command.arg("--skip-table-check")).await;
+    assert!(message.contains("belong to a table"), "{message}");
+}
+
+/// The listings fail on symbolic links, because permissions do not restrict root.
+#[tokio::test]
+async fn a_failed_local_listing_above_the_input_fails_the_import_unless_the_table_check_is_skipped() {
+    let store = start_store();
+    let node = Node::start(&store, &[]).await;
+    for (namespace, log_name, target) in [
+        ("delta", "_delta_log", "_delta_log"),
+        ("iceberg", "metadata", "unmounted"),
+        ("spark", "data/_spark_metadata", "_spark_metadata"),
+    ] {
+        let directory = tempfile::tempdir().unwrap();
+        let partition = directory.path().join("data/day=1");
+        std::fs::create_dir_all(&partition).unwrap();
+        std::fs::write(partition.join("0.csv"), "id,vector\n1,[1]").unwrap();
+        std::os::unix::fs::symlink(target, directory.path().join(log_name)).unwrap();
+        let mut command = create_bulk_command("import", &node.api, namespace, partition);
+        let message = expect_failure(&mut command).await;
+        assert!(message.contains(log_name) && message.contains("--skip-table-check"), "{message}");
+        expect_success(command.arg("--skip-table-check")).await;
+    }
 }
 
 /// Imports `files` from a local directory and from a bucket, and checks that `expected_ids` are the rows of both.

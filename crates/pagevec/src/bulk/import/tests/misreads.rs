@@ -200,18 +200,21 @@ async fn row_numbers_follow_the_numeric_order_of_files() {
     };
     let names = ["s9/p8.jsonl", "s9/p70.jsonl", "s10/p0.jsonl", "_temporary/p0.jsonl", "s9/.p8.jsonl.crc"];
     names.iter().enumerate().for_each(|(number, name)| write_file(name, number));
-    let mut files = resolve_local_path(directory.path().to_str().unwrap()).unwrap();
+    let mut files = resolve_local_path(directory.path().to_str().unwrap(), Default::default()).unwrap();
     assert_rows(&files, "", (0..3).map(|id| json!({"id": id, "number": id})).collect()).await;
 
     assert_refused(&[files[0].clone(), files[0].clone()], "", "listed twice").await;
-    assert!(resolve_local_path(directory.path().join("_temporary").to_str().unwrap()).is_err());
+    assert!(
+        resolve_local_path(directory.path().join("_temporary").to_str().unwrap(), Default::default())
+            .is_err()
+    );
 
     files.sort_by_key(|file| file.name.clone());
     assert_refused(&files, "", "numeric order").await;
     assert_rows(&files, "--id-column number", json!([{"id": 2}, {"id": 1}, {"id": 0}])).await;
 
     write_file("_delta_log/0.json", 0);
-    let error = resolve_local_path(directory.path().to_str().unwrap()).err().unwrap();
+    let error = resolve_local_path(directory.path().to_str().unwrap(), Default::default()).err().unwrap();
     assert!(error.to_string().contains("deleted and overwritten rows"));
 }
 
@@ -291,7 +294,9 @@ fn no_part_of_a_table_with_a_log_is_read() {
             std::fs::create_dir_all(path.parent().unwrap()).unwrap();
             std::fs::write(path, "").unwrap();
         };
-        let resolve_path = |name: &str| resolve_local_path(directory.path().join(name).to_str().unwrap());
+        let resolve_path = |name: &str| {
+            resolve_local_path(directory.path().join(name).to_str().unwrap(), Default::default())
+        };
         let names = ["data", "data/matter=m7", "data/matter=m7/0.parquet"];
         [names[2], "metadata/7.pdf.metadata.json"].into_iter().for_each(create_file);
         assert!(names.iter().all(|name| resolve_path(name).is_ok()));
@@ -329,7 +334,7 @@ async fn a_local_file_that_changes_after_it_was_opened_is_refused() {
     let [path, replacement] = ["rows.jsonl", "rows.new"].map(|name| directory.path().join(name));
     std::fs::write(&path, "[1]").unwrap();
     std::fs::File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    let files = resolve_local_path(path.to_str().unwrap()).unwrap();
+    let files = resolve_local_path(path.to_str().unwrap(), Default::default()).unwrap();
     std::fs::write(&replacement, "[2]").unwrap();
     std::fs::rename(replacement, path).unwrap();
     assert_refused(&files, "", "changed or replaced").await;
@@ -353,7 +358,7 @@ fn no_symbolic_link_into_a_table_is_followed() {
     for target in ["day", "day/0.json"] {
         let directory = tempfile::tempdir().unwrap();
         std::os::unix::fs::symlink(table.path().join(target), directory.path().join("link")).unwrap();
-        let error = resolve_local_path(directory.path().to_str().unwrap()).err().unwrap();
+        let error = resolve_local_path(directory.path().to_str().unwrap(), Default::default()).err().unwrap();
         assert!(error.to_string().contains("deleted and overwritten rows"));
     }
 }
@@ -376,8 +381,11 @@ fn no_symbolic_link_out_of_a_table_is_followed() {
     std::os::unix::fs::symlink(get_path("cache/0.json"), get_path("table/day=1/0.json")).unwrap();
     std::os::unix::fs::symlink(get_path("cache"), get_path("table/day=2")).unwrap();
     for name in ["table/day=1/0.json", "table/day=2", "table/day=2/0.json"] {
-        let error = resolve_local_path(get_path(name).to_str().unwrap()).err().unwrap();
+        let error = resolve_local_path(get_path(name).to_str().unwrap(), Default::default()).err().unwrap();
         assert!(error.to_string().contains("deleted and overwritten rows"));
     }
-    assert_eq!(resolve_local_path(get_path("table/../cache").to_str().unwrap()).unwrap().len(), 1);
+    assert_eq!(
+        resolve_local_path(get_path("table/../cache").to_str().unwrap(), Default::default()).unwrap().len(),
+        1
+    );
 }

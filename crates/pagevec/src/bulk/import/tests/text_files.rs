@@ -154,11 +154,17 @@ async fn a_job_directory_and_its_shell_expansion_give_the_same_rows() {
     .map(|(name, text)| (format!("{root}/{name}"), text));
     paths.iter().for_each(|(path, text)| std::fs::write(path, text).unwrap());
     for locations in [vec![root.clone()], paths.map(|(path, _)| path).to_vec()] {
-        let files = remove_markers(&resolve_files(&locations, &connection).await.unwrap());
+        let files =
+            remove_markers(&resolve_files(&locations, &connection, Default::default()).await.unwrap());
         assert_rows(&files, "", json!([{"id": 8, "day": 3}, {"id": 9, "day": 3}])).await;
     }
     std::fs::create_dir(format!("{root}/_delta_log")).unwrap();
-    let error =
-        resolve_files(&[format!("{root}/_delta_log"), format!("{root}/day=3")], &connection).await.err();
+    let error = resolve_files(
+        &[format!("{root}/_delta_log"), format!("{root}/day=3")],
+        &connection,
+        Default::default(),
+    )
+    .await
+    .err();
     assert!(error.unwrap().to_string().contains("deleted and overwritten rows"));
 }
