@@ -18,6 +18,7 @@ use super::protocol::PARQUET_SCHEMA_KEY;
 /// A tool that rewrites a file may copy its metadata, but it replaces the footer's `created_by`.
 pub const CREATED_BY: &str = concat!("pagevec version ", env!("CARGO_PKG_VERSION"));
 pub const INDEX_VERSION_KEY: &str = "pagevec.index_version";
+pub const EXPORT_ID_KEY: &str = "pagevec.export_id";
 pub const SNAPSHOT_KEY: &str = "pagevec.snapshot";
 const FILE_NAME_KEY: &str = "pagevec.file_name";
 const CHECKSUM_KEY: &str = "pagevec.checksum";
@@ -26,7 +27,7 @@ const CHECKSUM_PLACEHOLDER: &str = "????????????????????????????????";
 /// The name of a file of a directory export, such as `docs-15-000002-of-000004.parquet`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ExportFileName {
-    /// The namespace and the export id.
+    /// The namespace and the version. All exports of one version divide its rows equally among their files.
     pub export_name: String,
     /// Counts from 1.
     pub file_number: u32,
@@ -127,6 +128,8 @@ pub struct FileManifest {
     pub row_count: i64,
     /// The exported snapshot, if there is one and the file records it.
     pub snapshot_name: Option<String>,
+    /// The job that has written the file, if the file records it.
+    pub export_id: Option<u64>,
     /// XXH3-128 in hexadecimal, of every byte of the file except these digits.
     checksum: String,
 }
@@ -147,6 +150,7 @@ impl FileManifest {
             file_name: find_metadata(metadata, FILE_NAME_KEY).and_then(ExportFileName::parse_path),
             row_count: metadata.num_rows(),
             snapshot_name: find_metadata(metadata, SNAPSHOT_KEY).map(str::to_owned),
+            export_id: find_metadata(metadata, EXPORT_ID_KEY).and_then(|digits| digits.parse().ok()),
             checksum: find_metadata(metadata, CHECKSUM_KEY)?.to_owned(),
         })
     }

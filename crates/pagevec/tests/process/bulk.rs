@@ -258,12 +258,14 @@ async fn a_resumed_export_rewrites_bad_files_at_its_original_version() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = start_node_with_three_export_files(&store).await;
     let expected = list_rows(&node.api, "docs").await;
-    let export = Reply::receive(node.api.create_request(Method::POST, "/v1/namespaces/docs/exports"))
-        .await
-        .expect_success();
-    let paths = [1, 2, 3].map(|number| {
-        directory.path().join(format!("docs-{}-00000{number}-of-000003.parquet", export["export_id"]))
-    });
+    let create_export = |api: &Api| create_bulk_command("export", api, "docs", directory.path());
+    abandoned_jobs::kill_releasing_export(&node.api, false, create_export).await;
+    // The first file alone identifies the job, also in another directory.
+    let written_paths = list_paths(directory.path());
+    let written_paths = written_paths.last_chunk::<3>().unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    let paths = written_paths.each_ref().map(|path| directory.path().join(path.file_name().unwrap()));
+    std::fs::copy(&written_paths[0], &paths[0]).unwrap();
     node.api.post_body("docs", json!({"deletes": Vec::from_iter(0..18)})).await.expect_success();
     let mut command = create_bulk_command("export", &node.api, "docs", directory.path());
     // A directory with the name of the last file interrupts the export.

@@ -21,7 +21,9 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::types::ColumnPath;
 
-use crate::bulk::manifest::{CREATED_BY, ExportFileName, FileManifest, INDEX_VERSION_KEY, SNAPSHOT_KEY};
+use crate::bulk::manifest::{
+    CREATED_BY, EXPORT_ID_KEY, ExportFileName, FileManifest, INDEX_VERSION_KEY, SNAPSHOT_KEY,
+};
 use crate::bulk::protocol::{ExportResponse, PARQUET_SCHEMA_KEY};
 
 /// Columns are encoded in slices, because the encoder needs several bytes of scratch memory per vector component.
@@ -56,6 +58,7 @@ pub fn create_parquet_file<W: Write + Send>(
     let mut metadata = vec![
         KeyValue::new(PARQUET_SCHEMA_KEY.to_owned(), serde_json::to_string(&export.schema)?),
         KeyValue::new(INDEX_VERSION_KEY.to_owned(), export.index_version.to_string()),
+        KeyValue::new(EXPORT_ID_KEY.to_owned(), export.export_id.to_string()),
     ];
     metadata.extend(snapshot_name.map(|name| KeyValue::new(SNAPSHOT_KEY.to_owned(), name.to_owned())));
     metadata.extend(FileManifest::create_entries(file_name));

@@ -75,6 +75,31 @@ pub async fn run_export(arguments: ExportArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+async fn find_open_exports(
+    pool: &NodePool,
+    transfer: &TransferArguments,
+    output_key: &str,
+) -> anyhow::Result<Vec<u64>> {
+    let path = format!("{}/exports/find", transfer.format_namespace_path());
+    let body = serde_json::json!({"output_key": output_key});
+    Ok(pool.post_json::<FindExportsResponse>(&path, &body).await?.export_ids)
+}
+
+/// Returns the job that has written `files`. Their footers name it, so another host can resume it. If all are damaged
+/// or the bucket denies reads, it is the job with `output_key`.
+async fn find_resumed_job(
+    pool: &NodePool,
+    transfer: &TransferArguments,
+    output_key: &str,
+    files: Vec<InputFile>,
+) -> anyhow::Result<Option<u64>> {
+    match run_blocking(move || Ok(files.iter().find_map(|file| read_manifest(file).ok()??.export_id))).await?
+    {
+        None => Ok(find_open_exports(pool, transfer, output_key).await?.pop()),
+        export_id => Ok(export_id),
+    }
+}
+
 /// Releases the jobs that killed commands have left with `output_key`, unless the output `has_running_command`.
 async fn release_abandoned_exports(
     pool: &NodePool,
@@ -83,8 +108,7 @@ async fn release_abandoned_exports(
     has_running_command: impl FnOnce() -> bool,
 ) -> anyhow::Result<()> {
     let path = format!("{}/exports", transfer.format_namespace_path());
-    let FindExportsResponse { export_ids } =
-        pool.post_json(&format!("{path}/find"), &serde_json::json!({"output_key": output_key})).await?;
+    let export_ids = find_open_exports(pool, transfer, output_key).await?;
     // A command locks its hidden file before it opens its job, so the check must follow the listing.
     if !has_running_command() {
         for export_id in export_ids {
@@ -125,8 +149,7 @@ async fn export_to_file(
     Ok((job.export.index_version, outcome?))
 }
 
-/// The file names carry the job's id, so the files that exist are all the state that a resumed export needs. Returns
-/// the exported version and its number of rows.
+/// Resumes the export whose files exist, or begins one. Returns the exported version and its number of rows.
 async fn export_to_directory(
     pool: NodePool,
     transfer: &TransferArguments,
@@ -141,24 +164,32 @@ async fn export_to_directory(
         eprint_line!("resuming: an interrupted command has already written all files");
         return completion.finish_export(directory, &pool).await;
     }
-    let name_prefix = format!("{}-", transfer.namespace.trim_start_matches(['.', '_']));
-    let parse_job_id = |name: &String| name.strip_prefix(&name_prefix)?.split('-').next()?.parse().ok();
-    let job_id =
-        existing_files.keys().next().map(|name| parse_job_id(name).context(NOT_RESUMABLE)).transpose()?;
-    let (output, stop_signal) = ((directory.identify_output()?, false), listen_for_stop()?.boxed().shared());
+    let output_key = directory.identify_output()?;
+    let readable_files = Vec::from_iter(existing_files.values().flatten().cloned());
+    let job_id = if existing_files.is_empty() {
+        None
+    } else {
+        Some(
+            find_resumed_job(&pool, transfer, &output_key, readable_files.clone())
+                .await?
+                .context(NOT_RESUMABLE)?,
+        )
+    };
+    let output = (output_key, false);
+    let stop_signal = listen_for_stop()?.boxed().shared();
     let job = match ExportJob::open(pool, transfer, snapshot, output, || false, job_id, stop_signal).await {
         Err(error) if job_id.is_some() && is_not_found(&error) => return Err(error.context(NOT_RESUMABLE)),
         job => job?,
     };
     if job_id.is_some() {
-        job.check_resumed_snapshot(transfer, existing_files.values().flatten().cloned().collect()).await?;
+        job.check_resumed_snapshot(transfer, readable_files).await?;
     }
-    let ExportResponse { export_id, part_count, .. } = job.export;
+    let ExportResponse { index_version, part_count, .. } = job.export;
+    let export_name = format!("{}-{index_version}", transfer.namespace.trim_start_matches(['.', '_']));
     let file_count = part_count.div_ceil(PARTS_PER_FILE).max(1);
     let existing_count = existing_files.len();
     let files = (1..=file_count).map(|file_number| {
-        let name =
-            ExportFileName { export_name: format!("{name_prefix}{export_id}"), file_number, file_count };
+        let name = ExportFileName { export_name: export_name.clone(), file_number, file_count };
         (existing_files.remove(&name.to_string()), name)
     });
     let files: Vec<_> = files.collect();

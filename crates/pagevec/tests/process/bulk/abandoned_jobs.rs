@@ -73,7 +73,7 @@ async fn an_export_releases_a_job_that_no_response_has_named() {
 }
 
 /// Kills the export of `create_command` at its release, which takes effect if `is_released`. Returns the command.
-async fn kill_releasing_export(
+pub(super) async fn kill_releasing_export(
     api: &Api,
     is_released: bool,
     create_command: impl Fn(&Api) -> Command,
@@ -145,4 +145,32 @@ async fn a_directory_export_resumes_after_the_release_of_its_snapshot() {
     assert!(expect_failure(&mut create_export(&node.api, "other")).await.contains("is not snapshot"));
     expect_success(&mut create_export(&node.api, "hold")).await;
     assert_eq!(get_metadata(&node.api).await["open_export_ids"], json!([]));
+}
+
+#[tokio::test]
+async fn the_files_of_an_export_name_its_version_and_resume_it_although_damaged() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    node.api.upsert_row("docs", 1).await.expect_success();
+    let hold = send_request(&node.api, Method::POST, "/snapshots", json!({"name": "hold"})).await;
+    let write = node.api.upsert_row("docs", 2).await;
+    for (flags, reply) in [(&[][..], write), (&["--snapshot", "hold"], hold)] {
+        let directory = tempfile::tempdir().unwrap();
+        let create_export = |api: &Api| {
+            let mut command = create_bulk_command("export", api, "docs", directory.path());
+            command.args(flags);
+            command
+        };
+        kill_releasing_export(&node.api, false, create_export).await;
+        let version = &reply.expect_success()["index_version"];
+        let expected_path = directory.path().join(format!("docs-{version}-000001-of-000001.parquet"));
+        let expected_content = std::fs::read(&expected_path).unwrap();
+        std::fs::write(&expected_path, "damaged").unwrap();
+        expect_success(&mut create_export(&node.api)).await;
+        assert_eq!(std::fs::read(&expected_path).unwrap(), expected_content);
+        assert_eq!(list_paths(directory.path()), [expected_path]);
+        assert!(
+            expect_failure(&mut create_export(&node.api)).await.contains("not from an unfinished export")
+        );
+    }
 }
