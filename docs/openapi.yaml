@@ -548,7 +548,12 @@ paths:
     parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/Snapshot"]
     delete:
       operationId: releaseSnapshot
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
+      parameters:
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - name: version
+          in: query
+          description: The index_version of the snapshot. Required without an Idempotency-Key. Another version gets 409
+          schema: {type: integer, minimum: 0}
       summary: Release a snapshot
       x-access: admin
       responses:

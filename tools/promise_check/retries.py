@@ -41,6 +41,12 @@ POOLS = [
 ]
 
 
+def get_hold_version(client: Client) -> int:
+    """Returns 0, which no snapshot has, if the listing fails or is empty."""
+    snapshots = client.call("call", "GET", "v1/snapshots").response.get("snapshots", [])
+    return next((snapshot["index_version"] for snapshot in snapshots), 0)
+
+
 class RetryWorkload:
     """Records one event of the kind `call` for all attempts of a call. It has the response to the last attempt."""
 
@@ -57,10 +63,19 @@ class RetryWorkload:
         self, client: Client, mutation: str, source: random.Random, delayed_attempts: ThreadPoolExecutor
     ) -> None:
         start, key = time.monotonic(), uuid.uuid4().hex if source.random() < 0.3 else None
+        method, route, body = REQUESTS[mutation]
+        version = None
+        marks_retries = True
+        if mutation == "release_snapshot":
+            # A proxy may repeat a release without the mark of a retry.
+            marks_retries = source.random() < 0.5
+            if key is None:
+                version = get_hold_version(client)
+                route += f"?version={version}"
 
         def send_attempt(retry_count: int, delay_seconds: float = 0) -> Event:
             time.sleep(delay_seconds)
-            return client.send("call", *REQUESTS[mutation], key, retry_count)[0]
+            return client.send("call", method, route, body, key, retry_count if marks_retries else 0)[0]
 
         for retry_count in range(MAX_ATTEMPT_COUNT):
             event = Event("call", client.namespace, 0, start, start, {}, None, {})
@@ -74,7 +89,11 @@ class RetryWorkload:
                 if event.status not in (None, 429, 503):
                     break
             time.sleep(source.uniform(0, 0.4))
-        request = {"operation": mutation, "is_keyless_retry": key is None and retry_count > 0}
+        is_keyless_retry = key is None and retry_count > 0
+        if is_keyless_retry and not marks_retries and event.status not in (200, 400, 500):
+            # The refusal of an unmarked repetition does not deny the effect of an earlier attempt.
+            event = dataclasses.replace(event, status=None, response={})
+        request = {"operation": mutation, "is_keyless_retry": is_keyless_retry, "version": version}
         self.events.append(dataclasses.replace(event, kind="call", start=start, request=request))
 
     def record_reads(self, client: Client) -> None:

@@ -132,7 +132,8 @@ class Scenario:
             list(pool.map(release_job, routes))
         # Repeated deletions of a namespace leave snapshots.
         for snapshot in client.call_until_success("job", "GET", "v1/snapshots").response["snapshots"]:
-            client.send_until_answered("release", "DELETE", f"v1/snapshots/{snapshot['name']}")
+            route = f"v1/snapshots/{snapshot['name']}?version={snapshot['index_version']}"
+            client.send_until_answered("release", "DELETE", route)
 
     def check_erasure(self, live_vectors: set[str]) -> None:
         """Waits until the bucket holds exactly the live vectors, of all that were ever sent."""

@@ -155,14 +155,17 @@ impl RetentionService {
         Ok(snapshots)
     }
 
-    /// Releases a snapshot, and returns the version that did it.
+    /// Releases a snapshot, and returns the version that did it. Only `pinned_version` or a key in `identity` keeps a
+    /// repetition from releasing a new snapshot of that name.
     pub async fn release_snapshot(
         &self,
         name: &str,
         snapshot_name: &str,
+        pinned_version: Option<u64>,
         identity: Option<WriteIdentity>,
     ) -> Result<u64> {
-        let change = RetentionChange::ReleaseSnapshot { snapshot_name: snapshot_name.to_owned() };
+        let change =
+            RetentionChange::ReleaseSnapshot { snapshot_name: snapshot_name.to_owned(), pinned_version };
         Ok(self.commit_client.commit_keyed_control(name, change, identity).await?.version)
     }
 

@@ -94,7 +94,9 @@ impl Simulation {
         let (mutation, first_version) = (call.mutation.clone(), self.get_head(name).version);
         // These permit one effect for each attempt. `Model::check_calls` permits one for each call.
         self.with_namespace(name, |namespace| match mutation.clone() {
-            Mutation::ReleaseSnapshot(snapshot) => drop(namespace.retention.released_names.insert(snapshot)),
+            Mutation::ReleaseSnapshot { snapshot_name, .. } => {
+                namespace.retention.released_names.insert(snapshot_name);
+            }
             Mutation::RestoreSnapshot(snapshot) => namespace.retention.restored_names.push(snapshot),
             Mutation::DeleteNamespace => namespace.pending_deletion_count += 1,
             _ => {}
@@ -105,8 +107,8 @@ impl Simulation {
                 Mutation::CreateSnapshot(snapshot) => {
                     Ok(service.create_snapshot(name, &snapshot, identity).await? + 1)
                 }
-                Mutation::ReleaseSnapshot(snapshot) => {
-                    service.release_snapshot(name, &snapshot, identity).await
+                Mutation::ReleaseSnapshot { snapshot_name, pinned_version } => {
+                    service.release_snapshot(name, &snapshot_name, pinned_version, identity).await
                 }
                 Mutation::RestoreSnapshot(snapshot) => {
                     service.restore_snapshot(name, &snapshot, identity).await
@@ -123,10 +125,10 @@ impl Simulation {
                 pinned_version.map(|pinned| namespace.get_version(pinned).table)
                     == Some(namespace.get_version(version).table)
             }
-            Mutation::ReleaseSnapshot(snapshot) => {
+            Mutation::ReleaseSnapshot { snapshot_name, pinned_version } => {
                 matches!(
-                    namespace.retention.list_pinned_versions(snapshot, version - 1)[..],
-                    [Some(_), None, ..]
+                    namespace.retention.list_pinned_versions(snapshot_name, version - 1)[..],
+                    [Some(released), None, ..] if pinned_version.is_none_or(|expected| released == expected)
                 )
             }
             mutation => namespace.list_control_effects(version).contains(mutation),

@@ -31,9 +31,13 @@ impl Simulation {
         mutation: Mutation,
     ) -> Result<u64> {
         let source = if let Mutation::Copy { source } = mutation { source } else { name };
+        // A proxy may repeat a release without the mark of a retry.
+        let marks_retries =
+            !matches!(mutation, Mutation::ReleaseSnapshot { .. }) || self.random.draw_bool(0.5);
         let call = Call {
+            has_key: self.random.draw_bool(0.4)
+                || matches!(mutation, Mutation::ReleaseSnapshot { pinned_version: None, .. }),
             mutation,
-            has_key: self.random.draw_bool(0.4),
             first_version: self.get_head(name).version,
             first_source_version: self.get_head(source).version,
             may_have_effect: false,
@@ -45,7 +49,7 @@ impl Simulation {
             namespace.calls.len() - 1
         });
         for attempt_index in 0..MAX_ATTEMPT_COUNT {
-            let attempt = self.clone().send_attempt(name, call_index, attempt_index > 0);
+            let attempt = self.clone().send_attempt(name, call_index, marks_retries && attempt_index > 0);
             match self.random.draw_index(10) {
                 0 => self.count_event("attempt refused by a proxy"),
                 1 | 2 => drop(attempt.await),

@@ -34,12 +34,13 @@ impl Simulation {
         name: &'static str,
         snapshot_name: &str,
     ) -> Result<u64> {
+        let pinned_version = self.find_snapshot_version(name, snapshot_name);
         let snapshot_name = snapshot_name.to_owned();
         self.with_namespace(name, |namespace| {
             namespace.retention.released_names.insert(snapshot_name.clone())
         });
         self.call_node(index, async move |node| {
-            node.get_retention_service().release_snapshot(name, &snapshot_name, None).await
+            node.get_retention_service().release_snapshot(name, &snapshot_name, pinned_version, None).await
         })
         .await
     }
@@ -72,6 +73,12 @@ impl Simulation {
             .list_snapshots()
             .find(|(other, ..)| *other == snapshot_name)
             .map(|(.., pin)| pin.version)
+    }
+
+    fn draw_release(&self, name: &str, snapshot_name: String) -> Mutation {
+        let pinned_version =
+            self.find_snapshot_version(name, &snapshot_name).filter(|_| self.random.draw_bool(0.8));
+        Mutation::ReleaseSnapshot { snapshot_name, pinned_version }
     }
 
     fn list_pinned_versions(&self, name: &str, snapshot_name: &str, first_version: u64) -> Vec<Option<u64>> {
@@ -151,7 +158,7 @@ impl Simulation {
             }
             5..=7 => return self.query_snapshot(index, name, &random.choose(&names), query).await,
             8 | 9 => Mutation::RestoreSnapshot(random.choose(&names)),
-            10 | 11 => Mutation::ReleaseSnapshot(random.choose(&names)),
+            10 | 11 => self.draw_release(name, random.choose(&names)),
             _ => {
                 let snapshot_name = random.choose(&names);
                 let (first_version, owned_name) = (self.get_head(name).version, snapshot_name.clone());
@@ -162,7 +169,7 @@ impl Simulation {
                     self.list_pinned_versions(name, &snapshot_name, first_version)
                         .contains(&Some(export.version))
                 );
-                self.call_with_retries(name, Mutation::ReleaseSnapshot(snapshot_name)).await?;
+                self.call_with_retries(name, self.draw_release(name, snapshot_name)).await?;
                 sleep(random.draw_duration(100..=3000)).await;
                 let result = self.read_export(name, &export).await;
                 return self.cancel_job(index, name, export.job_id).await.and(result);

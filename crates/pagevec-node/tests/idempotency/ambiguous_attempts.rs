@@ -158,10 +158,10 @@ async fn no_second_attempt_of_a_restore_a_release_or_a_deletion_is_executed() {
         assert_eq!(deployment.count_rows().await, 5);
 
         let [first, second] = create_attempts(3);
-        service.release_snapshot(NAME, "hold", first).await.unwrap();
+        service.release_snapshot(NAME, "hold", None, first).await.unwrap();
         service.create_snapshot(NAME, "hold", None).await.unwrap();
-        errors.push(service.release_snapshot(NAME, "hold", second).await.err());
-        service.release_snapshot(NAME, "hold", None).await.unwrap();
+        errors.push(service.release_snapshot(NAME, "hold", None, second).await.err());
+        service.release_snapshot(NAME, "hold", None, None).await.unwrap();
 
         let [first, second] = create_attempts(4);
         service.delete_namespace(NAME, first).await.unwrap();
@@ -196,17 +196,24 @@ async fn the_retry_of_a_large_write_ends_within_the_write_timeout() {
     }
 }
 
-/// The two requests equal those of a client that releases, creates and releases a snapshot.
+/// No write separates the snapshots.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the repetition has released the new snapshot")]
 async fn an_unmarked_repetition_of_a_release_keeps_a_new_snapshot() {
     let deployment = Deployment::start().await;
     let service = deployment.node.get_retention_service();
     deployment.node.write(NAME, create_upsert(0..2, 1.0)).await.unwrap();
-    for _ in 0..2 {
-        service.create_snapshot(NAME, "hold", None).await.unwrap();
-        service.release_snapshot(NAME, "hold", Some(deployment.create_identity(None, 1, false))).await.ok();
-    }
+    let version = service.create_snapshot(NAME, "hold", None).await.unwrap();
+    let send_release = || {
+        service.release_snapshot(
+            NAME,
+            "hold",
+            Some(version),
+            Some(deployment.create_identity(None, 1, false)),
+        )
+    };
+    send_release().await.unwrap();
+    service.create_snapshot(NAME, "hold", None).await.unwrap();
+    assert_eq!(send_release().await.map_err(|error| error.code), Err(ErrorCode::Conflict));
     let snapshots = service.list_snapshots(NAME).await.unwrap();
     assert!(!snapshots.is_empty(), "the repetition has released the new snapshot");
 }

@@ -29,8 +29,10 @@ pub enum RetentionChange {
     CreateSnapshot {
         snapshot_name: String,
     },
+    /// With `pinned_version`, it releases no other snapshot of that name.
     ReleaseSnapshot {
         snapshot_name: String,
+        pinned_version: Option<u64>,
     },
     RestoreSnapshot {
         snapshot_name: String,
@@ -58,8 +60,17 @@ impl RetentionChange {
                 }
             }
             Self::CreateSnapshot { snapshot_name } => create_snapshot(name, head, snapshot_name, now_ms)?,
-            Self::ReleaseSnapshot { snapshot_name } => {
-                let (job_id, _) = find_snapshot(name, head, snapshot_name)?;
+            Self::ReleaseSnapshot { snapshot_name, pinned_version } => {
+                let (job_id, pin) = find_snapshot(name, head, snapshot_name)?;
+                // Each creation publishes a version, so no two snapshots ever pin the same one.
+                if let Some(version) = pinned_version.filter(|&version| version != pin.version) {
+                    let message = format!(
+                        "snapshot {snapshot_name:?} has version {}, not {version}; it may have been released and \
+                         created again",
+                        pin.version
+                    );
+                    return Err(Error::new(ErrorCode::Conflict, message));
+                }
                 head.jobs.retain(|job| job.id != job_id);
             }
             Self::RestoreSnapshot { snapshot_name, pinned_head } => {

@@ -13,14 +13,26 @@ use crate::table::Shape;
 /// The route and the body of a request. Equal values have equal fingerprints.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Mutation {
-    Write { marker_id: u64, shape: Shape },
+    Write {
+        marker_id: u64,
+        shape: Shape,
+    },
     CreateSnapshot(String),
-    ReleaseSnapshot(String),
+    /// Only a call with a key may lack `pinned_version`.
+    ReleaseSnapshot {
+        snapshot_name: String,
+        pinned_version: Option<u64>,
+    },
     RestoreSnapshot(String),
     Purge,
     DeleteNamespace,
-    Copy { source: &'static str },
-    CommitImport { job_id: u64, part_count: u32 },
+    Copy {
+        source: &'static str,
+    },
+    CommitImport {
+        job_id: u64,
+        part_count: u32,
+    },
 }
 
 /// The numbers of upserted, patched and deleted rows.
@@ -108,11 +120,17 @@ fn extend_matching<'a>(
     false
 }
 
-/// Returns the names of the permanent snapshots that `head` has and `other` lacks.
-fn subtract_snapshots(head: &Head, other: &Head) -> impl Iterator<Item = String> {
+/// Returns the names and versions of the permanent snapshots that `head` has and `other` lacks.
+fn subtract_snapshots(head: &Head, other: &Head) -> impl Iterator<Item = (String, u64)> {
     head.list_snapshots()
         .filter(|(_, job, _)| job.expires_at_ms.is_none() && other.find_job(job.id).is_none())
-        .map(|(name, ..)| name.to_owned())
+        .map(|(name, _, pin)| (name.to_owned(), pin.version))
+}
+
+/// Returns the mutations that can have `effect`.
+fn list_possible_causes(effect: Mutation) -> Vec<Mutation> {
+    let Mutation::ReleaseSnapshot { snapshot_name, .. } = effect.clone() else { return vec![effect] };
+    vec![effect, Mutation::ReleaseSnapshot { snapshot_name, pinned_version: None }]
 }
 
 impl NamespaceModel {
@@ -127,8 +145,11 @@ impl NamespaceModel {
     /// Returns the mutations other than writes and restores whose effect distinguishes `version` from its base.
     pub fn list_control_effects(&self, version: u64) -> Vec<Mutation> {
         let (base, head) = (self.retention.get_head(version - 1), self.retention.get_head(version));
-        let mut effects = Vec::from_iter(subtract_snapshots(head, base).map(Mutation::CreateSnapshot));
-        effects.extend(subtract_snapshots(base, head).map(Mutation::ReleaseSnapshot));
+        let mut effects =
+            Vec::from_iter(subtract_snapshots(head, base).map(|(name, _)| Mutation::CreateSnapshot(name)));
+        effects.extend(subtract_snapshots(base, head).map(|(snapshot_name, version)| {
+            Mutation::ReleaseSnapshot { snapshot_name, pinned_version: Some(version) }
+        }));
         effects.extend(
             (head.purge.requested_version != base.purge.requested_version).then_some(Mutation::Purge),
         );
@@ -160,7 +181,7 @@ impl Model {
             }
         }
         for &Head { version, .. } in namespace.retention.list_heads(0).skip(1) {
-            let effects = namespace.list_control_effects(version).into_iter().map(|mutation| vec![mutation]);
+            let effects = namespace.list_control_effects(version).into_iter().map(list_possible_causes);
             let restore = (namespace.retention.restore_sources.get(&version))
                 .map(|names| names.iter().cloned().map(Mutation::RestoreSnapshot).collect());
             executions.extend(effects.chain(restore).map(|mutations| Execution {

@@ -12,8 +12,12 @@ use axum::http::{HeaderValue, Method};
 use super::{ApiError, Code};
 
 /// The routes that have URL parameters. Each refuses unknown ones when it parses them.
-const ROUTES_WITH_PARAMETERS: [&str; 3] =
-    ["/v1/namespaces", "/v1/status", "/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}"];
+const ROUTES_WITH_PARAMETERS: [&str; 4] = [
+    "/v1/namespaces",
+    "/v1/status",
+    "/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}",
+    "/v1/namespaces/{namespace}/snapshots/{snapshot}",
+];
 /// The SDKs add this parameter where several of their methods share a route. The body selects the operation.
 const SDK_OVERLOAD_PARAMETER: &str = "stainless_overload";
 /// Timeout for the end of a chunked body that must be empty.

@@ -49,7 +49,7 @@ async fn each_change_and_export_has_one_line_without_row_contents() {
     api.count_rows("docs").await.expect_success();
 
     let line = json!({"operation": "create_snapshot", "snapshot": "hold"});
-    send(Method::POST, "/v1/N/snapshots", json!({"name": "hold"}), line).await;
+    let hold = send(Method::POST, "/v1/N/snapshots", json!({"name": "hold"}), line).await;
     let job_id = send(Method::POST, "/v1/N/exports", json!({}), json!({"operation": "begin_export"})).await["export_id"].take();
     let line = json!({"operation": "get_export_part", "job_id": job_id});
     send(Method::GET, &format!("/v1/N/exports/{job_id}/parts/0"), Json::Null, line).await;
@@ -65,7 +65,13 @@ async fn each_change_and_export_has_one_line_without_row_contents() {
     let line = json!({"operation": "restore_snapshot", "snapshot": "hold"});
     send(Method::POST, "/v1/N/snapshots/hold/restore", json!({}), line).await;
     let line = json!({"operation": "release_snapshot", "snapshot": "hold"});
-    send(Method::DELETE, "/v1/N/snapshots/hold", Json::Null, line).await;
+    send(
+        Method::DELETE,
+        &format!("/v1/N/snapshots/hold?version={}", hold["index_version"]),
+        Json::Null,
+        line,
+    )
+    .await;
     send(Method::POST, "/v1/N/purge", json!({}), json!({"operation": "purge"})).await;
     send(Method::DELETE, "/v2/N", Json::Null, json!({"operation": "delete_namespace"})).await;
 

@@ -70,7 +70,7 @@ async fn status_and_metrics_follow_the_state_of_the_cluster() {
     let send = async |method, path: &str, body: &str| {
         Reply::receive(api.create_request(method, path).body(body.to_owned())).await.expect_success()
     };
-    send(Method::POST, "/v1/namespaces/docs/snapshots", r#"{"name": "hold"}"#).await;
+    let hold = send(Method::POST, "/v1/namespaces/docs/snapshots", r#"{"name": "hold"}"#).await;
     api.post_body("docs", json!({"deletes": [3]})).await.expect_success();
     assert_eq!(fetch_gauge(api, "pagevec_purge_pending").await, Some(0.0));
     wait_for_gauge("pagevec_unindexed_bytes", |byte_count| byte_count == 0.0).await;
@@ -79,7 +79,12 @@ async fn status_and_metrics_follow_the_state_of_the_cluster() {
     send(Method::POST, "/v1/namespaces/docs/purge", "").await;
     wait_for_warning(api, Some("a purge waits")).await;
     assert_eq!(fetch_gauge(api, "pagevec_purge_pending").await, Some(1.0));
-    send(Method::DELETE, "/v1/namespaces/docs/snapshots/hold", "").await;
+    send(
+        Method::DELETE,
+        &format!("/v1/namespaces/docs/snapshots/hold?version={}", hold["index_version"]),
+        "",
+    )
+    .await;
     wait_for_gauge("pagevec_purge_pending", |value| value == 0.0).await;
     wait_for_gauge("pagevec_pending_erasure_rows", |row_count| row_count == 0.0).await;
 

@@ -67,11 +67,49 @@ async fn a_held_row_can_be_exported_and_is_purged_from_every_object_after_the_re
         is_found
     };
     assert_eq!(find_patterns().await, [true; 2]);
-    send_delete(api, "/v1/namespaces/docs/snapshots/hold").await.expect_success();
+    send_delete(api, &format!("/v1/namespaces/docs/snapshots/hold?version={}", hold["index_version"]))
+        .await
+        .expect_success();
     let is_complete = async || get_metadata().await["erased_through_version"] == purge["index_version"];
     wait_until("the purge is complete", is_complete).await;
     assert_eq!(find_patterns().await, [false; 2]);
     post_json(api, "snapshots/hold/restore", json!({})).await.expect_error(404, "snapshot_not_found", "hold");
+}
+
+#[tokio::test]
+async fn no_accepted_release_removes_a_new_snapshot_when_it_is_repeated() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query"]).await;
+    let api = &node.api;
+    let create_hold = async || {
+        let hold = post_json(api, "snapshots", json!({"name": "hold"})).await.expect_success();
+        format!("?version={}", hold["index_version"])
+    };
+    let create_release = |query: &str| {
+        api.create_request(Method::DELETE, &format!("/v1/namespaces/docs/snapshots/hold{query}"))
+    };
+    let send_keyed = |query: &str, key| Reply::receive(create_release(query).header("idempotency-key", key));
+    api.upsert_row("docs", 1).await.expect_success();
+    let first_query = create_hold().await;
+    for query in ["", "?version=", "?version=-1", "?index_version=1"] {
+        Reply::receive(create_release(query)).await.expect_error(400, "invalid_input", "version");
+    }
+    Reply::receive(create_release(&first_query)).await.expect_success();
+    create_hold().await;
+    Reply::receive(create_release(&first_query)).await.expect_error(409, "conflict", "created again");
+    let keyed_response = send_keyed("", "first").await.expect_success();
+
+    // Versions continue after the deletion of the namespace.
+    send_delete(api, "/v2/namespaces/docs").await.expect_success();
+    api.upsert_row("docs", 1).await.expect_success();
+    let third_query = create_hold().await;
+    Reply::receive(create_release(&first_query)).await.expect_error(409, "conflict", "created again");
+    assert_eq!(send_keyed("", "first").await.expect_success(), keyed_response);
+    // The release of another version is not an earlier attempt of this retry.
+    Reply::receive(create_release(&third_query).header("x-stainless-retry-count", 1)).await.expect_success();
+
+    send_keyed(&create_hold().await, "second").await.expect_success();
+    send_keyed(&create_hold().await, "second").await.expect_error(400, "invalid_input", "");
 }
 
 #[tokio::test]

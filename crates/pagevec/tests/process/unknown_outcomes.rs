@@ -59,7 +59,7 @@ async fn only_its_bytes_give_a_retry_a_definite_error_on_any_mutating_route() {
         (Method::DELETE, "/v2/namespaces/docs", "", 404, "outcome_unknown"),
         (Method::POST, "/v1/namespaces/docs/schema", r#"{"matter": "string"}"#, 404, "outcome_unknown"),
         (Method::POST, "/v1/namespaces/docs/snapshots", r#"{"name": "hold"}"#, 404, "outcome_unknown"),
-        (Method::DELETE, "/v1/namespaces/docs/snapshots/hold", "", 404, "outcome_unknown"),
+        (Method::DELETE, "/v1/namespaces/docs/snapshots/hold?version=1", "", 404, "outcome_unknown"),
         (Method::POST, "/v1/namespaces/docs/snapshots/hold/restore", "", 404, "outcome_unknown"),
         (Method::POST, "/v1/namespaces/docs/purge", "", 404, "outcome_unknown"),
         (Method::POST, "/v1/namespaces/docs/exports", "", 404, "outcome_unknown"),

@@ -1,8 +1,8 @@
 //! Routes for snapshots, purges and the deletion of a namespace.
 
 use axum::Json;
-use axum::extract::rejection::PathRejection;
-use axum::extract::{Path, Request, State};
+use axum::extract::rejection::{PathRejection, QueryRejection};
+use axum::extract::{Path, Query, Request, State};
 use axum::response::Response;
 use pagevec_node::SnapshotDescription;
 use serde::Deserialize;
@@ -21,6 +21,12 @@ struct EmptyBody {}
 #[serde(deny_unknown_fields)]
 struct CreateSnapshotBody {
     name: String,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReleaseParameters {
+    version: Option<u64>,
 }
 
 type SnapshotPath = Result<Path<(String, String)>, PathRejection>;
@@ -90,10 +96,21 @@ pub async fn release_snapshot(
     State(state): State<ApiState>,
     AdminAccess(namespace): AdminAccess,
     path: SnapshotPath,
+    parameters: Result<Query<ReleaseParameters>, QueryRejection>,
     attempt: AttemptHeaders,
 ) -> Result<Response, ApiError> {
-    let (name, identity) = (parse_snapshot_name(path)?, Some(attempt.identify_write(&[])));
-    let version = state.node.get_retention_service().release_snapshot(&namespace, &name, identity).await?;
+    let name = parse_snapshot_name(path)?;
+    let pinned_version = parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?.version;
+    // Releases of different versions are different requests.
+    let identity = attempt.identify_write(pinned_version.map(u64::to_le_bytes).as_slice().as_flattened());
+    if pinned_version.is_none() && identity.key_hash.is_none() {
+        return Err(ApiError::invalid(format!(
+            "a release needs ?version= or an Idempotency-Key, so that its repetition cannot release a new snapshot \
+             {name:?}; the version is the index_version in GET /v1/namespaces/{namespace}/snapshots"
+        )));
+    }
+    let service = state.node.get_retention_service();
+    let version = service.release_snapshot(&namespace, &name, pinned_version, Some(identity)).await?;
     Ok(create_version_response(version))
 }
 

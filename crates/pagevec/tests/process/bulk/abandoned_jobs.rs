@@ -134,14 +134,20 @@ async fn a_directory_export_resumes_after_the_release_of_its_snapshot() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &["--role", "query"]).await;
     node.api.upsert_row("docs", 1).await.expect_success();
-    send_request(&node.api, Method::POST, "/snapshots", json!({"name": "hold"})).await.expect_success();
+    let hold =
+        send_request(&node.api, Method::POST, "/snapshots", json!({"name": "hold"})).await.expect_success();
     let create_export = |api: &Api, snapshot_name| {
         let mut command = create_bulk_command("export", api, "docs", directory.path());
         command.args(["--snapshot", snapshot_name]);
         command
     };
     kill_releasing_export(&node.api, false, |api| create_export(api, "hold")).await;
-    send_deletion(&node.api, "/v1/namespaces/docs/snapshots/hold").await.expect_success();
+    send_deletion(
+        &node.api,
+        &format!("/v1/namespaces/docs/snapshots/hold?version={}", hold["index_version"]),
+    )
+    .await
+    .expect_success();
     assert!(expect_failure(&mut create_export(&node.api, "other")).await.contains("is not snapshot"));
     expect_success(&mut create_export(&node.api, "hold")).await;
     assert_eq!(get_metadata(&node.api).await["open_export_ids"], json!([]));
