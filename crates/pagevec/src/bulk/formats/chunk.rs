@@ -14,6 +14,11 @@ pub struct Chunk {
     pub has_ids: bool,
     /// Whether the format has no types, so that every id and value is still text.
     pub is_untyped: bool,
+    /// The row index and the attribute name, or `id`, of the first unquoted cell of each column whose surrounding spaces
+    /// can be padding or text.
+    pub padded_cells: Vec<(usize, String)>,
+    /// Whether the delimiter is that of locales in which `1.500` is an integer.
+    pub may_have_decimal_comma: bool,
     pub locations: RowLocations,
     /// The columns of these rows, including the excluded ones.
     pub column_names: ColumnNames,

@@ -3,17 +3,17 @@
 use std::io::{BufRead, Chain, Read, Take};
 use std::sync::Arc;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use csv::{ByteRecord, ReaderBuilder};
-use pagevec_index::{Attributes, RowId, Value};
+use pagevec_index::{Attributes, ID_FIELD, RowId, Value};
 
-use super::quote_checker::QuoteChecker;
+use super::quote_scanner::{Dialect, QuoteScanner, strip_quote_marker};
 use super::spark::is_spark_file;
 use super::text::{MAX_ROW_TEXT_BYTES, TextFile};
 use super::text_values::parse_vector_text;
 use super::{
-    Chunk, ChunkTask, ChunkTasks, ColumnNames, ColumnRole, FileHeader, PANDAS_INDEX_COLUMN, ReadOptions,
-    RowLocations,
+    CellSpaces, Chunk, ChunkTask, ChunkTasks, ColumnNames, ColumnRole, FileHeader, PANDAS_INDEX_COLUMN,
+    ReadOptions, RowLocations,
 };
 use crate::bulk::input::InputFile;
 
@@ -34,14 +34,14 @@ pub fn open_csv(
 ) -> anyhow::Result<(FileHeader, ChunkTasks)> {
     let TextFile { reader, prefix, counter } = TextFile::open(file)?;
     let ends_with_line_feed = prefix.iter().find(|byte| b"\r\n".contains(byte)) != Some(&b'\r');
-    let (delimiter, has_quoting) = (choose_delimiter(&prefix, options), !options.no_quoting);
-    let text = QuoteChecker::new(reader.chain(END_RECORD), delimiter, is_spark_file(&file.name)).take(0);
-    let reader = create_builder(delimiter).quoting(has_quoting).from_reader(text);
-    let mut reader = RecordReader { reader, has_quoting, ends_with_line_feed, is_done: false };
+    let dialect = Dialect { detects_escapes: is_spark_file(&file.name), ..choose_dialect(&prefix, options) };
+    let reader =
+        create_builder(dialect).from_reader(QuoteScanner::new(reader.chain(END_RECORD), dialect).take(0));
+    let mut reader = RecordReader { reader, ends_with_line_feed, is_done: false };
     let Some((_, header)) = reader.read_record()? else {
         return Ok((FileHeader::default(), Box::new(std::iter::empty())));
     };
-    let layout = Arc::new(CsvLayout::new(&header, delimiter, options).context("the header line")?);
+    let layout = Arc::new(CsvLayout::new(&header, dialect.delimiter, options).context("the header line")?);
     let header = FileHeader { column_names: layout.column_names.clone(), ..FileHeader::default() };
     let mut read_chunk = move || {
         let (mut records, mut byte_count) = (Vec::new(), 0);
@@ -59,26 +59,34 @@ pub fn open_csv(
     Ok((header, Box::new(std::iter::from_fn(move || read_chunk().transpose()))))
 }
 
-fn create_builder(delimiter: u8) -> ReaderBuilder {
+fn create_builder(dialect: Dialect) -> ReaderBuilder {
     let mut builder = ReaderBuilder::new();
-    builder.delimiter(delimiter).has_headers(false).flexible(true);
+    builder.delimiter(dialect.delimiter).quoting(dialect.has_quoting).has_headers(false).flexible(true);
     builder
 }
 
-/// Returns the delimiter with which the header has the vector column.
-fn choose_delimiter(prefix: &[u8], options: &ReadOptions) -> u8 {
-    let has_vector_column = |&delimiter: &u8| {
-        let header = create_builder(delimiter).from_reader(prefix).into_byte_records().flatten().next();
-        header.iter().flatten().any(|name| name.trim_ascii() == options.get_vector_column().as_bytes())
+/// Returns the dialect with whose delimiter the header has the vector column, or a name that differs from it in case.
+fn choose_dialect(prefix: &[u8], options: &ReadOptions) -> Dialect {
+    let default_dialect = Dialect {
+        delimiter: b',',
+        has_quoting: !options.no_quoting,
+        allows_padding: options.cell_spaces != Some(CellSpaces::Keep),
+        detects_escapes: false,
     };
-    DELIMITERS.iter().copied().find(has_vector_column).unwrap_or(b',')
+    let has_vector_column = |&dialect: &Dialect| {
+        let reader = create_builder(dialect).from_reader(QuoteScanner::new(prefix, dialect));
+        let header = reader.into_byte_records().flatten().next();
+        let mut names = header.iter().flatten().map(|name| get_content(name).trim_ascii());
+        names.any(|name| name.eq_ignore_ascii_case(options.get_vector_column().as_bytes()))
+    };
+    let mut dialects = DELIMITERS.iter().map(|&delimiter| Dialect { delimiter, ..default_dialect });
+    dialects.find(has_vector_column).unwrap_or(default_dialect)
 }
 
 type TerminatedText = Chain<Box<dyn BufRead + Send>, &'static [u8]>;
 
 struct RecordReader {
-    reader: csv::Reader<Take<QuoteChecker<TerminatedText>>>,
-    has_quoting: bool,
+    reader: csv::Reader<Take<QuoteScanner<TerminatedText>>>,
     /// With CRLF, the parser ends a record before the line feed.
     ends_with_line_feed: bool,
     is_done: bool,
@@ -92,13 +100,10 @@ impl RecordReader {
             self.reader.get_mut().set_limit(MAX_ROW_TEXT_BYTES as u64);
             self.reader.read_byte_record(&mut record).context("the file is truncated or unreadable")?;
             if let Some(line_number) = self.reader.get_ref().get_ref().escape_line_number {
-                ensure!(!self.has_quoting, "line {line_number}: {ESCAPE_ERROR}");
+                bail!("line {line_number}: {ESCAPE_ERROR}");
             }
             if let Some(line_number) = self.reader.get_ref().get_ref().invalid_line_number {
-                ensure!(
-                    !self.has_quoting,
-                    "line {line_number}: text follows a closing quote; {QUOTING_HINT}"
-                );
+                bail!("line {line_number}: text follows a closing quote; {QUOTING_HINT}");
             }
             let is_complete = self.reader.get_ref().limit() > 0 && !record.as_slice().ends_with(END_RECORD);
             // The record's own position precedes the blank lines before it.
@@ -111,7 +116,7 @@ impl RecordReader {
                 "line {line_number}: a quote is not closed, or the row is longer than {MAX_ROW_TEXT_BYTES} bytes; \
                  {QUOTING_HINT}"
             );
-            if !self.is_done && !record.as_slice().trim_ascii().is_empty() {
+            if !self.is_done && record.iter().any(|cell| !get_content(cell).trim_ascii().is_empty()) {
                 return Ok(Some((line_number, record)));
             }
         }
@@ -121,6 +126,8 @@ impl RecordReader {
 
 struct CsvLayout {
     delimiter: char,
+    /// `None` if neither the flag nor the header decides.
+    cell_spaces: Option<CellSpaces>,
     column_names: ColumnNames,
     /// The role and the attribute name of each column.
     columns: Vec<(ColumnRole, String)>,
@@ -139,13 +146,19 @@ impl CsvLayout {
             ensure!(column_names.insert(name.clone()), "duplicate column {name:?}");
         }
         options.check_columns(&column_names)?;
-        Ok(Self { delimiter: delimiter.into(), column_names, columns })
+        let mut unquoted_names =
+            header.iter().skip(1).filter(|name| strip_quote_marker(name).is_none()).peekable();
+        let is_padded = unquoted_names.peek().is_some()
+            && unquoted_names.all(|name| name.first().is_some_and(u8::is_ascii_whitespace));
+        let cell_spaces = options.cell_spaces.or(is_padded.then_some(CellSpaces::Trim));
+        Ok(Self { delimiter: delimiter.into(), cell_spaces, column_names, columns })
     }
 
     fn convert_records(&self, records: Vec<(u64, ByteRecord)>) -> anyhow::Result<Chunk> {
         let mut chunk = Chunk {
             has_ids: self.columns.iter().any(|(role, _)| *role == ColumnRole::Id),
             is_untyped: true,
+            may_have_decimal_comma: self.delimiter == ';',
             locations: RowLocations::Lines(records.iter().map(|(line_number, _)| *line_number).collect()),
             column_names: self.column_names.clone(),
             ..Chunk::default()
@@ -171,14 +184,18 @@ impl CsvLayout {
                     vector = decode_cell(cell).and_then(parse_vector_text).with_context(describe_column)?
                 }
                 ColumnRole::Id => {
-                    ensure!(!cell.is_empty(), "the id is empty");
-                    id = decode_cell(cell).context("the id")?.into();
+                    id = self
+                        .read_text(chunk, ID_FIELD, cell)
+                        .context("the id")?
+                        .context("the id is empty")?
+                        .into();
                 }
-                ColumnRole::Attribute if !cell.is_empty() => {
-                    let value = decode_cell(cell).with_context(describe_column)?.into();
-                    super::add_attribute(&mut attributes, name, value)?;
+                ColumnRole::Attribute => {
+                    if let Some(text) = self.read_text(chunk, name, cell).with_context(describe_column)? {
+                        super::add_attribute(&mut attributes, name, text.into())?;
+                    }
                 }
-                ColumnRole::Attribute | ColumnRole::Excluded => {}
+                ColumnRole::Excluded => {}
             }
         }
         let mut cells = self.columns.iter().zip(record).filter(|((role, _), _)| *role != ColumnRole::Vector);
@@ -189,18 +206,44 @@ impl CsvLayout {
         Ok(chunk.rows.try_push(id, &vector, attributes)?)
     }
 
+    /// Returns the text of the `cell` of column `name` in the next row of `chunk`, or `None` for a missing value.
+    fn read_text<'a>(
+        &self,
+        chunk: &mut Chunk,
+        name: &str,
+        cell: &'a [u8],
+    ) -> anyhow::Result<Option<&'a str>> {
+        let mut text = decode_cell(cell)?;
+        if text != text.trim() && strip_quote_marker(cell).is_none() {
+            match self.cell_spaces {
+                Some(CellSpaces::Keep) => {}
+                None if !text.trim().is_empty() => {
+                    if chunk.padded_cells.iter().all(|(_, padded_name)| padded_name != name) {
+                        chunk.padded_cells.push((chunk.rows.len(), name.to_owned()));
+                    }
+                }
+                Some(CellSpaces::Trim) | None => text = text.trim(),
+            }
+        }
+        Ok((!text.is_empty()).then_some(text))
+    }
+
     /// In an unquoted file, a text that starts with a quote and a later one that ends with a quote form a valid cell.
     fn contains_row(&self, cell: &[u8], dimension: usize) -> bool {
         let is_vector = |text: &str| parse_vector_text(text).is_ok_and(|vector| vector.len() == dimension);
         memchr::memchr(b'\n', cell).is_some()
-            && String::from_utf8_lossy(cell)
+            && String::from_utf8_lossy(get_content(cell))
                 .split([self.delimiter, '\n'])
                 .filter(|text| text.len() > dimension)
                 .any(is_vector)
     }
 }
 
+fn get_content(cell: &[u8]) -> &[u8] {
+    strip_quote_marker(cell).unwrap_or(cell)
+}
+
 fn decode_cell(cell: &[u8]) -> anyhow::Result<&str> {
-    str::from_utf8(cell)
+    str::from_utf8(get_content(cell))
         .context("the text is not UTF-8; save the file as \"CSV UTF-8\", or convert it with iconv")
 }

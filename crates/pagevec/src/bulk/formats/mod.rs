@@ -14,7 +14,7 @@ mod matrix;
 mod options;
 mod parquet;
 mod parquet_batches;
-mod quote_checker;
+mod quote_scanner;
 mod read_ahead;
 mod spark;
 mod table_layout;
@@ -29,6 +29,7 @@ use self::matrix::ElementType;
 pub use self::matrix::Matrix;
 pub use self::options::*;
 pub use self::parquet::read_manifest;
+pub use self::text::get_excerpt;
 pub use self::text_values::parse_json_value;
 use super::input::InputFile;
 

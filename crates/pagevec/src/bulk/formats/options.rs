@@ -34,12 +34,22 @@ pub struct ReadOptions {
     /// Read double quotes in CSV and TSV files as ordinary text
     #[arg(long)]
     pub no_quoting: bool,
+    /// Spaces around unquoted text in CSV and TSV files [default: trim if the header has a space after each delimiter, else an error]
+    #[arg(long, value_name = "ACTION")]
+    pub cell_spaces: Option<CellSpaces>,
     /// Id of the first row, if the files have no ids. Rows with these ids are replaced [default: 0, and replacing a row is an error]
     #[arg(long, value_name = "ID")]
     pub first_id: Option<u64>,
     /// Import files of an export although some of its files are missing
     #[arg(long)]
     pub allow_partial_export: bool,
+}
+
+/// What happens to the spaces around an unquoted cell.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum CellSpaces {
+    Trim,
+    Keep,
 }
 
 pub type ColumnNames = BTreeSet<String>;

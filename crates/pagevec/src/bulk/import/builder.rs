@@ -96,7 +96,7 @@ impl PartBuilder {
             self.inherited_attributes
                 .retain(|name, attribute| declared.attributes.get(name) != Some(attribute));
         }
-        convert_texts(&mut chunk, self.schema.as_ref(), &self.types);
+        convert_texts(&mut chunk, self.schema.as_ref(), &self.types)?;
         let types = self.types.choose_types(
             self.schema.as_ref(),
             std::mem::take(&mut chunk.schema),

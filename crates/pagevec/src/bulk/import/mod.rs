@@ -3,6 +3,7 @@
 //! Files are cut into chunks, decoded in parallel, validated in order against the growing schema, and uploaded
 //! in parallel. Every stage has a bounded queue. Nothing is visible before the commit that follows the last part.
 
+mod ambiguous_numbers;
 mod build_display;
 mod builder;
 mod commit_logs;

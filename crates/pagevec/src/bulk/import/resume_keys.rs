@@ -85,13 +85,16 @@ fn hash_input(flags: &str, files: &[InputFile], partition_values: &str) -> Strin
 
 /// Returns the `Debug` text of the flags since format 3.
 fn format_flags(ImportArguments { type_options, part_size, read_options, .. }: &ImportArguments) -> String {
-    format!("{:?}", (KEY_VERSION, type_options, part_size, read_options))
+    format!("{:?}", (KEY_VERSION, type_options, part_size, read_options)).replace(" cell_spaces: None,", "")
 }
 
 /// Returns the `Debug` text of the flags in the releases of formats 1 and 2.
 fn format_earlier_flags(arguments: &ImportArguments) -> Vec<String> {
     let ImportArguments { type_options, part_size, read_options, .. } = arguments;
-    if read_options.no_quoting || !read_options.unnested_columns.is_empty() {
+    if read_options.no_quoting
+        || read_options.cell_spaces.is_some()
+        || !read_options.unnested_columns.is_empty()
+    {
         return Vec::new();
     }
     let ReadOptions {

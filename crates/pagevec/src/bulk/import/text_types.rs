@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_index::{AttributeType, Attributes, IdType, RowId, ScalarType, Schema, Value};
+use anyhow::bail;
+use pagevec_index::{AttributeType, Attributes, ID_FIELD, IdType, RowId, ScalarType, Schema, Value};
 
+use super::ambiguous_numbers::find_ambiguous_number;
 use super::types::TypeOptions;
-use crate::bulk::formats::{Chunk, parse_json_value};
+use crate::bulk::formats::{Chunk, get_excerpt, parse_json_value};
 
 /// Parses a number or a boolean whose type is certain, so `007` is 7.
 pub fn parse_scalar(text: &str, scalar: ScalarType) -> Option<Value> {
@@ -29,26 +31,22 @@ pub fn parse_literal(text: &str) -> Option<Value> {
 }
 
 /// `schema` has the types that are known so far. Text that does not fit its type remains, for validation to report.
-pub fn convert_texts(chunk: &mut Chunk, schema: Option<&Schema>, options: &TypeOptions) {
-    let (declared, rows) = (&options.schema.typed.attributes, &mut chunk.rows.attributes);
+pub fn convert_texts(
+    chunk: &mut Chunk,
+    schema: Option<&Schema>,
+    options: &TypeOptions,
+) -> anyhow::Result<()> {
+    let declared = &options.schema.typed.attributes;
     let mut names = BTreeSet::from_iter(declared.keys().map(String::as_str));
     if chunk.is_untyped {
-        names.extend(rows.iter().flat_map(|row| row.iter().map(|(name, _)| name)));
+        names.extend(chunk.rows.attributes.iter().flat_map(|row| row.iter().map(|(name, _)| name)));
     }
     for name in Vec::from_iter(names.into_iter().map(str::to_owned)) {
         let known = declared.get(&name).or_else(|| schema?.attributes.get(&name));
-        let Some(expected) = known.map(|attribute| attribute.attribute_type) else {
-            infer_column(rows, &name);
-            continue;
-        };
-        let stays_text = match expected.scalar {
-            ScalarType::Text | ScalarType::Uuid => true,
-            // The digits could also be a date without separators.
-            ScalarType::Datetime => options.datetime_unit.is_none(),
-            _ => false,
-        };
-        if expected.is_array || !stays_text {
-            convert_column(rows, &name, expected, declared.contains_key(&name));
+        match known.map(|attribute| attribute.attribute_type) {
+            None => infer_column(chunk, &name)?,
+            Some(AttributeType { scalar: ScalarType::Text, is_array: false }) => {}
+            Some(expected) => convert_column(&mut chunk.rows.attributes, &name, expected, options),
         }
     }
     if chunk.is_untyped && chunk.has_ids {
@@ -57,28 +55,70 @@ pub fn convert_texts(chunk: &mut Chunk, schema: Option<&Schema>, options: &TypeO
             options.schema.typed.id_type.or(schema.map(|schema| schema.id_type)),
         );
     }
+    check_padded_cells(chunk)
 }
 
-fn convert_column(rows: &mut [Attributes], name: &str, expected: AttributeType, is_declared: bool) {
-    for row in rows {
-        let Some(Value::Text(text)) = row.get(name) else { continue };
-        let value =
-            parse_literal(text).or_else(|| parse_scalar(text, expected.scalar).filter(|_| is_declared));
-        if let Some(value) = value {
-            row.insert(name, value);
+/// Spaces around a number are padding, but around a string they can belong to it.
+fn check_padded_cells(chunk: &Chunk) -> anyhow::Result<()> {
+    for (index, name) in &chunk.padded_cells {
+        let text: &str = match (&chunk.rows.ids[*index], chunk.rows.attributes[*index].get(name)) {
+            (RowId::Text(text), _) if name == ID_FIELD => text,
+            (_, Some(Value::Text(text))) => text,
+            _ => continue,
+        };
+        if text != text.trim() {
+            bail!(
+                "{}: column {name:?}: the unquoted text {:?} starts or ends with a space; pass --cell-spaces trim if \
+                 such spaces are padding, or --cell-spaces keep if they belong to the text",
+                chunk.locations.describe_row(*index),
+                get_excerpt(text)
+            );
         }
     }
+    Ok(())
+}
+
+fn convert_column(rows: &mut [Attributes], name: &str, expected: AttributeType, options: &TypeOptions) {
+    let is_declared = options.schema.typed.attributes.contains_key(name);
+    let stays_text = match expected.scalar {
+        _ if expected.is_array => false,
+        ScalarType::Uuid => true,
+        // The digits could also be a date without separators.
+        ScalarType::Datetime => options.datetime_unit.is_none(),
+        _ => false,
+    };
+    for row in rows {
+        let Some(text) = get_trimmed_text(row, name) else { continue };
+        let parse_text =
+            || parse_literal(text).or_else(|| parse_scalar(text, expected.scalar).filter(|_| is_declared));
+        let value = if stays_text { None } else { parse_text() }.unwrap_or_else(|| text.into());
+        row.insert(name, value);
+    }
+}
+
+fn get_trimmed_text<'a>(row: &'a Attributes, name: &str) -> Option<&'a str> {
+    let Value::Text(text) = row.get(name)? else { return None };
+    Some(text.trim())
 }
 
 /// Converts a column only if its values are all numbers, all booleans, or all arrays of one kind.
-fn infer_column(rows: &mut [Attributes], name: &str) {
-    let mut values = Vec::new();
-    for (index, row) in rows.iter().enumerate() {
-        if let Some(Value::Text(text)) = row.get(name) {
-            let Some(value) = parse_literal(text) else { return };
-            values.push((index, value));
-        }
+fn infer_column(chunk: &mut Chunk, name: &str) -> anyhow::Result<()> {
+    let rows = &mut chunk.rows.attributes;
+    let cells =
+        rows.iter().enumerate().filter_map(|(index, row)| Some((index, get_trimmed_text(row, name)?)));
+    let (row_indexes, texts): (Vec<_>, Vec<_>) = cells.unzip();
+    if let Some(index) = find_ambiguous_number(&texts, chunk.may_have_decimal_comma) {
+        bail!(
+            "{}: column {name:?} looks numeric, but {:?} is ambiguous; write numbers like -1234.5 and leave missing \
+             ones empty, or declare the type, as in --schema '{{{name:?}: \"string\"}}'",
+            chunk.locations.describe_row(row_indexes[index]),
+            get_excerpt(texts[index])
+        );
     }
+    let Some(values) = texts.into_iter().map(parse_literal).collect::<Option<Vec<_>>>() else {
+        return Ok(());
+    };
+    let values = Vec::from_iter(row_indexes.into_iter().zip(values));
     let shapes = BTreeSet::from_iter(values.iter().map(|(_, value)| value.is_array()));
     let elements = values.iter().flat_map(|(_, value)| value.get_elements());
     let kinds = BTreeSet::from_iter(
@@ -87,13 +127,14 @@ fn infer_column(rows: &mut [Attributes], name: &str) {
     if shapes.len() <= 1 && kinds.len() <= 1 {
         values.into_iter().for_each(|(index, value)| rows[index].insert(name, value));
     }
+    Ok(())
 }
 
 fn convert_ids(ids: &mut [RowId], id_type: Option<IdType>) {
     // pandas writes 7.0 for an integer column that had gaps.
     let parse_id = |id: &RowId| match id {
         RowId::Text(text) => {
-            let digits = text.strip_suffix(".0").unwrap_or(text);
+            let digits = text.trim().strip_suffix(".0").unwrap_or(text.trim());
             digits.parse().ok().filter(|number: &u64| number.to_string() == digits)
         }
         _ => None,
@@ -104,6 +145,12 @@ fn convert_ids(ids: &mut [RowId], id_type: Option<IdType>) {
         for id in ids {
             if let Some(number) = parse_id(id) {
                 *id = RowId::Integer(number);
+            }
+        }
+    } else if id_type == Some(IdType::Uuid) {
+        for id in ids {
+            if let RowId::Text(text) = id {
+                *id = text.trim().into();
             }
         }
     }

@@ -52,6 +52,71 @@ async fn a_csv_column_is_typed_only_if_no_cell_loses_anything() {
 }
 
 #[tokio::test]
+async fn padding_changes_no_value_or_type_of_a_csv_file() {
+    let lines = [
+        ["id", "vector", "pages", "flag", "sent", "matter", "\"note\""],
+        ["a-1", "\"[1, 2]\"", "12", "true", "2024-01-02", "m 7", "\" a, \"\"b\"\" \""],
+        ["a-2", "[3 4]", "", "false", "", "", "c"],
+    ];
+    let expected = json!([
+        {"id": "a-1", "pages": 12, "flag": true, "sent": "2024-01-02T00:00:00.000Z", "matter": "m 7", "note": " a, \"b\" "},
+        {"id": "a-2", "flag": false, "note": "c"},
+    ]);
+    let flags = r#"--schema {"sent":"datetime"}"#;
+    for (separator, margin) in [(",", ""), (", ", ""), ("  ,  ", " "), (";\t", ""), ("\t ", " "), (" | ", "")]
+    {
+        let format_line = |cells: [&str; 7]| format!("{margin}{}{margin}\r\n", cells.join(separator));
+        let mut padded_lines = lines.map(format_line);
+        assert_rows(&create_csv_file(padded_lines.concat().as_bytes()), flags, expected.clone()).await;
+
+        padded_lines[0].retain(|character| character != ' ');
+        let files = create_csv_file(padded_lines.concat().as_bytes());
+        assert_rows(&files, &format!("{flags} --cell-spaces trim"), expected.clone()).await;
+        if separator.contains(' ') {
+            assert_refused(&files, flags, "starts or ends with a space; pass --cell-spaces").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn below_a_header_without_padding_only_the_spaces_around_unquoted_text_are_ambiguous() {
+    let files = create_csv_file("id,vector,pages,note\n 1 ,[1],\u{a0}12, \" a\" \n2,[1], , \n".as_bytes());
+    assert_rows(&files, "", json!([{"id": 1, "pages": 12, "note": " a"}, {"id": 2}])).await;
+    for (line, message, expected) in [
+        ("b ,[1],c", r#"line 3: column "id": the unquoted text "b ""#, json!({"id": "b ", "note": "c"})),
+        ("b,[1], c", r#"line 3: column "note": the unquoted text " c""#, json!({"id": "b", "note": " c"})),
+        ("b,[1], \"c\" d", "line 3: text follows a closing quote", json!({"id": "b", "note": " \"c\" d"})),
+    ] {
+        let files = create_csv_file(format!("id,vector,note\na,[1],\n{line}").as_bytes());
+        assert_refused(&files, "", message).await;
+        assert_rows(&files, "--cell-spaces keep", json!([{"id": "a"}, expected])).await;
+    }
+}
+
+#[tokio::test]
+async fn a_csv_column_that_can_be_numbers_in_another_notation_needs_a_declared_type() {
+    let read_column = async |cells: [&str; 2], schema| {
+        let files = create_csv_file(format!("vector;a\n[1];{}\n[1];{}", cells[0], cells[1]).as_bytes());
+        let rows = read_rows(&files, &ReadOptions::default(), schema, 1 << 16).await?;
+        Ok::<_, String>(format_attributes(&rows)[1]["a"].take())
+    };
+    for cell in
+        ["1,500", "0,5", "1.500", "1 500", "-1.234,75", "(3.5)", "3-", "−3", "１２", "NaN", "n/a", "#DIV/0!"]
+    {
+        let message = read_column(["12", cell], json!({})).await.unwrap_err();
+        assert!(message.contains(&format!("line 3: column \"a\" looks numeric, but {cell:?}")), "{message}");
+        assert_eq!(read_column(["12", cell], json!({"a": "string"})).await, Ok(json!(cell)));
+    }
+    for cells in
+        [["n/a", "None"], ["1.2", "1.2.3"], ["007", "1,500"], ["a", "(1)"], ["12", "2024-01"], ["1", "1,2,3"]]
+    {
+        assert_eq!(read_column(cells, json!({})).await, Ok(json!(cells[1])));
+    }
+    assert_eq!(read_column(["0.25", "1.500"], json!({})).await, Ok(json!(1.5)));
+    assert_eq!(read_column(["12", "1.500"], json!({"a": "float"})).await, Ok(json!(1.5)));
+}
+
+#[tokio::test]
 async fn a_malformed_csv_file_is_refused_with_its_line() {
     for line_end in [&b"\n"[..], b"\r\n"] {
         for (line, expected) in [
