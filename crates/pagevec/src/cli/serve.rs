@@ -65,6 +65,7 @@ pub async fn run_serve(arguments: ServeArguments) -> anyhow::Result<()> {
         node: node.clone(),
         bucket_id: node.compute_bucket_id(&format!("{:?}", (&store_config.endpoint, &store_config.url))),
         keys,
+        requires_idempotency_key: requests.require_idempotency_key,
         query_body_reader: body_reader.with_separate_permits(),
         body_reader,
         codec_pool,

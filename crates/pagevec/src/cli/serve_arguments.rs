@@ -118,6 +118,10 @@ pub struct RequestArguments {
     /// Limit on one request body, before and after gzip inflation
     #[arg(long, env = "PAGEVEC_MAX_BODY_SIZE", value_name = "SIZE", default_value = "256MiB")]
     pub max_body_size: ByteSize,
+    /// Refuse writes, deletions, snapshot changes and purges without an Idempotency-Key. Set it behind a proxy that repeats requests
+    // Off by default, because the stock SDKs send no key. See `journal/assumptions.md`.
+    #[arg(long, env = "PAGEVEC_REQUIRE_IDEMPOTENCY_KEY")]
+    pub require_idempotency_key: bool,
     /// Memory that requests get even if the index leaves less of --memory [default: 512MiB, or down to 128MiB if the machine has little beside --memory]
     #[arg(long, env = "PAGEVEC_REQUEST_MEMORY", value_name = "SIZE")]
     request_memory: Option<ByteSize>,

@@ -18,6 +18,7 @@ pub struct Api {
     /// Equal for the nodes that reach one bucket at one location, also after a restart.
     pub bucket_id: String,
     pub keys: ApiKeys,
+    pub requires_idempotency_key: bool,
     pub body_reader: BodyReader,
     /// Separate, so that slow uploads of writes cannot delay queries.
     pub query_body_reader: BodyReader,

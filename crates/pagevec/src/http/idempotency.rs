@@ -42,10 +42,16 @@ impl AttemptHeaders {
     }
 }
 
+/// The repetition of a step of an import or an export undoes no write.
+fn is_job_route(parts: &Parts) -> bool {
+    let route = parts.extensions.get::<MatchedPath>().map_or("", MatchedPath::as_str);
+    route.split('/').any(|component| matches!(component, "imports" | "exports"))
+}
+
 impl FromRequestParts<ApiState> for AttemptHeaders {
     type Rejection = ApiError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &ApiState) -> Result<Self, ApiError> {
+    async fn from_request_parts(parts: &mut Parts, state: &ApiState) -> Result<Self, ApiError> {
         let get_header = |name| parts.headers.get(name).map(HeaderValue::as_bytes);
         let key_count = parts.headers.get_all("idempotency-key").iter().count();
         if key_count > 1 {
@@ -58,6 +64,11 @@ impl FromRequestParts<ApiState> for AttemptHeaders {
             )));
         }
         let key = key.or(get_header("x-request-id").filter(|id| id.starts_with(SDK_REQUEST_ID_PREFIX)));
+        if key.is_none() && state.requires_idempotency_key && !is_job_route(parts) {
+            return Err(ApiError::invalid(
+                "the request needs an Idempotency-Key header, because the node runs with --require-idempotency-key",
+            ));
+        }
         let retry_count = get_header("x-stainless-retry-count");
         Ok(Self(WriteIdentity {
             key_hash: key.map(xxh3_64),

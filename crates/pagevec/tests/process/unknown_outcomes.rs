@@ -127,3 +127,30 @@ async fn neither_a_backlog_nor_the_memory_of_a_node_gives_a_retry_a_definite_err
         send_retry("/v2/namespaces/docs", body).await.expect_error(status, "outcome_unknown", cause);
     }
 }
+
+#[tokio::test]
+async fn a_node_can_require_a_key_for_each_request_whose_repetition_has_an_effect() {
+    let store = start_store();
+    let node = Node::start(&store, &["--role", "query", "--require-idempotency-key"]).await;
+    for (method, path, body) in [
+        (Method::POST, "/v2/namespaces/imports", r#"{"upsert_rows": [{"id": 1, "vector": [1, 2]}]}"#),
+        (Method::POST, "/v1/namespaces/imports/schema", r#"{"matter": "string"}"#),
+        (Method::POST, "/v1/namespaces/imports/snapshots", r#"{"name": "hold"}"#),
+        (Method::POST, "/v1/namespaces/imports/snapshots/hold/restore", ""),
+        (Method::DELETE, "/v1/namespaces/imports/snapshots/hold", ""),
+        (Method::POST, "/v1/namespaces/imports/purge", ""),
+        (Method::DELETE, "/v2/namespaces/imports", ""),
+    ] {
+        let create_request = || node.api.create_request(method.clone(), path).body(body);
+        Reply::receive(create_request()).await.expect_error(
+            400,
+            "invalid_input",
+            "--require-idempotency-key",
+        );
+        Reply::receive(create_request().header("idempotency-key", format!("{method}{path}")))
+            .await
+            .expect_success();
+    }
+    let request = node.api.create_request(Method::POST, "/v1/namespaces/docs/imports");
+    Reply::receive(request.body("{}")).await.expect_success();
+}
