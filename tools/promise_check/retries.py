@@ -66,6 +66,7 @@ class RetryWorkload:
         method, route, body = REQUESTS[mutation]
         version = None
         marks_retries = True
+        attempt_starts = []
         if mutation == "release_snapshot":
             # A proxy may repeat a release without the mark of a retry.
             marks_retries = source.random() < 0.5
@@ -80,6 +81,8 @@ class RetryWorkload:
         for retry_count in range(MAX_ATTEMPT_COUNT):
             event = Event("call", client.namespace, 0, start, start, {}, None, {})
             fault = source.choice(["lost request", "lost response", "delay", None, None, None])
+            if fault != "lost request":
+                attempt_starts.append(time.monotonic())
             if fault == "delay":
                 delayed_attempts.submit(send_attempt, retry_count, source.uniform(0, 2))
             elif fault == "lost response":
@@ -93,7 +96,12 @@ class RetryWorkload:
         if is_keyless_retry and not marks_retries and event.status not in (200, 400, 500):
             # The refusal of an unmarked repetition does not deny the effect of an earlier attempt.
             event = dataclasses.replace(event, status=None, response={})
-        request = {"operation": mutation, "is_keyless_retry": is_keyless_retry, "version": version}
+        request = {
+            "operation": mutation,
+            "is_keyless_retry": is_keyless_retry,
+            "version": version,
+            "attempt_starts": attempt_starts,
+        }
         self.events.append(dataclasses.replace(event, kind="call", start=start, request=request))
 
     def record_reads(self, client: Client) -> None:
