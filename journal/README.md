@@ -1,0 +1,151 @@
+# Journal
+
+One file for each design decision: the problem, every option that was tried with its numbers, and the wrong guesses.
+An entry describes the code of its time, and its decision is current unless marked. [bugs/](bugs) has one note for each bug.
+
+## Index structure and codes
+
+- [Independent runs in a tree of regions](runs-and-regions.md)
+- [Cutting data into regions](splitter.md)
+- [Building the graph without searching](graph-build.md)
+- [Scan blocks](scan-blocks.md)
+- [Storage layout: copies and order](storage-layout.md)
+- [A graph over the runs](run-graph.md)
+- [Codes and their kernels](code-scan.md)
+- [Bits along the spectrum, and a width that follows the memory](spectral-codes.md)
+- [NEON kernels](neon.md)
+- [Memory of long ids and text](row-memory.md)
+
+## Search
+
+- [Routing: which segments a query visits](routing.md)
+- [Which codes a query scans](in-memory-walk.md)
+- [The walk at 100 million rows](walk-at-scale.md)
+- [One search in resumable steps](resumable-search.md), partly superseded by [search-ablations.md](search-ablations.md)
+- [Which mechanisms the search needs](search-ablations.md)
+- [Which bytes a query reads](read-plan.md), partly superseded by [recall-regressions.md](recall-regressions.md)
+- [Rows that codes cannot separate](unresolved-rows.md)
+- [Deletes that are not indexed yet](unindexed-deletes.md), partly superseded by [resumable-search.md](resumable-search.md)
+- [Duplicates that arrive in different writes](unindexed-duplicates.md)
+- [Offset paging](offset-paging.md), superseded by [resumable-search.md](resumable-search.md)
+
+## Recall
+
+- [The recall check](recall-check.md)
+- [Six kinds of queries with low recall](recall-regressions.md)
+- [The reported recall cases on new seeds](recall-on-new-seeds.md)
+
+## Filters and query forms
+
+- [Filter columns](filter-columns.md)
+- [Finding the segments that a filter needs](segment-pruning.md)
+- [Orders by attributes, and counts by group](attribute-selects.md)
+- [At most n rows per document, distance limits and shared reads](group-limits.md)
+
+## Admission and memory
+
+- [Refusing a query only where that shortens a queue](queue-detection.md)
+- [Admission under CPU overload](admission.md), superseded by [queue-detection.md](queue-detection.md)
+- [Isolation between clients](client-isolation.md)
+- [One memory pool, by decoded size](memory-pool.md)
+
+## CPU time
+
+- [CPU time of a query on running nodes](query-cpu.md)
+- [CPU time outside the search](task-handoffs.md)
+- [CPU time of the store client](store-client-cpu.md)
+- [HTTP layer: JSON cost, memory bounds and the allocator](http-layer.md)
+- [Stage times of a query](stage-times.md)
+
+## Writes and the head
+
+- [Committing writes and confirming a query's version](commit-and-confirmation.md)
+- [Committing in the head's copy: the evidence](commit-in-the-copy.md)
+- [Detecting and repairing a lost head](head-loss.md), partly superseded by [bugs/former-committer-overwrites-head-copy.md](bugs/former-committer-overwrites-head-copy.md)
+- [Swaps that the store refuses](refused-swaps.md)
+- [Recognizing a repeated write](idempotency.md)
+- [Patches and conditional writes](patches.md)
+- [Where recent writes live](recent-writes.md)
+- [Relays for head confirmations and the log](relays.md)
+- [Many small, rarely written namespaces](sparse-writes.md)
+
+## Maintenance
+
+- [Compaction: reads per query against write amplification](compaction-policy.md)
+- [Publishing without stopping flushes](publisher.md)
+- [Measuring outside the publisher's lock](trials.md)
+- [Checked manifest edits](manifest-edit.md)
+- [The metadata of 15 billion rows](large-manifests.md)
+- [Keeping an indexer within its memory](indexer-memory.md)
+- [An indexer with a tenth of the data as its memory](small-indexer.md)
+- [Faults that a review of maintenance found](maintenance-review.md)
+
+## Snapshots and erasure
+
+- [Snapshots, restorable deletions, copies and purges](pinned-versions.md)
+- [Retaining and deleting objects by reference](garbage-collection.md)
+
+## Import and export
+
+- [Bulk import and export](bulk-transfer.md)
+- [Imports as stored jobs](stored-imports.md)
+- [The order of an import among the writes](import-order.md)
+- [Ordinary files that could not be imported](import-formats.md)
+- [Imports that finished with wrong data](input-validation.md)
+- [The machine time of an import](import-time.md)
+
+## Placement
+
+- [Placement of segments: by hash or by locality](placement.md)
+- [One placement table, changed by a background job](placement-table.md)
+- [Shards: placing segments by locality](shards.md)
+- [Loading segments beside queries](paced-loads.md)
+- [A load that hung, and retries that repeated their failure](hanging-loads.md)
+- [Slowness moves no data](slowness.md), partly superseded by [queue-detection.md](queue-detection.md)
+- [Hedged subqueries and stand-ins](hedging.md), partly superseded by [slowness.md](slowness.md)
+- [Stand-ins that feed each other](stand-ins.md), superseded by [slowness.md](slowness.md)
+
+## Cluster
+
+- [Membership and failure detection](membership.md)
+- [Lasting partitions](partitions.md)
+- [Waits after the loss of nodes](lost-nodes.md)
+- [Calls between nodes](transport.md)
+- [Messages that can gain fields](wire-format.md)
+- [Mutual TLS, and copies of the bucket](mutual-tls.md)
+
+## Stores, clients and operations
+
+- [Store scheduler: hedging, retries and rate limits](store-scheduler.md)
+- [Running against S3 servers that we did not write](external-stores.md)
+- [Stock clients](stock-clients.md)
+- [Metrics and warnings for the promises](monitoring.md)
+- [Audit lines](audit-lines.md)
+
+## Stored format and code structure
+
+- [Fixtures of interrupted work](fixtures-of-interrupted-work.md)
+- [Splitting the serving components out of `Node`](serving-components.md)
+
+## Testing
+
+- [Seeded simulation](simulation.md)
+- [What the simulation reaches](simulation-coverage.md)
+- [The promise check](promise-check.md)
+- [Fuzzing the parsers](fuzzing.md)
+- [Expected failures, and restored tests](known-issue-tests.md)
+- [Observations of testers that had no script](unscripted-observations.md)
+- [The test store](test-store.md)
+- [Storing a billion generated rows](generated-row-codec.md)
+- [Build time of the tests](build-time.md)
+
+## Measurements
+
+- [The baseline, and measuring on a shared machine](baseline.md)
+- [The comparison with 0.1.0 at 1M rows](release-comparison.md)
+- [Faults at peak load](faults.md)
+- [What broke at 100 million rows](scale.md)
+- [Shards and spectral codes on a fleet, against 0.1.0](fleet-comparison.md)
+- [Faults on separate machines](fleet-faults.md)
+- [Reported fleet outages, tried on one machine](fleet-issues-on-one-machine.md)
+- [A billion rows under writes](live-fleet.md)
