@@ -14,7 +14,7 @@ mod workload;
 
 use pagevec_node::Role;
 
-use self::fleet::{Fleet, INDEXER_INDEX, NAME};
+use self::fleet::{Fleet, INDEXER_INDEX, NAME, SCOPE};
 use self::workload::{DIMENSION, Traffic};
 
 #[global_allocator]
@@ -33,7 +33,7 @@ async fn print_load(fleet: &Fleet, label: &str, traffic: Traffic, round_count: u
         fleet.sum_counter("pagevec_segment_loads_total{cause=\"demand\"}"),
         fleet.sum_counter("pagevec_subquery_misses_total"),
         fleet.list_placement_versions().await.len(),
-        fleet.list_query_nodes()[0].describe_namespace(NAME).await.unwrap().run_count,
+        fleet.list_query_nodes()[0].describe_namespace(&SCOPE).await.unwrap().run_count,
         fleet.list_query_nodes()[0].get_capacity_used_ratio(),
     );
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use pagevec_cluster::{Member, Rpc};
 use pagevec_error::Result;
 use pagevec_serving::state::Head;
-use pagevec_serving::{Namespace, RunDeletions};
+use pagevec_serving::{Namespace, RunDeletions, Scope};
 use serde::{Deserialize, Serialize};
 
 use crate::{Node, ProcessUsage};
@@ -138,9 +138,9 @@ impl Node {
         self.cluster.broadcast(self.list_members().to_vec(), ReportHealth, REPORT_TIMEOUT).await
     }
 
-    /// Describes the version of `name` that this node has seen last.
-    pub async fn get_namespace_health(&self, name: &str) -> Result<NamespaceHealth> {
-        let (serving, namespace) = (&self.serving, self.serving.namespaces.open(name)?);
+    /// Describes the version of a namespace that this node has seen last.
+    pub async fn get_namespace_health(&self, scope: &Scope) -> Result<NamespaceHealth> {
+        let (serving, namespace) = (&self.serving, self.serving.namespaces.open(scope.get_namespace())?);
         let read_health = || async {
             let head = namespace.get_newest_head();
             let run_deletions = serving.version_cache.read_run_deletions(&namespace, &head).await?;

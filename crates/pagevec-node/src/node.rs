@@ -14,7 +14,7 @@ use pagevec_serving::state::{ConflictPolicy, Head};
 use pagevec_serving::{
     BatchOutcome, CountOutcome, ImportRequest, LookupOutcome, LookupRequest, MemoryPool, MemoryReservation,
     NamespaceDescription, NamespacePage, OpenSnapshot, QueryOutcome, QueryPermit, ReadBatch, ReadQuota,
-    ReadRequest, ReadResult, ReadVersion, RetentionService, Serving, WriteOutcome,
+    ReadRequest, ReadResult, ReadVersion, RetentionService, Scope, Serving, WriteOutcome,
 };
 use pagevec_storage::{Environment, Store};
 
@@ -119,23 +119,23 @@ impl Node {
     }
 
     /// Describes the current version of a namespace.
-    pub async fn describe_namespace(&self, name: &str) -> Result<NamespaceDescription> {
-        self.serving.metadata_service.describe_namespace(name).await
+    pub async fn describe_namespace(&self, scope: &Scope) -> Result<NamespaceDescription> {
+        self.serving.metadata_service.describe_namespace(scope.get_namespace()).await
     }
 
     /// Has the writes to a namespace that this node has seen indexed, even if its log is small.
-    pub fn request_flush(&self, name: &str) -> Result<()> {
-        self.serving.metadata_service.request_flush(name)
+    pub fn request_flush(&self, scope: &Scope) -> Result<()> {
+        self.serving.metadata_service.request_flush(scope.get_namespace())
     }
 
     /// Returns the newest version of a namespace that this node has seen, without a store request.
-    pub fn get_cached_head(&self, name: &str) -> Result<Arc<Head>> {
-        self.serving.metadata_service.get_cached_head(name)
+    pub fn get_cached_head(&self, scope: &Scope) -> Result<Arc<Head>> {
+        self.serving.metadata_service.get_cached_head(scope.get_namespace())
     }
 
     /// Returns the dimension of a namespace, for estimates. It may be stale.
-    pub async fn get_dimension(&self, name: &str) -> Result<usize> {
-        self.serving.metadata_service.get_dimension(name).await
+    pub async fn get_dimension(&self, scope: &Scope) -> Result<usize> {
+        self.serving.metadata_service.get_dimension(scope.get_namespace()).await
     }
 
     /// Lists up to `page_size` existing namespaces that start with `prefix` and follow `cursor`.
@@ -149,8 +149,8 @@ impl Node {
     }
 
     /// Has every query node load its segments of a namespace in the background.
-    pub async fn warm_namespace(&self, name: &str) -> Result<()> {
-        self.serving.metadata_service.warm_namespace(name).await
+    pub async fn warm_namespace(&self, scope: &Scope) -> Result<()> {
+        self.serving.metadata_service.warm_namespace(scope.get_namespace()).await
     }
 
     /// Admits one query, or refuses it because the node or the store is overloaded.
@@ -169,55 +169,55 @@ impl Node {
     /// Answers `batch`, if `permit` can be extended to all of its requests. Its records and rows are charged to `quota`.
     pub async fn execute_batch(
         &self,
-        name: &str,
+        scope: &Scope,
         batch: ReadBatch<'_>,
         permit: &mut QueryPermit,
         quota: &ReadQuota,
     ) -> Result<BatchOutcome> {
-        self.serving.query_service.execute_batch(name, batch, permit, quota).await
+        self.serving.query_service.execute_batch(scope.get_namespace(), batch, permit, quota).await
     }
 
     /// Admits `requests`, and answers them from one version that includes every write acknowledged before this call.
     pub async fn read_batch(
         &self,
-        name: &str,
+        scope: &Scope,
         requests: &[ReadRequest],
         quota: &ReadQuota,
     ) -> Result<BatchOutcome> {
         let batch = ReadBatch { requests, version: ReadVersion::Current };
-        self.execute_batch(name, batch, &mut self.admit_query()?, quota).await
+        self.execute_batch(scope, batch, &mut self.admit_query()?, quota).await
     }
 
     /// Like [`Self::read_batch`], for the version of `snapshot`.
     pub async fn read_snapshot(
         &self,
-        name: &str,
+        scope: &Scope,
         snapshot: &OpenSnapshot,
         requests: &[ReadRequest],
     ) -> Result<BatchOutcome> {
         let batch = ReadBatch { requests, version: ReadVersion::Snapshot(snapshot) };
-        self.execute_batch(name, batch, &mut self.admit_query()?, &ReadQuota::default()).await
+        self.execute_batch(scope, batch, &mut self.admit_query()?, &ReadQuota::default()).await
     }
 
     /// Finds the nearest rows.
-    pub async fn query(&self, name: &str, request: SearchRequest) -> Result<QueryOutcome> {
+    pub async fn query(&self, scope: &Scope, request: SearchRequest) -> Result<QueryOutcome> {
         let BatchOutcome { version, mut results, statistics } =
-            self.read_batch(name, &[request.into()], &ReadQuota::default()).await?;
+            self.read_batch(scope, &[request.into()], &ReadQuota::default()).await?;
         let Some(ReadResult::Hits(hits)) = results.pop() else { unreachable!("a search returns hits") };
         Ok(QueryOutcome { version, hits, statistics })
     }
 
     /// Returns the first matching rows.
-    pub async fn lookup(&self, name: &str, request: LookupRequest) -> Result<LookupOutcome> {
+    pub async fn lookup(&self, scope: &Scope, request: LookupRequest) -> Result<LookupOutcome> {
         let BatchOutcome { version, mut results, statistics } =
-            self.read_batch(name, &[ReadRequest::Lookup(request)], &ReadQuota::default()).await?;
+            self.read_batch(scope, &[ReadRequest::Lookup(request)], &ReadQuota::default()).await?;
         let Some(ReadResult::Rows(rows)) = results.pop() else { unreachable!("a lookup returns rows") };
         Ok(LookupOutcome { version, rows, statistics })
     }
 
     /// Counts the matching rows exactly.
-    pub async fn count(&self, name: &str, filter: Option<Filter>) -> Result<CountOutcome> {
-        let outcome = self.read_batch(name, &[ReadRequest::Count(filter)], &ReadQuota::default()).await?;
+    pub async fn count(&self, scope: &Scope, filter: Option<Filter>) -> Result<CountOutcome> {
+        let outcome = self.read_batch(scope, &[ReadRequest::Count(filter)], &ReadQuota::default()).await?;
         let [ReadResult::Count(count)] = outcome.results[..] else {
             unreachable!("a count returns a number")
         };
@@ -225,33 +225,33 @@ impl Node {
     }
 
     /// Commits a write atomically. The first write creates the namespace.
-    pub async fn write(&self, name: &str, request: WriteRequest) -> Result<WriteOutcome> {
-        self.serving.commit_client.write(name, request, None).await
+    pub async fn write(&self, scope: &Scope, request: WriteRequest) -> Result<WriteOutcome> {
+        self.serving.commit_client.write(scope.get_namespace(), request, None).await
     }
 
     /// Like [`Self::write`]. Of the attempts that `identity` relates, at most one takes effect.
     pub async fn write_with_identity(
         &self,
-        name: &str,
+        scope: &Scope,
         request: WriteRequest,
         identity: Option<WriteIdentity>,
     ) -> Result<WriteOutcome> {
-        self.serving.commit_client.write(name, request, identity).await
+        self.serving.commit_client.write(scope.get_namespace(), request, identity).await
     }
 
     /// Like [`Self::write_with_identity`], but waits for most of the write timeout while a backlog refuses the write.
     pub async fn write_after_backlog(
         &self,
-        name: &str,
+        scope: &Scope,
         request: WriteRequest,
         identity: Option<WriteIdentity>,
     ) -> Result<WriteOutcome> {
-        self.serving.commit_client.write_after_backlog(name, request, identity).await
+        self.serving.commit_client.write_after_backlog(scope.get_namespace(), request, identity).await
     }
 
     /// Deletes a namespace, and returns the version that did it. Its objects are collected later.
-    pub async fn delete_namespace(&self, name: &str) -> Result<u64> {
-        Ok(self.serving.retention_service.delete_namespace(name, None).await?.version)
+    pub async fn delete_namespace(&self, scope: &Scope) -> Result<u64> {
+        Ok(self.serving.retention_service.delete_namespace(scope.get_namespace(), None).await?.version)
     }
 
     /// Returns the operations on snapshots, purges, and the deletion of a namespace by a client's request.
@@ -260,20 +260,23 @@ impl Node {
     }
 
     /// Loads the snapshot `snapshot_name` for queries.
-    pub async fn open_snapshot(&self, name: &str, snapshot_name: &str) -> Result<OpenSnapshot> {
-        self.serving.query_service.open_snapshot(name, snapshot_name).await
+    pub async fn open_snapshot(&self, scope: &Scope, snapshot_name: &str) -> Result<OpenSnapshot> {
+        self.serving.query_service.open_snapshot(scope.get_namespace(), snapshot_name).await
     }
 
     /// Compares the default search with the exact neighbors, for `vector` or for `sample_count` stored rows.
     pub async fn measure_recall(
         &self,
-        name: &str,
+        scope: &Scope,
         vector: Option<Vec<f32>>,
         sample_count: usize,
         top_k: usize,
         filter: Option<Filter>,
     ) -> Result<Vec<RecallSample>> {
-        self.indexer.recall_service.measure_recall(name, vector, sample_count, top_k, filter).await
+        self.indexer
+            .recall_service
+            .measure_recall(scope.get_namespace(), vector, sample_count, top_k, filter)
+            .await
     }
 
     /// Returns the service with all steps of an import.
@@ -284,55 +287,66 @@ impl Node {
     /// Opens an import, or finds the unfinished one with `resume_key`, and returns its job id.
     pub async fn begin_import(
         &self,
-        name: &str,
+        scope: &Scope,
         declaration: SchemaUpdate,
         resume_key: Option<u128>,
     ) -> Result<u64> {
         let request = ImportRequest { declaration, resume_key, ..ImportRequest::default() };
-        self.indexer.import_service.begin_import(name, request, None).await
+        self.indexer.import_service.begin_import(scope.get_namespace(), request, None).await
     }
 
     /// Validates and stores one part of an import.
     pub async fn put_import_part(
         &self,
-        name: &str,
+        scope: &Scope,
         job_id: u64,
         part_index: u32,
         rows: RowBatch,
     ) -> Result<()> {
-        self.indexer.import_service.put_import_part(name, job_id, part_index, rows).await
+        self.indexer.import_service.put_import_part(scope.get_namespace(), job_id, part_index, rows).await
     }
 
     /// Returns the progress of an import, or the error that ended it.
-    pub async fn get_import(&self, name: &str, job_id: u64) -> Result<ImportStatus> {
-        self.indexer.import_service.get_import(name, job_id).await
+    pub async fn get_import(&self, scope: &Scope, job_id: u64) -> Result<ImportStatus> {
+        self.indexer.import_service.get_import(scope.get_namespace(), job_id).await
     }
 
     /// Hands the parts `0..part_count` of an import to the indexers.
     pub async fn commit_import(
         &self,
-        name: &str,
+        scope: &Scope,
         job_id: u64,
         part_count: u32,
         conflict_policy: ConflictPolicy,
     ) -> Result<()> {
-        self.indexer.import_service.commit_import(name, job_id, part_count, conflict_policy, None).await
+        self.indexer
+            .import_service
+            .commit_import(scope.get_namespace(), job_id, part_count, conflict_policy, None)
+            .await
     }
 
     /// Cancels an import that has not been published, or releases an export.
-    pub async fn cancel_job(&self, name: &str, job_id: u64) -> Result<()> {
-        self.indexer.import_service.cancel_job(name, job_id, None).await
+    pub async fn cancel_job(&self, scope: &Scope, job_id: u64) -> Result<()> {
+        self.indexer.import_service.cancel_job(scope.get_namespace(), job_id, None).await
     }
 
-    /// Copies the current version of `source` to the empty namespace `name`, and waits until it is published.
+    /// Copies the current version of `source` to the empty namespace of `scope`, and waits until it is published.
     pub async fn copy_namespace(
         &self,
-        name: &str,
-        source: &str,
+        scope: &Scope,
+        source: &Scope,
         identity: WriteIdentity,
     ) -> Result<CopyOutcome> {
         let Indexer { import_service, export_service, .. } = &self.indexer;
-        NamespaceCopy { import_service, export_service, name, source, identity }.copy_rows().await
+        NamespaceCopy {
+            import_service,
+            export_service,
+            name: scope.get_namespace(),
+            source: source.get_namespace(),
+            identity,
+        }
+        .copy_rows()
+        .await
     }
 
     /// Returns the service with all steps of an export.
@@ -341,41 +355,41 @@ impl Node {
     }
 
     /// Pins the current version until [`Self::finish_export`], or until the job expires.
-    pub async fn begin_export(&self, name: &str) -> Result<ExportDescription> {
-        self.indexer.export_service.begin_export(name, None, None).await
+    pub async fn begin_export(&self, scope: &Scope) -> Result<ExportDescription> {
+        self.indexer.export_service.begin_export(scope.get_namespace(), None, None).await
     }
 
     /// Like [`Self::begin_export`], for the version of a snapshot.
     pub async fn begin_snapshot_export(
         &self,
-        name: &str,
+        scope: &Scope,
         snapshot_name: String,
     ) -> Result<ExportDescription> {
-        self.indexer.export_service.begin_export(name, Some(snapshot_name), None).await
+        self.indexer.export_service.begin_export(scope.get_namespace(), Some(snapshot_name), None).await
     }
 
     /// Describes a live export.
-    pub async fn get_export(&self, name: &str, job_id: u64) -> Result<ExportDescription> {
-        self.indexer.export_service.get_export(name, job_id).await
+    pub async fn get_export(&self, scope: &Scope, job_id: u64) -> Result<ExportDescription> {
+        self.indexer.export_service.get_export(scope.get_namespace(), job_id).await
     }
 
     /// Returns one part of an export. Each live row of the version is in exactly one part.
-    pub async fn get_export_part(&self, name: &str, job_id: u64, part_index: u32) -> Result<RowBatch> {
-        Ok(self.get_reserved_export_part(name, job_id, part_index).await?.0)
+    pub async fn get_export_part(&self, scope: &Scope, job_id: u64, part_index: u32) -> Result<RowBatch> {
+        Ok(self.get_reserved_export_part(scope, job_id, part_index).await?.0)
     }
 
     /// Like [`Self::get_export_part`], with the memory for the rows and for an encoded copy.
     pub async fn get_reserved_export_part(
         &self,
-        name: &str,
+        scope: &Scope,
         job_id: u64,
         part_index: u32,
     ) -> Result<(RowBatch, MemoryReservation)> {
-        self.indexer.export_service.get_export_part(name, job_id, part_index).await
+        self.indexer.export_service.get_export_part(scope.get_namespace(), job_id, part_index).await
     }
 
     /// Releases an export. Fails for any other job.
-    pub async fn finish_export(&self, name: &str, job_id: u64) -> Result<()> {
-        self.indexer.export_service.finish_export(name, job_id, None).await
+    pub async fn finish_export(&self, scope: &Scope, job_id: u64) -> Result<()> {
+        self.indexer.export_service.finish_export(scope.get_namespace(), job_id, None).await
     }
 }

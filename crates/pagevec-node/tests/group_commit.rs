@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use object_store::memory::InMemory;
 use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Attributes, Condition, Filter, IdType, RowBatch, RowId, WriteRequest};
-use pagevec_node::{Node, NodeConfig, Role};
+use pagevec_node::{Node, NodeConfig, Role, Scope};
 use pagevec_storage::{Environment, Store};
 
 fn create_upsert(number: u8) -> WriteRequest {
@@ -31,8 +31,8 @@ async fn conditional_upserts_adopt_the_id_type_of_a_concurrent_creation() {
     for write in &mut writes[1..] {
         write.conditions.upsert = Some(Condition::Filter(Filter::from_constant(false)));
     }
-    let outcomes =
-        try_join_all(writes.into_iter().map(|write| node.write("documents", write))).await.unwrap();
+    let scope = Scope::anonymous("documents");
+    let outcomes = try_join_all(writes.into_iter().map(|write| node.write(&scope, write))).await.unwrap();
     assert!(outcomes.iter().all(|outcome| outcome.upserted_count == 1));
-    assert_eq!(node.count("documents", None).await.unwrap().count, 4);
+    assert_eq!(node.count(&Scope::anonymous("documents"), None).await.unwrap().count, 4);
 }

@@ -1,7 +1,7 @@
 //! Segment task counts of selective requests, and deletes in steps, on real nodes in virtual time.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use metrics_exporter_prometheus::{PrometheusBuilder, PrometheusHandle};
@@ -10,11 +10,12 @@ use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{
     Attributes, Filter, Operator, RowBatch, RowId, SearchRequest, Strategy, Uuid, Value, WriteRequest,
 };
-use pagevec_node::{ErrorCode, LookupRequest, Node, NodeConfig, Role, WriteIdentity};
+use pagevec_node::{ErrorCode, LookupRequest, Node, NodeConfig, Role, Scope, WriteIdentity};
 use pagevec_storage::{Environment, Store};
 use tokio::time::{sleep, timeout};
 
 const NAME: &str = "documents";
+static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 const ROW_COUNT: u64 = 6000;
 const MAX_DELETE_COUNT: u64 = 500;
 /// Enough virtual time for the key index to load.
@@ -88,9 +89,9 @@ impl Deployment {
     }
 
     async fn upsert_and_index(&self, indexes: Range<u64>) {
-        self.nodes[0].write(NAME, self.create_upsert(indexes)).await.unwrap();
+        self.nodes[0].write(&SCOPE, self.create_upsert(indexes)).await.unwrap();
         let wait_until_idle = async {
-            while !self.nodes[0].describe_namespace(NAME).await.unwrap().is_settled {
+            while !self.nodes[0].describe_namespace(&SCOPE).await.unwrap().is_settled {
                 sleep(Duration::from_millis(500)).await;
             }
         };
@@ -112,7 +113,7 @@ impl Deployment {
     }
 
     async fn count_rows(&self, filter: Option<Filter>) -> u64 {
-        self.nodes[0].count(NAME, filter).await.unwrap().count
+        self.nodes[0].count(&SCOPE, filter).await.unwrap().count
     }
 
     /// Returns whether each row with one of `indexes` exists, from one lookup per row.
@@ -121,7 +122,7 @@ impl Deployment {
         for id in indexes.map(self.create_id) {
             let filter = Some(Filter::compare("id", Operator::Eq, id.clone()));
             let outcome =
-                self.nodes[0].lookup(NAME, LookupRequest { filter, limit: 10, ..Default::default() }).await;
+                self.nodes[0].lookup(&SCOPE, LookupRequest { filter, limit: 10, ..Default::default() }).await;
             let rows = outcome.unwrap().rows;
             assert!(rows.len() <= 1 && rows.iter().all(|row| row.id == id));
             outcomes.push(!rows.is_empty());
@@ -172,7 +173,7 @@ async fn a_selective_filter_visits_only_matching_segments_and_its_answer_does_no
             strategy,
             ..Default::default()
         };
-        let hits = deployment.nodes[1].query(NAME, request).await.unwrap().hits;
+        let hits = deployment.nodes[1].query(&SCOPE, request).await.unwrap().hits;
         hits.into_iter().map(|hit| hit.id).collect::<Vec<_>>()
     };
     for (filter, match_count) in cases {
@@ -227,7 +228,7 @@ async fn a_partial_delete_removes_a_large_matter_in_steps_and_refuses_no_other_w
     // This makes the matter exactly four steps, so the last one is full and leaves no rows.
     deployment.upsert_and_index(ROW_COUNT..ROW_COUNT + 1).await;
     let mut request = WriteRequest { delete_filter: Some(filter.clone()), ..WriteRequest::default() };
-    let error = node.write(NAME, request.clone()).await.unwrap_err();
+    let error = node.write(&SCOPE, request.clone()).await.unwrap_err();
     assert!(
         error.code == ErrorCode::InvalidInput && error.to_string().contains("matches 2000 rows"),
         "{error}"
@@ -237,10 +238,10 @@ async fn a_partial_delete_removes_a_large_matter_in_steps_and_refuses_no_other_w
     let (mut other_write_count, mut refusal_count) = (0, 0);
     for step in 1..=4 {
         let identity = WriteIdentity { key_hash: Some(step), fingerprint: 100, ..WriteIdentity::default() };
-        let send_step = || node.write_with_identity(NAME, request.clone(), Some(identity));
+        let send_step = || node.write_with_identity(&SCOPE, request.clone(), Some(identity));
         let outcome = loop {
             let index = ROW_COUNT + 3 * other_write_count + 2;
-            node.write(NAME, deployment.create_upsert(index..index + 1)).await.unwrap();
+            node.write(&SCOPE, deployment.create_upsert(index..index + 1)).await.unwrap();
             other_write_count += 1;
             match send_step().await {
                 Err(error) if error.code == ErrorCode::WriteBacklog => refusal_count += 1,
@@ -265,7 +266,7 @@ async fn a_retry_of_a_partial_delete_without_a_key_reports_no_count_and_deletes_
     let request = WriteRequest { delete_filter, allows_partial_delete: true, ..WriteRequest::default() };
     for is_retry in [false, true] {
         let identity = WriteIdentity { fingerprint: 2, is_retry, ..WriteIdentity::default() };
-        let outcome = deployment.nodes[1].write_with_identity(NAME, request.clone(), Some(identity)).await;
+        let outcome = deployment.nodes[1].write_with_identity(&SCOPE, request.clone(), Some(identity)).await;
         let expected = if is_retry { Err(ErrorCode::OutcomeUnknown) } else { Ok(true) };
         assert_eq!(outcome.map(|outcome| outcome.has_remaining_rows).map_err(|error| error.code), expected);
         assert_eq!(deployment.count_rows(None).await, ROW_COUNT - MAX_DELETE_COUNT);

@@ -21,6 +21,7 @@ mod request;
 mod retention;
 mod run_deletions;
 mod run_queue;
+mod scope;
 mod segments;
 mod serving;
 pub mod state;
@@ -42,6 +43,7 @@ pub use query::{
 pub use request::*;
 pub use retention::{DeletionOutcome, PurgeStatus, RetentionService, SnapshotDescription};
 pub use run_deletions::RunDeletions;
+pub use scope::Scope;
 pub use segments::{
     BROADCAST_MEMORY_RATIO, Handover, MEMORY_FILL_RATIO, MemoryDemand, RunSet, RunState, SegmentClient,
     SegmentLocator, SegmentsConfig, TrafficSample, compute_shard_capacity,

@@ -1,7 +1,7 @@
 //! Sends one attempt of a call to a node, and checks the response against the version that it reports.
 
 use pagevec_index::RowId;
-use pagevec_node::{Error, ErrorCode, Result, WriteIdentity};
+use pagevec_node::{Error, ErrorCode, Result, Scope, WriteIdentity};
 use tokio::time::timeout;
 
 use crate::Simulation;
@@ -43,7 +43,7 @@ impl Simulation {
         let mut request = write.create_request(shape);
         request.deletes.push(RowId::Integer(marker_id));
         let send = self.call_node(self.choose_node(), async move |node| {
-            node.write_with_identity(name, request, Some(identity)).await
+            node.write_with_identity(&Scope::anonymous(name), request, Some(identity)).await
         });
         let outcome = send
             .await
@@ -151,7 +151,11 @@ impl Simulation {
         let client_timeout =
             self.random.draw_duration(if self.random.draw_bool(0.3) { 100..=2000 } else { 8000..=20_000 });
         let send = self.call_node(self.choose_node(), async move |node| {
-            (timeout(client_timeout, node.copy_namespace(name, source, identity)).await)
+            (timeout(
+                client_timeout,
+                node.copy_namespace(&Scope::anonymous(name), &Scope::anonymous(source), identity),
+            )
+            .await)
                 .unwrap_or_else(|_| Err(Error::new(ErrorCode::OutcomeUnknown, "the client has disconnected")))
         });
         let outcome = send.await?;

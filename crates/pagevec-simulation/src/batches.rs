@@ -3,7 +3,7 @@
 use pagevec_index::{Metric, RowId, SearchRequest, Strategy};
 use pagevec_node::{
     BatchOutcome, FoundRow, GroupCountRequest, GroupKey, GroupLimit, LookupRequest, QueryOutcome, ReadQuota,
-    ReadRequest, ReadResult, Result, SortKey,
+    ReadRequest, ReadResult, Result, Scope, SortKey,
 };
 
 use crate::model::Version;
@@ -65,7 +65,7 @@ impl Simulation {
         let send_batch = async || {
             let sent_requests = requests.clone();
             let read = self.call_node(self.choose_node(), async move |node| {
-                node.read_batch(name, &sent_requests, &ReadQuota::default()).await
+                node.read_batch(&Scope::anonymous(name), &sent_requests, &ReadQuota::default()).await
             });
             let (outcome, expected) =
                 self.check_version(name, Some(shape), read, |outcome| outcome.version).await?;

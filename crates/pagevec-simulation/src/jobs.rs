@@ -1,6 +1,6 @@
 //! Checked imports and exports.
 
-use pagevec_node::{ConflictPolicy, ErrorCode, ExportDescription, Result};
+use pagevec_node::{ConflictPolicy, ErrorCode, ExportDescription, Result, Scope};
 
 use crate::Simulation;
 use crate::table::{Shape, Table, check_row, create_batch};
@@ -8,8 +8,10 @@ use crate::table::{Shape, Table, check_row, create_batch};
 impl Simulation {
     /// Opens an import through node `index`, and returns its job id.
     pub async fn begin_import(&self, index: usize, name: &'static str, shape: Shape) -> Result<u64> {
-        self.call_node(index, async move |node| node.begin_import(name, shape.declare_schema(), None).await)
-            .await
+        self.call_node(index, async move |node| {
+            node.begin_import(&Scope::anonymous(name), shape.declare_schema(), None).await
+        })
+        .await
     }
 
     /// Uploads one part. Parts must be sent in ascending order, and repeated only with the same `rows`.
@@ -25,8 +27,10 @@ impl Simulation {
             namespace.imports.entry(job_id).or_default().extend(rows.clone())
         });
         let batch = create_batch(shape, rows);
-        self.call_node(index, async move |node| node.put_import_part(name, job_id, part_index, batch).await)
-            .await
+        self.call_node(index, async move |node| {
+            node.put_import_part(&Scope::anonymous(name), job_id, part_index, batch).await
+        })
+        .await
     }
 
     /// Hands an import to the indexers.
@@ -38,20 +42,21 @@ impl Simulation {
         part_count: u32,
     ) -> Result<()> {
         self.call_node(index, async move |node| {
-            node.commit_import(name, job_id, part_count, ConflictPolicy::Replace).await
+            node.commit_import(&Scope::anonymous(name), job_id, part_count, ConflictPolicy::Replace).await
         })
         .await
     }
 
     /// Cancels an import or releases an export.
     pub async fn cancel_job(&self, index: usize, name: &'static str, job_id: u64) -> Result<()> {
-        self.call_node(index, async move |node| node.cancel_job(name, job_id).await).await
+        self.call_node(index, async move |node| node.cancel_job(&Scope::anonymous(name), job_id).await).await
     }
 
     /// Pins the current version.
     pub async fn begin_export(&self, index: usize, name: &'static str) -> Result<ExportDescription> {
         let first_version = self.with_namespace(name, |namespace| namespace.head.version);
-        let export = self.call_node(index, async move |node| node.begin_export(name).await).await?;
+        let export =
+            self.call_node(index, async move |node| node.begin_export(&Scope::anonymous(name)).await).await?;
         assert!(
             export.version >= first_version,
             "an export began at {first_version} and pinned {}",
@@ -66,8 +71,9 @@ impl Simulation {
         let (job_id, mut ids) = (export.job_id, Vec::new());
         for part_index in 0..export.part_count {
             let read_part = |index| async move {
-                let read = self
-                    .call_node(index, async move |node| node.get_export_part(name, job_id, part_index).await);
+                let read = self.call_node(index, async move |node| {
+                    node.get_export_part(&Scope::anonymous(name), job_id, part_index).await
+                });
                 read.await.inspect_err(|error| {
                     let is_lost = matches!(error.code, ErrorCode::VersionRetired | ErrorCode::JobNotFound);
                     assert!(

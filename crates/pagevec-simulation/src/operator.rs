@@ -7,7 +7,7 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use pagevec_catalog::{Recovery, RecoveryError};
 use pagevec_cluster::MemoryNetwork;
-use pagevec_node::{Node, NodeConfig, Role, recover_head};
+use pagevec_node::{Node, NodeConfig, Role, Scope, recover_head};
 use pagevec_storage::{Environment, Priority, Store};
 
 use crate::Simulation;
@@ -50,7 +50,7 @@ impl Simulation {
         let (address, network) = ("recovered:1", MemoryNetwork::new(Duration::from_millis(1)));
         let config = NodeConfig::new(Role::Query, MEMORY_BYTES, address.into());
         let node = Node::start(config, store, environment, network.bind(address)).await.unwrap();
-        let outcome = node.count(name, None).await;
+        let outcome = node.count(&Scope::anonymous(name), None).await;
         node.stop();
         outcome.unwrap().count
     }

@@ -1,7 +1,7 @@
 //! Checked reads: each answer must equal the model at the version that it reports.
 
 use pagevec_index::{Hit, Metric, SearchRequest, Strategy};
-use pagevec_node::{LookupRequest, QueryOutcome, Result};
+use pagevec_node::{LookupRequest, QueryOutcome, Result, Scope};
 
 use crate::Simulation;
 use crate::model::Version;
@@ -80,7 +80,8 @@ impl Simulation {
     pub async fn query(&self, index: usize, name: &'static str, query: Query) -> Result<QueryOutcome> {
         let shape = self.choose_shape(name);
         let request = query.create_request(shape);
-        let read = self.call_node(index, async move |node| node.query(name, request).await);
+        let read =
+            self.call_node(index, async move |node| node.query(&Scope::anonymous(name), request).await);
         let (outcome, version) =
             self.check_version(name, Some(shape), read, |outcome| outcome.version).await?;
         self.check_answer(name, &version, &query, &outcome);
@@ -120,7 +121,8 @@ impl Simulation {
             include_attributes: true,
             ..LookupRequest::default()
         };
-        let read = self.call_node(index, async move |node| node.lookup(name, request).await);
+        let read =
+            self.call_node(index, async move |node| node.lookup(&Scope::anonymous(name), request).await);
         let (outcome, Version { table, .. }) =
             self.check_version(name, None, read, |outcome| outcome.version).await?;
         let ids: Vec<_> = outcome
@@ -140,8 +142,9 @@ impl Simulation {
 
     /// Counts the rows of `group` through node `index`.
     pub async fn count_rows(&self, index: usize, name: &'static str, group: Option<u64>) -> Result<u64> {
-        let read =
-            self.call_node(index, async move |node| node.count(name, create_group_filter(group)).await);
+        let read = self.call_node(index, async move |node| {
+            node.count(&Scope::anonymous(name), create_group_filter(group)).await
+        });
         let (outcome, version) = self.check_version(name, None, read, |outcome| outcome.version).await?;
         let expected = version.table.values().filter(|row| row.is_in_group(group)).count();
         assert_eq!(outcome.count, expected as u64, "wrong count at version {} of {name}", outcome.version);

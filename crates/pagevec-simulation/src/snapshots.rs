@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use pagevec_node::{BatchOutcome, ErrorCode, QueryOutcome, ReadRequest, ReadResult, Result, WriteIdentity};
+use pagevec_node::{
+    BatchOutcome, ErrorCode, QueryOutcome, ReadRequest, ReadResult, Result, Scope, WriteIdentity,
+};
 use tokio::time::sleep;
 
 use crate::model::Mutation;
@@ -103,15 +105,15 @@ impl Simulation {
         let batch = if expected.lacks_attributes { vec![ReadRequest::Count(None)] } else { batch };
         let (owned_name, sent_batch) = (snapshot_name.to_owned(), batch.clone());
         let read = self.call_node(index, async move |node| {
-            let snapshot = node.open_snapshot(name, &owned_name).await?;
+            let snapshot = node.open_snapshot(&Scope::anonymous(name), &owned_name).await?;
             let requests =
                 [ReadRequest::Search { request, offset: 0, group_limit: None }, ReadRequest::Count(None)];
             let BatchOutcome { version, results, statistics } =
-                node.read_snapshot(name, &snapshot, &requests).await?;
+                node.read_snapshot(&Scope::anonymous(name), &snapshot, &requests).await?;
             let [ReadResult::Hits(hits), ReadResult::Count(count)] = &results[..] else {
                 panic!("{results:?}")
             };
-            let batch_outcome = node.read_snapshot(name, &snapshot, &sent_batch).await?;
+            let batch_outcome = node.read_snapshot(&Scope::anonymous(name), &snapshot, &sent_batch).await?;
             Ok((QueryOutcome { version, hits: hits.clone(), statistics }, *count, batch_outcome))
         });
         let (outcome, row_count, batch_outcome) = read.await.inspect_err(|error| {
@@ -163,7 +165,9 @@ impl Simulation {
                 let snapshot_name = random.choose(&names);
                 let (first_version, owned_name) = (self.get_head(name).version, snapshot_name.clone());
                 let export = self
-                    .call_node(index, async move |node| node.begin_snapshot_export(name, owned_name).await)
+                    .call_node(index, async move |node| {
+                        node.begin_snapshot_export(&Scope::anonymous(name), owned_name).await
+                    })
                     .await?;
                 assert!(
                     self.list_pinned_versions(name, &snapshot_name, first_version)

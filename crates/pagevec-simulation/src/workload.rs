@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_index::Strategy;
-use pagevec_node::{ErrorCode, ImportStatus, Result};
+use pagevec_node::{ErrorCode, ImportStatus, Result, Scope};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
@@ -241,8 +241,9 @@ impl Simulation {
     async fn wait_for_import_build(&self, index: usize, name: &'static str, job_id: u64) -> Result<()> {
         let deadline = Instant::now() + MAX_IMPORT_WAIT;
         while Instant::now() < deadline
-            && let ImportStatus::Building { progress } =
-                self.call_node(index, async move |node| node.get_import(name, job_id).await).await?
+            && let ImportStatus::Building { progress } = self
+                .call_node(index, async move |node| node.get_import(&Scope::anonymous(name), job_id).await)
+                .await?
             && progress.is_none_or(|progress| progress.built_row_count < progress.row_count)
         {
             sleep(Duration::from_millis(100)).await;

@@ -1,7 +1,7 @@
 //! Checked writes.
 
 use pagevec_index::RowId;
-use pagevec_node::{ErrorCode, Result, WriteIdentity, WriteOutcome};
+use pagevec_node::{ErrorCode, Result, Scope, WriteIdentity, WriteOutcome};
 
 use crate::Simulation;
 use crate::model::{FIRST_MARKER_ID, Version, WriteStatus, get_row_counts};
@@ -35,7 +35,9 @@ impl Simulation {
             .delete_condition
             .map(|_| WriteIdentity { fingerprint: marker_id, ..WriteIdentity::default() });
         let result = self
-            .call_node(index, async move |node| node.write_with_identity(name, request, identity).await)
+            .call_node(index, async move |node| {
+                node.write_with_identity(&Scope::anonymous(name), request, identity).await
+            })
             .await;
         let status = self.with_model(|model| model.get_write_status(marker_id).clone());
         match (&result, status) {

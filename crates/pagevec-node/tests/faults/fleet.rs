@@ -1,8 +1,8 @@
 //! Real nodes on simulated one-core machines, under Zipf traffic and writes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, join_all};
 use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Metric, SchemaUpdate, SearchRequest, Value, WriteRequest};
 use pagevec_node::{
-    ConflictPolicy, ImportStatus, IndexerConfig, Node, NodeConfig, ReadQuota, ReadResult, Role,
+    ConflictPolicy, ImportStatus, IndexerConfig, Node, NodeConfig, ReadQuota, ReadResult, Role, Scope,
 };
 use pagevec_storage::{CpuCosts, Environment, ProcessState, Store};
 use parking_lot::Mutex;
@@ -23,6 +23,7 @@ use crate::store_link::{Bucket, StoreLink};
 use crate::workload::{DIMENSION, Traffic, generate_query, generate_rows};
 
 const NAME: &str = "documents";
+static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 const INDEXER_INDEX: usize = 1_000_000;
 const ROWS_PER_NODE: u64 = 600;
 const NODE_BYTES: u64 = 1 << 20;
@@ -90,11 +91,11 @@ impl Fleet {
         fleet.start_nodes((0..node_count).chain([INDEXER_INDEX])).await;
         let node = fleet.get_machine(0).node;
         let declaration = SchemaUpdate { metric: Some(Metric::EuclideanSquared), ..SchemaUpdate::default() };
-        let import_id = node.begin_import(NAME, declaration, None).await.unwrap();
-        node.put_import_part(NAME, import_id, 0, generate_rows(0..row_count, DIMENSION)).await.unwrap();
-        node.commit_import(NAME, import_id, 1, ConflictPolicy::Replace).await.unwrap();
+        let import_id = node.begin_import(&SCOPE, declaration, None).await.unwrap();
+        node.put_import_part(&SCOPE, import_id, 0, generate_rows(0..row_count, DIMENSION)).await.unwrap();
+        node.commit_import(&SCOPE, import_id, 1, ConflictPolicy::Replace).await.unwrap();
         wait_until(async || {
-            matches!(node.get_import(NAME, import_id).await.unwrap(), ImportStatus::Done { .. })
+            matches!(node.get_import(&SCOPE, import_id).await.unwrap(), ImportStatus::Done { .. })
         })
         .await;
         fleet.bucket.identify_segments(node_count);
@@ -167,7 +168,7 @@ impl Fleet {
         let mut upserts = generate_rows(id..id + 1, DIMENSION);
         upserts.attributes[0].insert(name, Value::Uint(id));
         let request = WriteRequest { upserts, ..WriteRequest::default() };
-        self.draw_machine().node.write(NAME, request).await.unwrap();
+        self.draw_machine().node.write(&SCOPE, request).await.unwrap();
     }
 
     pub async fn create_snapshot(&self, snapshot_name: &str) {
@@ -176,7 +177,7 @@ impl Fleet {
     }
 
     pub async fn find_committer(&self) -> usize {
-        let committer = self.draw_machine().node.describe_namespace(NAME).await.unwrap().committer_address;
+        let committer = self.draw_machine().node.describe_namespace(&SCOPE).await.unwrap().committer_address;
         *self.machines.lock().keys().find(|&&index| *format_address(index) == *committer).unwrap()
     }
 
@@ -197,7 +198,7 @@ impl Fleet {
         let first_id = self.row_count.fetch_add(ROWS_PER_WRITE, Ordering::Relaxed);
         let upserts = generate_rows(first_id..first_id + ROWS_PER_WRITE, DIMENSION);
         let request = WriteRequest { upserts, ..WriteRequest::default() };
-        tokio::spawn(environment.bind_task(async move { node.write(NAME, request).await }));
+        tokio::spawn(environment.bind_task(async move { node.write(&SCOPE, request).await }));
     }
 
     /// Sends one query. The result is `None` if its own coordinator ends first.
@@ -218,9 +219,9 @@ impl Fleet {
             let requests = (client.create_requests)(SearchRequest { vector, ..SearchRequest::default() });
             let query = async {
                 match client.snapshot_name {
-                    None => node.read_batch(NAME, &requests, &ReadQuota::default()).await,
+                    None => node.read_batch(&SCOPE, &requests, &ReadQuota::default()).await,
                     Some(name) => {
-                        node.read_snapshot(NAME, &node.open_snapshot(NAME, name).await?, &requests).await
+                        node.read_snapshot(&SCOPE, &node.open_snapshot(&SCOPE, name).await?, &requests).await
                     }
                 }
             };

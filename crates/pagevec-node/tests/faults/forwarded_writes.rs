@@ -1,13 +1,13 @@
 //! Large writes through nodes that are not the committer, on links of 6.5 MB/s.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
 use pagevec_cluster::MemoryNetwork;
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::WriteRequest;
-use pagevec_node::{MemoryClass, MemoryPoolConfig, Node, NodeConfig, Role};
+use pagevec_node::{MemoryClass, MemoryPoolConfig, Node, NodeConfig, Role, Scope};
 use pagevec_storage::{Environment, Store};
 use tokio::time::{sleep, timeout};
 
@@ -15,6 +15,7 @@ use crate::store_link::{Bucket, StoreLink};
 use crate::workload::generate_rows;
 
 const NAME: &str = "documents";
+static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 const DIMENSION: usize = 768;
 const LARGE_ROW_COUNT: u64 = 2000;
 const LARGE_WRITE_BYTES: u64 = LARGE_ROW_COUNT * DIMENSION as u64 * 4;
@@ -29,7 +30,7 @@ struct Deployment {
 
 async fn write_rows(node: &Node, first_id: u64, row_count: u64) -> Result<()> {
     let upserts = generate_rows(first_id..first_id + row_count, DIMENSION);
-    node.write(NAME, WriteRequest { upserts, ..WriteRequest::default() }).await.map(drop)
+    node.write(&SCOPE, WriteRequest { upserts, ..WriteRequest::default() }).await.map(drop)
 }
 
 fn make_third_node_unreachable(network: &MemoryNetwork, address: &str) -> Role {
@@ -79,7 +80,7 @@ impl Deployment {
     }
 
     async fn count_rows(&self) -> u64 {
-        self.get_node(0).count(NAME, None).await.unwrap().count
+        self.get_node(0).count(&SCOPE, None).await.unwrap().count
     }
 
     /// Runs `task` while the committer commits one small write after another.
@@ -215,12 +216,12 @@ async fn exports_whose_logs_fill_the_pool_can_read_their_parts() {
     let deployment = Deployment::start().await;
     let node = deployment.get_node(0);
     write_rows(node, 1, LARGE_ROW_COUNT).await.unwrap();
-    let export = node.begin_export(NAME).await.unwrap();
+    let export = node.begin_export(&SCOPE).await.unwrap();
     let pool = node.get_memory_pool();
     // The versions of other exports hold such reservations between their requests.
     let byte_count = pool.get_max_reservation_bytes() - pool.get_used_bytes();
     let _memory = pool.reserve_bytes(MemoryClass::Body, byte_count).await.unwrap();
-    let parts = (0..export.part_count).map(|index| node.get_export_part(NAME, export.job_id, index));
+    let parts = (0..export.part_count).map(|index| node.get_export_part(&SCOPE, export.job_id, index));
     let row_count: usize = join_all(parts).await.into_iter().map(|rows| rows.unwrap().len()).sum();
     assert_eq!(row_count as u64, 1 + LARGE_ROW_COUNT);
 }
@@ -230,14 +231,14 @@ async fn a_running_export_yields_its_memory_to_a_request_that_does_not_fit_besid
     let deployment = Deployment::start().await;
     let (node, pool) = (deployment.get_node(0), deployment.get_node(0).get_memory_pool());
     let deletes = (1..300_000).map(pagevec_index::RowId::Integer).collect();
-    node.write(NAME, WriteRequest { deletes, ..WriteRequest::default() }).await.unwrap();
-    let export = node.begin_export(NAME).await.unwrap();
+    node.write(&SCOPE, WriteRequest { deletes, ..WriteRequest::default() }).await.unwrap();
+    let export = node.begin_export(&SCOPE).await.unwrap();
     assert!(pool.get_used_bytes() as u64 > POOL_BYTES / 32, "the log fits the express region");
     let read_parts = async |delay_ms| {
         sleep(Duration::from_millis(delay_ms)).await;
         let start_time = tokio::time::Instant::now();
         while start_time.elapsed() < Duration::from_secs(7) {
-            assert_eq!(node.get_export_part(NAME, export.job_id, 0).await.unwrap().len(), 1);
+            assert_eq!(node.get_export_part(&SCOPE, export.job_id, 0).await.unwrap().len(), 1);
         }
     };
     let reserve_pool =

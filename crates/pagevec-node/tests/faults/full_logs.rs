@@ -7,7 +7,7 @@ use futures::future::{join, join_all};
 use pagevec_cluster::MemoryNetwork;
 use pagevec_error::ErrorCode;
 use pagevec_index::{Filter, WriteRequest};
-use pagevec_node::{Node, NodeConfig, Role};
+use pagevec_node::{Node, NodeConfig, Role, Scope};
 use pagevec_storage::{Environment, Store};
 use tokio::time::{sleep, timeout};
 
@@ -22,7 +22,9 @@ async fn fill_log(node: &Node, name: &str) -> u64 {
     let mut row_count = 0;
     loop {
         let upserts = generate_rows(row_count..row_count + 100, 768);
-        if let Err(error) = node.write(name, WriteRequest { upserts, ..WriteRequest::default() }).await {
+        if let Err(error) =
+            node.write(&Scope::anonymous(name), WriteRequest { upserts, ..WriteRequest::default() }).await
+        {
             assert_eq!(error.code, ErrorCode::WriteBacklog);
             return row_count;
         }
@@ -56,8 +58,10 @@ impl Deployment {
     pub async fn build_index(&self, node: &Node, row_count: u64, dimension: usize) {
         let indexer = self.start_node(2, Role::Indexer, 1 << 30).await;
         let upserts = generate_rows(0..row_count, dimension);
-        node.write("indexed", WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
-        while !node.describe_namespace("indexed").await.unwrap().is_settled {
+        node.write(&Scope::anonymous("indexed"), WriteRequest { upserts, ..WriteRequest::default() })
+            .await
+            .unwrap();
+        while !node.describe_namespace(&Scope::anonymous("indexed")).await.unwrap().is_settled {
             sleep(Duration::from_secs(1)).await;
         }
         indexer.stop();
@@ -78,11 +82,11 @@ async fn full_logs_of_several_namespaces_evict_no_replica() {
     let deployment = Deployment::new();
     let node = deployment.start_node(1, Role::Query, MEMORY_BYTES).await;
     deployment.build_index(&node, 2000, 64).await;
-    assert_eq!(node.count("indexed", None).await.unwrap().count, 2000);
+    assert_eq!(node.count(&Scope::anonymous("indexed"), None).await.unwrap().count, 2000);
     let row_counts = join_all(NAMES.map(|name| fill_log(&node, name))).await;
 
     let check_log = async |index: usize| {
-        assert_eq!(node.count(NAMES[index], None).await.unwrap().count, row_counts[index]);
+        assert_eq!(node.count(&Scope::anonymous(NAMES[index]), None).await.unwrap().count, row_counts[index]);
         let memory_bytes = node.get_index_memory_bytes();
         assert!(memory_bytes <= MEMORY_BYTES, "the index has {memory_bytes} bytes");
         let health = &node.collect_node_health().await[0];
@@ -105,12 +109,12 @@ async fn stalled_loads_of_large_logs_block_no_other_namespace() {
         stalled_names.iter().map(|name| format!("/n-{name}/")).collect();
     let query_repeatedly = async |name| {
         loop {
-            node.count(name, None).await.expect_err("the reads of this log stall");
+            node.count(&Scope::anonymous(name), None).await.expect_err("the reads of this log stall");
         }
     };
     let query_healthy_log = async {
         sleep(Duration::from_secs(1)).await;
-        node.count(NAMES[0], None).await.map(|reply| reply.count)
+        node.count(&Scope::anonymous(NAMES[0]), None).await.map(|reply| reply.count)
     };
     tokio::select! {
         biased;
@@ -128,7 +132,7 @@ async fn full_logs_that_are_all_queried_evict_no_second_replica() {
     sleep(Duration::from_secs(10)).await;
     deployment.build_index(&nodes[0], 10_000, 768).await;
     let count_missing_segments = async || {
-        nodes[0].count("indexed", None).await.unwrap();
+        nodes[0].count(&Scope::anonymous("indexed"), None).await.unwrap();
         sleep(Duration::from_secs(2)).await;
         let health = nodes[0].collect_node_health().await;
         assert!(health.iter().all(|node| node.assigned_segment_count > 0));
@@ -138,8 +142,8 @@ async fn full_logs_that_are_all_queried_evict_no_second_replica() {
     join_all(NAMES.map(|name| fill_log(&nodes[0], name))).await;
     for name in NAMES {
         for node in &nodes {
-            node.count("indexed", None).await.unwrap();
-            node.count(name, None).await.unwrap();
+            node.count(&Scope::anonymous("indexed"), None).await.unwrap();
+            node.count(&Scope::anonymous(name), None).await.unwrap();
         }
     }
     assert_eq!(count_missing_segments().await, 0, "the logs have evicted second replicas");
@@ -151,7 +155,9 @@ async fn a_slow_delete_filter_delays_no_other_write() {
     let deployment = Deployment::new();
     let write_row = async |node: &Node, id| {
         let upserts = generate_rows(id..id + 1, 8);
-        node.write(NAMES[0], WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
+        node.write(&Scope::anonymous(NAMES[0]), WriteRequest { upserts, ..WriteRequest::default() })
+            .await
+            .unwrap();
     };
     let writer = deployment.start_node(1, Role::Query, MEMORY_BYTES).await;
     write_row(&writer, 0).await;
@@ -168,7 +174,7 @@ async fn a_slow_delete_filter_delays_no_other_write() {
         result.expect("the write waits for the delete filter");
     };
     _ = join(
-        node.write(NAMES[0], WriteRequest { delete_filter, ..WriteRequest::default() }),
+        node.write(&Scope::anonymous(NAMES[0]), WriteRequest { delete_filter, ..WriteRequest::default() }),
         write_beside_delete,
     )
     .await;

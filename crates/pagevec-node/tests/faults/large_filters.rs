@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all};
 use pagevec_index::{Filter, SearchRequest};
-use pagevec_node::{MemoryClass, Role};
+use pagevec_node::{MemoryClass, Role, Scope};
 use tokio::time::sleep;
 
 use crate::full_logs::{Deployment, MEMORY_BYTES};
@@ -31,6 +31,7 @@ async fn check_filters_wait_for_memory(class: MemoryClass) {
     sleep(Duration::from_secs(10)).await;
     deployment.build_index(&nodes[0], ROW_COUNT, DIMENSION).await;
     let filter = Some(!Filter::id_in((0..EXCLUDED_ID_COUNT).map(|index| (2 * index).into()).collect()));
+    let scope = Scope::anonymous("indexed");
     let send_queries = async || {
         let queries = nodes.iter().map(|node| {
             let search = SearchRequest {
@@ -38,7 +39,7 @@ async fn check_filters_wait_for_memory(class: MemoryClass) {
                 vector: vec![1.0; DIMENSION],
                 ..SearchRequest::default()
             };
-            join(node.count("indexed", filter.clone()), node.query("indexed", search))
+            join(node.count(&scope, filter.clone()), node.query(&scope, search))
         });
         for (count, search) in join_all(queries).await {
             assert_eq!(count.unwrap().count, ROW_COUNT / 2);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pagevec_cluster::MemoryNetwork;
 use pagevec_index::WriteRequest;
-use pagevec_node::{Node, NodeConfig, Role};
+use pagevec_node::{Node, NodeConfig, Role, Scope};
 use pagevec_storage::{Environment, Store};
 use tokio::time::{sleep, timeout};
 
@@ -25,7 +25,9 @@ async fn start_node() -> (Arc<Bucket>, Arc<Node>) {
 async fn write_log(node: &Node, name: &str, row_count: u64) {
     for first_id in (0..row_count).step_by(200) {
         let upserts = generate_rows(first_id..first_id + 200, 768);
-        node.write(name, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
+        node.write(&Scope::anonymous(name), WriteRequest { upserts, ..WriteRequest::default() })
+            .await
+            .unwrap();
     }
 }
 
@@ -38,9 +40,11 @@ async fn count_beside_stalled_loads(stalled_names: &[&str], row_count: u64) {
     write_log(&node, "documents", row_count).await;
     for name in stalled_names {
         bucket.stalled_key_patterns.lock().push(format!("/n-{name}/"));
-        assert!(timeout(Duration::from_millis(500), node.count(name, None)).await.is_err());
+        assert!(
+            timeout(Duration::from_millis(500), node.count(&Scope::anonymous(name), None)).await.is_err()
+        );
     }
-    let outcome = timeout(Duration::from_secs(2), node.count("documents", None)).await;
+    let outcome = timeout(Duration::from_secs(2), node.count(&Scope::anonymous("documents"), None)).await;
     assert_eq!(outcome.expect("the count waits for another namespace").unwrap().count, row_count);
     node.stop();
 }
@@ -64,7 +68,7 @@ async fn large_log_loads_on_a_slow_link() {
     *bucket.transfer_time_per_byte.lock() = Duration::from_micros(1);
     let count_rows = async {
         loop {
-            match node.count("documents", None).await {
+            match node.count(&Scope::anonymous("documents"), None).await {
                 Ok(outcome) => return outcome.count,
                 Err(_) => sleep(Duration::from_secs(1)).await,
             }
@@ -89,7 +93,8 @@ async fn flush_over_uplink(bytes_per_second: u32) {
     let _indexer = start_role(Role::Indexer, 2).await;
     *bucket.upload_time_per_byte.lock() = Duration::from_secs(1) / bytes_per_second;
     sleep(Duration::from_secs(600)).await;
-    let unindexed_bytes = node.describe_namespace("documents").await.unwrap().unindexed_bytes;
+    let unindexed_bytes =
+        node.describe_namespace(&Scope::anonymous("documents")).await.unwrap().unindexed_bytes;
     assert!(unindexed_bytes == 0, "{unindexed_bytes} bytes remain unindexed");
 }
 

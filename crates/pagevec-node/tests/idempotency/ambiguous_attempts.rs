@@ -26,7 +26,7 @@ async fn send_patch(
     is_retry: bool,
 ) -> Result<u64, ErrorCode> {
     let identity = Some(deployment.create_identity(None, 1, is_retry));
-    let outcome = deployment.node.write_with_identity(NAME, request, identity).await;
+    let outcome = deployment.node.write_with_identity(&SCOPE, request, identity).await;
     outcome.map(|outcome| outcome.patched_count).map_err(|error| error.code)
 }
 
@@ -46,7 +46,7 @@ async fn a_first_attempt_that_arrives_after_its_retry_restores_no_row() {
             }
             // A redundant call must not be taken for the delayed attempt.
             send_attempt(&deployment, false).await.unwrap();
-            deployment.node.write(NAME, create_delete(1)).await.unwrap();
+            deployment.node.write(&SCOPE, create_delete(1)).await.unwrap();
             for (expected, expected_count) in [(Err(ErrorCode::OutcomeUnknown), 1), (Ok(()), 2)] {
                 deployment.send_unrelated_writes(1000..1000 + unrelated_count).await;
                 if should_replace_node {
@@ -62,16 +62,16 @@ async fn a_first_attempt_that_arrives_after_its_retry_restores_no_row() {
 #[tokio::test(start_paused = true)]
 async fn a_patch_that_polls_a_backlog_is_not_applied_after_its_retry() {
     let deployment = Deployment::start_with_config(|config| config.limits.max_log_patch_bytes = 1).await;
-    deployment.node.write(NAME, create_upsert(0..2, 1.0)).await.unwrap();
-    deployment.node.write(NAME, create_patch(0, 0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_upsert(0..2, 1.0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_patch(0, 0)).await.unwrap();
     assert_eq!(send_patch(&deployment, create_patch(1, 1), false).await, Err(ErrorCode::WriteBacklog));
     sleep(MAINTENANCE_DURATION).await;
     assert_eq!(send_patch(&deployment, create_patch(1, 1), true).await, Ok(1));
     sleep(MAINTENANCE_DURATION).await;
-    deployment.node.write(NAME, create_patch(1, 2)).await.unwrap();
+    deployment.node.write(&SCOPE, create_patch(1, 2)).await.unwrap();
     sleep(MAINTENANCE_DURATION).await;
     assert_eq!(send_patch(&deployment, create_patch(1, 1), false).await, Err(ErrorCode::OutcomeUnknown));
-    assert_eq!(deployment.node.write(NAME, create_increment(1, 2)).await.unwrap().patched_count, 1);
+    assert_eq!(deployment.node.write(&SCOPE, create_increment(1, 2)).await.unwrap().patched_count, 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -84,7 +84,7 @@ async fn the_refusal_of_an_equal_request_does_not_let_a_retry_restore_a_row() {
     sleep(MAINTENANCE_DURATION).await;
     // A filter gives each write a log entry of its own.
     let delete = WriteRequest { delete_filter: Some(Filter::id_in(vec![1.into()])), ..create_delete(9) };
-    let deletes = join_all((0..3).map(|_| deployment.node.write(NAME, delete.clone())));
+    let deletes = join_all((0..3).map(|_| deployment.node.write(&SCOPE, delete.clone())));
     assert_eq!(futures::join!(deletes, send_attempt(false)).1, Err(ErrorCode::WriteBacklog));
     sleep(MAINTENANCE_DURATION).await;
     assert_eq!(
@@ -96,8 +96,8 @@ async fn the_refusal_of_an_equal_request_does_not_let_a_retry_restore_a_row() {
 #[tokio::test(start_paused = true)]
 async fn a_retry_does_not_report_the_count_of_another_clients_conditional_patch() {
     let deployment = Deployment::start().await;
-    deployment.node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
-    deployment.node.write(NAME, create_patch(0, 0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_upsert(0..1, 1.0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_patch(0, 0)).await.unwrap();
     for (is_retry, expected) in [(false, Ok(1)), (false, Ok(0)), (true, Err(ErrorCode::OutcomeUnknown))] {
         assert_eq!(send_patch(&deployment, create_increment(0, 0), is_retry).await, expected);
         deployment.send_unrelated_writes(1000..1009).await;
@@ -107,11 +107,11 @@ async fn a_retry_does_not_report_the_count_of_another_clients_conditional_patch(
 #[tokio::test(start_paused = true)]
 async fn a_retry_does_not_deny_a_first_attempt_that_commits_after_its_lookup() {
     let deployment = Deployment::start().await;
-    deployment.node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
-    deployment.node.write(NAME, create_patch(0, 5)).await.unwrap();
+    deployment.node.write(&SCOPE, create_upsert(0..1, 1.0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_patch(0, 5)).await.unwrap();
     let send_attempt = |is_retry| send_patch(&deployment, create_increment(0, 0), is_retry);
     assert_eq!(send_attempt(false).await, Ok(0));
-    deployment.node.write(NAME, create_patch(0, 0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_patch(0, 0)).await.unwrap();
     assert_eq!(
         futures::join!(send_attempt(true), send_attempt(false)),
         (Err(ErrorCode::OutcomeUnknown), Ok(1))
@@ -122,14 +122,14 @@ async fn a_retry_does_not_deny_a_first_attempt_that_commits_after_its_lookup() {
 async fn a_retried_delete_filter_succeeds_only_if_every_equal_request_had_its_count() {
     for (id, expected) in [(1, Err(ErrorCode::OutcomeUnknown)), (9, Ok(0))] {
         let deployment = Deployment::start().await;
-        deployment.node.write(NAME, create_upsert(0..2, 1.0)).await.unwrap();
+        deployment.node.write(&SCOPE, create_upsert(0..2, 1.0)).await.unwrap();
         let send_attempt = async |is_retry| {
             let request = WriteRequest {
                 delete_filter: Some(Filter::id_in(vec![id.into()])),
                 ..WriteRequest::default()
             };
             let identity = Some(deployment.create_identity(None, 1, is_retry));
-            let outcome = deployment.node.write_with_identity(NAME, request, identity).await;
+            let outcome = deployment.node.write_with_identity(&SCOPE, request, identity).await;
             outcome.map(|outcome| outcome.deleted_count).map_err(|error| error.code)
         };
         send_attempt(false).await.unwrap();
@@ -146,14 +146,14 @@ async fn no_second_attempt_of_a_restore_a_release_or_a_deletion_is_executed() {
             [is_retry_first, !is_retry_first]
                 .map(|is_retry| Some(deployment.create_identity(None, fingerprint, is_retry)))
         };
-        node.write(NAME, create_upsert(0..2, 1.0)).await.unwrap();
+        node.write(&SCOPE, create_upsert(0..2, 1.0)).await.unwrap();
         let [first, second] = create_attempts(1);
         service.create_snapshot(NAME, "hold", first).await.unwrap();
         let mut errors = vec![service.create_snapshot(NAME, "hold", second).await.err()];
 
         let [first, second] = create_attempts(2);
         service.restore_snapshot(NAME, "hold", first).await.unwrap();
-        node.write(NAME, create_upsert(2..5, 1.0)).await.unwrap();
+        node.write(&SCOPE, create_upsert(2..5, 1.0)).await.unwrap();
         errors.push(service.restore_snapshot(NAME, "hold", second).await.err());
         assert_eq!(deployment.count_rows().await, 5);
 
@@ -165,7 +165,7 @@ async fn no_second_attempt_of_a_restore_a_release_or_a_deletion_is_executed() {
 
         let [first, second] = create_attempts(4);
         service.delete_namespace(NAME, first).await.unwrap();
-        node.write(NAME, create_upsert(0..3, 1.0)).await.unwrap();
+        node.write(&SCOPE, create_upsert(0..3, 1.0)).await.unwrap();
         errors.push(service.delete_namespace(NAME, second).await.err());
         assert_eq!(deployment.count_rows().await, 3);
         let codes = Vec::from_iter(errors.into_iter().flatten().map(|error| error.code));
@@ -201,7 +201,7 @@ async fn the_retry_of_a_large_write_ends_within_the_write_timeout() {
 async fn an_unmarked_repetition_of_a_release_keeps_a_new_snapshot() {
     let deployment = Deployment::start().await;
     let service = deployment.node.get_retention_service();
-    deployment.node.write(NAME, create_upsert(0..2, 1.0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_upsert(0..2, 1.0)).await.unwrap();
     let version = service.create_snapshot(NAME, "hold", None).await.unwrap();
     let send_release = || {
         service.release_snapshot(
@@ -225,7 +225,7 @@ async fn one_retry_fails_exactly_one_of_several_concurrent_equal_calls() {
         deployment.send_write(create_upsert(0..1, 1.0), deployment.create_identity(None, 1, is_retry))
     };
     send_attempt(true).await.unwrap();
-    deployment.node.write(NAME, create_delete(0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_delete(0)).await.unwrap();
     let results = join_all((0..8).map(|_| send_attempt(false))).await;
     assert_eq!(Vec::from_iter(results.into_iter().filter_map(Result::err)), [ErrorCode::OutcomeUnknown]);
     assert_eq!(deployment.count_rows().await, 1);
@@ -246,7 +246,7 @@ async fn a_lost_archive_with_a_retry_does_not_fail_an_unrelated_write() {
     assert!(result.is_ok(), "an unrelated write must not need the archive: {result:?}");
 
     // Only the archive tells whether this is the delayed first attempt of the retry.
-    deployment.node.write(NAME, create_delete(0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_delete(0)).await.unwrap();
     let row_count = deployment.count_rows().await;
     deployment
         .send_write(create_upsert(0..1, 1.0), deployment.create_identity(None, 1, false))
@@ -298,17 +298,17 @@ async fn a_forwarded_copy_of_a_refused_first_attempt_is_never_executed() {
         let send_upsert = |is_retry| {
             let arrival_time_ms = environment.get_unix_time_ms();
             let identity = WriteIdentity { key_hash: None, fingerprint: 1, is_retry, arrival_time_ms };
-            nodes[sender].write_with_identity(NAME, create_upsert(7..8, 1.0), Some(identity))
+            nodes[sender].write_with_identity(&SCOPE, create_upsert(7..8, 1.0), Some(identity))
         };
         send_upsert(true).await.unwrap();
-        nodes[sender].write(NAME, create_delete(7)).await.unwrap();
+        nodes[sender].write(&SCOPE, create_delete(7)).await.unwrap();
         network.block_link(ADDRESSES[sender], ADDRESSES[1 - sender]);
         assert_eq!(send_upsert(false).await.unwrap_err().code, ErrorCode::OutcomeUnknown);
         let store = Store::new(bucket, environment.clone());
         let read_log =
             async || StoredHead::read(&store, NAME, Priority::Query).await.unwrap().head.log.clone();
         // The former committer learns of the recording before the request reaches it.
-        nodes[1 - sender].describe_namespace(NAME).await.unwrap();
+        nodes[1 - sender].describe_namespace(&SCOPE).await.unwrap();
         network.heal();
         sleep(Duration::from_secs(10)).await;
         assert_eq!(read_log().await.len(), 2, "the deleted row is back");

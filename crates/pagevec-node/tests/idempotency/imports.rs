@@ -14,7 +14,7 @@ async fn start_without_indexer() -> Deployment {
 async fn start_indexer(deployment: &mut Deployment) {
     deployment.configure = |_| {};
     deployment.replace_node().await;
-    deployment.node.count(NAME, None).await.ok();
+    deployment.node.count(&SCOPE, None).await.ok();
     sleep(MAINTENANCE_DURATION).await;
 }
 
@@ -25,23 +25,24 @@ fn create_rows(ids: Range<u64>, name: &str, value: Value) -> RowBatch {
 }
 
 async fn upload_import(node: &Node, declaration: SchemaUpdate, parts: &[RowBatch]) -> u64 {
-    let job_id = node.begin_import(NAME, declaration, None).await.unwrap();
+    let job_id = node.begin_import(&SCOPE, declaration, None).await.unwrap();
     for (index, rows) in (0..).zip(parts) {
-        node.put_import_part(NAME, job_id, index, rows.clone()).await.unwrap();
+        node.put_import_part(&SCOPE, job_id, index, rows.clone()).await.unwrap();
     }
     job_id
 }
 
 async fn delete_by_filter(node: &Node, filter: Filter) -> Result<(), ErrorCode> {
     let request = WriteRequest { delete_filter: Some(filter), ..WriteRequest::default() };
-    node.write(NAME, request).await.map(drop).map_err(|error| error.code)
+    node.write(&SCOPE, request).await.map(drop).map_err(|error| error.code)
 }
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_requests_with_one_resume_key_open_one_import() {
     let deployment = Deployment::start().await;
     let results =
-        join_all((0..3).map(|_| deployment.node.begin_import(NAME, SchemaUpdate::default(), Some(7)))).await;
+        join_all((0..3).map(|_| deployment.node.begin_import(&SCOPE, SchemaUpdate::default(), Some(7))))
+            .await;
     assert_eq!(results, vec![Ok(1); 3]);
 }
 
@@ -51,11 +52,12 @@ async fn a_second_commit_succeeds_only_with_equal_parameters() {
     let node = &deployment.node;
     let job_id = upload_import(node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
     for _ in 0..2 {
-        let commits = join_all((0..2).map(|_| node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace)));
+        let commits =
+            join_all((0..2).map(|_| node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Replace)));
         assert_eq!(commits.await, [Ok(()), Ok(())]);
         for (part_count, policy) in [(2, ConflictPolicy::Replace), (1, ConflictPolicy::Fail)] {
             assert_eq!(
-                node.commit_import(NAME, job_id, part_count, policy).await.unwrap_err().code,
+                node.commit_import(&SCOPE, job_id, part_count, policy).await.unwrap_err().code,
                 ErrorCode::Conflict
             );
         }
@@ -74,7 +76,7 @@ async fn an_import_cannot_declare_an_attribute_filterable_after_a_concurrent_upd
         .insert("matter".into(), AttributeSchema { filterable: false, ..ScalarType::Text.into() });
     let request = ImportRequest { filterable_names: vec!["matter".into()], ..ImportRequest::default() };
     let (write, import) = futures::join!(
-        deployment.node.write(NAME, update),
+        deployment.node.write(&SCOPE, update),
         deployment.node.get_import_service().begin_import(NAME, request, None)
     );
     assert_eq!((write.is_ok(), import.unwrap_err().code), (true, ErrorCode::InvalidInput));
@@ -88,7 +90,7 @@ async fn only_the_rows_at_its_commit_conflict_with_an_import() {
     for later_write in [&upsert, &delete, &filter_delete] {
         for (has_conflict, is_indexed) in [(true, true), (true, false), (false, true), (false, false)] {
             let mut deployment = start_without_indexer().await;
-            deployment.node.write(NAME, create_upsert(0..1, 3.0)).await.unwrap();
+            deployment.node.write(&SCOPE, create_upsert(0..1, 3.0)).await.unwrap();
             if is_indexed {
                 start_indexer(&mut deployment).await;
             }
@@ -96,11 +98,11 @@ async fn only_the_rows_at_its_commit_conflict_with_an_import() {
             let job_id =
                 upload_import(&node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
             // The check waits for the flush of this entry, which includes `later_write`.
-            node.write(NAME, create_delete(u64::from(has_conflict))).await.unwrap();
-            node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await.unwrap();
-            node.write(NAME, later_write.clone()).await.unwrap();
+            node.write(&SCOPE, create_delete(u64::from(has_conflict))).await.unwrap();
+            node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Fail).await.unwrap();
+            node.write(&SCOPE, later_write.clone()).await.unwrap();
             start_indexer(&mut deployment).await;
-            let status = deployment.node.get_import(NAME, job_id).await;
+            let status = deployment.node.get_import(&SCOPE, job_id).await;
             let is_done = status.map(|status| matches!(status, ImportStatus::Done { .. }));
             let expected = if has_conflict { Err(ErrorCode::InvalidInput) } else { Ok(true) };
             assert_eq!(is_done.map_err(|error| error.code), expected, "{is_indexed}, {later_write:?}");
@@ -115,14 +117,14 @@ async fn a_cancelled_first_import_leaves_no_schema() {
         let node = &deployment.node;
         let declaration = SchemaUpdate { metric: Some(Metric::EuclideanSquared), ..SchemaUpdate::default() };
         let job_id = upload_import(node, declaration, &[create_rows(0..5, "year", Value::Int(1))]).await;
-        node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
-        node.write(NAME, if has_other_row { create_upsert(9..10, 1.0) } else { create_delete(9) })
+        node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+        node.write(&SCOPE, if has_other_row { create_upsert(9..10, 1.0) } else { create_delete(9) })
             .await
             .unwrap();
-        assert!(node.describe_namespace(NAME).await.unwrap().schema.attributes.is_empty());
-        node.cancel_job(NAME, job_id).await.unwrap();
+        assert!(node.describe_namespace(&SCOPE).await.unwrap().schema.attributes.is_empty());
+        node.cancel_job(&SCOPE, job_id).await.unwrap();
         start_indexer(&mut deployment).await;
-        let description = deployment.node.describe_namespace(NAME).await.map_err(|error| error.code);
+        let description = deployment.node.describe_namespace(&SCOPE).await.map_err(|error| error.code);
         let expected = if has_other_row { Ok((1, 0)) } else { Err(ErrorCode::NamespaceNotFound) };
         assert_eq!(
             description.map(|found| (found.approximate_row_count, found.schema.attributes.len())),
@@ -136,7 +138,7 @@ async fn an_open_import_keeps_only_the_discarded_options_that_its_rows_need() {
     let deployment = Deployment::start().await;
     let (node, service) = (&deployment.node, deployment.node.get_retention_service());
     node.write(
-        NAME,
+        &SCOPE,
         WriteRequest { upserts: create_rows(0..3, "matter", "m7".into()), ..WriteRequest::default() },
     )
     .await
@@ -145,20 +147,23 @@ async fn an_open_import_keeps_only_the_discarded_options_that_its_rows_need() {
     let mut update = WriteRequest::default();
     let unfilterable = AttributeSchema { filterable: false, ..ScalarType::Text.into() };
     update.schema.attributes = ["matter", "text", "unused"].map(|name| (name.into(), unfilterable)).into();
-    node.write(NAME, update).await.unwrap();
+    node.write(&SCOPE, update).await.unwrap();
     let parts = [
         create_rows(3..5, "matter", "m7".into()),
         create_rows(5..6, "text", "x".repeat(5000).as_str().into()),
     ];
     let job_id = upload_import(node, SchemaUpdate::default(), &parts).await;
     service.restore_snapshot(NAME, "before", None).await.unwrap();
-    node.commit_import(NAME, job_id, 2, ConflictPolicy::Replace).await.unwrap();
+    node.commit_import(&SCOPE, job_id, 2, ConflictPolicy::Replace).await.unwrap();
     sleep(MAINTENANCE_DURATION).await;
-    let attributes = node.describe_namespace(NAME).await.unwrap().schema.attributes;
+    let attributes = node.describe_namespace(&SCOPE).await.unwrap().schema.attributes;
     let options =
         Vec::from_iter(attributes.iter().map(|(name, attribute)| (name.as_str(), attribute.filterable)));
     assert_eq!(options, [("matter", true), ("text", false)]);
-    assert_eq!(node.count(NAME, Some(Filter::compare("matter", Operator::Eq, "m7"))).await.unwrap().count, 5);
+    assert_eq!(
+        node.count(&SCOPE, Some(Filter::compare("matter", Operator::Eq, "m7"))).await.unwrap().count,
+        5
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -184,7 +189,7 @@ async fn a_range_delete_waits_only_if_it_can_match_an_imported_row_without_its_a
             create_rows(1..3, "year", Value::Int(2020)),
         ];
         let job_id = upload_import(&deployment.node, SchemaUpdate::default(), &parts).await;
-        deployment.node.commit_import(NAME, job_id, 3, ConflictPolicy::Replace).await.unwrap();
+        deployment.node.commit_import(&SCOPE, job_id, 3, ConflictPolicy::Replace).await.unwrap();
         let result = delete_by_filter(&deployment.node, filter.clone()).await;
         start_indexer(&mut deployment).await;
         let row_count = deployment.count_rows().await;
@@ -203,11 +208,11 @@ async fn a_refused_part_adds_no_attribute() {
     let deployment = Deployment::start().await;
     let node = &deployment.node;
     let job_id = upload_import(node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
-    let result = node.put_import_part(NAME, job_id, 0, create_rows(5..9, "year", Value::Int(1))).await;
+    let result = node.put_import_part(&SCOPE, job_id, 0, create_rows(5..9, "year", Value::Int(1))).await;
     assert_eq!(result.unwrap_err().code, ErrorCode::InvalidInput);
-    node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+    node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Replace).await.unwrap();
     sleep(MAINTENANCE_DURATION).await;
-    let description = node.describe_namespace(NAME).await.unwrap();
+    let description = node.describe_namespace(&SCOPE).await.unwrap();
     assert_eq!((description.approximate_row_count, description.schema.attributes.len()), (5, 0));
 }
 
@@ -225,15 +230,15 @@ async fn a_long_string_is_valid_after_the_commit_of_an_import_that_declares_it_u
             SchemaUpdate { attributes: [("text".into(), unfilterable)].into(), ..SchemaUpdate::default() };
         for (id, declaration) in (0..).zip([declaration, SchemaUpdate::default()]) {
             let job_id = upload_import(node, declaration, &[create_write(id, 5000).upserts]).await;
-            node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+            node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Replace).await.unwrap();
         }
         if has_filterable_row {
-            node.write(NAME, create_write(2, 5)).await.unwrap();
+            node.write(&SCOPE, create_write(2, 5)).await.unwrap();
         }
-        let result = node.write(NAME, create_write(2, 5000)).await;
+        let result = node.write(&SCOPE, create_write(2, 5000)).await;
         assert_eq!(result.map(drop).map_err(|error| error.code), expected);
         start_indexer(&mut deployment).await;
-        deployment.node.write(NAME, create_write(3, 5000)).await.unwrap();
+        deployment.node.write(&SCOPE, create_write(3, 5000)).await.unwrap();
         assert_eq!(deployment.count_rows().await, 4);
     }
 }
@@ -249,16 +254,16 @@ async fn a_part_is_conformed_to_the_types_that_a_concurrent_part_has_fixed() {
             let id = u64::from(index);
             sleep(Duration::from_millis(10 * id)).await;
             let result =
-                node.put_import_part(NAME, job_id, index, create_rows(id..id + 1, "score", value)).await;
+                node.put_import_part(&SCOPE, job_id, index, create_rows(id..id + 1, "score", value)).await;
             result.map_err(|error| error.code)
         };
         assert_eq!(futures::join!(put_part(0, Value::Float(1.5)), put_part(1, value)), (Ok(()), expected));
         assert_eq!(put_part(1, Value::Int(2)).await, Ok(()));
         assert_eq!(put_part(1, Value::Int(3)).await, Err(ErrorCode::InvalidInput));
-        node.commit_import(NAME, job_id, 2, ConflictPolicy::Replace).await.unwrap();
+        node.commit_import(&SCOPE, job_id, 2, ConflictPolicy::Replace).await.unwrap();
         sleep(MAINTENANCE_DURATION).await;
         let filter = Filter::compare("score", Operator::Eq, Value::Float(2.0));
-        assert_eq!(node.count(NAME, Some(filter)).await.unwrap().count, 1);
+        assert_eq!(node.count(&SCOPE, Some(filter)).await.unwrap().count, 1);
     }
 }
 
@@ -283,11 +288,11 @@ async fn only_a_delete_before_its_commit_ends_the_conflict_of_an_import_with_an_
             {
                 job_id =
                     upload_import(node, SchemaUpdate::default(), &[create_upsert(ids, 1.0).upserts]).await;
-                node.commit_import(NAME, job_id, 1, policy).await.unwrap();
-                node.write(NAME, write.clone()).await.unwrap();
+                node.commit_import(&SCOPE, job_id, 1, policy).await.unwrap();
+                node.write(&SCOPE, write.clone()).await.unwrap();
             }
             start_indexer(&mut deployment).await;
-            let status = deployment.node.get_import(NAME, job_id).await.map_err(|error| error.code);
+            let status = deployment.node.get_import(&SCOPE, job_id).await.map_err(|error| error.code);
             let expected = if has_conflict { Err(ErrorCode::InvalidInput) } else { Ok(true) };
             let is_done = status.map(|status| matches!(status, ImportStatus::Done { .. }));
             assert_eq!(is_done, expected, "{earlier_write:?}, {later_write:?}");
@@ -303,7 +308,7 @@ async fn the_key_of_a_resumed_import_repeats_its_id_after_the_import_has_ended()
     let request = ImportRequest { resume_key: Some(7), ..ImportRequest::default() };
     let job_id = service.begin_import(NAME, request.clone(), None).await.unwrap();
     assert_eq!(service.begin_import(NAME, request.clone(), identity).await, Ok(job_id));
-    deployment.node.cancel_job(NAME, job_id).await.unwrap();
+    deployment.node.cancel_job(&SCOPE, job_id).await.unwrap();
     assert_eq!(service.begin_import(NAME, request, identity).await, Ok(job_id));
 }
 
@@ -311,7 +316,7 @@ async fn the_key_of_a_resumed_import_repeats_its_id_after_the_import_has_ended()
 #[should_panic(expected = "the key of a released export must repeat its result")]
 async fn the_key_of_a_released_export_repeats_its_result() {
     let deployment = Deployment::start().await;
-    deployment.node.write(NAME, create_upsert(0..5, 1.0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_upsert(0..5, 1.0)).await.unwrap();
     let (service, identity) =
         (deployment.node.get_export_service(), Some(deployment.create_identity(Some(6), 1, false)));
     let job_id = service.begin_export(NAME, None, identity).await.unwrap().job_id;
@@ -325,17 +330,19 @@ async fn only_the_declaration_of_its_own_import_lets_a_part_disable_a_filter() {
     let deployment = start_without_indexer().await;
     let node = &deployment.node;
     let create_text_rows = |length| create_rows(0..1, "text", "x".repeat(length).as_str().into());
-    node.write(NAME, WriteRequest { upserts: create_text_rows(5), ..WriteRequest::default() }).await.unwrap();
+    node.write(&SCOPE, WriteRequest { upserts: create_text_rows(5), ..WriteRequest::default() })
+        .await
+        .unwrap();
     let unfilterable = AttributeSchema { filterable: false, ..ScalarType::Text.into() };
     let declaration =
         SchemaUpdate { attributes: [("text".into(), unfilterable)].into(), ..SchemaUpdate::default() };
     let job_id = upload_import(node, declaration.clone(), &[]).await;
-    node.commit_import(NAME, job_id, 0, ConflictPolicy::Replace).await.unwrap();
+    node.commit_import(&SCOPE, job_id, 0, ConflictPolicy::Replace).await.unwrap();
     for (declaration, expected) in
         [(SchemaUpdate::default(), Err(ErrorCode::WriteBacklog)), (declaration, Ok(()))]
     {
         let job_id = upload_import(node, declaration, &[]).await;
-        let result = node.put_import_part(NAME, job_id, 0, create_text_rows(5000)).await;
+        let result = node.put_import_part(&SCOPE, job_id, 0, create_text_rows(5000)).await;
         assert_eq!(result.map(drop).map_err(|error| error.code), expected);
     }
 }
@@ -345,18 +352,18 @@ async fn only_the_declaration_of_its_own_import_lets_a_part_disable_a_filter() {
 async fn import_filtered_id(years: &[i64], later_write: WriteRequest) -> Result<ImportStatus, ErrorCode> {
     let mut deployment = start_without_indexer().await;
     let (node, create_row) = (&deployment.node, |year| create_rows(1..2, "year", Value::Int(year)));
-    node.write(NAME, WriteRequest { upserts: create_row(0), ..WriteRequest::default() }).await.unwrap();
+    node.write(&SCOPE, WriteRequest { upserts: create_row(0), ..WriteRequest::default() }).await.unwrap();
     for &year in years {
         let job_id = upload_import(node, SchemaUpdate::default(), &[create_row(year)]).await;
-        node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+        node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Replace).await.unwrap();
     }
     let filter = Filter::compare("year", Operator::Eq, Value::Int(years[years.len() - 1]));
     delete_by_filter(node, filter).await.unwrap();
     let job_id = upload_import(node, SchemaUpdate::default(), &[create_row(9)]).await;
-    node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await.unwrap();
-    node.write(NAME, later_write).await.unwrap();
+    node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Fail).await.unwrap();
+    node.write(&SCOPE, later_write).await.unwrap();
     start_indexer(&mut deployment).await;
-    deployment.node.get_import(NAME, job_id).await.map_err(|error| error.code)
+    deployment.node.get_import(&SCOPE, job_id).await.map_err(|error| error.code)
 }
 
 #[tokio::test(start_paused = true)]
@@ -392,10 +399,10 @@ async fn check_conflict_history(steps: &[Step]) {
     let mut deployment = start_without_indexer().await;
     let (node, create_row) = (&deployment.node, |year| create_rows(1..2, "year", Value::Int(year)));
     let other_row = create_rows(5..6, "year", Value::Int(5));
-    node.write(NAME, WriteRequest { upserts: other_row, ..WriteRequest::default() }).await.unwrap();
+    node.write(&SCOPE, WriteRequest { upserts: other_row, ..WriteRequest::default() }).await.unwrap();
     let commit_row = async |year, policy| {
         let job_id = upload_import(node, SchemaUpdate::default(), &[create_row(year)]).await;
-        node.commit_import(NAME, job_id, 1, policy).await.map(|()| job_id).unwrap()
+        node.commit_import(&SCOPE, job_id, 1, policy).await.map(|()| job_id).unwrap()
     };
     let (mut stored_year, mut cancelled_ids, mut job_id, mut has_conflict) = (None, Vec::new(), 0, false);
     for &step in steps {
@@ -406,7 +413,7 @@ async fn check_conflict_history(steps: &[Step]) {
             }
             Step::Upsert(year) => {
                 let upserts = create_row(*stored_year.insert(year));
-                node.write(NAME, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
+                node.write(&SCOPE, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
             }
             Step::DeleteYear(year) => {
                 delete_by_filter(node, Filter::compare("year", Operator::Eq, Value::Int(year)))
@@ -415,7 +422,7 @@ async fn check_conflict_history(steps: &[Step]) {
                 stored_year.take_if(|stored| *stored == year);
             }
             Step::Delete => {
-                node.write(NAME, create_delete(1)).await.unwrap();
+                node.write(&SCOPE, create_delete(1)).await.unwrap();
                 stored_year = None;
             }
             Step::FailingImport => {
@@ -424,10 +431,10 @@ async fn check_conflict_history(steps: &[Step]) {
         }
     }
     for job_id in cancelled_ids {
-        node.cancel_job(NAME, job_id).await.unwrap();
+        node.cancel_job(&SCOPE, job_id).await.unwrap();
     }
     start_indexer(&mut deployment).await;
-    let status = deployment.node.get_import(NAME, job_id).await.map_err(|error| error.code);
+    let status = deployment.node.get_import(&SCOPE, job_id).await.map_err(|error| error.code);
     let expected = if has_conflict { Err(ErrorCode::InvalidInput) } else { Ok(true) };
     assert_eq!(status.map(|status| matches!(status, ImportStatus::Done { .. })), expected, "{steps:?}");
 }
@@ -467,7 +474,7 @@ async fn any_number_of_ids_that_a_filter_deletes_from_a_pending_import_are_no_co
     {
         job_id = upload_import(node, SchemaUpdate::default(), &[create_rows(0..5, "year", Value::Int(year))])
             .await;
-        node.commit_import(NAME, job_id, 1, policy).await.unwrap();
+        node.commit_import(&SCOPE, job_id, 1, policy).await.unwrap();
         if year == 2 {
             delete_by_filter(node, Filter::compare("year", Operator::Eq, Value::Int(year))).await.unwrap();
         }
@@ -475,7 +482,7 @@ async fn any_number_of_ids_that_a_filter_deletes_from_a_pending_import_are_no_co
     deployment.configure = |config| config.indexer.max_select_id_count = 2;
     deployment.replace_node().await;
     sleep(MAINTENANCE_DURATION).await;
-    let status = deployment.node.get_import(NAME, job_id).await.expect("no id had a row at the commit");
+    let status = deployment.node.get_import(&SCOPE, job_id).await.expect("no id had a row at the commit");
     assert!(matches!(status, ImportStatus::Done { .. }), "{status:?}");
 }
 
@@ -490,17 +497,17 @@ async fn one_live_id_in_any_page_of_deleted_ones_is_a_conflict() {
             let ids = (0..7).filter(|id| year != 2 || Some(*id) != live_id);
             let parts = Vec::from_iter(ids.map(|id| create_rows(id..id + 1, "year", Value::Int(year))));
             job_id = upload_import(node, SchemaUpdate::default(), &parts).await;
-            node.commit_import(NAME, job_id, parts.len() as u32, policy).await.unwrap();
+            node.commit_import(&SCOPE, job_id, parts.len() as u32, policy).await.unwrap();
             if year == 2 {
                 delete_by_filter(node, Filter::compare("year", Operator::Eq, Value::Int(2))).await.unwrap();
             }
         }
         // After this delete, only the checkpoints show the conflict.
-        node.write(NAME, create_delete(live_id.unwrap_or(0))).await.unwrap();
+        node.write(&SCOPE, create_delete(live_id.unwrap_or(0))).await.unwrap();
         deployment.configure = |config| config.indexer.max_select_id_count = 2;
         deployment.replace_node().await;
         sleep(MAINTENANCE_DURATION).await;
-        let status = deployment.node.get_import(NAME, job_id).await.map_err(|error| error.code);
+        let status = deployment.node.get_import(&SCOPE, job_id).await.map_err(|error| error.code);
         let expected = if live_id.is_some() { Err(ErrorCode::InvalidInput) } else { Ok(true) };
         assert_eq!(status.map(|status| matches!(status, ImportStatus::Done { .. })), expected, "{live_id:?}");
     }
@@ -513,16 +520,16 @@ async fn a_namespace_is_not_queried_before_its_first_import_is_published() {
     let rows = create_upsert(0..5, 1.0).upserts;
     let search = pagevec_index::SearchRequest { vector: vec![1.0; rows.dimension], ..Default::default() };
     let job_id = upload_import(node, SchemaUpdate::default(), &[rows]).await;
-    node.commit_import(NAME, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+    node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Replace).await.unwrap();
     let errors = [
-        node.count(NAME, None).await.err(),
-        node.query(NAME, search).await.err(),
+        node.count(&SCOPE, None).await.err(),
+        node.query(&SCOPE, search).await.err(),
         node.get_export_service().begin_export(NAME, None, None).await.err(),
     ];
     let codes = errors.map(|error| error.map(|error| error.code));
     assert_eq!(codes, [Some(ErrorCode::NamespaceNotFound); 3], "the namespace is visible without its rows");
-    node.write(NAME, create_delete(0)).await.unwrap();
-    assert_eq!(node.count(NAME, None).await.expect("a write was acknowledged").count, 0);
+    node.write(&SCOPE, create_delete(0)).await.unwrap();
+    assert_eq!(node.count(&SCOPE, None).await.expect("a write was acknowledged").count, 0);
     start_indexer(&mut deployment).await;
     assert_eq!(deployment.count_rows().await, 4);
 }
@@ -531,10 +538,10 @@ async fn a_namespace_is_not_queried_before_its_first_import_is_published() {
 async fn a_conflict_is_found_although_format_3_has_flushed_a_later_write_of_its_id() {
     let mut deployment = start_without_indexer().await;
     let node = &deployment.node;
-    node.write(NAME, create_upsert(0..1, 3.0)).await.unwrap();
+    node.write(&SCOPE, create_upsert(0..1, 3.0)).await.unwrap();
     let job_id = upload_import(node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
-    node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await.unwrap();
-    node.write(NAME, create_delete(0)).await.unwrap();
+    node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Fail).await.unwrap();
+    node.write(&SCOPE, create_delete(0)).await.unwrap();
     // With `is_additive`, the write sets lack `preexisting_ids`, like all of format 3.
     let mark_additive = |head: &mut Head| {
         let JobKind::Import(import) = &mut head.jobs[0].kind else { panic!("the job is no import") };
@@ -542,9 +549,9 @@ async fn a_conflict_is_found_although_format_3_has_flushed_a_later_write_of_its_
     };
     deployment.edit_head(mark_additive).await;
     start_indexer(&mut deployment).await;
-    let count = deployment.node.count(NAME, Some(Filter::id_in(vec![0.into()]))).await.unwrap().count;
+    let count = deployment.node.count(&SCOPE, Some(Filter::id_in(vec![0.into()]))).await.unwrap().count;
     assert_eq!(count, 0, "the import has undone the later delete");
-    let status = deployment.node.get_import(NAME, job_id).await;
+    let status = deployment.node.get_import(&SCOPE, job_id).await;
     assert!(matches!(status, Ok(ImportStatus::Done { .. }) | Err(_)), "the import is still pending");
     status.expect_err("id 0 had a row at the commit");
 }

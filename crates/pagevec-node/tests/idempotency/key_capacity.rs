@@ -12,7 +12,7 @@ async fn send_keyed_upsert(deployment: &Deployment, id: u64) -> Result<u64, Erro
 async fn keyless_writes_evict_no_key() {
     let deployment = Deployment::start().await;
     let version = send_keyed_upsert(&deployment, 1).await.unwrap();
-    deployment.node.write(NAME, create_delete(1)).await.unwrap();
+    deployment.node.write(&SCOPE, create_delete(1)).await.unwrap();
     deployment.send_unrelated_writes(1000..1200).await;
     assert_eq!((send_keyed_upsert(&deployment, 1).await, deployment.count_rows().await), (Ok(version), 0));
 }
@@ -73,7 +73,7 @@ async fn archives_of_format_3_leave_a_small_committer_its_capacity() {
     // Format 3 kept only `max_archive_count` archives.
     let mut deployment =
         Deployment::start_with_config(|config| config.limits.idempotency.max_keyed_archive_count = 0).await;
-    deployment.node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_upsert(0..1, 1.0)).await.unwrap();
     deployment.send_unrelated_writes(1000..1100).await;
     // With archives of this size, the memory limits the capacity to `max_archive_count`.
     deployment.configure = |config| config.limits.idempotency.max_archive_record_count = 1 << 20;

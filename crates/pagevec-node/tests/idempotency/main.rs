@@ -6,7 +6,7 @@ mod imports;
 mod key_capacity;
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -15,12 +15,13 @@ use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use pagevec_catalog::format_part_key;
 use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Attributes, Filter, Operator, RowBatch, RowId, WriteRequest};
-use pagevec_node::{ErrorCode, IdempotencyLimits, Node, NodeConfig, Role, WriteIdentity};
+use pagevec_node::{ErrorCode, IdempotencyLimits, Node, NodeConfig, Role, Scope, WriteIdentity};
 use pagevec_serving::state::StoredHead;
 use pagevec_storage::{Environment, Priority, Store};
 use tokio::time::sleep;
 
 const NAME: &str = "documents";
+static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 const LIMITS: IdempotencyLimits = IdempotencyLimits {
     retention: Duration::from_secs(600),
     max_inline_record_count: 4,
@@ -94,7 +95,7 @@ impl Deployment {
     }
 
     async fn send_write(&self, request: WriteRequest, identity: WriteIdentity) -> Result<u64, ErrorCode> {
-        let result = self.node.write_with_identity(NAME, request, Some(identity)).await;
+        let result = self.node.write_with_identity(&SCOPE, request, Some(identity)).await;
         sleep(Duration::from_millis(2)).await;
         result.map(|outcome| outcome.version).map_err(|error| error.code)
     }
@@ -107,7 +108,7 @@ impl Deployment {
     }
 
     async fn count_rows(&self) -> u64 {
-        self.node.count(NAME, None).await.unwrap().count
+        self.node.count(&SCOPE, None).await.unwrap().count
     }
 
     async fn list_archive_keys(&self) -> Vec<String> {
@@ -146,14 +147,14 @@ async fn keys_outlive_archiving_collection_the_committer_and_the_namespace() {
     for id in 0..22 {
         versions.push(send_keyed(&deployment, id, id).await.unwrap());
     }
-    deployment.node.delete_namespace(NAME).await.unwrap();
+    deployment.node.delete_namespace(&SCOPE).await.unwrap();
     sleep(MAINTENANCE_DURATION).await;
     deployment.replace_node().await;
     for (id, version) in (0..).zip(versions) {
         assert_eq!(send_keyed(&deployment, id, id).await, Ok(version));
         assert_eq!(send_keyed(&deployment, id, id + 1).await, Err(ErrorCode::InvalidInput));
     }
-    assert_eq!(deployment.node.count(NAME, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
+    assert_eq!(deployment.node.count(&SCOPE, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
 
     let keys = deployment.list_archive_keys().await;
     assert_eq!(keys.len(), 3);
@@ -195,21 +196,21 @@ async fn a_retry_without_a_key_succeeds_only_while_its_effect_holds() {
         let send_attempt =
             |is_retry| deployment.send_write(request.clone(), deployment.create_identity(None, 1, is_retry));
         // The filter matches as many rows in the first attempt as in a repetition.
-        deployment.node.write(NAME, create_upsert(0..700, 3.0)).await.unwrap();
+        deployment.node.write(&SCOPE, create_upsert(0..700, 3.0)).await.unwrap();
         send_attempt(false).await.unwrap();
         deployment.send_unrelated_writes(1000..1020).await;
         send_attempt(true).await.unwrap();
         sleep(MAINTENANCE_DURATION).await;
         send_attempt(true).await.unwrap();
 
-        deployment.node.write(NAME, later_write).await.unwrap();
-        let head = deployment.node.get_cached_head(NAME).unwrap();
+        deployment.node.write(&SCOPE, later_write).await.unwrap();
+        let head = deployment.node.get_cached_head(&SCOPE).unwrap();
         assert_eq!(send_attempt(true).await, Err(ErrorCode::OutcomeUnknown));
-        assert!(deployment.node.get_cached_head(NAME).unwrap().has_same_content(&head));
+        assert!(deployment.node.get_cached_head(&SCOPE).unwrap().has_same_content(&head));
         // Each of the two successful retries can have a delayed first attempt. A further request is a new call.
         for _ in 0..2 {
             assert_eq!(send_attempt(false).await, Err(ErrorCode::OutcomeUnknown));
-            assert!(deployment.node.get_cached_head(NAME).unwrap().has_same_content(&head));
+            assert!(deployment.node.get_cached_head(&SCOPE).unwrap().has_same_content(&head));
         }
         send_attempt(false).await.unwrap();
         assert_eq!(deployment.count_rows().await, 700);
@@ -219,13 +220,13 @@ async fn a_retry_without_a_key_succeeds_only_while_its_effect_holds() {
 #[tokio::test(start_paused = true)]
 async fn a_first_attempt_that_waits_behind_its_retry_is_not_applied() {
     let deployment = Deployment::start().await;
-    deployment.node.write(NAME, create_upsert(5..6, 1.0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_upsert(5..6, 1.0)).await.unwrap();
     let send_attempt = |is_retry| {
         deployment.send_write(create_upsert(0..2, 1.0), deployment.create_identity(None, 1, is_retry))
     };
     let (retry, delete, first) = futures::join!(
         send_attempt(true),
-        deployment.node.write(NAME, create_delete(1)),
+        deployment.node.write(&SCOPE, create_delete(1)),
         send_attempt(false)
     );
     assert!(retry.is_ok() && delete.is_ok());
@@ -237,7 +238,7 @@ async fn only_a_deletion_without_a_key_soon_after_another_leaves_a_snapshot() {
     let deployment = Deployment::start().await;
     let service = deployment.node.get_retention_service();
     let delete_namespace = async |key_hash| {
-        deployment.node.write(NAME, create_upsert(0..3, 1.0)).await.unwrap();
+        deployment.node.write(&SCOPE, create_upsert(0..3, 1.0)).await.unwrap();
         service
             .delete_namespace(NAME, Some(deployment.create_identity(key_hash, 1, false)))
             .await
@@ -263,7 +264,7 @@ async fn only_a_deletion_without_a_key_soon_after_another_leaves_a_snapshot() {
 #[tokio::test(start_paused = true)]
 async fn ambiguous_steps_of_a_partial_delete_report_no_count() {
     let deployment = Deployment::start().await;
-    deployment.node.write(NAME, create_upsert(0..2300, 1.0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_upsert(0..2300, 1.0)).await.unwrap();
     let request = WriteRequest {
         delete_filter: Some(Filter::compare("id", Operator::Gte, RowId::Integer(40))),
         allows_partial_delete: true,
@@ -278,7 +279,7 @@ async fn ambiguous_steps_of_a_partial_delete_report_no_count() {
         (true, Err(ErrorCode::OutcomeUnknown), 40),
     ] {
         let identity = deployment.create_identity(None, 1, is_retry);
-        let outcome = deployment.node.write_with_identity(NAME, request.clone(), Some(identity)).await;
+        let outcome = deployment.node.write_with_identity(&SCOPE, request.clone(), Some(identity)).await;
         let counts = outcome.map(|outcome| (outcome.deleted_count, outcome.has_remaining_rows));
         assert_eq!(
             (counts.map_err(|error| error.code), deployment.count_rows().await),
@@ -294,7 +295,7 @@ async fn a_short_erasure_deadline_does_not_shorten_the_window_of_a_repeated_dele
         Deployment::start_with_config(|config| config.indexer.erasure_deadline = Duration::from_secs(60))
             .await;
     for has_snapshot in [false, true] {
-        deployment.node.write(NAME, create_upsert(0..3, 1.0)).await.unwrap();
+        deployment.node.write(&SCOPE, create_upsert(0..3, 1.0)).await.unwrap();
         sleep(Duration::from_secs(100)).await;
         let identity = Some(deployment.create_identity(None, 1, false));
         let outcome = deployment.node.get_retention_service().delete_namespace(NAME, identity).await.unwrap();
@@ -309,7 +310,7 @@ async fn a_failed_comparison_with_the_stored_rows_gives_an_unknown_outcome() {
         deployment.send_write(create_upsert(0..5, 1.0), deployment.create_identity(None, 1, is_retry))
     };
     send_attempt(false).await.unwrap();
-    let log_id = deployment.node.get_cached_head(NAME).unwrap().log[0].id;
+    let log_id = deployment.node.get_cached_head(&SCOPE).unwrap().log[0].id;
     deployment.store.delete(vec![format_part_key(NAME, log_id, 0)]).await.unwrap();
     assert_eq!(send_attempt(true).await, Err(ErrorCode::OutcomeUnknown));
 }
@@ -341,7 +342,7 @@ async fn a_late_retry_whose_record_was_evicted_keeps_a_delete() {
         deployment.send_write(create_upsert(1..2, 1.0), deployment.create_identity(None, 1, is_retry))
     };
     send_upsert(false).await.unwrap();
-    deployment.node.write(NAME, create_delete(1)).await.unwrap();
+    deployment.node.write(&SCOPE, create_delete(1)).await.unwrap();
     deployment.send_unrelated_writes(1000..1100).await;
     sleep(LIMITS.retention - Duration::from_secs(30)).await;
     assert_eq!((send_upsert(true).await, deployment.count_rows().await), (Err(ErrorCode::OutcomeUnknown), 0));
@@ -352,7 +353,7 @@ async fn a_lost_archive_fails_only_the_writes_that_need_it() {
     let mut deployment = Deployment::start().await;
     let identity = deployment.create_identity(Some(2), 1, false);
     deployment.send_write(create_upsert(0..2, 1.0), identity).await.unwrap();
-    deployment.node.write(NAME, create_delete(1)).await.unwrap();
+    deployment.node.write(&SCOPE, create_delete(1)).await.unwrap();
     deployment.send_unrelated_writes(1000..1003).await;
     deployment.store.delete(deployment.list_archive_keys().await).await.unwrap();
     deployment.replace_node().await;
@@ -368,7 +369,7 @@ async fn check_retry_after_clock_jump(key_hash: Option<u64>, earlier_write_count
         deployment.send_write(create_upsert(0..2, 1.0), deployment.create_identity(key_hash, 1, is_retry))
     };
     let version = send_attempt(false).await.unwrap();
-    deployment.node.write(NAME, create_delete(1)).await.unwrap();
+    deployment.node.write(&SCOPE, create_delete(1)).await.unwrap();
     deployment.send_unrelated_writes(1000..1000 + earlier_write_count).await;
     deployment.environment.set_clock_offset_ms(5 * LIMITS.retention.as_millis() as i64);
     sleep(MAINTENANCE_DURATION).await;
@@ -403,32 +404,32 @@ async fn a_write_that_requires_its_namespace_does_not_create_it_after_a_deletion
     let send_keyed = |key_hash| {
         deployment.send_write(request.clone(), deployment.create_identity(Some(key_hash), 1, false))
     };
-    deployment.node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
+    deployment.node.write(&SCOPE, create_upsert(0..1, 1.0)).await.unwrap();
     let version = send_keyed(2).await.unwrap();
-    let (deletion, write) = futures::join!(deployment.node.delete_namespace(NAME), send_keyed(3));
+    let (deletion, write) = futures::join!(deployment.node.delete_namespace(&SCOPE), send_keyed(3));
     assert_eq!(
         (deletion.is_ok(), write, send_keyed(2).await),
         (true, Err(ErrorCode::NamespaceNotFound), Ok(version))
     );
-    assert_eq!(deployment.node.count(NAME, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
+    assert_eq!(deployment.node.count(&SCOPE, None).await.unwrap_err().code, ErrorCode::NamespaceNotFound);
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_wait_for_a_backlog_counts_toward_the_write_timeout() {
     let deployment = Deployment::start_with_config(|config| config.cluster.role = Role::Query).await;
     let node = &deployment.node;
-    node.write(NAME, create_upsert(0..1, 1.0)).await.unwrap();
-    let job_id = node.begin_import(NAME, Default::default(), None).await.unwrap();
-    node.commit_import(NAME, job_id, 0, Default::default()).await.unwrap();
+    node.write(&SCOPE, create_upsert(0..1, 1.0)).await.unwrap();
+    let job_id = node.begin_import(&SCOPE, Default::default(), None).await.unwrap();
+    node.commit_import(&SCOPE, job_id, 0, Default::default()).await.unwrap();
     let end_backlog_and_stall_store = async {
         sleep(Duration::from_millis(20_100)).await;
-        node.cancel_job(NAME, job_id).await.unwrap();
+        node.cancel_job(&SCOPE, job_id).await.unwrap();
         deployment.bucket.config_mut(|config| config.wait_put_per_call = Duration::from_secs(100));
     };
     let patch = WriteRequest { patches: vec![(0.into(), Default::default())], ..WriteRequest::default() };
     let start_time = tokio::time::Instant::now();
     let (result, ()) =
-        futures::join!(node.write_after_backlog(NAME, patch, None), end_backlog_and_stall_store);
+        futures::join!(node.write_after_backlog(&SCOPE, patch, None), end_backlog_and_stall_store);
     assert!(
         result.is_err() && (21..=30).contains(&start_time.elapsed().as_secs()),
         "{:?}",

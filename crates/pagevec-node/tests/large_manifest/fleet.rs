@@ -13,7 +13,7 @@ use tracing::subscriber::DefaultGuard;
 
 use crate::bucket::Bucket;
 use crate::lock_observer::LockObserver;
-use crate::namespace::{DIMENSION, NAME, ROWS_PER_RUN, generate_vector};
+use crate::namespace::{DIMENSION, ROWS_PER_RUN, SCOPE, generate_vector};
 
 const MEMORY_BYTES: u64 = 64 << 30;
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
@@ -85,7 +85,7 @@ impl Fleet {
                 node.is_ready() && node.list_members().len() >= node_count
             })
             .await;
-            node.describe_namespace(NAME).await.unwrap();
+            node.describe_namespace(&SCOPE).await.unwrap();
             node
         };
         let nodes = join_all((first_index..).zip(roles).map(start_node)).await;
@@ -110,8 +110,8 @@ impl Fleet {
             );
         }
         let node = &self.nodes[0];
-        node.write(NAME, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
-        let describe_namespace = async || node.describe_namespace(NAME).await.unwrap();
+        node.write(&SCOPE, WriteRequest { upserts, ..WriteRequest::default() }).await.unwrap();
+        let describe_namespace = async || node.describe_namespace(&SCOPE).await.unwrap();
         wait_until("the log is indexed", async || describe_namespace().await.unindexed_row_count == 0).await;
         describe_namespace().await.publications.len()
     }

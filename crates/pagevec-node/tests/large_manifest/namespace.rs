@@ -3,7 +3,7 @@
 //! Each run is real but tiny: one tight cluster in three segments. The manifest claims the row count of a full run,
 //! and its deleted positions lie beyond the real rows.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -12,13 +12,14 @@ use pagevec_index::build::LayoutOptions;
 use pagevec_index::{
     Attributes, DEFAULT_EFFORT, IdType, Metric, RowBatch, RowId, RunOptions, Schema, write_run,
 };
-use pagevec_node::IndexerConfig;
+use pagevec_node::{IndexerConfig, Scope};
 use pagevec_serving::state::{Head, Manifest, Run, StoredHead};
 use pagevec_storage::{Environment, Priority, Store, seal};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 
 pub const NAME: &str = "large";
+pub static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 pub const DIMENSION: usize = 16;
 pub const ROWS_PER_RUN: u64 = 48;
 const CLAIMED_ROWS_PER_RUN: u32 = 750_000;

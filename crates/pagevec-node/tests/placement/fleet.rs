@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -12,13 +12,16 @@ use object_store::memory::InMemory;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Metric, SchemaUpdate, SearchRequest, WriteRequest};
-use pagevec_node::{ConflictPolicy, ImportStatus, IndexerConfig, Node, NodeConfig, PublicationKind, Role};
+use pagevec_node::{
+    ConflictPolicy, ImportStatus, IndexerConfig, Node, NodeConfig, PublicationKind, Role, Scope,
+};
 use pagevec_storage::{Environment, Store};
 use tokio::time::{sleep, timeout};
 
 use crate::workload::{DIMENSION, Traffic, generate_query, generate_rows};
 
 pub const NAME: &str = "documents";
+pub static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 pub const INDEXER_INDEX: usize = 1_000_000;
 const INDEXER_MEMORY_BYTES: u64 = 8 << 30;
 const READ_LATENCY: Duration = Duration::from_millis(50);
@@ -145,29 +148,38 @@ impl Fleet {
     pub async fn import_rows(&self, name: &str, row_count: u64, dimension: usize) {
         let node = self.list_query_nodes()[0];
         let declaration = SchemaUpdate { metric: Some(Metric::EuclideanSquared), ..SchemaUpdate::default() };
-        let import_id = node.begin_import(name, declaration, None).await.unwrap();
-        node.put_import_part(name, import_id, 0, generate_rows(0..row_count, dimension)).await.unwrap();
-        node.commit_import(name, import_id, 1, ConflictPolicy::Replace).await.unwrap();
-        let is_done =
-            async || matches!(node.get_import(name, import_id).await.unwrap(), ImportStatus::Done { .. });
+        let import_id = node.begin_import(&Scope::anonymous(name), declaration, None).await.unwrap();
+        node.put_import_part(&Scope::anonymous(name), import_id, 0, generate_rows(0..row_count, dimension))
+            .await
+            .unwrap();
+        node.commit_import(&Scope::anonymous(name), import_id, 1, ConflictPolicy::Replace).await.unwrap();
+        let is_done = async || {
+            matches!(
+                node.get_import(&Scope::anonymous(name), import_id).await.unwrap(),
+                ImportStatus::Done { .. }
+            )
+        };
         wait_until("the import is done", is_done).await;
     }
 
     /// Writes the rows with `ids`, and waits until they are indexed.
     pub async fn flush_rows(&self, ids: Range<u64>) {
         let node = self.list_query_nodes()[0];
-        node.write(NAME, WriteRequest { upserts: generate_rows(ids, DIMENSION), ..WriteRequest::default() })
-            .await
-            .unwrap();
+        node.write(
+            &SCOPE,
+            WriteRequest { upserts: generate_rows(ids, DIMENSION), ..WriteRequest::default() },
+        )
+        .await
+        .unwrap();
         wait_until("the log is indexed", async || {
-            node.describe_namespace(NAME).await.unwrap().unindexed_bytes == 0
+            node.describe_namespace(&SCOPE).await.unwrap().unindexed_bytes == 0
         })
         .await;
     }
 
     /// Returns the version of each recent publication of the placement job.
     pub async fn list_placement_versions(&self) -> Vec<u64> {
-        let publications = self.list_query_nodes()[0].describe_namespace(NAME).await.unwrap().publications;
+        let publications = self.list_query_nodes()[0].describe_namespace(&SCOPE).await.unwrap().publications;
         publications
             .iter()
             .filter(|entry| entry.kind == PublicationKind::Placement)
@@ -180,7 +192,7 @@ impl Fleet {
         sleep(self.indexer_config.fleet_resize_delay + Duration::from_secs(10)).await;
         let node = self.list_query_nodes()[0];
         wait_until("the namespace is settled", async || {
-            node.describe_namespace(NAME).await.unwrap().is_settled
+            node.describe_namespace(&SCOPE).await.unwrap().is_settled
         })
         .await;
     }
@@ -208,7 +220,7 @@ impl Fleet {
             let request =
                 SearchRequest { vector: generate_query(traffic, &self.random), ..SearchRequest::default() };
             assert_eq!(
-                nodes[(index % node_count) as usize].query(NAME, request).await.unwrap().hits.len(),
+                nodes[(index % node_count) as usize].query(&SCOPE, request).await.unwrap().hits.len(),
                 10
             );
         };

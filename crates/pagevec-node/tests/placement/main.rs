@@ -7,11 +7,11 @@ mod workload;
 use std::time::Duration;
 
 use pagevec_index::{Filter, Operator, RowId, SearchRequest, WriteRequest};
-use pagevec_node::{ErrorCode, IndexerConfig, LookupRequest, Role};
+use pagevec_node::{ErrorCode, IndexerConfig, LookupRequest, Role, Scope};
 use pagevec_storage::Environment;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::fleet::{Fleet, INDEXER_INDEX, Load, NAME, wait_until};
+use self::fleet::{Fleet, INDEXER_INDEX, Load, NAME, SCOPE, wait_until};
 use self::workload::{DIMENSION, Traffic, generate_rows};
 
 const DEMAND_LOADS: &str = "pagevec_segment_loads_total{cause=\"demand\"}";
@@ -192,7 +192,8 @@ async fn namespaces_that_fit_only_one_at_a_time_narrow_their_codes_together() {
     fleet.start_nodes(Role::Query, 0..3, 760_000).await;
     fleet.start_indexer().await;
     let (node, names) = (fleet.list_query_nodes()[1], [NAME, "second", "third", "fourth"]);
-    let get_code_bits = async |name| node.describe_namespace(name).await.unwrap().code_bits.unwrap();
+    let get_code_bits =
+        async |name| node.describe_namespace(&Scope::anonymous(name)).await.unwrap().code_bits.unwrap();
     for name in names {
         fleet.import_rows(name, 2000, WIDE_DIMENSION).await;
         assert_eq!(get_code_bits(NAME).await, 2.0);
@@ -203,14 +204,17 @@ async fn namespaces_that_fit_only_one_at_a_time_narrow_their_codes_together() {
     println!("{}", get_capacity_ratio(&fleet));
     for name in names {
         assert_eq!(get_code_bits(name).await, 1.0);
-        node.query(name, SearchRequest { vector: vec![1.0; WIDE_DIMENSION], ..Default::default() })
-            .await
-            .unwrap();
+        node.query(
+            &Scope::anonymous(name),
+            SearchRequest { vector: vec![1.0; WIDE_DIMENSION], ..Default::default() },
+        )
+        .await
+        .unwrap();
     }
     assert_eq!(fleet.sum_counter(DEMAND_LOADS), load_count);
 
     for name in &names[1..] {
-        node.delete_namespace(name).await.unwrap();
+        node.delete_namespace(&Scope::anonymous(name)).await.unwrap();
     }
     fleet.wait_for_rebalancing().await;
     assert_eq!(get_code_bits(NAME).await, 2.0);
@@ -229,10 +233,10 @@ async fn a_slow_rebalancing_does_not_postpone_narrower_codes() {
     let narrowing_time = Instant::now() + IndexerConfig::default().fleet_resize_delay;
     fleet.start_nodes(Role::Query, 3..10, 1_200_000).await;
     let node = fleet.list_query_nodes()[0];
-    let get_code_bits = async || node.describe_namespace(NAME).await.unwrap().code_bits.unwrap();
+    let get_code_bits = async || node.describe_namespace(&SCOPE).await.unwrap().code_bits.unwrap();
     sleep_until(narrowing_time).await;
     let publication_count = fleet.list_placement_versions().await.len();
-    assert!(publication_count > 0 && !node.describe_namespace(NAME).await.unwrap().is_settled);
+    assert!(publication_count > 0 && !node.describe_namespace(&SCOPE).await.unwrap().is_settled);
     wait_until("the codes are narrowed", async || get_code_bits().await < 2.0).await;
     // The step that was in progress, and the first change of widths.
     assert!(fleet.list_placement_versions().await.len() <= publication_count + 2);
@@ -245,7 +249,7 @@ async fn segments_are_divided_for_a_fleet_of_much_smaller_nodes() {
     fleet.stop_nodes(0..2);
     fleet.start_nodes(Role::Query, 2..22, 800_000).await;
     fleet.list_query_nodes()[0]
-        .query(NAME, SearchRequest { vector: vec![1.0; DIMENSION], ..Default::default() })
+        .query(&SCOPE, SearchRequest { vector: vec![1.0; DIMENSION], ..Default::default() })
         .await
         .unwrap();
     let compute_imbalance = || {
@@ -272,7 +276,7 @@ async fn the_id_index_loads_on_nodes_that_are_small_beside_it() {
                 limit: 5,
                 ..Default::default()
             };
-            assert_eq!(fleet.list_query_nodes()[4].lookup(NAME, request).await.unwrap().rows.len(), 1);
+            assert_eq!(fleet.list_query_nodes()[4].lookup(&SCOPE, request).await.unwrap().rows.len(), 1);
         }
         fleet.sum_counter("pagevec_select_tasks_total")
     };
@@ -294,7 +298,7 @@ async fn a_full_log_evicts_no_replica() {
             upserts: generate_rows(first_id..first_id + 100, DIMENSION),
             ..Default::default()
         };
-        if let Err(error) = fleet.list_query_nodes()[0].write(NAME, request).await {
+        if let Err(error) = fleet.list_query_nodes()[0].write(&SCOPE, request).await {
             assert!(
                 error.code == ErrorCode::WriteBacklog && first_id > ROW_COUNT + 500,
                 "{first_id}: {error}"
@@ -314,8 +318,8 @@ async fn a_namespace_of_few_segments_gains_its_second_replica_when_nodes_are_add
         fleet.start_nodes(Role::Query, 1..3, NODE_BYTES).await;
         let count_replicas = async || {
             let node = fleet.list_query_nodes()[0];
-            node.lookup(NAME, LookupRequest::default()).await.unwrap();
-            node.get_namespace_health(NAME).await.unwrap().min_replica_count
+            node.lookup(&SCOPE, LookupRequest::default()).await.unwrap();
+            node.get_namespace_health(&SCOPE).await.unwrap().min_replica_count
         };
         assert_eq!(count_replicas().await, Some(1));
         if has_flush {

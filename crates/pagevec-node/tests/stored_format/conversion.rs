@@ -5,6 +5,7 @@ use std::time::Duration;
 use pagevec_catalog::format_head_key;
 use pagevec_catalog::upgrade::version_1;
 use pagevec_index::FORMAT_VERSION;
+use pagevec_node::Scope;
 use pagevec_storage::{Priority, Store};
 
 use crate::delete_counts::{HEADER_LENGTH, replace_body};
@@ -38,11 +39,17 @@ async fn a_settled_namespace_of_version_1_is_converted() {
         let (head, manifest) = read_state(&deployment.store, name).await;
         assert!(manifest.runs.iter().all(|run| run.info.frame_version == FORMAT_VERSION), "{name}");
         assert_ne!(head.maintenance_due_ms, Some(0), "{name}");
-        assert_eq!(node.describe_namespace(name).await.unwrap().unconverted_row_count, 0);
+        assert_eq!(node.describe_namespace(&Scope::anonymous(name)).await.unwrap().unconverted_row_count, 0);
         let expected = compute_stored_table(fixture);
         check_lookups(&node, fixture, &expected).await;
         check_searches(&node, fixture, &expected).await;
-        check_export(&node, name, node.begin_export(name).await.unwrap().job_id, &expected).await;
+        check_export(
+            &node,
+            name,
+            node.begin_export(&Scope::anonymous(name)).await.unwrap().job_id,
+            &expected,
+        )
+        .await;
     }
 }
 
@@ -51,7 +58,7 @@ async fn all_indexed_rows_of_version_1_are_reported_as_unconverted() {
     let deployment = Deployment::load(1).await;
     let node = deployment.start_query_node().await;
     for fixture in &FIXTURES {
-        let description = node.describe_namespace(fixture.name).await.unwrap();
+        let description = node.describe_namespace(&Scope::anonymous(fixture.name)).await.unwrap();
         assert!(description.unconverted_row_count > 0);
         assert_eq!(
             description.unconverted_row_count + description.unindexed_row_count,
@@ -69,7 +76,10 @@ async fn every_indexer_takes_part_in_the_conversion_of_one_namespace() {
     tokio::time::sleep(Duration::from_secs(10)).await;
     let node = deployment.start_query_node().await;
     wait_until_settled(&node, fixture.name).await;
-    assert_eq!(node.describe_namespace(fixture.name).await.unwrap().unconverted_row_count, 0);
+    assert_eq!(
+        node.describe_namespace(&Scope::anonymous(fixture.name)).await.unwrap().unconverted_row_count,
+        0
+    );
     for environment in &deployment.node_environments.lock()[..3] {
         let event_counts = environment.take_event_counts();
         assert!(event_counts.contains_key("built run"), "{event_counts:?}");

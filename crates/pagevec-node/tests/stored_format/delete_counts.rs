@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use pagevec_catalog::{ArtifactId, format_part_key};
+use pagevec_node::Scope;
 use pagevec_storage::{Priority, Store, unseal};
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -49,17 +50,33 @@ async fn wrong_delete_counts_mislead_no_reader_and_are_repaired() {
     for (fixture, excess_count) in FIXTURES.iter().zip(0..) {
         let (name, expected) = (fixture.name, compute_stored_table(fixture));
         let intact_node = Deployment::load(1).await.start_query_node().await;
-        let expected_count = intact_node.describe_namespace(name).await.unwrap().approximate_row_count;
+        let expected_count =
+            intact_node.describe_namespace(&Scope::anonymous(name)).await.unwrap().approximate_row_count;
 
         let deployment = Deployment::load(1).await;
         corrupt_delete_counts(&deployment.store, name, excess_count).await;
         let node = deployment.start_query_node().await;
-        assert_eq!(node.describe_namespace(name).await.unwrap().approximate_row_count, expected_count);
-        check_export(&node, name, node.begin_export(name).await.unwrap().job_id, &expected).await;
+        assert_eq!(
+            node.describe_namespace(&Scope::anonymous(name)).await.unwrap().approximate_row_count,
+            expected_count
+        );
+        check_export(
+            &node,
+            name,
+            node.begin_export(&Scope::anonymous(name)).await.unwrap().job_id,
+            &expected,
+        )
+        .await;
 
         let _indexer = deployment.start_indexer(fixture).await;
         wait_until_settled(&node, name).await;
         assert_eq!(read_state(&deployment.store, name).await.1.count_live_rows(&[]), expected.len() as u64);
-        check_export(&node, name, node.begin_export(name).await.unwrap().job_id, &expected).await;
+        check_export(
+            &node,
+            name,
+            node.begin_export(&Scope::anonymous(name)).await.unwrap().job_id,
+            &expected,
+        )
+        .await;
     }
 }

@@ -8,7 +8,7 @@ use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use pagevec_cluster::MemoryNetwork;
-use pagevec_node::{IndexerConfig, Node, NodeConfig, Role};
+use pagevec_node::{IndexerConfig, Node, NodeConfig, Role, Scope};
 use pagevec_storage::{Environment, Priority, Store};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -134,7 +134,7 @@ impl Deployment {
 /// Waits until indexing, compaction and garbage collection have ended.
 pub async fn wait_until_settled(node: &Arc<Node>, name: &str) {
     let settled = async {
-        while !node.describe_namespace(name).await.unwrap().is_settled {
+        while !node.describe_namespace(&Scope::anonymous(name)).await.unwrap().is_settled {
             sleep(Duration::from_millis(200)).await;
         }
     };

@@ -1,10 +1,11 @@
 //! Namespaces that a later release has changed, with a feature that this build does not implement.
 
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use pagevec_catalog::{format_head_copy_key, format_head_key, make_artifact_id};
 use pagevec_index::WriteRequest;
-use pagevec_node::{ErrorCode, recover_head};
+use pagevec_node::{ErrorCode, Scope, recover_head};
 use pagevec_serving::state::HeadPair;
 use pagevec_storage::{ObjectVersion, seal};
 use tokio::time::sleep;
@@ -14,6 +15,7 @@ use super::*;
 const FEATURE: &str = "later_feature";
 const FIXTURE: &Fixture = &FIXTURES[2];
 const NAME: &str = FIXTURE.name;
+static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 const MAINTENANCE_DURATION: Duration = Duration::from_secs(120);
 
 /// Stores a successor of the newest head in the objects `keys`, and an artifact that only the feature would reference.
@@ -58,8 +60,8 @@ async fn check_namespace_is_unchanged(deployment: &Deployment, node: &Arc<Node>)
     let store = &deployment.store;
     let objects = list_objects(store).await;
     deployment.start_indexer(FIXTURE).await;
-    assert_refused(node.write(NAME, create_delete(FIXTURE)).await);
-    assert_refused(node.begin_export(NAME).await);
+    assert_refused(node.write(&SCOPE, create_delete(FIXTURE)).await);
+    assert_refused(node.begin_export(&SCOPE).await);
     assert_refused(node.get_retention_service().delete_namespace(NAME, None).await);
     let error = recover_head(store, NAME, true).await.unwrap_err();
     assert!(error.to_string().contains(FEATURE), "{error}");
@@ -69,7 +71,7 @@ async fn check_namespace_is_unchanged(deployment: &Deployment, node: &Arc<Node>)
     // No request has named this namespace, so only the indexer's scan of all heads can have found its log.
     let other = &FIXTURES[1];
     assert!(read_state(store, other.name).await.0.log.is_empty());
-    node.write(other.name, create_delete(other)).await.unwrap();
+    node.write(&Scope::anonymous(other.name), create_delete(other)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -79,7 +81,7 @@ async fn an_unknown_writer_feature_permits_only_reads() {
         let deployment = Deployment::load(6).await;
         let nodes = [deployment.start_query_node().await, deployment.start_query_node().await];
         // The committer caches the version before the feature.
-        nodes[0].write(NAME, create_delete(FIXTURE)).await.unwrap();
+        nodes[0].write(&SCOPE, create_delete(FIXTURE)).await.unwrap();
         commit_feature(&deployment.store, &list_head_keys()[..key_count], false).await;
         check_namespace_is_unchanged(&deployment, &nodes[0]).await;
         for node in &nodes {
@@ -94,10 +96,10 @@ async fn an_unknown_reader_feature_refuses_the_namespace() {
     for key_count in [1, 2] {
         let deployment = Deployment::load(6).await;
         let node = deployment.start_query_node().await;
-        node.count(NAME, None).await.unwrap();
+        node.count(&SCOPE, None).await.unwrap();
         commit_feature(&deployment.store, &list_head_keys()[..key_count], true).await;
-        assert_refused(node.count(NAME, None).await);
-        assert_refused(deployment.start_query_node().await.describe_namespace(NAME).await);
+        assert_refused(node.count(&SCOPE, None).await);
+        assert_refused(deployment.start_query_node().await.describe_namespace(&SCOPE).await);
         check_namespace_is_unchanged(&deployment, &node).await;
     }
 }
@@ -110,7 +112,7 @@ async fn a_copy_that_an_unknown_feature_makes_undecodable_is_not_repaired() {
     let key = format_head_copy_key(NAME);
     deployment.store.put(&key, seal(&key, &(head, "receipts")), Priority::Head).await.unwrap();
     let node = deployment.start_query_node().await;
-    assert_refused(node.count(NAME, None).await);
+    assert_refused(node.count(&SCOPE, None).await);
     check_namespace_is_unchanged(&deployment, &node).await;
 }
 

@@ -1,13 +1,16 @@
 //! The namespace of the fixture that has what format 3 added.
 
+use std::sync::LazyLock;
+
 use pagevec_catalog::ErasureProof;
 use pagevec_index::{Patch, WriteRequest};
-use pagevec_node::WriteIdentity;
+use pagevec_node::{Scope, WriteIdentity};
 
 use super::*;
 use crate::rows::LONG_IDS;
 
 const NAME: &str = LONG_IDS.name;
+static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 const SNAPSHOT_NAME: &str = "before-patch";
 const PATCHED_NUMBERS: [u64; 3] = [7, 140, 244];
 const DELETED_NUMBERS: [u64; 2] = [9, 170];
@@ -25,7 +28,7 @@ async fn write_patch(node: &Arc<Node>, deployment: &Deployment) -> u64 {
     };
     let arrival_time_ms = deployment.store.get_environment().get_unix_time_ms();
     let identity = WriteIdentity { key_hash: Some(11), fingerprint: 12, is_retry: false, arrival_time_ms };
-    node.write_with_identity(NAME, request, Some(identity)).await.unwrap().version
+    node.write_with_identity(&SCOPE, request, Some(identity)).await.unwrap().version
 }
 
 pub async fn write_snapshot_and_patch(node: &Arc<Node>, deployment: &Deployment) {
@@ -49,9 +52,9 @@ fn compute_patched_table() -> Table {
 async fn check_rows(node: &Arc<Node>, expected: &Table) {
     check_lookups(node, &LONG_IDS, expected).await;
     check_searches(node, &LONG_IDS, expected).await;
-    let export_id = node.begin_export(NAME).await.unwrap().job_id;
+    let export_id = node.begin_export(&SCOPE).await.unwrap().job_id;
     check_export(node, NAME, export_id, expected).await;
-    node.cancel_job(NAME, export_id).await.unwrap();
+    node.cancel_job(&SCOPE, export_id).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -87,7 +90,7 @@ async fn check_snapshot_and_patch(version: u8) {
     check_rows(&node, &compute_patched_table()).await;
 
     // Then only the snapshot keeps its version through the flush and the collection.
-    node.cancel_job(NAME, find_job_id(&head, is_export)).await.unwrap();
+    node.cancel_job(&SCOPE, find_job_id(&head, is_export)).await.unwrap();
     deployment.start_indexer(&LONG_IDS).await;
     wait_until_settled(&node, NAME).await;
     assert!(read_head().await.log.is_empty());
@@ -122,7 +125,7 @@ async fn an_export_of_version_3_keeps_patched_rows_in_their_original_parts() {
     let deployment = Deployment::load_namespace(3, NAME).await;
     let head = StoredHead::read(&deployment.store, NAME, Priority::Query).await.unwrap().head;
     let export_id = find_job_id(&head, is_export);
-    let count_parts = async |node: &Node| node.get_export(NAME, export_id).await.unwrap().part_count;
+    let count_parts = async |node: &Node| node.get_export(&SCOPE, export_id).await.unwrap().part_count;
     let unpatched_part_count = count_parts(&*deployment.start_query_node().await).await;
     // Makes the stored export pin the version with the patch.
     let key = format_part_key(NAME, head.find_job(export_id).unwrap().get_pin().unwrap().head_id, 0);

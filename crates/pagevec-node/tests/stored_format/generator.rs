@@ -1,5 +1,7 @@
 //! Writes the fixture of the last of `RELEASED_VERSIONS`.
 
+use pagevec_node::Scope;
+
 use crate::RELEASED_VERSIONS;
 use crate::deployment::{Deployment, wait_until_settled};
 use crate::format_3::write_snapshot_and_patch;
@@ -13,7 +15,7 @@ async fn write_fixture() {
     for fixture in FIXTURES.iter().chain([&LONG_IDS]) {
         let indexer = deployment.start_indexer(fixture).await;
         for write in &fixture.list_indexed_writes() {
-            node.write(fixture.name, fixture.create_request(write)).await.unwrap();
+            node.write(&Scope::anonymous(fixture.name), fixture.create_request(write)).await.unwrap();
             wait_until_settled(&node, fixture.name).await;
         }
         indexer.drain().await;
@@ -22,11 +24,16 @@ async fn write_fixture() {
     for fixture in FIXTURES.iter().chain([&LONG_IDS]) {
         let name = fixture.name;
         for write in &LOGGED_WRITES {
-            node.write(name, fixture.create_request(write)).await.unwrap();
+            node.write(&Scope::anonymous(name), fixture.create_request(write)).await.unwrap();
         }
-        let import_id = node.begin_import(name, fixture.create_schema().into(), Some(1)).await.unwrap();
-        node.put_import_part(name, import_id, 0, fixture.create_rows(&STAGED_WRITE)).await.unwrap();
-        node.begin_export(name).await.unwrap();
+        let import_id = node
+            .begin_import(&Scope::anonymous(name), fixture.create_schema().into(), Some(1))
+            .await
+            .unwrap();
+        node.put_import_part(&Scope::anonymous(name), import_id, 0, fixture.create_rows(&STAGED_WRITE))
+            .await
+            .unwrap();
+        node.begin_export(&Scope::anonymous(name)).await.unwrap();
     }
     write_snapshot_and_patch(&node, &deployment).await;
     deployment.save(RELEASED_VERSIONS.len() as u8).await;

@@ -1,7 +1,9 @@
 //! Heads of formats 1 to 4, in which the swap of the head committed, and their recovery.
 
+use std::sync::LazyLock;
+
 use pagevec_catalog::{RecoveryError, format_head_copy_key, format_head_key};
-use pagevec_node::recover_head;
+use pagevec_node::{Scope, recover_head};
 use pagevec_serving::state::{HeadContent, HeadPair};
 use pagevec_storage::seal;
 
@@ -9,6 +11,7 @@ use super::*;
 use crate::rows::LONG_IDS;
 
 const NAME: &str = LONG_IDS.name;
+static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 
 async fn read_pair(deployment: &Deployment) -> HeadPair {
     HeadPair::read(&deployment.store, NAME, Priority::Head).await.unwrap()
@@ -26,7 +29,7 @@ async fn put_copy(deployment: &Deployment, content: &HeadContent) {
 }
 
 async fn count_rows(deployment: &Deployment) -> pagevec_node::Result<u64> {
-    Ok(deployment.start_query_node().await.count(NAME, None).await?.count)
+    Ok(deployment.start_query_node().await.count(&SCOPE, None).await?.count)
 }
 
 #[tokio::test(start_paused = true)]
@@ -42,8 +45,8 @@ async fn a_copy_that_holds_a_losing_proposal_is_replaced() {
         }
         let node = deployment.start_query_node().await;
         for _ in 0..2 {
-            assert_eq!(node.count(NAME, None).await.unwrap().count, expected_count);
-            node.begin_export(NAME).await.unwrap();
+            assert_eq!(node.count(&SCOPE, None).await.unwrap().count, expected_count);
+            node.begin_export(&SCOPE).await.unwrap();
         }
         assert!(read_pair(&deployment).await.get_swap_base().is_some());
     }

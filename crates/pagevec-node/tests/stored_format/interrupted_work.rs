@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use pagevec_index::WriteRequest;
-use pagevec_node::{ErrorCode, WriteIdentity};
+use pagevec_node::{ErrorCode, Scope, WriteIdentity};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::*;
@@ -49,7 +49,7 @@ pub fn create_keyless_retry(deployment: &Deployment, body: &str) -> Option<Write
 pub async fn check_revisions(node: &Arc<Node>, name: &str, version: u8, expected: &[(u64, i64)]) {
     let request =
         LookupRequest { limit: 100, include_vector: true, include_attributes: true, ..Default::default() };
-    let rows = node.lookup(name, request).await.unwrap().rows.into_iter();
+    let rows = node.lookup(&Scope::anonymous(name), request).await.unwrap().rows.into_iter();
     let actual =
         rows.map(|row| (row.id, row.vector.unwrap(), row.attributes.unwrap().get("revision").cloned()));
     let expected = expected.iter().map(|&(id, revision)| {
@@ -116,14 +116,16 @@ async fn an_upload_an_export_and_a_snapshot_of_formats_5_and_6_keep_their_rows()
         let deployment = load_deployment(version).await;
         let node = deployment.start_query_node().await;
         deployment.start_indexer(&FIXTURES[0]).await;
-        let description = node.describe_namespace("open").await.unwrap();
+        let description = node.describe_namespace(&Scope::anonymous("open")).await.unwrap();
         let (import_id, export_id) = (description.open_import_ids[0], description.open_export_ids[0]);
-        node.commit_import("open", import_id, 1, ConflictPolicy::Replace).await.unwrap();
+        node.commit_import(&Scope::anonymous("open"), import_id, 1, ConflictPolicy::Replace).await.unwrap();
         wait_until_settled(&node, "open").await;
         check_revisions(&node, "open", version, &[(3, 1), (4, 2), (5, 2)]).await;
         let mut exported_ids = Vec::new();
-        for part_index in 0..node.get_export("open", export_id).await.unwrap().part_count {
-            exported_ids.extend(node.get_export_part("open", export_id, part_index).await.unwrap().ids);
+        for part_index in 0..node.get_export(&Scope::anonymous("open"), export_id).await.unwrap().part_count {
+            exported_ids.extend(
+                node.get_export_part(&Scope::anonymous("open"), export_id, part_index).await.unwrap().ids,
+            );
         }
         exported_ids.sort();
         assert_eq!(exported_ids, [2, 3, 4].map(RowId::Integer));
@@ -138,14 +140,15 @@ async fn archived_and_inline_keys_of_each_version_are_recognized() {
     for version in 2..=6 {
         let deployment = load_deployment(version).await;
         let node = deployment.start_query_node().await;
-        let stored_version = node.describe_namespace("keyed").await.unwrap().version;
+        let stored_version = node.describe_namespace(&Scope::anonymous("keyed")).await.unwrap().version;
         for (key, id) in [("archived", 1), ("inline", 2)] {
             let mut upserts = RowBatch::new(2);
             upserts.push(RowId::Integer(id), &[1.0, 1.0], Attributes::default());
             let body = format!(r#"{{"upsert_rows":[{{"id":{id},"vector":[1,1]}}]}}"#);
             let identity = create_identity(&deployment, "keyed", key, &body);
             let request = WriteRequest { upserts, ..WriteRequest::default() };
-            let outcome = node.write_with_identity("keyed", request, Some(identity)).await.unwrap();
+            let outcome =
+                node.write_with_identity(&Scope::anonymous("keyed"), request, Some(identity)).await.unwrap();
             assert!(outcome.version < stored_version, "the key {key} of format {version} is not recognized");
         }
         check_revisions(&node, "keyed", version, &[]).await;
@@ -159,11 +162,14 @@ async fn check_repeated_copy(version: u8, name: &str, source: &str) {
     deployment.start_indexer(&FIXTURES[0]).await;
     let identity =
         create_identity(&deployment, name, "copy", &format!(r#"{{"copy_from_namespace":"{source}"}}"#));
-    let outcome = node.copy_namespace(name, source, identity).await.expect("the repeated copy failed");
+    let outcome = node
+        .copy_namespace(&Scope::anonymous(name), &Scope::anonymous(source), identity)
+        .await
+        .expect("the repeated copy failed");
     assert_eq!(outcome.row_count, 4);
     check_revisions(&node, name, version, &[(1, 1), (2, 1), (3, 1), (4, 1)]).await;
     for name in [name, source] {
-        let description = node.describe_namespace(name).await.unwrap();
+        let description = node.describe_namespace(&Scope::anonymous(name)).await.unwrap();
         let job_ids = (description.open_import_ids, description.open_export_ids);
         assert_eq!(job_ids, (vec![], vec![]), "{name} in format {version}");
     }
@@ -190,7 +196,9 @@ async fn a_transferring_copy_of_format_3_is_repeated_with_a_new_key() {
     deployment.start_indexer(&FIXTURES[0]).await;
     let identity =
         create_identity(&deployment, "transferring", "new", r#"{"copy_from_namespace":"source-b"}"#);
-    node.copy_namespace("transferring", "source-b", identity).await.unwrap();
+    node.copy_namespace(&Scope::anonymous("transferring"), &Scope::anonymous("source-b"), identity)
+        .await
+        .unwrap();
     check_revisions(&node, "transferring", 3, &[(1, 1), (2, 1), (3, 1), (4, 1)]).await;
 }
 
@@ -209,7 +217,7 @@ async fn a_keyless_retry_is_not_executed_if_format_3_may_have_committed_it_witho
         };
         // Writes have records, and this one replaces the head of the earlier format.
         let write = WriteRequest { deletes: vec![1.into()], ..WriteRequest::default() };
-        node.write_with_identity("keyed", write, create_retry("write")).await.unwrap();
+        node.write_with_identity(&Scope::anonymous("keyed"), write, create_retry("write")).await.unwrap();
         assert_eq!(delete_namespace("deletion").await, expected, "format {version}");
         if expected.is_err() {
             tokio::time::sleep(Duration::from_secs(3601)).await;
@@ -228,7 +236,7 @@ async fn no_retry_is_executed_if_format_1_may_have_committed_it() {
     };
     let delete_row = async |identity| {
         let write = WriteRequest { deletes: vec![fixture.create_id(1)], ..WriteRequest::default() };
-        node.write_with_identity(name, write, identity).await.err().map(|error| error.code)
+        node.write_with_identity(&Scope::anonymous(name), write, identity).await.err().map(|error| error.code)
     };
     // A new call replaces the head of format 1, and has a record for its retry.
     for is_retry in [false, true] {

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_index::{Attributes, Filter, Operator, RowBatch, RowId, SearchRequest, Strategy, Value};
-use pagevec_node::{ConflictPolicy, ImportStatus, LookupRequest, Node};
+use pagevec_node::{ConflictPolicy, ImportStatus, LookupRequest, Node, Scope};
 use pagevec_serving::state::{Head, JobKind, Manifest, StoredHead};
 use pagevec_storage::{Priority, Store, unseal_upgrading};
 
@@ -71,8 +71,8 @@ fn find_job_id(head: &Head, is_expected: impl Fn(&JobKind) -> bool) -> u64 {
 
 async fn check_export(node: &Arc<Node>, name: &str, job_id: u64, expected: &Table) {
     let (mut actual, mut row_count) = (Table::new(), 0);
-    for part_index in 0..node.get_export(name, job_id).await.unwrap().part_count {
-        let rows = node.get_export_part(name, job_id, part_index).await.unwrap();
+    for part_index in 0..node.get_export(&Scope::anonymous(name), job_id).await.unwrap().part_count {
+        let rows = node.get_export_part(&Scope::anonymous(name), job_id, part_index).await.unwrap();
         row_count += rows.len();
         add_rows(&mut actual, &rows);
     }
@@ -99,7 +99,7 @@ async fn check_lookups(node: &Arc<Node>, fixture: &Fixture, expected: &Table) {
             include_attributes: true,
             ..LookupRequest::default()
         };
-        let found = node.lookup(fixture.name, request).await.unwrap().rows;
+        let found = node.lookup(&Scope::anonymous(fixture.name), request).await.unwrap().rows;
         let actual = found.into_iter().map(|row| (row.id, (row.vector.unwrap(), row.attributes.unwrap())));
         let matching = (expected.clone().into_iter())
             .filter(|(id, row)| filter.as_ref().is_none_or(|filter| filter.matches(id, &row.1)));
@@ -122,7 +122,7 @@ async fn check_searches(node: &Arc<Node>, fixture: &Fixture, expected: &Table) {
             distances.sort_by(f32::total_cmp);
             let request =
                 SearchRequest { vector: vector.clone(), top_k: TOP_K, strategy, ..SearchRequest::default() };
-            for hit in node.query(fixture.name, request).await.unwrap().hits {
+            for hit in node.query(&Scope::anonymous(fixture.name), request).await.unwrap().hits {
                 assert_eq!(hit.distance, compute_distance(&hit.id));
                 found_count += usize::from(hit.distance <= distances[TOP_K - 1]);
             }
@@ -192,12 +192,15 @@ async fn check_writes_and_compaction(version: u8) {
     deployment.start_indexer(&FIXTURES[2]).await;
     for (fixture, (head, stored_manifest)) in FIXTURES.iter().zip(stored_states) {
         let name = fixture.name;
-        node.cancel_job(name, find_job_id(&head, is_export)).await.unwrap();
+        node.cancel_job(&Scope::anonymous(name), find_job_id(&head, is_export)).await.unwrap();
         let import_id = find_job_id(&head, |kind| matches!(kind, JobKind::Import(_)));
-        node.commit_import(name, import_id, 1, ConflictPolicy::Replace).await.unwrap();
+        node.commit_import(&Scope::anonymous(name), import_id, 1, ConflictPolicy::Replace).await.unwrap();
         wait_until_settled(&node, name).await;
-        assert!(matches!(node.get_import(name, import_id).await, Ok(ImportStatus::Done { .. })));
-        node.write(name, fixture.create_request(&LATER_WRITE)).await.unwrap();
+        assert!(matches!(
+            node.get_import(&Scope::anonymous(name), import_id).await,
+            Ok(ImportStatus::Done { .. })
+        ));
+        node.write(&Scope::anonymous(name), fixture.create_request(&LATER_WRITE)).await.unwrap();
         wait_until_settled(&node, name).await;
 
         let (head, manifest) = read_state(&deployment.store, name).await;
@@ -221,7 +224,7 @@ async fn export_of_version_1_retains_only_its_references() {
     store.put(&garbage_key, "older than the export".into(), Priority::Head).await.unwrap();
     let node = deployment.start_query_node().await;
     deployment.start_indexer(fixture).await;
-    node.write(name, fixture.create_request(&LATER_WRITE)).await.unwrap();
+    node.write(&Scope::anonymous(name), fixture.create_request(&LATER_WRITE)).await.unwrap();
     wait_until_settled(&node, name).await;
     assert_eq!(store.get(&garbage_key, Priority::Head).await, Ok(None));
     check_export(&deployment.start_query_node().await, name, export_id, &compute_stored_table(fixture)).await;

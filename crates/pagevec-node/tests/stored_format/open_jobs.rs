@@ -1,7 +1,7 @@
 //! Imports and exports that an earlier release began.
 
 use pagevec_catalog::{format_part_key, make_artifact_id};
-use pagevec_node::{ConflictPolicy, ErrorCode};
+use pagevec_node::{ConflictPolicy, ErrorCode, Scope};
 use pagevec_serving::state::{Head, JobKind};
 use pagevec_storage::{Priority, seal};
 
@@ -18,7 +18,9 @@ async fn a_part_of_each_version_can_be_repeated_only_with_equal_rows() {
         let (node, name) = (deployment.start_query_node().await, fixture.name);
         let (head, _) = read_state(&deployment.store, name).await;
         let import_id = find_job_id(&head, |kind| matches!(kind, JobKind::Import(_)));
-        let put_part = |write: &Write| node.put_import_part(name, import_id, 0, fixture.create_rows(write));
+        let put_part = async |write: &Write| {
+            node.put_import_part(&Scope::anonymous(name), import_id, 0, fixture.create_rows(write)).await
+        };
         // The state after the old node has stopped between the rows and the summary.
         deployment
             .store
@@ -29,8 +31,8 @@ async fn a_part_of_each_version_can_be_repeated_only_with_equal_rows() {
         assert!(error.message.contains("other rows"), "{error}");
         put_part(&STAGED_WRITE).await.unwrap();
 
-        node.cancel_job(name, find_job_id(&head, is_export)).await.unwrap();
-        node.commit_import(name, import_id, 1, ConflictPolicy::Replace).await.unwrap();
+        node.cancel_job(&Scope::anonymous(name), find_job_id(&head, is_export)).await.unwrap();
+        node.commit_import(&Scope::anonymous(name), import_id, 1, ConflictPolicy::Replace).await.unwrap();
         deployment.start_indexer(fixture).await;
         wait_until_settled(&node, name).await;
         let mut expected = compute_stored_table(fixture);
@@ -53,8 +55,14 @@ async fn an_old_export_fails_if_its_part_indexes_would_shift() {
         store.put(&key, seal(&key, &pinned), Priority::Head).await.unwrap();
 
         let node = deployment.start_query_node().await;
-        assert_eq!(node.get_export(name, export_id).await.unwrap_err().code, ErrorCode::Conflict);
-        assert_eq!(node.get_export_part(name, export_id, 1).await.unwrap_err().code, ErrorCode::Conflict);
-        node.finish_export(name, export_id).await.unwrap();
+        assert_eq!(
+            node.get_export(&Scope::anonymous(name), export_id).await.unwrap_err().code,
+            ErrorCode::Conflict
+        );
+        assert_eq!(
+            node.get_export_part(&Scope::anonymous(name), export_id, 1).await.unwrap_err().code,
+            ErrorCode::Conflict
+        );
+        node.finish_export(&Scope::anonymous(name), export_id).await.unwrap();
     }
 }

@@ -2,14 +2,16 @@
 //!
 //! In `upgraded`, the first release imported the rows 1 to 4, and the second deleted row 1 and flushed that delete.
 
-use pagevec_node::{ErrorCode, ImportRequest};
+use pagevec_node::{ErrorCode, ImportRequest, Scope};
 
 use super::*;
 use crate::interrupted_work::{check_revisions, create_keyless_retry, load_recording};
 
 async fn retry_row_delete(deployment: &Deployment, node: &Arc<Node>) -> Option<ErrorCode> {
     let write = pagevec_index::WriteRequest { deletes: vec![2.into()], ..Default::default() };
-    let result = node.write_with_identity("upgraded", write, create_keyless_retry(deployment, "write")).await;
+    let result = node
+        .write_with_identity(&Scope::anonymous("upgraded"), write, create_keyless_retry(deployment, "write"))
+        .await;
     result.err().map(|error| error.code)
 }
 
@@ -25,7 +27,7 @@ async fn a_retried_namespace_deletion_is_not_executed_after_two_upgrades() {
         let identity = create_keyless_retry(&deployment, "deletion");
         let result = node.get_retention_service().delete_namespace("upgraded", identity).await;
         assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::OutcomeUnknown), "{directory_name}");
-        assert_eq!(node.count("upgraded", None).await.unwrap().count, 3);
+        assert_eq!(node.count(&Scope::anonymous("upgraded"), None).await.unwrap().count, 3);
     }
 }
 
@@ -75,9 +77,9 @@ async fn uploads_of_format_6_keep_their_successor_and_their_part_layout() {
         let job_id = node.get_import_service().begin_import(NAME, request, None).await.unwrap();
         assert_eq!(job_id == job.id, part_layout == 3);
     }
-    node.commit_import(NAME, job.id, 1, ConflictPolicy::Replace).await.unwrap();
+    node.commit_import(&Scope::anonymous(NAME), job.id, 1, ConflictPolicy::Replace).await.unwrap();
     deployment.start_indexer(&FIXTURES[0]).await;
     wait_until_settled(&node, NAME).await;
-    assert!(matches!(node.get_import(NAME, 1).await, Ok(ImportStatus::Done { .. })));
+    assert!(matches!(node.get_import(&Scope::anonymous(NAME), 1).await, Ok(ImportStatus::Done { .. })));
     check_revisions(&node, NAME, 6, &[(1, 2), (2, 2), (3, 2)]).await;
 }

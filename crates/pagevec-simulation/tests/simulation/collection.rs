@@ -246,16 +246,16 @@ fn export_is_registered_only_after_its_pinned_head_is_stored() {
         let committer = find_committer(&simulation).await;
         index_rows(&simulation, 0, 0..20).await;
         let swap = simulation.intercept(|_, access, _| access == Access::CopySwap);
-        let begin = simulation.call_node(committer, async |node| node.begin_export(NAME).await);
+        let begin = simulation.call_node(committer, async |node| node.begin_export(&SCOPE).await);
         let (result, ()) = futures::join!(begin, async { simulation.kill_node(swap.await.node) });
         assert!(result.is_err());
         simulation.wait_until("the swap is applied", || !simulation.get_head(NAME).jobs.is_empty()).await;
         simulation.restart_node(committer);
         simulation.wait_until_ready().await;
         let job_id = simulation.get_head(NAME).jobs[0].id;
-        let export = simulation.call_node(1, async move |node| node.get_export(NAME, job_id).await);
+        let export = simulation.call_node(1, async move |node| node.get_export(&SCOPE, job_id).await);
         simulation.read_export(NAME, &export.await.unwrap()).await.unwrap();
-        simulation.call_node(1, async move |node| node.finish_export(NAME, job_id).await).await.unwrap();
+        simulation.call_node(1, async move |node| node.finish_export(&SCOPE, job_id).await).await.unwrap();
         assert!(simulation.get_head(NAME).find_job(job_id).is_none());
     });
 }

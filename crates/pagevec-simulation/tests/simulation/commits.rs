@@ -185,7 +185,7 @@ fn invalid_vector_is_refused_and_indexing_continues() {
             let mut write = simulation.generate_upserts(SHAPE, 10..12);
             write.upserts.get_mut(&11).unwrap().vector = [value; SHAPE.dimension].into();
             let request = write.create_request(SHAPE);
-            let result = simulation.call_node(0, async |node| node.write(NAME, request).await).await;
+            let result = simulation.call_node(0, async |node| node.write(&SCOPE, request).await).await;
             assert_eq!(result.unwrap_err().code, ErrorCode::InvalidInput);
         }
         simulation.wait_until_settled(NAME).await;
@@ -254,7 +254,7 @@ fn retry_after_a_refusal_is_applied_once_through_any_node() {
                 let identity = WriteIdentity { fingerprint: id, is_retry, ..WriteIdentity::default() };
                 let first_version = simulation.get_head(NAME).version;
                 let write = simulation.call_node(index, async move |node| {
-                    node.write_with_identity(NAME, request, Some(identity)).await
+                    node.write_with_identity(&SCOPE, request, Some(identity)).await
                 });
                 let result = write.await.map_err(|error| error.code);
                 result

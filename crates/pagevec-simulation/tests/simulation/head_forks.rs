@@ -15,14 +15,14 @@ use super::*;
 
 /// Counts the rows without a check against the model.
 async fn request_count(simulation: &Simulation, index: usize) -> Result<u64, ErrorCode> {
-    let result = simulation.call_node(index, async |node| node.count(NAME, None).await).await;
+    let result = simulation.call_node(index, async |node| node.count(&SCOPE, None).await).await;
     result.map(|outcome| outcome.count).map_err(|error| error.code)
 }
 
 /// Deletes the row `id` without a check against the model, and returns the version.
 async fn request_delete(simulation: &Simulation, index: usize, id: u64) -> Result<u64, ErrorCode> {
     let request = Write::from_deletes([id]).create_request(SHAPE);
-    let result = simulation.call_node(index, async |node| node.write(NAME, request).await).await;
+    let result = simulation.call_node(index, async |node| node.write(&SCOPE, request).await).await;
     result.map(|outcome| outcome.version).map_err(|error| error.code)
 }
 
@@ -196,7 +196,7 @@ fn snapshot_whose_release_was_lost_with_the_copy_keeps_its_objects_and_blocks_a_
             let objects = simulation.list_objects(NAME);
             let deleted_keys = Vec::from_iter(pinned_keys.filter(|key| !objects.contains_key(key)));
             assert!(deleted_keys.is_empty(), "objects of the snapshot are deleted: {deleted_keys:?}");
-            let description = simulation.call_node(0, async |node| node.describe_namespace(NAME).await);
+            let description = simulation.call_node(0, async |node| node.describe_namespace(&SCOPE).await);
             let purge = description.await.unwrap().purge;
             assert!(purge.erased_through_version < purge_version, "{purge:?}");
             assert_eq!(purge.blocking_snapshot_names, ["hold"]);
@@ -231,7 +231,7 @@ fn resumed_import_returns_no_job_that_only_the_copy_holds() {
         fail_requests_after_copy_swap(&simulation);
         for _ in 0..2 {
             let request = simulation
-                .call_node(0, async |node| node.begin_import(NAME, Default::default(), Some(1)).await);
+                .call_node(0, async |node| node.begin_import(&SCOPE, Default::default(), Some(1)).await);
             let code = request.await.unwrap_err().code;
             assert!(matches!(code, ErrorCode::OutcomeUnknown | ErrorCode::StoreUnavailable), "{code:?}");
         }
@@ -418,7 +418,7 @@ async fn recover_old_head(simulation: &Simulation, old_head: Option<Bytes>) -> R
 async fn assert_import_is_published(simulation: &Arc<Simulation>, job_id: u64) {
     INDEXERS.for_each(|index| simulation.restart_node(index));
     sleep(Duration::from_secs(300)).await;
-    let status = simulation.call_node(0, async move |node| node.get_import(NAME, job_id).await).await;
+    let status = simulation.call_node(0, async move |node| node.get_import(&SCOPE, job_id).await).await;
     assert!(matches!(status, Ok(ImportStatus::Done { .. })), "{status:?}");
 }
 
@@ -481,7 +481,7 @@ fn recovery_cancels_an_upload_only_if_it_may_discard_a_version() {
         let rows = simulation.generate_upserts(SHAPE, 0..4).upserts;
         simulation.put_import_part(0, NAME, (job_id, 0), SHAPE, &rows).await.unwrap();
         assert_eq!(recover_old_head(&simulation, old_head).await.cancelled_import_ids, [job_id]);
-        let status = simulation.call_node(0, async move |node| node.get_import(NAME, job_id).await).await;
+        let status = simulation.call_node(0, async move |node| node.get_import(&SCOPE, job_id).await).await;
         assert_eq!(status.unwrap_err().code, ErrorCode::JobNotFound);
     });
 }

@@ -241,7 +241,7 @@ fn rollback_of_the_head_and_its_copy_by_one_version_is_noticed_after_a_restart()
             assert_eq!(simulation.count_rows(0, NAME, None).await.unwrap_err().code, ErrorCode::HeadLost);
             simulation.disable_model();
             assert_eq!(simulation.recover_head(NAME, true).await.unwrap().source_version, 1);
-            let outcome = simulation.call_node(0, async |node| node.count(NAME, None).await).await;
+            let outcome = simulation.call_node(0, async |node| node.count(&SCOPE, None).await).await;
             assert_eq!(outcome.unwrap().count, 2);
         });
     }
@@ -398,7 +398,7 @@ fn check_rollback_with_slow_marker(query_index: usize) {
         };
         let run_queries = async {
             restart_all_nodes(&simulation).await;
-            let count_rows = || simulation.call_node(0, async |node| node.count(NAME, None).await);
+            let count_rows = || simulation.call_node(0, async |node| node.count(&SCOPE, None).await);
             for _ in 0..query_index {
                 _ = count_rows().await;
                 sleep(Duration::from_secs(3)).await;

@@ -14,7 +14,7 @@ use pagevec_index::{RowId, Value};
 use pagevec_node::{ConflictPolicy, ErrorCode, ImportStatus, LookupRequest, PublicationKind, Result};
 use pagevec_simulation::{Access, Interception, Row, Simulation, StoreFaults, Topology, Write, run_scenario};
 
-use crate::{INDEXERS, NAME, SHAPE, count_publications, delete_rows};
+use crate::{INDEXERS, NAME, SCOPE, SHAPE, count_publications, delete_rows};
 
 type Table = BTreeMap<u64, Row>;
 
@@ -102,12 +102,12 @@ pub fn fail_flushes(simulation: &Simulation) {
 
 async fn commit_without_replacing(simulation: &Simulation, job_id: u64) {
     let commit = simulation
-        .call_node(0, async move |node| node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await);
+        .call_node(0, async move |node| node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Fail).await);
     commit.await.unwrap();
 }
 
 async fn get_status(simulation: &Simulation, job_id: u64) -> Result<ImportStatus> {
-    simulation.call_node(2, async move |node| node.get_import(NAME, job_id).await).await
+    simulation.call_node(2, async move |node| node.get_import(&SCOPE, job_id).await).await
 }
 
 async fn wait_until_flushed(simulation: &Simulation) {
@@ -122,7 +122,8 @@ async fn assert_rows(simulation: &Simulation, expected: &Table) {
         include_attributes: true,
         ..LookupRequest::default()
     };
-    let outcome = simulation.call_node(1, async move |node| node.lookup(NAME, request).await).await.unwrap();
+    let outcome =
+        simulation.call_node(1, async move |node| node.lookup(&SCOPE, request).await).await.unwrap();
     let actual = outcome.rows.into_iter().map(|row| (row.id, row.attributes.unwrap().get("serial").cloned()));
     let expected =
         expected.iter().map(|(id, row)| (RowId::Integer(*id), Some(Value::Int(row.serial as i64))));
@@ -283,7 +284,7 @@ fn delete_filter_without_any_match_is_logged_during_an_import() {
         simulation.commit_import(2, NAME, job_id, 1).await.unwrap();
         // `Simulation::write` would add the delete of a marker id.
         let request = Write { deleted_group: Some(3), ..Write::default() }.create_request(SHAPE);
-        simulation.call_node(0, async move |node| node.write(NAME, request).await).await.unwrap();
+        simulation.call_node(0, async move |node| node.write(&SCOPE, request).await).await.unwrap();
         assert_eq!(simulation.get_head(NAME).log.len(), 1);
         drop(blocked_reads);
         assert_final_rows(&simulation, &expected).await;

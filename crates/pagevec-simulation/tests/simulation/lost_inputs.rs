@@ -21,7 +21,7 @@ pub async fn upload_import(simulation: &Simulation, ids: Range<u64>) -> u64 {
 }
 
 async fn get_status(simulation: &Simulation, job_id: u64) -> Result<ImportStatus> {
-    simulation.call_node(2, async move |node| node.get_import(NAME, job_id).await).await
+    simulation.call_node(2, async move |node| node.get_import(&SCOPE, job_id).await).await
 }
 
 #[test]

@@ -33,17 +33,18 @@ mod unfilterable;
 mod write_availability;
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock};
 
 use pagevec_catalog::format_part_key;
 use pagevec_index::Metric;
-use pagevec_node::PublicationKind;
+use pagevec_node::{PublicationKind, Scope};
 use pagevec_serving::state::Manifest;
 use pagevec_simulation::{Access, Interception, Shape, Simulation, Write};
 use pagevec_storage::unseal;
 
 const NAME: &str = "documents";
+static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 const SHAPE: Shape = Shape { dimension: 4, metric: Metric::EuclideanSquared };
 /// The indexes of the nodes of the default topology, by role.
 const QUERY_NODES: Range<usize> = 0..3;

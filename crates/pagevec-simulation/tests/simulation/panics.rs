@@ -61,7 +61,7 @@ fn head_read_panic_releases_its_waiters() {
         upsert_rows(&simulation, 0, 0..1).await;
         inject_panic(&simulation, |access, key| access == Access::Get && key.starts_with("heads/"));
         let start = Instant::now();
-        let result = simulation.call_node(0, async |node| Ok(node.count(NAME, None).await)).await.unwrap();
+        let result = simulation.call_node(0, async |node| Ok(node.count(&SCOPE, None).await)).await.unwrap();
         assert_eq!(result.unwrap_err().code, ErrorCode::Internal);
         assert!(start.elapsed() < Duration::from_secs(1), "{:?} of virtual time", start.elapsed());
         assert_eq!(simulation.look_up(0, NAME, None, 10).await.unwrap(), [0]);

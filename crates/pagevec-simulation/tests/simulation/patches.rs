@@ -122,7 +122,7 @@ fn patch_waits_for_an_import_that_can_change_its_result() {
             let rows = simulation.generate_upserts(SHAPE, imported_ids.clone()).upserts;
             simulation.put_import_part(1, NAME, (job_id, 0), SHAPE, &rows).await.unwrap();
             simulation
-                .call_node(2, async move |node| node.commit_import(NAME, job_id, 1, policy).await)
+                .call_node(2, async move |node| node.commit_import(&SCOPE, job_id, 1, policy).await)
                 .await
                 .unwrap();
 
@@ -183,7 +183,7 @@ fn partial_patch_by_filter_ends_or_is_refused() {
             let mut request =
                 Write { patched_group: Some((2, patch)), ..Write::default() }.create_request(SHAPE);
             request.filter_patch.as_mut().unwrap().allows_partial = allows_partial;
-            let result = simulation.call_node(0, async move |node| node.write(NAME, request).await).await;
+            let result = simulation.call_node(0, async move |node| node.write(&SCOPE, request).await).await;
             result
                 .map(|outcome| (outcome.patched_count, outcome.has_remaining_rows))
                 .map_err(|error| error.code)

@@ -74,7 +74,7 @@ fn purge_names_an_uncommitted_import_and_completes_after_its_cancellation() {
         simulation.begin_import(0, NAME, SHAPE).await.unwrap();
         simulation.wait_until_settled(NAME).await;
         assert!(contains_marker(&simulation) && get_erased_version(&simulation) < delete_version);
-        let description = simulation.call_node(2, async |node| node.describe_namespace(NAME).await);
+        let description = simulation.call_node(2, async |node| node.describe_namespace(&SCOPE).await);
         assert_eq!(description.await.unwrap().purge.blocking_import_ids, [job_id]);
         simulation.cancel_job(1, NAME, job_id).await.unwrap();
         wait_for_erasure(&simulation, version).await;
@@ -384,7 +384,7 @@ fn purge_refits_a_splitter_although_a_run_without_deletes_is_lost() {
             simulation.replace_object(&key, bytes.clone());
             let version = simulation.purge_namespace(0, NAME).await.unwrap();
             sleep(Duration::from_secs(60)).await;
-            let description = simulation.call_node(2, async |node| node.describe_namespace(NAME).await);
+            let description = simulation.call_node(2, async |node| node.describe_namespace(&SCOPE).await);
             assert_eq!(description.await.unwrap().purge.erased_through_version, version);
             assert!(read_keys.lock().contains(&key) && !contains_marker(&simulation));
         });
@@ -611,8 +611,8 @@ fn health_reports_a_late_erasure_while_the_store_refuses_deletes() {
     run_scenario(topology, async |simulation| {
         let read_age_seconds = async || {
             let request = simulation.call_node(0, async |node| {
-                node.describe_namespace(NAME).await?;
-                node.get_namespace_health(NAME).await
+                node.describe_namespace(&SCOPE).await?;
+                node.get_namespace_health(&SCOPE).await
             });
             request.await.unwrap().pending_erasure_age_seconds
         };

@@ -136,7 +136,7 @@ fn only_large_filters_and_large_results_use_the_heavy_pool() {
                 ..SearchRequest::default()
             };
             let initial_count = get_heavy_count();
-            let outcome = simulation.call_node(0, async move |node| node.query(NAME, request).await).await;
+            let outcome = simulation.call_node(0, async move |node| node.query(&SCOPE, request).await).await;
             assert_eq!(outcome.unwrap().hits.len(), top_k);
             assert_eq!(
                 get_heavy_count() > initial_count,
@@ -161,7 +161,7 @@ fn each_read_and_subquery_of_a_search_with_a_long_list_uses_the_heavy_pool() {
         };
         let initial_counts = get_counts();
         let outcome =
-            simulation.call_node(0, async move |node| node.query(NAME, request).await).await.unwrap();
+            simulation.call_node(0, async move |node| node.query(&SCOPE, request).await).await.unwrap();
         let [heavy_count, subquery_count] = [0, 1].map(|index| get_counts()[index] - initial_counts[index]);
         assert_eq!(outcome.hits.len(), 10);
         assert_eq!(heavy_count, subquery_count + outcome.statistics.store_reads);
@@ -184,7 +184,7 @@ fn log_scan_with_many_conditions_is_one_job_on_the_heavy_pool() {
         let initial_count = get_heavy_count();
         assert_eq!(simulation.count_rows(0, NAME, None).await, Ok(50));
         let outcome =
-            simulation.call_node(0, async move |node| node.query(NAME, request).await).await.unwrap();
+            simulation.call_node(0, async move |node| node.query(&SCOPE, request).await).await.unwrap();
         assert_eq!(outcome.hits.len(), 10);
         assert_eq!(get_heavy_count() - initial_count, 1 + outcome.statistics.store_reads);
     });

@@ -18,7 +18,7 @@ fn retry_reports_no_version_before_the_commit_of_its_first_attempt() {
             let identity = WriteIdentity { fingerprint: 1, is_retry, ..WriteIdentity::default() };
             let request = write.create_request(SHAPE);
             let send = simulation.call_node(index, async move |node| {
-                node.write_with_identity(NAME, request, Some(identity)).await
+                node.write_with_identity(&SCOPE, request, Some(identity)).await
             });
             send.await.unwrap().version
         };
@@ -51,8 +51,9 @@ fn ambiguous_write_does_not_succeed_with_a_filter_above_the_limit() {
         let send_attempt = |is_retry| {
             let identity = WriteIdentity { fingerprint: 1, is_retry, ..WriteIdentity::default() };
             let request = write.create_request(SHAPE);
-            simulation
-                .call_node(0, async move |node| node.write_with_identity(NAME, request, Some(identity)).await)
+            simulation.call_node(0, async move |node| {
+                node.write_with_identity(&SCOPE, request, Some(identity)).await
+            })
         };
         assert_eq!(send_attempt(true).await.unwrap().deleted_count, 0);
         assert_eq!(send_attempt(false).await.unwrap_err().code, ErrorCode::OutcomeUnknown);

@@ -2,7 +2,7 @@
 //! segments, key pages, the log and its patches.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use object_store::memory::InMemory;
@@ -11,12 +11,13 @@ use pagevec_index::{
     Attributes, Condition, Filter, Hit, Metric, Operator, Patch, RowBatch, RowId, SchemaUpdate,
     SearchRequest, Strategy, Uuid, Value, WriteConditions, WriteRequest,
 };
-use pagevec_node::*;
+use pagevec_node::{Scope, *};
 use pagevec_simulation::{Random, Shape, check_read, rank_rows};
 use pagevec_storage::{Environment, Store};
 use tokio::time::sleep;
 
 const NAME: &str = "archive";
+static SCOPE: LazyLock<Scope> = LazyLock::new(|| Scope::anonymous(NAME));
 const SHAPE: Shape = Shape { dimension: 32, metric: Metric::EuclideanSquared };
 const SCALAR_NAMES: [&str; 8] = ["flag", "score", "size", "weight", "matter", "title", "owner", "date"];
 
@@ -45,7 +46,7 @@ impl Archive {
         for rows in rows.chunks(rows.len().div_ceil(5)) {
             archive.write_rows(rows.to_vec(), Vec::new(), Vec::new()).await;
         }
-        while !archive.nodes[0].describe_namespace(NAME).await.unwrap().is_settled {
+        while !archive.nodes[0].describe_namespace(&SCOPE).await.unwrap().is_settled {
             sleep(Duration::from_secs(1)).await;
         }
         archive.indexer.stop();
@@ -64,17 +65,20 @@ impl Archive {
         deletes.iter().for_each(|id| _ = self.rows.remove(id));
         let schema = SchemaUpdate { metric: Some(SHAPE.metric), ..SchemaUpdate::default() };
         let request = WriteRequest { upserts, patches, deletes, schema, ..WriteRequest::default() };
-        self.nodes[0].write(NAME, request).await.unwrap();
+        self.nodes[0].write(&SCOPE, request).await.unwrap();
     }
 
     /// Checks the results against the rows, and against those of the other node.
     async fn read_checked(&self, requests: &[ReadRequest]) -> BatchOutcome {
         let (rows, quota) = (Vec::from_iter(self.rows.values().cloned()), ReadQuota::default());
-        let outcome = self.nodes[0].read_batch(NAME, requests, &quota).await.unwrap();
+        let outcome = self.nodes[0].read_batch(&SCOPE, requests, &quota).await.unwrap();
         for (request, result) in requests.iter().zip(&outcome.results) {
             check_read(SHAPE, &rows, request, result);
         }
-        assert_eq!(self.nodes[1].read_batch(NAME, requests, &quota).await.unwrap().results, outcome.results);
+        assert_eq!(
+            self.nodes[1].read_batch(&SCOPE, requests, &quota).await.unwrap().results,
+            outcome.results
+        );
         outcome
     }
 
@@ -210,7 +214,7 @@ async fn check_memory_limit(node: &Node) {
     ] {
         let read_copies = async |count| {
             let quota = ReadQuota::new(pool.create_reservation(MemoryClass::Result));
-            node.read_batch(NAME, &vec![request.clone(); count], &quota).await
+            node.read_batch(&SCOPE, &vec![request.clone(); count], &quota).await
         };
         if !matches!(request, ReadRequest::Search { .. }) {
             read_copies(1).await.unwrap();
@@ -363,7 +367,7 @@ fn configure_small_pool(config: &mut NodeConfig) {
 
 async fn read_with_quota(node: &Node, requests: &[ReadRequest]) -> Result<BatchOutcome> {
     let quota = ReadQuota::new(node.get_memory_pool().create_reservation(MemoryClass::Result));
-    node.read_batch(NAME, requests, &quota).await
+    node.read_batch(&SCOPE, requests, &quota).await
 }
 
 #[tokio::test(start_paused = true)]
@@ -389,10 +393,10 @@ async fn many_conditions_are_accepted_with_thousands_of_distinct_patches() {
         conditions: WriteConditions { patch, ..WriteConditions::default() },
         ..WriteRequest::default()
     };
-    archive.nodes[0].write(NAME, request).await.unwrap();
+    archive.nodes[0].write(&SCOPE, request).await.unwrap();
     // The scores below 1,500 have risen, and no other has changed.
     let count_scores = async |operator, score: i64| {
-        archive.nodes[1].count(NAME, Some(Filter::compare("score", operator, score))).await.unwrap().count
+        archive.nodes[1].count(&SCOPE, Some(Filter::compare("score", operator, score))).await.unwrap().count
     };
     assert_eq!((count_scores(Operator::Lt, 1500).await, count_scores(Operator::Eq, 2999).await), (0, 2));
 }
@@ -411,9 +415,9 @@ async fn snapshot_accepts_a_full_list_that_hundreds_of_patched_conditions_leave_
     let count = ReadRequest::Count(Some(Filter::Or((0..300).map(create_pair).chain([list]).collect())));
     let node = &archive.nodes[0];
     node.get_retention_service().create_snapshot(NAME, "hold", None).await.unwrap();
-    let snapshot = node.open_snapshot(NAME, "hold").await.unwrap();
+    let snapshot = node.open_snapshot(&SCOPE, "hold").await.unwrap();
     let requests = [count];
-    let outcome = node.read_snapshot(NAME, &snapshot, &requests).await.unwrap();
+    let outcome = node.read_snapshot(&SCOPE, &snapshot, &requests).await.unwrap();
     assert_eq!(outcome.results, archive.read_checked(&requests).await.results);
 }
 

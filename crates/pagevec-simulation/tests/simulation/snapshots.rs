@@ -150,7 +150,7 @@ fn purge_names_the_pins_that_delay_it_and_completes_after_their_release() {
         let version = simulation.purge_namespace(0, NAME).await.unwrap();
         let get_status = async || {
             simulation.wait_until_settled(NAME).await;
-            let description = simulation.call_node(2, async |node| node.describe_namespace(NAME).await);
+            let description = simulation.call_node(2, async |node| node.describe_namespace(&SCOPE).await);
             let status = description.await.unwrap().purge;
             (
                 status.erased_through_version,

@@ -30,7 +30,7 @@ async fn write_rows(simulation: &Simulation, name: &'static str, ids: Range<u64>
 
 async fn flush_log(simulation: &Simulation) {
     let request = simulation
-        .call_node(1, async |node| node.describe_namespace(NAME).await.and(node.request_flush(NAME)));
+        .call_node(1, async |node| node.describe_namespace(&SCOPE).await.and(node.request_flush(&SCOPE)));
     request.await.unwrap();
     simulation.wait_until_settled(NAME).await;
 }

@@ -8,7 +8,7 @@ use pagevec_node::{BuildProgress, ImportStatus, Role};
 use pagevec_simulation::{Access, Simulation, StoreFaults, Topology, run_scenario};
 use tokio::time::sleep;
 
-use crate::{INDEXERS, NAME, QUERY_NODES, SHAPE, upsert_rows};
+use crate::{INDEXERS, NAME, QUERY_NODES, SCOPE, SHAPE, upsert_rows};
 
 const PART_COUNT: u64 = 12;
 /// Each part also repeats the first ten ids of the next one.
@@ -44,7 +44,7 @@ async fn commit_import(simulation: &Simulation) -> u64 {
 
 async fn wait_until_built(simulation: &Simulation, job_id: u64, min_row_count: u64) {
     loop {
-        let status = simulation.call_node(0, async move |node| node.get_import(NAME, job_id).await).await;
+        let status = simulation.call_node(0, async move |node| node.get_import(&SCOPE, job_id).await).await;
         let Ok(ImportStatus::Building { progress }) = status else { panic!("unexpected status {status:?}") };
         if let Some(BuildProgress { row_count, partitioned_row_count, built_row_count }) = progress
             && built_row_count >= min_row_count

@@ -9,7 +9,7 @@ use super::*;
 async fn make_unfilterable(simulation: &Simulation, name: &str) {
     let (mut request, attribute_type) = (WriteRequest::default(), ScalarType::Int.into());
     request.schema.attributes.insert(name.to_owned(), AttributeSchema { attribute_type, filterable: false });
-    simulation.call_node(0, async move |node| node.write(NAME, request).await).await.unwrap();
+    simulation.call_node(0, async move |node| node.write(&SCOPE, request).await).await.unwrap();
 }
 
 #[test]
@@ -60,11 +60,11 @@ async fn commit_declaring_import(simulation: &Simulation, ids: Range<u64>) -> u6
     let attributes =
         [("group", group), ("cost", float), ("weight", float)].map(|(name, schema)| (name.into(), schema));
     let declaration = SchemaUpdate { attributes: attributes.into(), ..SchemaUpdate::default() };
-    let begin = simulation.call_node(0, async move |node| node.begin_import(NAME, declaration, None).await);
+    let begin = simulation.call_node(0, async move |node| node.begin_import(&SCOPE, declaration, None).await);
     let (job_id, rows) = (begin.await.unwrap(), simulation.generate_upserts(SHAPE, ids).upserts);
     simulation.put_import_part(1, NAME, (job_id, 0), SHAPE, &rows).await.unwrap();
     let commit = simulation
-        .call_node(2, async move |node| node.commit_import(NAME, job_id, 1, ConflictPolicy::Fail).await);
+        .call_node(2, async move |node| node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Fail).await);
     commit.await.unwrap();
     job_id
 }
@@ -89,7 +89,7 @@ fn committed_import_fixes_types_and_changes_the_schema_at_its_publication() {
         index_rows(&simulation, 0, 0..10).await;
         INDEXERS.for_each(|index| simulation.kill_node(index));
         commit_declaring_import(&simulation, 10..20).await;
-        let send = |request| simulation.call_node(0, async move |node| node.write(NAME, request).await);
+        let send = |request| simulation.call_node(0, async move |node| node.write(&SCOPE, request).await);
         let mut conflicting = simulation.generate_upserts(SHAPE, 50..51).create_request(SHAPE);
         conflicting.upserts.attributes[0].insert("cost", Value::Bool(true));
         for request in

@@ -56,7 +56,7 @@ fn parse_job_path(path: JobPath) -> Result<JobParameters, ApiError> {
 
 async fn begin_import(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
@@ -86,23 +86,28 @@ async fn begin_import(
     let service = state.node.get_import_service();
     let earlier_keys: Vec<_> = earlier_resume_keys.into_iter().map(hash_key).collect();
     let legacy_keys: Vec<_> = legacy_resume_keys.into_iter().map(hash_key).collect();
-    let committed_import = service.find_committed_import(&namespace, &earlier_keys, &legacy_keys).await?;
+    let committed_import =
+        service.find_committed_import(scope.get_namespace(), &earlier_keys, &legacy_keys).await?;
     let (import_id, join_version) = match committed_import {
-        Some((import_id, _)) => service.record_resumed_import(&namespace, import_id, identity).await?,
-        None => service.join_import(&namespace, request, identity).await?,
+        Some((import_id, _)) => {
+            service.record_resumed_import(scope.get_namespace(), import_id, identity).await?
+        }
+        None => service.join_import(scope.get_namespace(), request, identity).await?,
     };
     let join_version = first_joined_id.unwrap_or(join_version);
     let max_part_bytes = get_max_part_bytes(&state);
     let history = match resume_published {
         // The import is open, so no error may deny that effect.
-        true => Some(service.describe_import_history(&namespace, import_id, join_version).await.map_err(
-            |error| {
-                Error::new(
-                    ErrorCode::OutcomeUnknown,
-                    format!("import {import_id} is open, but describing it failed: {error}"),
-                )
-            },
-        )?),
+        true => Some(
+            service.describe_import_history(scope.get_namespace(), import_id, join_version).await.map_err(
+                |error| {
+                    Error::new(
+                        ErrorCode::OutcomeUnknown,
+                        format!("import {import_id} is open, but describing it failed: {error}"),
+                    )
+                },
+            )?,
+        ),
         false => None,
     };
     let has_legacy_key = committed_import == Some((import_id, true));
@@ -119,13 +124,14 @@ struct FindImportRequest {
 
 async fn find_committed_import(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
     let (FindImportRequest { resume_keys }, _reservation) =
         state.read_body(request).await?.parse(parse_json).await?;
     let keys = Vec::from_iter(resume_keys.into_iter().map(hash_key));
-    let import = state.node.get_import_service().find_committed_import(&namespace, &keys, &[]).await?;
+    let import =
+        state.node.get_import_service().find_committed_import(scope.get_namespace(), &keys, &[]).await?;
     Ok(Json(json!({"import_id": import.map(|(import_id, _)| import_id)})))
 }
 
@@ -146,7 +152,7 @@ struct ExtendSchemaRequest {
 
 async fn extend_import_schema(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
@@ -155,20 +161,27 @@ async fn extend_import_schema(
         attempt.parse_request(&state, request).await?;
     let (job_id, schema) =
         (parse_job_path(path)?.job_id, WireSchema { distance_metric, schema }.parse_schema()?);
-    state.node.get_import_service().extend_import_schema(&namespace, job_id, schema, identity).await?;
+    state
+        .node
+        .get_import_service()
+        .extend_import_schema(scope.get_namespace(), job_id, schema, identity)
+        .await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
 async fn describe_import_part(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
     path: JobPath,
     parameters: Result<Query<EmptyRequest>, QueryRejection>,
 ) -> Result<Json<PartResponse>, ApiError> {
     parameters.map_err(|rejection| ApiError::invalid(rejection.body_text()))?;
     let JobParameters { job_id, part_index } = parse_job_path(path)?;
-    let (row_count, digest) =
-        state.node.get_import_service().describe_import_part(&namespace, job_id, part_index).await?;
+    let (row_count, digest) = state
+        .node
+        .get_import_service()
+        .describe_import_part(scope.get_namespace(), job_id, part_index)
+        .await?;
     Ok(Json(PartResponse { row_count, digest: digest.map(format_digest) }))
 }
 
@@ -181,7 +194,7 @@ struct PartParameters {
 
 async fn put_import_part(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     path: JobPath,
     parameters: Result<Query<PartParameters>, QueryRejection>,
     request: Request,
@@ -195,7 +208,7 @@ async fn put_import_part(
     reservation.wait_for_growth(byte_count).await?;
     reservation.resize_to(byte_count)?;
     let row_count = rows.len();
-    state.node.put_import_part(&namespace, job_id, part_index, rows).await?;
+    state.node.put_import_part(&scope, job_id, part_index, rows).await?;
     Ok(AuditDetails::from_row_count(row_count)
         .attach_to(Json(json!({"status": "OK", "row_count": row_count}))))
 }
@@ -239,7 +252,7 @@ fn decode_part(bytes: &[u8], first_id: Option<u64>) -> Result<RowBatch, ApiError
 
 async fn commit_import(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
@@ -250,17 +263,17 @@ async fn commit_import(
     state
         .node
         .get_import_service()
-        .commit_import(&namespace, job_id, part_count, on_conflict, identity)
+        .commit_import(scope.get_namespace(), job_id, part_count, on_conflict, identity)
         .await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
 async fn get_import(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
     path: JobPath,
 ) -> Result<Json<ImportState>, ApiError> {
-    Ok(Json(match state.node.get_import(&namespace, parse_job_path(path)?.job_id).await? {
+    Ok(Json(match state.node.get_import(&scope, parse_job_path(path)?.job_id).await? {
         ImportStatus::Uploading { part_indexes } => {
             ImportState::Uploading { parts: part_indexes, max_part_bytes: get_max_part_bytes(&state) }
         }
@@ -271,12 +284,12 @@ async fn get_import(
 
 async fn cancel_import(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     path: JobPath,
 ) -> Result<Json<JsonValue>, ApiError> {
     let (job_id, identity) = (parse_job_path(path)?.job_id, Some(attempt.identify_write(&[])));
-    state.node.get_import_service().cancel_import(&namespace, job_id, identity).await?;
+    state.node.get_import_service().cancel_import(scope.get_namespace(), job_id, identity).await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
@@ -286,13 +299,17 @@ struct EmptyRequest {}
 
 async fn abort_import(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
     let (EmptyRequest {}, identity) = attempt.parse_request(&state, request).await?;
-    state.node.get_import_service().abort_import(&namespace, parse_job_path(path)?.job_id, identity).await?;
+    state
+        .node
+        .get_import_service()
+        .abort_import(scope.get_namespace(), parse_job_path(path)?.job_id, identity)
+        .await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
@@ -305,7 +322,7 @@ struct AcknowledgeImportRequest {
 
 async fn acknowledge_import(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     path: JobPath,
     request: Request,
@@ -315,7 +332,7 @@ async fn acknowledge_import(
     state
         .node
         .get_import_service()
-        .acknowledge_import(&namespace, parse_job_path(path)?.job_id, keep_shared_key, identity)
+        .acknowledge_import(scope.get_namespace(), parse_job_path(path)?.job_id, keep_shared_key, identity)
         .await?;
     Ok(Json(json!({"status": "OK"})))
 }
@@ -345,7 +362,7 @@ struct BeginExportRequest {
 /// Needs write access, because an export delays erasure and takes one of the namespace's job slots.
 async fn begin_export(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
@@ -359,11 +376,11 @@ async fn begin_export(
     let control =
         Control::BeginExport { snapshot_name: snapshot, copy_destination: None, output_key, shares_output };
     if omit_description {
-        let (job_id, version) = service.pin_version(&namespace, control, identity).await?;
+        let (job_id, version) = service.pin_version(scope.get_namespace(), control, identity).await?;
         let details = AuditDetails { job_id: Some(job_id), version, ..AuditDetails::default() };
         return Ok(details.attach_to(Json(ExportId { export_id: job_id })));
     }
-    let export = service.open_export(&namespace, control, identity).await?;
+    let export = service.open_export(scope.get_namespace(), control, identity).await?;
     let details = AuditDetails { job_id: Some(export.job_id), ..AuditDetails::from_version(export.version) };
     Ok(details.attach_to(describe_export(export)))
 }
@@ -376,21 +393,22 @@ struct FindExportsRequest {
 
 async fn find_exports(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
     request: Request,
 ) -> Result<Json<FindExportsResponse>, ApiError> {
     let (FindExportsRequest { output_key }, _reservation) =
         state.read_body(request).await?.parse(parse_json).await?;
-    let export_ids = state.node.get_export_service().find_exports(&namespace, hash_key(output_key)).await?;
+    let export_ids =
+        state.node.get_export_service().find_exports(scope.get_namespace(), hash_key(output_key)).await?;
     Ok(Json(FindExportsResponse { export_ids }))
 }
 
 async fn get_export(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
     path: JobPath,
 ) -> Result<Json<ExportResponse>, ApiError> {
-    Ok(describe_export(state.node.get_export(&namespace, parse_job_path(path)?.job_id).await?))
+    Ok(describe_export(state.node.get_export(&scope, parse_job_path(path)?.job_id).await?))
 }
 
 /// A response body that counts toward the memory pool until it has been sent.
@@ -407,11 +425,11 @@ impl AsRef<[u8]> for ReservedBytes {
 
 async fn get_export_part(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
     path: JobPath,
 ) -> Result<Response, ApiError> {
     let JobParameters { job_id, part_index } = parse_job_path(path)?;
-    let (rows, mut reservation) = state.node.get_reserved_export_part(&namespace, job_id, part_index).await?;
+    let (rows, mut reservation) = state.node.get_reserved_export_part(&scope, job_id, part_index).await?;
     let details = AuditDetails::from_row_count(rows.len());
     let bytes = state.codec_pool.run_function(move || Ok(rows.encode())).await?;
     let body = ReservedBytes { _reservation: reservation.split_off(bytes.len()), bytes };
@@ -420,11 +438,11 @@ async fn get_export_part(
 
 async fn finish_export(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     path: JobPath,
 ) -> Result<Json<JsonValue>, ApiError> {
     let (job_id, identity) = (parse_job_path(path)?.job_id, Some(attempt.identify_write(&[])));
-    state.node.get_export_service().finish_export(&namespace, job_id, identity).await?;
+    state.node.get_export_service().finish_export(scope.get_namespace(), job_id, identity).await?;
     Ok(Json(json!({"status": "OK"})))
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, ORIGIN};
+use pagevec_node::Scope;
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use subtle::ConstantTimeEq;
@@ -66,7 +67,8 @@ impl Principal {
         Err(ApiError::new(Code::Forbidden, message))
     }
 
-    pub fn require_access(&self, namespace: &str, access: Access) -> Result<(), ApiError> {
+    /// Fails unless the key has `access` to `namespace`.
+    pub fn authorize_scope(&self, namespace: &str, access: Access) -> Result<Scope, ApiError> {
         let message = if !self.covers_namespace(namespace) {
             format!("key {:?} does not cover namespace {namespace:?}", self.name)
         } else if self.access < access && access == Access::Admin {
@@ -74,7 +76,7 @@ impl Principal {
         } else if self.access < access {
             format!("key {:?} is read-only", self.name)
         } else {
-            return Ok(());
+            return Ok(Scope::new(&self.name, namespace));
         };
         Err(ApiError::new(Code::Forbidden, message))
     }
@@ -149,7 +151,7 @@ impl ApiKeys {
                 let message = "a node without API keys refuses requests that have an Origin header";
                 return Err(ApiError::new(Code::Forbidden, message));
             }
-            return Ok(Arc::new(Principal::new_unrestricted("anonymous".to_owned())));
+            return Ok(Arc::new(Principal::new_unrestricted(Scope::ANONYMOUS_PRINCIPAL_NAME.to_owned())));
         }
         let key = headers
             .get(AUTHORIZATION)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, RawPathParams};
 use axum::http::request::Parts;
+use pagevec_node::Scope;
 
 use super::auth::{Access, Principal};
 use super::{ApiError, ApiState};
@@ -11,14 +12,14 @@ use super::{ApiError, ApiState};
 /// Extracts the client of a route that names no namespace.
 pub struct Authenticated(pub Arc<Principal>);
 
-/// Extracts the route's `{namespace}`, if the client may read it.
-pub struct ReadAccess(pub String);
+/// Extracts the scope of the route's `{namespace}`, if the client may read it.
+pub struct ReadAccess(pub Scope);
 
-/// Extracts the route's `{namespace}`, if the client may change it.
-pub struct WriteAccess(pub String);
+/// Extracts the scope of the route's `{namespace}`, if the client may change it.
+pub struct WriteAccess(pub Scope);
 
-/// Extracts the route's `{namespace}`, if the client has admin access to it.
-pub struct AdminAccess(pub String);
+/// Extracts the scope of the route's `{namespace}`, if the client has admin access to it.
+pub struct AdminAccess(pub Scope);
 
 impl FromRequestParts<ApiState> for Authenticated {
     type Rejection = ApiError;
@@ -65,11 +66,7 @@ pub fn unescape_namespace(segment: &str) -> &str {
     if ESCAPED_NAMESPACES.contains(&segment) { &segment[1..] } else { segment }
 }
 
-async fn authorize_namespace(
-    parts: &mut Parts,
-    state: &ApiState,
-    access: Access,
-) -> Result<String, ApiError> {
+async fn authorize_namespace(parts: &mut Parts, state: &ApiState, access: Access) -> Result<Scope, ApiError> {
     let principal = state.keys.authenticate_request(&parts.headers)?;
     let parameters = RawPathParams::from_request_parts(parts, state)
         .await
@@ -77,6 +74,5 @@ async fn authorize_namespace(
     let namespace = parameters.iter().find(|(name, _)| *name == "namespace").map_or("", |(_, value)| value);
     let namespace = unescape_namespace(namespace);
     pagevec_node::check_namespace_name(namespace).map_err(|error| ApiError::invalid(error.message))?;
-    principal.require_access(namespace, access)?;
-    Ok(namespace.to_owned())
+    principal.authorize_scope(namespace, access)
 }

@@ -1,6 +1,6 @@
 //! Charges queries to the memory pool: an estimate before they start, then what they read and decode.
 
-use pagevec_node::{BatchOutcome, MemoryClass, MemoryReservation, QueryPermit, ReadBatch, ReadQuota};
+use pagevec_node::{BatchOutcome, MemoryClass, MemoryReservation, QueryPermit, ReadBatch, ReadQuota, Scope};
 
 use super::{Api, ApiError};
 
@@ -27,7 +27,7 @@ impl QueryResources {
     pub async fn reserve_rows(
         self,
         api: &Api,
-        namespace: &str,
+        scope: &Scope,
         row_count: usize,
         dimension: Option<usize>,
     ) -> Result<Self, ApiError> {
@@ -36,7 +36,7 @@ impl QueryResources {
         }
         let dimension = match dimension {
             Some(dimension) => dimension,
-            None => api.node.get_dimension(namespace).await?,
+            None => api.node.get_dimension(scope).await?,
         };
         self.reserve_bytes(
             api,
@@ -66,12 +66,12 @@ impl QueryResources {
     pub async fn execute_batch(
         mut self,
         api: &Api,
-        namespace: &str,
+        scope: &Scope,
         batch: ReadBatch<'_>,
     ) -> Result<(BatchOutcome, ReadQuota), ApiError> {
         loop {
             let quota = ReadQuota::new(self.reservation.split_off(usize::MAX));
-            let error = match api.node.execute_batch(namespace, batch, &mut self.permit, &quota).await {
+            let error = match api.node.execute_batch(scope, batch, &mut self.permit, &quota).await {
                 Ok(output) => return Ok((output, quota)),
                 Err(error) => error,
             };

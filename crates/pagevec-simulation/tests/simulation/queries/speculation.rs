@@ -85,7 +85,7 @@ fn create_bulk_delete(results: &[ReadResult]) -> Write {
 async fn send_requests(simulation: &Simulation, requests: &[Request]) -> Vec<ReadResult> {
     let send_request = |reads: Vec<_>| {
         simulation
-            .call_node(READER, async move |node| node.read_batch(NAME, &reads, &ReadQuota::default()).await)
+            .call_node(READER, async move |node| node.read_batch(&SCOPE, &reads, &ReadQuota::default()).await)
     };
     let outcomes = join_all(requests.iter().cloned().map(send_request)).await;
     outcomes.into_iter().flat_map(|outcome| outcome.unwrap().results).collect()
@@ -231,7 +231,7 @@ fn result_that_fits_is_not_refused_for_the_records_of_an_outdated_version() {
             let lookup = simulation.call_node(READER, async |node| {
                 let request = LookupRequest { limit: 250, include_vector: true, ..LookupRequest::default() };
                 let quota = ReadQuota::new(node.get_memory_pool().create_reservation(MemoryClass::Result));
-                node.read_batch(NAME, &[ReadRequest::Lookup(request)], &quota).await
+                node.read_batch(&SCOPE, &[ReadRequest::Lookup(request)], &quota).await
             });
             delay_confirmation(&simulation, CONFIRMATION_DELAY, lookup).await.unwrap();
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use pagevec_node::{Node, ReadRequest};
+use pagevec_node::{Node, ReadRequest, Scope};
 use pagevec_simulation::{StoreFaults, Topology, run_scenario};
 use tokio::time::{sleep, timeout};
 
@@ -47,7 +47,7 @@ async fn cancel_during_log_read(
 fn load_of_the_current_version_outlasts_its_query() {
     run_scenario(Topology::default(), async |simulation| {
         let reader = write_unloaded_log(&simulation).await;
-        cancel_during_log_read(&simulation, reader, |node| node.count(NAME, None).map(drop).boxed()).await;
+        cancel_during_log_read(&simulation, reader, |node| node.count(&SCOPE, None).map(drop).boxed()).await;
         assert_eq!(simulation.count_rows(reader, NAME, None).await, Ok(5));
     });
 }
@@ -58,11 +58,11 @@ fn load_of_a_snapshot_outlasts_its_query() {
         let reader = write_unloaded_log(&simulation).await;
         simulation.create_snapshot(reader, NAME, "hold").await.unwrap();
         cancel_during_log_read(&simulation, reader, |node| {
-            node.open_snapshot(NAME, "hold").map(drop).boxed()
+            node.open_snapshot(&SCOPE, "hold").map(drop).boxed()
         })
         .await;
         simulation
-            .call_node(reader, async |node| node.open_snapshot(NAME, "hold").await.map(drop))
+            .call_node(reader, async |node| node.open_snapshot(&SCOPE, "hold").await.map(drop))
             .await
             .unwrap();
     });
@@ -87,12 +87,12 @@ fn description_of_a_cold_namespace_loads_only_evictable_pages() {
     run_scenario(Topology::default(), async |simulation| {
         let reader = write_unloaded_log(&simulation).await;
         let check_descriptions = simulation.call_node(reader, async |node| {
-            let cold_description = node.describe_namespace(NAME).await?;
+            let cold_description = node.describe_namespace(&SCOPE).await?;
             assert_eq!(node.get_index_memory_bytes(), node.get_transient_memory_bytes());
-            node.count(NAME, None).await?;
+            node.count(&SCOPE, None).await?;
             assert_eq!(
                 format!("{cold_description:?}"),
-                format!("{:?}", node.describe_namespace(NAME).await?)
+                format!("{:?}", node.describe_namespace(&SCOPE).await?)
             );
             Ok(())
         });
@@ -121,8 +121,8 @@ fn run_with_large_snapshots(scenario: impl AsyncFn(&Simulation) + Sync) {
 fn log_of_a_snapshot_evicts_no_replica() {
     run_with_large_snapshots(async |simulation| {
         let check_replicas = simulation.call_node(0, async |node| {
-            let snapshot = node.open_snapshot(NAME, "first").await?;
-            node.read_snapshot(NAME, &snapshot, &[ReadRequest::Count(None)]).await?;
+            let snapshot = node.open_snapshot(&SCOPE, "first").await?;
+            node.read_snapshot(&SCOPE, &snapshot, &[ReadRequest::Count(None)]).await?;
             for health in node.collect_node_health().await {
                 assert_eq!(health.missing_segment_count, 0);
             }
@@ -136,8 +136,8 @@ fn log_of_a_snapshot_evicts_no_replica() {
 fn snapshots_that_exceed_the_memory_are_loaded_in_turn() {
     run_with_large_snapshots(async |simulation| {
         let open_snapshots = simulation.call_node(0, async |node| {
-            let first_reader = node.open_snapshot(NAME, "first").await?;
-            let mut second_reader = node.open_snapshot(NAME, "second").boxed();
+            let first_reader = node.open_snapshot(&SCOPE, "first").await?;
+            let mut second_reader = node.open_snapshot(&SCOPE, "second").boxed();
             assert!(timeout(Duration::from_secs(5), &mut second_reader).await.is_err());
             drop(first_reader);
             second_reader.await.map(drop)
@@ -152,9 +152,9 @@ fn readers_of_large_snapshots_block_no_small_snapshot_of_another_namespace() {
         simulation.write(0, "other", SHAPE, simulation.generate_upserts(SHAPE, 0..5)).await.unwrap();
         simulation.create_snapshot(0, "other", "hold").await.unwrap();
         let open_snapshots = simulation.call_node(0, async |node| {
-            let _first_reader = node.open_snapshot(NAME, "first").await?;
-            assert!(timeout(Duration::from_secs(1), node.open_snapshot(NAME, "second")).await.is_err());
-            node.open_snapshot("other", "hold").await.map(drop)
+            let _first_reader = node.open_snapshot(&SCOPE, "first").await?;
+            assert!(timeout(Duration::from_secs(1), node.open_snapshot(&SCOPE, "second")).await.is_err());
+            node.open_snapshot(&Scope::anonymous("other"), "hold").await.map(drop)
         });
         open_snapshots.await.unwrap();
     });
@@ -164,7 +164,7 @@ fn readers_of_large_snapshots_block_no_small_snapshot_of_another_namespace() {
 fn log_of_an_exported_snapshot_evicts_no_replica() {
     run_with_large_snapshots(async |simulation| {
         let count_missing_segments = simulation.call_node(0, async |node| {
-            node.begin_snapshot_export(NAME, "first".to_owned()).await?;
+            node.begin_snapshot_export(&SCOPE, "first".to_owned()).await?;
             Ok(node
                 .collect_node_health()
                 .await

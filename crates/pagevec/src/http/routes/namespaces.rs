@@ -7,7 +7,7 @@ use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, State};
 use axum::http::StatusCode;
 use pagevec_index::format_metric;
-use pagevec_node::{NamespaceDescription, NamespacePage, Node};
+use pagevec_node::{NamespaceDescription, NamespacePage, Node, Scope};
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
@@ -84,18 +84,18 @@ pub fn widen_recall(recall: f32) -> f64 {
 /// Clients poll the metadata and the versions until their writes are indexed, so a small log must not wait.
 async fn describe_and_request_flush(
     state: &ApiState,
-    namespace: &str,
+    scope: &Scope,
 ) -> Result<NamespaceDescription, ApiError> {
-    let description = state.node.describe_namespace(namespace).await?;
-    state.node.request_flush(namespace)?;
+    let description = state.node.describe_namespace(scope).await?;
+    state.node.request_flush(scope)?;
     Ok(description)
 }
 
 pub async fn get_metadata(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let description = describe_and_request_flush(&state, &namespace).await?;
+    let description = describe_and_request_flush(&state, &scope).await?;
     let NamespaceDescription { unindexed_bytes, unindexed_row_count, .. } = description;
     let index = match unindexed_bytes {
         0 => json!({"status": "up-to-date"}),
@@ -130,16 +130,16 @@ pub async fn get_metadata(
 
 pub async fn get_schema(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
 ) -> Result<Json<JsonValue>, ApiError> {
-    Ok(Json(state.node.describe_namespace(&namespace).await?.schema.to_json()))
+    Ok(Json(state.node.describe_namespace(&scope).await?.schema.to_json()))
 }
 
 pub async fn list_versions(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let description = describe_and_request_flush(&state, &namespace).await?;
+    let description = describe_and_request_flush(&state, &scope).await?;
     let versions = description.publications.iter().map(|publication| {
         json!({
             "index_version": publication.version,
@@ -162,9 +162,9 @@ pub async fn list_versions(
 
 pub async fn warm_namespace(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
 ) -> Result<(StatusCode, Json<JsonValue>), ApiError> {
-    state.node.warm_namespace(&namespace).await?;
+    state.node.warm_namespace(&scope).await?;
     Ok((
         StatusCode::ACCEPTED,
         Json(json!({"status": "ACCEPTED", "message": "the namespace is being loaded"})),

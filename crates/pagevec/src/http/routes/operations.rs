@@ -6,7 +6,7 @@ use axum::extract::{Query, State};
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use futures::StreamExt;
-use pagevec_node::{Error, ErrorCode, NamespaceDescription, NamespaceHealth};
+use pagevec_node::{Error, ErrorCode, NamespaceDescription, NamespaceHealth, Scope};
 use serde_json::{Value as JsonValue, json};
 
 use super::namespaces::{PageParameters, list_covered_namespaces, widen_recall};
@@ -58,12 +58,14 @@ pub async fn get_status(
     principal.require_all_namespaces()?;
     let node = &state.node;
     let page = list_covered_namespaces(node, &principal, parameters).await?;
+    let principal_name = principal.get_name();
     let mut descriptions = futures::stream::iter(page.names)
         .map(|name| async move {
+            let scope = Scope::new(principal_name, &name);
             let describe = async {
                 Ok::<_, Error>((
-                    node.describe_namespace(&name).await?,
-                    node.get_namespace_health(&name).await?,
+                    node.describe_namespace(&scope).await?,
+                    node.get_namespace_health(&scope).await?,
                 ))
             };
             (describe.await, name)

@@ -9,7 +9,7 @@ use pagevec_index::limits::MAX_DIMENSION;
 use pagevec_index::{Filter, format_metric, round_top_k};
 use pagevec_node::{
     BatchOutcome, MemoryReservation, OpenSnapshot, QueryPermit, ReadBatch, ReadRequest, ReadVersion,
-    RecallSample,
+    RecallSample, Scope,
 };
 use serde::Serialize;
 
@@ -27,7 +27,7 @@ const MAX_INLINE_FILTER_BYTES: usize = 512 << 10;
 
 pub async fn query_namespace(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
     request: Request,
 ) -> Result<Response, ApiError> {
     let start_time = Instant::now();
@@ -37,7 +37,7 @@ pub async fn query_namespace(
     let permit = state.node.admit_query()?;
     let answer = pin!(async {
         let (query, body_reservation) = body.parse(parse_query).await?;
-        answer_query(&state, &namespace, query, permit, body_reservation, start_time).await
+        answer_query(&state, &scope, query, permit, body_reservation, start_time).await
     });
     let (response, reservation) = state.node.run_with_query_deadline(answer).await?;
     encoder.encode_query_response(&state.codec_pool, response, reservation).await
@@ -46,14 +46,14 @@ pub async fn query_namespace(
 /// Returns the response, and the reservation for its rows.
 async fn answer_query(
     state: &ApiState,
-    namespace: &str,
+    scope: &Scope,
     mut query: ParsedQuery,
     permit: QueryPermit,
     mut body_reservation: MemoryReservation,
     start_time: Instant,
 ) -> Result<(QueryResponse, Option<MemoryReservation>), ApiError> {
     let snapshot = match &query.snapshot_name {
-        Some(snapshot_name) => Some(state.node.open_snapshot(namespace, snapshot_name).await?),
+        Some(snapshot_name) => Some(state.node.open_snapshot(scope, snapshot_name).await?),
         None => None,
     };
     let snapshot_schema = snapshot.as_ref().map(OpenSnapshot::get_schema);
@@ -72,12 +72,12 @@ async fn answer_query(
     let filter_bytes: usize = filters.map(Filter::get_memory_bytes).sum();
     body_reservation.wait_for_growth(FILTER_COPY_COUNT * filter_bytes).await?;
     let resources = QueryResources::new(permit, body_reservation)
-        .reserve_rows(state, namespace, row_count, dimension)
+        .reserve_rows(state, scope, row_count, dimension)
         .await?;
     if filter_bytes > MAX_INLINE_FILTER_BYTES {
         let schema = match snapshot_schema {
             Some(schema) => schema.clone(),
-            None => state.node.describe_namespace(namespace).await?.schema,
+            None => state.node.describe_namespace(scope).await?.schema,
         };
         let conform_ids = move || {
             let mut filters = query.requests.iter_mut().filter_map(ReadRequest::get_filter_mut);
@@ -89,7 +89,7 @@ async fn answer_query(
     if !query.expected_metrics.is_empty() {
         let actual = match snapshot_schema {
             Some(schema) => schema.metric,
-            None => state.node.describe_namespace(namespace).await?.schema.metric,
+            None => state.node.describe_namespace(scope).await?.schema.metric,
         };
         if let Some(&expected) = query.expected_metrics.iter().find(|&&metric| metric != actual) {
             let (expected, actual) = (format_metric(expected), format_metric(actual));
@@ -103,9 +103,9 @@ async fn answer_query(
     let version = snapshot.as_ref().map_or(ReadVersion::Current, ReadVersion::Snapshot);
     let batch = ReadBatch { requests: &query.requests, version };
     let (BatchOutcome { version, results, statistics }, quota) =
-        resources.execute_batch(state, namespace, batch).await?;
+        resources.execute_batch(state, scope, batch).await?;
     // The node now holds the schema of the version that was read, or of a later one.
-    let head = state.node.get_cached_head(namespace)?;
+    let head = state.node.get_cached_head(scope)?;
     if let Some(schema) = snapshot_schema.or(head.schema.as_ref()) {
         query.formats.iter().try_for_each(|format| format.projection.check_names(schema))?;
     }
@@ -139,7 +139,7 @@ struct GroundTruth {
 
 pub async fn measure_recall(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
     request: Request,
 ) -> Result<Response, ApiError> {
     let encoder = ResponseEncoder::new(request.headers());
@@ -148,9 +148,9 @@ pub async fn measure_recall(
     let (recall, body_reservation) = body.parse(parse_recall).await?;
     let ParsedRecall { vector, query_count, top_k, filter, includes_ground_truth } = recall;
     let _resources = QueryResources::new(permit, body_reservation)
-        .reserve_rows(&state, &namespace, query_count * top_k, None)
+        .reserve_rows(&state, &scope, query_count * top_k, None)
         .await?;
-    let samples = state.node.measure_recall(&namespace, vector, query_count, top_k, filter).await?;
+    let samples = state.node.measure_recall(&scope, vector, query_count, top_k, filter).await?;
     if samples.is_empty() {
         return Err(ApiError::invalid("the namespace has no rows to use as queries"));
     }

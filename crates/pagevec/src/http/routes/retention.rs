@@ -46,16 +46,18 @@ fn describe_snapshot(snapshot: SnapshotDescription) -> JsonValue {
 
 pub async fn delete_namespace(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
 ) -> Result<Response, ApiError> {
     let identity = Some(attempt.identify_write(&[]));
-    let outcome = state.node.get_retention_service().delete_namespace(&namespace, identity).await?;
+    let outcome =
+        state.node.get_retention_service().delete_namespace(scope.get_namespace(), identity).await?;
     let snapshot_name = outcome.snapshot.as_ref().map(|snapshot| snapshot.name.clone());
     let details = AuditDetails { snapshot: snapshot_name, ..AuditDetails::from_version(outcome.version) };
     let Some(snapshot) = outcome.snapshot else {
         return Ok(details.attach_to(Json(json!({"status": "OK"}))));
     };
+    let namespace = scope.get_namespace();
     let message = format!(
         "the namespace is deleted. This request has no Idempotency-Key and soon follows another deletion, so it may \
          be a repetition: until snapshot.expires_at, POST /v1/namespaces/{namespace}/snapshots/{}/restore restores \
@@ -68,23 +70,24 @@ pub async fn delete_namespace(
 
 pub async fn create_snapshot(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
     let audit_subject = AuditSubject::from_request(&request);
     let (CreateSnapshotBody { name }, identity) = attempt.parse_request(&state, request).await?;
     audit_subject.snapshot.get_or_init(|| name.clone());
-    let version = state.node.get_retention_service().create_snapshot(&namespace, &name, identity).await?;
+    let version =
+        state.node.get_retention_service().create_snapshot(scope.get_namespace(), &name, identity).await?;
     let details = AuditDetails::from_version(version);
     Ok(details.attach_to(Json(json!({"status": "OK", "name": name, "index_version": version}))))
 }
 
 pub async fn list_snapshots(
     State(state): State<ApiState>,
-    ReadAccess(namespace): ReadAccess,
+    ReadAccess(scope): ReadAccess,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let snapshots = state.node.get_retention_service().list_snapshots(&namespace).await?;
+    let snapshots = state.node.get_retention_service().list_snapshots(scope.get_namespace()).await?;
     Ok(Json(json!({"snapshots": snapshots.into_iter().map(describe_snapshot).collect::<Vec<_>>()})))
 }
 
@@ -94,7 +97,7 @@ fn create_version_response(version: u64) -> Response {
 
 pub async fn release_snapshot(
     State(state): State<ApiState>,
-    AdminAccess(namespace): AdminAccess,
+    AdminAccess(scope): AdminAccess,
     path: SnapshotPath,
     parameters: Result<Query<ReleaseParameters>, QueryRejection>,
     attempt: AttemptHeaders,
@@ -106,35 +109,38 @@ pub async fn release_snapshot(
     if pinned_version.is_none() && identity.key_hash.is_none() {
         return Err(ApiError::invalid(format!(
             "a release needs ?version= or an Idempotency-Key, so that its repetition cannot release a new snapshot \
-             {name:?}; the version is the index_version in GET /v1/namespaces/{namespace}/snapshots"
+             {name:?}; the version is the index_version in GET /v1/namespaces/{}/snapshots",
+            scope.get_namespace()
         )));
     }
     let service = state.node.get_retention_service();
-    let version = service.release_snapshot(&namespace, &name, pinned_version, Some(identity)).await?;
+    let version =
+        service.release_snapshot(scope.get_namespace(), &name, pinned_version, Some(identity)).await?;
     Ok(create_version_response(version))
 }
 
 pub async fn restore_snapshot(
     State(state): State<ApiState>,
-    AdminAccess(namespace): AdminAccess,
+    AdminAccess(scope): AdminAccess,
     path: SnapshotPath,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
     let name = parse_snapshot_name(path)?;
     let (EmptyBody {}, identity) = attempt.parse_request(&state, request).await?;
-    let version = state.node.get_retention_service().restore_snapshot(&namespace, &name, identity).await?;
+    let version =
+        state.node.get_retention_service().restore_snapshot(scope.get_namespace(), &name, identity).await?;
     Ok(create_version_response(version))
 }
 
 pub async fn purge_namespace(
     State(state): State<ApiState>,
-    AdminAccess(namespace): AdminAccess,
+    AdminAccess(scope): AdminAccess,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
     let (EmptyBody {}, identity) = attempt.parse_request(&state, request).await?;
-    let version = state.node.get_retention_service().purge_namespace(&namespace, identity).await?;
+    let version = state.node.get_retention_service().purge_namespace(scope.get_namespace(), identity).await?;
     let message =
         format!("the purge is complete when erased_through_version in the metadata reaches {version}");
     Ok(AuditDetails::from_version(version)

@@ -6,7 +6,7 @@ use axum::Json;
 use axum::extract::{Request, State};
 use axum::response::Response;
 use pagevec_index::RowId;
-use pagevec_node::{ErrorCode, MemoryClass, Node, WriteIdentity};
+use pagevec_node::{ErrorCode, MemoryClass, Node, Scope, WriteIdentity};
 use serde_json::json;
 
 use crate::http::audit::AuditSubject;
@@ -21,7 +21,7 @@ const MATCHED_ID_COPY_COUNT: usize = 3;
 
 pub async fn write_rows(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     Authenticated(principal): Authenticated,
     attempt: AttemptHeaders,
     request: Request,
@@ -36,16 +36,16 @@ pub async fn write_rows(
     reservation.wait_for_growth(byte_count).await?;
     reservation.resize_to(byte_count)?;
     if let Some(source) = &write.copy_source {
-        principal.require_access(source, Access::ReadOnly)?;
+        let source_scope = principal.authorize_scope(source, Access::ReadOnly)?;
         audit_subject.source.get_or_init(|| source.clone());
-        return copy_namespace(&state.node, &namespace, source, identity).await;
+        return copy_namespace(&state.node, &scope, &source_scope, identity).await;
     }
     let summary = WriteSummary::new(&write.request, write.returns_affected_ids);
 
     let result = if write.waits_for_backlog {
-        state.node.write_after_backlog(&namespace, write.request, Some(identity)).await
+        state.node.write_after_backlog(&scope, write.request, Some(identity)).await
     } else {
-        state.node.write_with_identity(&namespace, write.request, Some(identity)).await
+        state.node.write_with_identity(&scope, write.request, Some(identity)).await
     };
     let outcome = result?;
     let (version, details) = (outcome.version, AuditDetails::from_write(&outcome));
@@ -66,11 +66,11 @@ pub async fn write_rows(
 
 async fn copy_namespace(
     node: &Node,
-    namespace: &str,
-    source: &str,
+    scope: &Scope,
+    source: &Scope,
     identity: WriteIdentity,
 ) -> Result<Response, ApiError> {
-    let outcome = node.copy_namespace(namespace, source, identity).await?;
+    let outcome = node.copy_namespace(scope, source, identity).await?;
     let body = json!({
         "status": "OK",
         "message": "the namespace is copied",
@@ -84,15 +84,15 @@ async fn copy_namespace(
 
 pub async fn update_schema(
     State(state): State<ApiState>,
-    WriteAccess(namespace): WriteAccess,
+    WriteAccess(scope): WriteAccess,
     attempt: AttemptHeaders,
     request: Request,
 ) -> Result<Response, ApiError> {
     let parse_body = move |bytes: &[u8]| Ok((parse_schema_update(bytes)?, attempt.identify_write(bytes)));
     let ((write, identity), _reservation) = state.read_body(request).await?.parse(parse_body).await?;
     let declaration = write.schema.to_json();
-    let version = state.node.write_with_identity(&namespace, write, Some(identity)).await?.version;
-    let schema = match state.node.describe_namespace(&namespace).await {
+    let version = state.node.write_with_identity(&scope, write, Some(identity)).await?.version;
+    let schema = match state.node.describe_namespace(&scope).await {
         Ok(description) => description.schema.to_json(),
         // A deletion has followed the update.
         Err(error) if error.code == ErrorCode::NamespaceNotFound => declaration,
