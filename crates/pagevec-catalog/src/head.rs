@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactId, Features, IdempotencyArchive, LogEntry, Pin};
+use crate::{ArtifactId, Features, IdempotencyArchive, LogEntry, Pin, Purge};
 
 pub(crate) const HISTORY_LENGTH: usize = 64;
 /// As many as a namespace can have open imports.
@@ -114,27 +114,6 @@ pub struct PublishedImport {
     /// The version of the first acknowledgment that has kept the key of a shared import.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub acknowledged_version: Option<u64>,
-}
-
-/// A request to erase all rows that were deleted or overwritten up to a version.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Purge {
-    /// The version that committed the last request, or 0.
-    pub requested_version: u64,
-    /// What a listing of the bucket has last shown. The field `proof` of format 3 can be false, and is ignored.
-    #[serde(default, rename = "erasure_proof")]
-    pub proof: ErasureProof,
-}
-
-/// The result of deleting all garbage that one listing has found.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ErasureProof {
-    /// Only pins and imports can still hold a row that was deleted up to this version.
-    pub purged_version: u64,
-    /// No object holds a row that was deleted up to this version.
-    pub erased_through_version: u64,
-    /// The pins and imports that keep `erased_through_version` below `purged_version`.
-    pub blocking_job_ids: Vec<u64>,
 }
 
 /// Names a manifest and the search effort that the recall check chose for it.

@@ -20,6 +20,7 @@ mod manifest_chain;
 mod manifest_edit;
 mod pins;
 mod placement;
+mod purge;
 mod receipts;
 mod recovery;
 mod retention;
@@ -38,9 +39,7 @@ pub use garbage::{
     GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
     list_artifacts,
 };
-pub use head::{
-    ErasureProof, Head, IndexPointer, Job, JobKind, Publication, PublicationKind, Purge, RecallAlarm,
-};
+pub use head::{Head, IndexPointer, Job, JobKind, Publication, PublicationKind, RecallAlarm};
 pub use head_copy::{HeadCopy, HeadPair};
 pub use head_store::{HeadContent, StoredHead, list_namespace_names, list_recent_namespace_names};
 pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity};
@@ -53,6 +52,7 @@ pub use manifest::{GraphNode, Manifest, Region, RegionPath, Run};
 pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_edit, preview_edit};
 pub use pins::{Pin, write_pinned_head};
 pub use placement::{IndexSize, PlacementGoal, PlacementSummary, ShardAssignment};
+pub use purge::{ErasureProof, Purge};
 pub use receipts::{AppliedCounts, Receipt, Receipts, RequestStatus};
 pub use recovery::{Recovery, RecoveryError, recover_head};
 pub use retention::{PinCache, Retained, read_manifest};

@@ -78,6 +78,8 @@ pub struct IndexerConfig {
     pub max_small_log_bytes: u64,
     /// Time after a write by which the objects are listed, if that is less than half of `erasure_deadline`.
     pub max_listing_delay: Duration,
+    /// Time after the proof of a purge at which the objects are listed again, for late uploads.
+    pub purge_relisting_delay: Duration,
     /// Time between the retirement of an object and its deletion.
     pub gc_grace: Duration,
     /// Time within which the bytes of a deleted row leave the bucket.
@@ -147,6 +149,7 @@ impl Default for IndexerConfig {
             max_small_log_entry_count: 32,
             max_small_log_bytes: 512 << 10,
             max_listing_delay: Duration::MAX,
+            purge_relisting_delay: Duration::from_secs(3600),
             gc_grace: Duration::from_secs(30),
             erasure_deadline: Duration::from_secs(30 * 24 * 3600),
         }

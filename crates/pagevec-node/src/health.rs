@@ -221,7 +221,7 @@ impl Node {
             pending_erasure_age_seconds: deletion_times_ms.min().map_or(0, get_age_seconds),
             is_erasure_unknown: run_deletions.is_none(),
             erasure_deadline_seconds: config.indexer.erasure_deadline.as_secs(),
-            is_purge_pending: head.purge.requested_version > proof.erased_through_version,
+            is_purge_pending: head.purge.is_pending(),
             is_purge_blocked: proof.blocking_job_ids.iter().any(|&job_id| head.find_job(job_id).is_some()),
         }
     }

@@ -131,7 +131,7 @@ impl MetadataService {
         let mut namespaces = self.namespaces.list_open_namespaces();
         namespaces.retain(|namespace| {
             let head = namespace.get_newest_head();
-            (head.schema.is_some() || head.collection_failure_ms.is_some())
+            (head.schema.is_some() || head.collection_failure_ms.is_some() || head.purge.is_pending())
                 && self.cluster.is_local(&self.election.elect_committer(namespace))
         });
         namespaces

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagevec_catalog::WriteIdentity;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_storage::Store;
+use pagevec_storage::{Store, VERSIONING_MESSAGE};
 
 use crate::head::HeadReader;
 use crate::namespace::{NamespaceRegistry, check_namespace_name};
@@ -41,12 +41,16 @@ pub struct PurgeStatus {
     pub requested_version: u64,
     /// No object holds a row that was deleted or overwritten up to this version.
     pub erased_through_version: u64,
+    /// Wall-clock time at which it reached `requested_version`, if it has.
+    pub finish_time_ms: Option<u64>,
     /// The snapshots that keep it below `requested_version`, once all other work is done.
     pub blocking_snapshot_names: Vec<String>,
     /// The same for exports.
     pub blocking_export_ids: Vec<u64>,
     /// The same for imports and copies that began before the purge.
     pub blocking_import_ids: Vec<u64>,
+    /// Explains how the bucket retains deleted objects, if that keeps it below `requested_version`.
+    pub bucket_retention: Option<&'static str>,
 }
 
 impl PurgeStatus {
@@ -57,9 +61,11 @@ impl PurgeStatus {
         Self {
             requested_version: head.purge.requested_version,
             erased_through_version: proof.erased_through_version,
+            finish_time_ms: head.purge.proven_at_ms.filter(|_| !head.purge.is_pending()),
             blocking_snapshot_names: pins.clone().filter_map(|(_, pin)| pin.name.clone()).collect(),
             blocking_export_ids: pins.filter(|(_, pin)| pin.name.is_none()).map(|(id, _)| id).collect(),
             blocking_import_ids: job_ids.filter(|&id| find_import(head, id).is_ok()).collect(),
+            bucket_retention: head.purge.is_blocked_by_versioning.then_some(VERSIONING_MESSAGE),
         }
     }
 }
@@ -192,5 +198,18 @@ impl RetentionService {
     /// [`PurgeStatus::erased_through_version`] reaches when that is complete.
     pub async fn purge_namespace(&self, name: &str, identity: Option<WriteIdentity>) -> Result<u64> {
         Ok(self.commit_client.commit_keyed_control(name, RetentionChange::Purge, identity).await?.version)
+    }
+
+    /// Returns the progress of the purges, also after the deletion of the namespace. Fails if `name` has no head.
+    pub async fn get_purge_status(&self, name: &str) -> Result<PurgeStatus> {
+        let head = self.confirm_head(name).await?;
+        (head.version > 0)
+            .then(|| PurgeStatus::new(&head))
+            .ok_or_else(|| create_missing_namespace_error(name))
+    }
+
+    /// Explains how the bucket retains deleted objects, if it is known to.
+    pub async fn find_bucket_retention(&self) -> Result<Option<&'static str>> {
+        Ok(self.store.is_versioned().await?.then_some(VERSIONING_MESSAGE))
     }
 }

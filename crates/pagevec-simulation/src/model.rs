@@ -361,8 +361,21 @@ impl Model {
         }
         if namespace.head.purge.proof != previous_head.purge.proof {
             namespace.check_erasure(name);
-            self.check_erased_bytes(objects, name, &namespace);
+            self.check_erased_bytes(
+                objects,
+                name,
+                &namespace,
+                namespace.head.purge.proof.erased_through_version,
+            );
             self.count_event("erasure proof");
+            if namespace.head.schema.is_none() {
+                self.count_event("erasure proof of a deleted namespace");
+            }
+        } else if previous_head.purge.needs_relisting && !namespace.head.purge.needs_relisting {
+            // The second listing began after the version with the proof had been published.
+            let proof_version = namespace.find_proof_version();
+            self.check_erased_bytes(objects, name, &namespace, proof_version);
+            self.count_event("second listing of a purge");
         }
         *self.open_namespace(name) = namespace;
     }

@@ -14,6 +14,11 @@ impl Random {
         Self(Environment::simulated(seed))
     }
 
+    /// Returns the wall-clock time of a node without clock skew.
+    pub(crate) fn get_unix_time_ms(&self) -> u64 {
+        self.0.get_unix_time_ms()
+    }
+
     pub fn draw_seed(&self) -> u64 {
         self.0.draw_u64()
     }

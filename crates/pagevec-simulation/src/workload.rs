@@ -29,6 +29,8 @@ const MAX_IMPORT_WAIT: Duration = Duration::from_secs(8);
 /// The share of the seeds that have clients with equal bodies, and of those that have copying clients.
 const OPTIONAL_CLIENT_PROBABILITY: f64 = 0.45;
 const REPEATED_PURGE_PROBABILITY: f64 = 0.2;
+/// Short enough that the second listing of a purge meets the faults.
+const PURGE_RELISTING_DELAY: Duration = Duration::from_secs(8);
 const IDLE_DURATION: Duration = Duration::from_secs(30);
 /// One seed in this many defers small logs and listings, for as long as [`SHORT_ERASURE_DEADLINE`] allows.
 const DEFERRING_SEED_PERIOD: u64 = 10;
@@ -44,6 +46,7 @@ const HEAD_DAMAGE_SEED_PERIOD: u64 = 3;
 pub fn run_seed(seed: u64) -> Result<Report, String> {
     let create_topology = |random: &_| {
         let mut topology = draw_topology(random);
+        topology.indexer.purge_relisting_delay = PURGE_RELISTING_DELAY;
         if seed.is_multiple_of(DEFERRING_SEED_PERIOD) {
             topology.indexer.flush_interval = None;
             topology.indexer.erasure_deadline = SHORT_ERASURE_DEADLINE;
@@ -233,6 +236,7 @@ impl Simulation {
                 self.cancel_job(self.choose_node(), name, export.job_id).await.and(result)
             }
             197 => self.write(index, name, shape, Write::from_deletes(0..=max_id)).await.map(drop),
+            198 => self.delete_and_purge_namespace(name).await,
             _ => self.call_with_retries(name, Mutation::DeleteNamespace).await.map(drop),
         }
     }
@@ -281,13 +285,12 @@ impl Simulation {
             if name == NAMES[0] && self.random.draw_bool(REPEATED_PURGE_PROBABILITY) {
                 self.check_purge_progress(index, name).await;
             }
+            self.check_purge_completion(name).await;
             // An upload that arrives after the last collection stays until the next write.
             self.write(index, name, self.choose_shape(name), Write::default()).await.unwrap();
             sleep(self.topology.indexer.max_listing_delay).await;
             self.wait_until_settled(name).await;
             self.assert_no_garbage(name);
-            let purge = self.get_head(name).purge;
-            assert_eq!(purge.proof.erased_through_version, purge.requested_version, "{name} is not purged");
         }
         let get_fleet_hash = |name| Some(self.get_head(name).index.as_ref()?.placement?.goal?.fleet_hash);
         let settled_states = NAMES.map(|name| (self.get_head(name).version, get_fleet_hash(name)));

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -19,7 +20,7 @@ use crate::{StoreError, SwapError};
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ObjectVersion {
     e_tag: Option<String>,
-    pub(crate) generation: Option<String>,
+    generation: Option<String>,
 }
 
 impl ObjectVersion {
@@ -54,6 +55,8 @@ pub(crate) struct Backend {
     pub paginated_client: Option<Arc<dyn PaginatedListStore>>,
     /// Empty, or ends with a slash.
     pub prefix: String,
+    /// Whether any response has shown that the bucket has or had versioning.
+    pub has_seen_versioning: Arc<AtomicBool>,
 }
 
 impl Backend {

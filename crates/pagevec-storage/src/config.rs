@@ -15,6 +15,7 @@ use tower::BoxError;
 use crate::backend::Backend;
 use crate::credential_cache::cache_credentials;
 use crate::response_check::ResponseCheck;
+use crate::versioning::VersioningObserver;
 use crate::{S3Settings, StoreError};
 
 pub(crate) const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -113,6 +114,9 @@ impl StoreConfig {
     pub(crate) fn build_backend(&self, connector: impl HttpConnector) -> Result<Backend, StoreError> {
         let (scheme, bucket, prefix) = self.parse_url()?;
         self.check_settings(scheme)?;
+        let has_seen_versioning = Arc::default();
+        let connector =
+            VersioningObserver { inner: connector, has_seen_versioning: Arc::clone(&has_seen_versioning) };
         let client = match scheme {
             "s3" => self.build_s3_client(bucket, connector),
             "gs" => self.build_gcs_client(bucket, connector),
@@ -123,7 +127,7 @@ impl StoreConfig {
             tracing::warn!(scheme, "this object store is untested; only s3:// is tested");
         }
         let (client, paginated_client) = client.map_err(|error| self.describe_error(error))?;
-        Ok(Backend { client, paginated_client: Some(paginated_client), prefix })
+        Ok(Backend { client, paginated_client: Some(paginated_client), prefix, has_seen_versioning })
     }
 
     #[expect(clippy::disallowed_methods, reason = "reached only with Credentials::Ambient")]

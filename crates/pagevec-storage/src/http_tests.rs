@@ -18,7 +18,7 @@ const ENDPOINT: &str = "http://127.0.0.1:9";
 struct Recording {
     status: u16,
     body: &'static str,
-    version_id: Option<&'static str>,
+    header: Option<(&'static str, &'static str)>,
     requests: Vec<HttpRequest>,
     client_count: usize,
 }
@@ -49,14 +49,14 @@ impl HttpService for RecordingConnector {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         self.0.lock().requests.push(request);
         tokio::time::sleep(std::time::Duration::from_millis(10)).await;
-        let Recording { status, body, version_id, .. } = *self.0.lock();
+        let Recording { status, body, header, .. } = *self.0.lock();
         let response = http::Response::builder()
             .status(status)
             .header("etag", "\"1\"")
             .header("content-length", body.len())
             .header("content-range", "bytes 0-3/4");
         let response =
-            version_id.into_iter().fold(response, |response, id| response.header("x-amz-version-id", id));
+            header.into_iter().fold(response, |response, (name, value)| response.header(name, value));
         Ok(response.body(Bytes::from(body).into()).unwrap())
     }
 }
@@ -345,13 +345,22 @@ async fn error_omits_the_token_that_the_store_repeats() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn version_id_shows_a_versioned_bucket() {
-    for (version_id, expected) in [(None, false), (Some("null"), true), (Some("v-41"), true)] {
-        let (store, connector) = open_store(200, "", 0);
-        connector.0.lock().version_id = version_id;
-        let (_, version) = store.get("key", Priority::Head).await.unwrap().unwrap();
-        assert_eq!(version.shows_versioning("s3://bucket"), expected);
-        assert!(!version.shows_versioning("gs://bucket"));
+async fn version_id_or_delete_marker_shows_a_versioned_bucket() {
+    for (status, header, expected) in [
+        (200, None, false),
+        (200, Some(("x-amz-version-id", "null")), true),
+        (200, Some(("x-amz-version-id", "v-41")), true),
+        (200, Some(("x-ms-version-id", "2026-01-01T00:00:00.0000000Z")), true),
+        (200, Some(("x-goog-generation", "41")), false),
+        (404, Some(("x-amz-delete-marker", "true")), true),
+        (404, Some(("x-amz-delete-marker", "false")), false),
+    ] {
+        let (store, connector) = open_store(status, "<Error><Code>NoSuchKey</Code></Error>", 0);
+        connector.0.lock().header = header;
+        store.get("key", Priority::Head).await.unwrap();
+        connector.0.lock().header = None;
+        connector.0.lock().status = 404;
+        assert_eq!(store.is_versioned().await, Ok(expected), "{header:?}");
     }
 }
 

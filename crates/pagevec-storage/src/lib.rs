@@ -48,5 +48,6 @@ pub use shared_load::SharedLoad;
 pub use single_flight::SingleFlight;
 pub use store::{FailedTransfer, RequestSizes, Store};
 pub use swap::{SwapError, SwapOutcome};
+pub use versioning::VERSIONING_MESSAGE;
 pub use wake_filter::WakeFilter;
 pub use warming_window::WindowSuspension;

@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join};
 
 use crate::{ObjectVersion, Priority, Store, StoreError, SwapOutcome};
 
-const DIRECTORY: &str = "self-test";
+pub(crate) const DIRECTORY: &str = "self-test";
 const WRITER_COUNT: usize = 4;
 /// A race is repeated if transient errors leave it without a winner.
 const MAX_RACE_COUNT: usize = 8;
@@ -20,8 +20,8 @@ const LISTED_KEY_COUNT: usize = 8;
 impl Store {
     /// Races conditional creates and then conditional updates of a temporary object, and fails if two writers
     /// win, or if a later write with the same condition gets no conflict.
-    /// Passing does not prove that the store stays atomic under its own faults. Returns the object's version.
-    pub async fn verify_conditional_writes(&self) -> Result<ObjectVersion, StoreError> {
+    /// Passing does not prove that the store stays atomic under its own faults.
+    pub async fn verify_conditional_writes(&self) -> Result<(), StoreError> {
         let mut keys = Vec::new();
         let result = loop {
             let key = format!("{DIRECTORY}/{:032x}", self.get_environment().draw_u128());
@@ -36,17 +36,16 @@ impl Store {
             return result;
         }
         let deletion = self.delete(keys).await;
-        result.and_then(|version| deletion.map(|()| version))
+        result.and(deletion)
     }
 
-    async fn race_creates_and_updates(&self, key: &str) -> Result<ObjectVersion, StoreError> {
+    async fn race_creates_and_updates(&self, key: &str) -> Result<(), StoreError> {
         self.race_swaps(key, "If-None-Match", None).await?;
         // Readers take their expected version from a GET, so the second race does too.
         let Some((_, version)) = self.get(key, Priority::Head).await? else {
             return Err(StoreError::Configuration { message: format!("{key} is missing after a write") });
         };
-        self.race_swaps(key, "If-Match", Some(&version)).await?;
-        Ok(version)
+        self.race_swaps(key, "If-Match", Some(&version)).await
     }
 
     async fn race_swaps(

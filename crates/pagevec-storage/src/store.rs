@@ -14,7 +14,7 @@ use crate::corruption::record_reread;
 use crate::range_cache::{RangeCache, RangeRequest};
 use crate::scheduler::{Request, RequestKind, Scheduler};
 use crate::transport::TransportFactory;
-use crate::versioning::VERSIONING_MARKER_KEY;
+use crate::versioning::VERSIONING_MESSAGE;
 use crate::warming_window::{WarmingWindow, WindowSuspension};
 use crate::{Environment, ObjectEntry, ObjectVersion, Priority, StoreConfig, StoreError, SwapOutcome};
 
@@ -77,15 +77,10 @@ impl Store {
     /// Opens the store of `config`, and refuses it unless its conditional writes and its listings pass a test.
     pub async fn connect(config: &StoreConfig, environment: Environment) -> Result<Self, StoreError> {
         let store = Self::open(config, environment)?;
-        let shows_versioning = store.verify_conditional_writes().await?.shows_versioning(&config.url);
+        store.verify_conditional_writes().await?;
         store.0.removes_trailing_dots.store(store.verify_listings().await?, Ordering::Relaxed);
-        if store.record_versioning(shows_versioning).await? {
-            tracing::warn!(
-                store = config.url,
-                "the bucket has or had versioning, so deleted rows stay in noncurrent object versions beyond \
-                 --erasure-deadline unless a lifecycle rule expires those. A suspended bucket needs that rule too. \
-                 If the bucket keeps no such versions, delete the object {VERSIONING_MARKER_KEY}"
-            );
+        if store.probe_versioning().await? {
+            tracing::warn!(store = config.url, "{VERSIONING_MESSAGE}");
         }
         Ok(store)
     }
@@ -108,7 +103,12 @@ impl Store {
         sizes: RequestSizes,
         environment: Environment,
     ) -> Self {
-        let backend = Backend { client, paginated_client: None, prefix: String::new() };
+        let backend = Backend {
+            client,
+            paginated_client: None,
+            prefix: String::new(),
+            has_seen_versioning: Arc::default(),
+        };
         Self::from_backend(backend, block_cache_bytes, sizes, environment)
     }
 
@@ -135,6 +135,10 @@ impl Store {
     /// Returns the environment that the store was created with.
     pub fn get_environment(&self) -> &Environment {
         &self.0.environment
+    }
+
+    pub(crate) fn get_backend(&self) -> &Backend {
+        &self.0.backend
     }
 
     /// Returns whether [`Store::connect`] has seen the key `a./b` stored as `a/b`, as Azure stores it.

@@ -60,6 +60,10 @@ fn upgrade_head<S, I>(head: &mut Head<S, I>, format_version: u32) {
         // Even a settled namespace has work for an indexer: the conversion of its runs.
         head.maintenance_due_ms = Some(0);
     }
+    if format_version <= 6 {
+        // The proof has ignored noncurrent object versions. An indexer repeats it.
+        head.purge.proof = Default::default();
+    }
 }
 
 /// Records which idempotency records a head of `format_version` can lack.

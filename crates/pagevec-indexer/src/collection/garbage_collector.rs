@@ -79,6 +79,8 @@ struct PassState {
     job_versions: Vec<(u64, u64)>,
     /// Number of objects that the last pass deleted.
     deleted_count: usize,
+    /// The `proven_at_ms` of the last proof whose second listing has succeeded.
+    relisted_proof_ms: Option<u64>,
 }
 
 enum ListingKind {
@@ -99,6 +101,7 @@ pub struct GcSchedule {
     term: Arc<Term>,
     grace: Duration,
     erasure_delay_ms: u64,
+    relisting_delay_ms: u64,
     pass_interval: Duration,
     listing_interval: Duration,
     /// `None` while a pass runs.
@@ -134,6 +137,7 @@ impl GcSchedule {
             term,
             grace: config.gc_grace,
             erasure_delay_ms: config.get_erasure_delay_ms(),
+            relisting_delay_ms: config.purge_relisting_delay.as_millis() as u64,
             pass_interval,
             listing_interval,
             state: Some(PassState::default()),
@@ -183,6 +187,26 @@ impl GcSchedule {
 
     pub fn get_unlisted_since_ms(&self) -> Option<u64> {
         self.unlisted_since_ms
+    }
+
+    /// Returns the wall-clock time of the listing that must follow the proof in `head`, unless that listing has
+    /// succeeded in this term and no pass is running.
+    pub fn find_relisting_time(&self, head: &Head) -> Option<u64> {
+        let proof_ms = head.purge.proven_at_ms.filter(|_| head.purge.needs_relisting)?;
+        let is_relisted = self.state.as_ref().is_some_and(|state| state.relisted_proof_ms == Some(proof_ms));
+        (!is_relisted).then_some(proof_ms + self.relisting_delay_ms)
+    }
+
+    /// Makes the next pass list the objects if [`Self::find_relisting_time`] has passed, also at an unchanged version.
+    pub fn request_due_relisting(&mut self, head: &Head, now_ms: u64) {
+        if self.state.is_some() && self.is_relisting_due(head, now_ms) {
+            self.request_listing();
+            self.last_listing = None;
+        }
+    }
+
+    fn is_relisting_due(&self, head: &Head, now_ms: u64) -> bool {
+        self.find_relisting_time(head).is_some_and(|due_ms| due_ms <= now_ms)
     }
 
     pub fn get_failure_ms(&self) -> Option<u64> {
@@ -249,6 +273,8 @@ impl GcSchedule {
         let (now, grace, position) =
             (Instant::now(), self.grace, Position { version: head.version, ..self.position });
         self.get_start_time(head.version).filter(|&start_time| start_time <= now)?;
+        let now_ms = self.term.catalog.store.get_environment().get_unix_time_ms();
+        let relisted_proof_ms = head.purge.proven_at_ms.filter(|_| self.is_relisting_due(head, now_ms));
         let mut state = self.state.take()?;
         let mut retained = Retained::new(head, manifest, Some(self.term.id));
         retained.add_artifacts(pinned_ids);
@@ -272,8 +298,8 @@ impl GcSchedule {
             self.full_collection = Some(FullCollection::Listing);
         }
         let term = self.term.clone();
-        let now_ms = term.catalog.store.get_environment().get_unix_time_ms();
-        let proves_erasure = matches!(self.full_collection, Some(FullCollection::Listing))
+        let proves_erasure = relisted_proof_ms.is_some()
+            || matches!(self.full_collection, Some(FullCollection::Listing))
             || head.discarded_at_ms.is_some_and(|time_ms| time_ms + self.erasure_delay_ms <= now_ms);
         let listing_kind =
             should_list.then_some(if proves_erasure { ListingKind::Verified } else { ListingKind::Plain });
@@ -282,6 +308,9 @@ impl GcSchedule {
             if let Err(error) = &result {
                 tracing::warn!(%error, namespace = %term.namespace.name, "garbage collection failed and is tried again");
                 metrics::counter!("pagevec_maintenance_failures_total").increment(1);
+            }
+            if matches!(result, Ok(Some(_))) {
+                state.relisted_proof_ms = relisted_proof_ms.or(state.relisted_proof_ms);
             }
             GcPass { state, position, result }
         })

@@ -195,6 +195,7 @@ impl Scheduler {
         let empty_manifest = Manifest::default();
         let manifest = snapshot.as_ref().map_or(&empty_manifest, |snapshot| &snapshot.index.manifest);
         self.gc_schedule.observe_version(&head, manifest);
+        self.gc_schedule.request_due_relisting(&head, now_ms);
         let (oldest_number, next_number) =
             (self.running_jobs.keys().next().copied(), self.next_job_number.load(Ordering::SeqCst));
         if let Some(proof) = self.purge_verifier.advance_proof(
@@ -204,7 +205,10 @@ impl Scheduler {
             next_number,
             &mut self.gc_schedule,
         ) {
-            self.term.commit_control(Control::RecordErasure { job_id: self.term.id, proof }).await?;
+            // The probe follows the deletions, because versioning can be enabled at any time.
+            let is_bucket_versioned = self.term.catalog.store.probe_versioning().await?;
+            let control = Control::RecordErasure { job_id: self.term.id, proof, is_bucket_versioned };
+            self.term.commit_control(control).await?;
             return Ok(Some(now));
         }
         let is_idle = self.running_jobs.is_empty() && !is_flush_pending && backoff_end.is_none();
@@ -234,10 +238,18 @@ impl Scheduler {
             head.discarded_at_ms.filter(|time_ms| now_ms < time_ms + delay_ms || unlisted_since_ms.is_some());
         let listing_ms = find_listing_time(&self.services.config, discarded_at_ms, unlisted_since_ms);
         let erasure_times = self.policy.find_manifest_erasure_time(manifest).into_iter().chain(listing_ms);
+        let relisting_ms = self.gc_schedule.find_relisting_time(head);
         let due_ms = erasure_times
+            .chain(relisting_ms)
             .chain(head.jobs.iter().filter_map(|job| self.services.config.get_expiry_ms(job)))
             .min();
-        Control::Settle { expected_version: head.version, due_ms, discarded_at_ms, unlisted_since_ms }
+        Control::Settle {
+            expected_version: head.version,
+            due_ms,
+            discarded_at_ms,
+            unlisted_since_ms,
+            needs_relisting: relisting_ms.is_some(),
+        }
     }
 
     fn start_gc_pass(&mut self, head: &Head, manifest: &Manifest, is_flush_pending: bool) {

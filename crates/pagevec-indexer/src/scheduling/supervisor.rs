@@ -316,7 +316,7 @@ impl Supervisor {
         head: &Head,
         stored_ms: Option<u64>,
     ) -> Result<Option<u64>> {
-        // A settled head of format 3 has no valid proof of its purges.
+        // A settled head of an earlier format has no valid proof of its purges.
         if is_proof_due(head) {
             return Ok(Some(0));
         }

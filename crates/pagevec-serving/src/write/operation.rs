@@ -133,6 +133,7 @@ pub enum Control {
     RecordErasure {
         job_id: u64,
         proof: ErasureProof,
+        is_bucket_versioned: bool,
     },
     /// Sets [`Head::collection_failure_ms`] for the maintenance job `job_id`.
     RecordCollectionFailure {
@@ -148,6 +149,7 @@ pub enum Control {
         due_ms: Option<u64>,
         discarded_at_ms: Option<u64>,
         unlisted_since_ms: Option<u64>,
+        needs_relisting: bool,
     },
 }
 
@@ -277,18 +279,22 @@ impl Control {
                 head.jobs.push(Job { id: version, expires_at_ms: None, kind });
             }
             Self::Publish(change) => change.apply(head, now_ms)?,
-            Self::RecordErasure { job_id, proof } => {
+            Self::RecordErasure { job_id, proof, is_bucket_versioned } => {
                 head.find_job(*job_id).ok_or_else(|| create_missing_job_error(*job_id))?;
-                let erased_through_version =
-                    proof.erased_through_version.max(head.purge.proof.erased_through_version);
-                head.purge.proof = ErasureProof { erased_through_version, ..proof.clone() };
+                head.purge.record_proof(proof.clone(), *is_bucket_versioned, now_ms);
             }
             Self::RecordCollectionFailure { job_id, time_ms } => {
                 head.find_job(*job_id).ok_or_else(|| create_missing_job_error(*job_id))?;
                 head.collection_failure_ms = *time_ms;
             }
             Self::Advance => {}
-            Self::Settle { expected_version, due_ms, discarded_at_ms, unlisted_since_ms } => {
+            Self::Settle {
+                expected_version,
+                due_ms,
+                discarded_at_ms,
+                unlisted_since_ms,
+                needs_relisting,
+            } => {
                 if version != expected_version + 1 {
                     let message = format!("the namespace has changed since version {expected_version}");
                     return Err(Error::new(ErrorCode::VersionRetired, message));
@@ -296,6 +302,7 @@ impl Control {
                 head.jobs.retain(|job| !is_maintenance(job));
                 (head.maintenance_due_ms, head.discarded_at_ms) = (*due_ms, *discarded_at_ms);
                 (head.unlisted_since_ms, head.collection_failure_ms) = (*unlisted_since_ms, None);
+                head.purge.needs_relisting = *needs_relisting;
                 if !head.log.is_empty() {
                     head.log_only_until_ms = head.maintenance_due_ms.replace(0).or(Some(u64::MAX));
                 }

@@ -83,26 +83,20 @@ impl RetentionChange {
                 }
                 restore_version(name, head, pinned_head, now_ms)?;
             }
-            Self::Purge => head.purge.requested_version = head.version,
+            Self::Purge => head.purge.record_request(head.version),
         }
         Ok(())
     }
 
     /// Fails unless the change applies to `head`, which has no schema, but can hold the parts of a first import or a copy.
     fn check_missing_namespace(&self, name: &str, head: &Head) -> Result<()> {
-        let imports = head.jobs.iter().filter(|job| matches!(job.kind, JobKind::Import(_)));
-        let import_ids = Vec::from_iter(imports.map(|job| job.id));
+        let has_import = head.jobs.iter().any(|job| matches!(job.kind, JobKind::Import(_)));
         match self {
             // The snapshot of a deletion outlives its namespace.
             Self::ReleaseSnapshot { .. } | Self::RestoreSnapshot { .. } => Ok(()),
-            Self::DeleteNamespace { .. } if !import_ids.is_empty() => Ok(()),
-            Self::Purge if !import_ids.is_empty() => {
-                let message = format!(
-                    "namespace {name:?} has only the uploads of the uncommitted imports or copies {import_ids:?}; to \
-                     erase their rows, cancel them or delete the namespace"
-                );
-                Err(Error::new(ErrorCode::Conflict, message))
-            }
+            Self::DeleteNamespace { .. } if has_import => Ok(()),
+            // The head outlives its namespace and its cancelled imports. A name without one is probably misspelled.
+            Self::Purge if head.version > 1 => Ok(()),
             _ => Err(create_missing_namespace_error(name)),
         }
     }

@@ -31,11 +31,18 @@ fn list_traced_vectors(table: &Table) -> impl Iterator<Item = VectorBytes> {
 }
 
 impl NamespaceModel {
-    /// Returns whether `key` was created after `erased_version`, and has belonged to no version and no open import
+    /// Returns the version that recorded the current proof.
+    pub(super) fn find_proof_version(&self) -> u64 {
+        let mut heads = self.retention.list_heads(0);
+        let proof_head = heads.find(|head| head.purge.proven_at_ms == self.head.purge.proven_at_ms);
+        proof_head.expect("the current head has the proof").version
+    }
+
+    /// Returns whether `key` was created after `listed_version`, and has belonged to no version and no open import
     /// since. Such an upload can take effect after the listing of a purge.
-    fn is_late_upload(&self, key: &str, erased_version: u64) -> bool {
+    fn is_late_upload(&self, key: &str, listed_version: u64) -> bool {
         parse_part_key(key).zip(self.erasure.upload_versions.get(key)).is_some_and(|((_, id), &version)| {
-            version >= erased_version
+            version >= listed_version
                 && !self.retention.is_referenced_since(id, version)
                 && find_import(&self.head, get_epoch(id)).is_err()
         })
@@ -73,7 +80,14 @@ impl Model {
     }
 
     /// Panics if an object outside the other namespaces holds a vector that the proof of `namespace` covers.
-    pub(super) fn check_erased_bytes(&mut self, objects: &Objects, name: &str, namespace: &NamespaceModel) {
+    /// The last listing began after the publication of `listed_version`.
+    pub(super) fn check_erased_bytes(
+        &mut self,
+        objects: &Objects,
+        name: &str,
+        namespace: &NamespaceModel,
+        listed_version: u64,
+    ) {
         let erased_version = namespace.head.purge.proof.erased_through_version;
         let vectors = self.list_purged_vectors(namespace, erased_version);
         if vectors.is_empty() {
@@ -91,7 +105,7 @@ impl Model {
             });
             if has_purged_vector {
                 assert!(
-                    namespace.is_late_upload(key, erased_version),
+                    namespace.is_late_upload(key, listed_version),
                     "version {} of {name} is erased through {erased_version}, but {key}, created at version {:?}, \
                      has a purged vector",
                     namespace.head.version,

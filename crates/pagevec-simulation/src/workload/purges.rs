@@ -47,6 +47,28 @@ impl Simulation {
         purge.await.and(self.cancel_job(index, name, job_id).await)
     }
 
+    pub(super) async fn delete_and_purge_namespace(self: &Arc<Self>, name: &'static str) -> Result<()> {
+        self.call_with_retries(name, Mutation::DeleteNamespace).await?;
+        self.call_with_retries(name, Mutation::Purge).await.map(drop)
+    }
+
+    /// Checks that the last purge gets its proof and its second listing without a request, also if the namespace is
+    /// deleted. Requires that no fault is active and no job blocks a proof.
+    pub(super) async fn check_purge_completion(&self, name: &'static str) {
+        self.wait_until_settled(name).await;
+        let purge = self.get_head(name).purge;
+        assert_eq!(purge.proof.erased_through_version, purge.requested_version, "{name} is not purged");
+        // A committer with clock skew can have recorded a time that is days ahead.
+        if purge.needs_relisting && purge.proven_at_ms <= Some(self.random.get_unix_time_ms()) {
+            sleep(self.topology.indexer.purge_relisting_delay).await;
+            self.wait_until("the purge has its second listing", || {
+                !self.get_head(name).purge.needs_relisting
+            })
+            .await;
+            self.assert_no_garbage(name);
+        }
+    }
+
     /// Overwrites rows and purges without a pause. Requires that no fault is active and no job blocks a proof.
     pub(super) async fn check_purge_progress(&self, index: usize, name: &'static str) {
         let (deadline, mut versions) = (Instant::now() + PURGE_TIMEOUT, Vec::new());

@@ -18,6 +18,7 @@ mod orphans;
 mod panics;
 mod partitioning;
 mod patches;
+mod purge_proofs;
 mod purges;
 mod queries;
 mod relays;

@@ -12,7 +12,7 @@ use super::*;
 
 const MARKER_VECTOR: [f32; 4] = [0.375, -811.5, 92.25, 7013.125];
 
-fn contains_marker(simulation: &Simulation) -> bool {
+pub(super) fn contains_marker(simulation: &Simulation) -> bool {
     let message_pack = MARKER_VECTOR.map(|value| [&[0xca], &value.to_be_bytes()[..]].concat()).concat();
     simulation.contains_bytes(&MARKER_VECTOR.map(f32::to_le_bytes).concat())
         || simulation.contains_bytes(&message_pack)
@@ -22,12 +22,16 @@ fn get_erased_version(simulation: &Simulation) -> u64 {
     simulation.get_head(NAME).purge.proof.erased_through_version
 }
 
-async fn wait_for_erasure(simulation: &Simulation, version: u64) {
+pub(super) async fn wait_for_erasure(simulation: &Simulation, version: u64) {
     simulation.wait_until("the purge is complete", || get_erased_version(simulation) >= version).await;
 }
 
 /// Returns an upsert of `ids`. The rows `marker_ids` have [`MARKER_VECTOR`], and only they are in group 1.
-fn generate_marker_rows(simulation: &Simulation, ids: Range<u64>, marker_ids: Range<u64>) -> Write {
+pub(super) fn generate_marker_rows(
+    simulation: &Simulation,
+    ids: Range<u64>,
+    marker_ids: Range<u64>,
+) -> Write {
     let mut write = simulation.generate_upserts(SHAPE, ids);
     for (id, row) in &mut write.upserts {
         row.group = marker_ids.contains(id).into();
@@ -426,7 +430,7 @@ fn no_run_inherits_the_basis_of_a_cancelled_import() {
 }
 
 /// Pauses a committer during the upload of a row, purges that row through another, and lets the upload take effect.
-async fn upload_after_purge(simulation: &Simulation) -> usize {
+pub(super) async fn upload_after_purge(simulation: &Simulation) -> usize {
     let committer = find_committer(simulation).await;
     simulation.wait_until_settled(NAME).await;
     let upload = simulation

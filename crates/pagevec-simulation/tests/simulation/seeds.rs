@@ -67,6 +67,7 @@ fn random_seeds_keep_every_invariant_and_cover_every_feature() {
         "run with several record parts",
         "run with several segments",
         "search for purged vectors",
+        "second listing of a purge",
         "select through the key index",
         "separate search of a group",
         "several bulk deletes",

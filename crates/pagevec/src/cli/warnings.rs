@@ -32,6 +32,7 @@ pub fn list_warnings(status: &Status, nodes: &[NodeHealth]) -> Vec<String> {
     if lacks_role(Role::Indexer) {
         lines.push("WARNING: there is no indexer, so nothing is indexed or erased".to_owned());
     }
+    lines.extend(status.bucket_retention.iter().map(|cause| format!("WARNING: {cause}")));
     for member in &status.members {
         let problems = list_node_problems(member, nodes.iter().find(|node| node.id == member.id));
         lines.extend(problems.iter().map(|problem| format!("WARNING {}: {problem}", member.http_address)));
@@ -160,6 +161,9 @@ mod tests {
     fn each_degraded_state_has_one_warning() {
         assert_single_warning("no indexer", |status, _| status.members[0].role = Role::Query);
         assert_single_warning("no query node", |status, _| status.members[0].role = Role::Indexer);
+        assert_single_warning("WARNING: cause", |status, _| {
+            status.bucket_retention = Some("cause".to_owned())
+        });
         assert_single_warning("takes 70%", |status, _| status.capacity_used_ratio = 0.7);
         assert_single_warning("host:1: the node does not answer", |_, node| node.id = "2".to_owned());
         assert_single_warning("host:3: the node runs", |status, _| {

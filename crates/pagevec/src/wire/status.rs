@@ -18,6 +18,8 @@ pub struct Status {
     /// The HTTP addresses of the other running nodes that are excluded because of a network partition.
     #[serde(default)]
     pub excluded_addresses: Vec<String>,
+    /// Why no purge gets an erasure proof, if the bucket is known to retain deleted objects.
+    pub bucket_retention: Option<String>,
     /// One page of the namespaces.
     pub namespaces: Vec<NamespaceStatus>,
     /// The namespaces of that page that cannot be described.

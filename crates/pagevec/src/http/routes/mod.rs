@@ -44,7 +44,10 @@ pub fn create_router(state: ApiState) -> Router {
         )
         .route("/v1/namespaces/{namespace}/snapshots/{snapshot}", delete(retention::release_snapshot))
         .route("/v1/namespaces/{namespace}/snapshots/{snapshot}/restore", post(retention::restore_snapshot))
-        .route("/v1/namespaces/{namespace}/purge", post(retention::purge_namespace))
+        .route(
+            "/v1/namespaces/{namespace}/purge",
+            post(retention::purge_namespace).get(retention::get_purge_status),
+        )
         .route("/v1/status", get(operations::get_status))
         .route("/v1/nodes", get(operations::list_nodes))
         .route("/healthz", get(operations::check_health))

@@ -11,6 +11,7 @@ use pagevec_node::{NamespaceDescription, NamespacePage, Node, Scope};
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
+use super::retention::describe_purge;
 use crate::http::auth::Principal;
 use crate::http::{ApiError, ApiState, Authenticated, ReadAccess};
 use crate::wire::{FailedNamespace, check_row_count};
@@ -119,12 +120,7 @@ pub async fn get_metadata(
         "open_import_ids": description.open_import_ids,
         "open_export_ids": description.open_export_ids,
         "erased_through_version": description.purge.erased_through_version,
-        "purge": {
-            "requested_version": description.purge.requested_version,
-            "blocking_snapshots": description.purge.blocking_snapshot_names,
-            "blocking_export_ids": description.purge.blocking_export_ids,
-            "blocking_import_ids": description.purge.blocking_import_ids,
-        },
+        "purge": describe_purge(description.purge),
     })))
 }
 

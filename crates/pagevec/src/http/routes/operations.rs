@@ -95,6 +95,7 @@ pub async fn get_status(
             .iter()
             .map(|peer| peer.http_address.to_string())
             .collect(),
+        bucket_retention: node.get_retention_service().find_bucket_retention().await?.map(str::to_owned),
         namespaces,
         failed_namespaces,
         next_cursor: page.next_cursor,

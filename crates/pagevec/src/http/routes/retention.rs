@@ -4,7 +4,7 @@ use axum::Json;
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, Request, State};
 use axum::response::Response;
-use pagevec_node::SnapshotDescription;
+use pagevec_node::{PurgeStatus, SnapshotDescription};
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
 
@@ -140,9 +140,32 @@ pub async fn purge_namespace(
     request: Request,
 ) -> Result<Response, ApiError> {
     let (EmptyBody {}, identity) = attempt.parse_request(&state, request).await?;
-    let version = state.node.get_retention_service().purge_namespace(scope.get_namespace(), identity).await?;
-    let message =
-        format!("the purge is complete when erased_through_version in the metadata reaches {version}");
+    let namespace = scope.get_namespace();
+    let version = state.node.get_retention_service().purge_namespace(namespace, identity).await?;
+    let message = format!(
+        "the purge is complete when erased_through_version in GET /v1/namespaces/{namespace}/purge reaches {version}"
+    );
     Ok(AuditDetails::from_version(version)
         .attach_to(Json(json!({"status": "OK", "message": message, "index_version": version}))))
+}
+
+pub(super) fn describe_purge(status: PurgeStatus) -> JsonValue {
+    json!({
+        "requested_version": status.requested_version,
+        "erased_through_version": status.erased_through_version,
+        "finish_time": status.finish_time_ms.map(format_time),
+        "blocking_snapshots": status.blocking_snapshot_names,
+        "blocking_export_ids": status.blocking_export_ids,
+        "blocking_import_ids": status.blocking_import_ids,
+        "bucket_retention": status.bucket_retention,
+    })
+}
+
+pub async fn get_purge_status(
+    State(state): State<ApiState>,
+    ReadAccess(scope): ReadAccess,
+) -> Result<Json<JsonValue>, ApiError> {
+    Ok(Json(describe_purge(
+        state.node.get_retention_service().get_purge_status(scope.get_namespace()).await?,
+    )))
 }

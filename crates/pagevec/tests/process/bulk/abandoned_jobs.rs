@@ -30,9 +30,17 @@ async fn deleting_a_namespace_that_has_only_an_upload_erases_its_parts() {
         let rows = json!({"upsert_rows": [{"id": 1, "vector": [1]}]});
         send_request(&node.api, Method::PUT, &format!("/imports/{id}/parts/0"), rows).await.expect_success();
         assert!(has_parts().await);
-        let purge = send_request(&node.api, Method::POST, "/purge", json!({})).await;
+        send_request(&node.api, Method::POST, "/purge", json!({})).await.expect_success();
+        let get_purge_status = async || node.api.get_path("/v1/namespaces/docs/purge").await.expect_success();
+        wait_until("the purge names the import", async || {
+            get_purge_status().await["blocking_import_ids"] == json!([id])
+        })
+        .await;
+        assert!(has_parts().await && get_purge_status().await["finish_time"].is_null());
         send_deletion(&node.api, "/v2/namespaces/docs").await.expect_success();
-        purge.expect_error(409, "conflict", &format!("[{id}]"));
+        wait_until("the purge is complete", async || get_purge_status().await["finish_time"].is_string())
+            .await;
+        assert!(!has_parts().await);
     }
     wait_until("the parts are erased", async || !has_parts().await).await;
     assert_eq!(node.api.get_path("/v1/namespaces/docs/snapshots").await.status, 404);
