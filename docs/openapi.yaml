@@ -571,10 +571,19 @@ paths:
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/purge:
     parameters: [$ref: "#/components/parameters/Namespace"]
+    get:
+      operationId: getPurgeStatus
+      summary: Return the progress of the last purge, also after the deletion of the namespace
+      x-access: read-only
+      responses:
+        "200":
+          description: The erasure proof, and what blocks it
+          content: {application/json: {schema: {$ref: "#/components/schemas/PurgeStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: purgeNamespace
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
-      summary: Start to erase all deleted and overwritten rows
+      summary: Start to erase all deleted and overwritten rows, also those of a deleted namespace
       x-access: admin
       responses:
         "200":
@@ -976,13 +985,17 @@ components:
         open_import_ids: {type: array, items: {type: integer}}
         open_export_ids: {type: array, items: {type: integer}}
         erased_through_version: {type: integer, description: No object holds a row that was deleted or overwritten up to this version}
-        purge:
-          type: object
-          properties:
-            requested_version: {type: integer}
-            blocking_snapshots: {type: array, items: {type: string}}
-            blocking_export_ids: {type: array, items: {type: integer}}
-            blocking_import_ids: {type: array, items: {type: integer}}
+        purge: {$ref: "#/components/schemas/PurgeStatus"}
+    PurgeStatus:
+      type: object
+      properties:
+        requested_version: {type: integer, description: "The version of the last purge, or 0"}
+        erased_through_version: {type: integer, description: No object holds a row that was deleted or overwritten up to this version}
+        finish_time: {type: [string, "null"], format: date-time, description: When erased_through_version reached requested_version}
+        blocking_snapshots: {type: array, items: {type: string}}
+        blocking_export_ids: {type: array, items: {type: integer}}
+        blocking_import_ids: {type: array, items: {type: integer}}
+        bucket_retention: {type: [string, "null"], description: "Why the purge has no proof, if the bucket retains deleted objects"}
     Snapshot:
       type: object
       properties:
@@ -1043,6 +1056,7 @@ components:
       properties:
         version: {type: string, description: Release of the answering node}
         capacity_used_ratio: {type: number, description: Fraction of the usable memory of the query nodes that one replica of the namespaces active on the answering node needs with the narrowest codes}
+        bucket_retention: {type: [string, "null"], description: "Why no purge gets a proof, if the bucket is known to retain deleted objects"}
         excluded_addresses: {type: array, items: {type: string}, description: HTTP addresses of other running nodes that a network partition excludes}
         index_memory_bytes: {type: integer, description: Index data in the memory of the answering node}
         members:

@@ -131,4 +131,4 @@ groups:
         for: 1d
         labels: {severity: warning}
         annotations:
-          summary: A purge of {{ $labels.pagevec_namespace }} is unfinished. Its metadata lists the snapshots and exports that block it.
+          summary: A purge of {{ $labels.pagevec_namespace }} is unfinished. GET /v1/namespaces/N/purge shows what blocks it.

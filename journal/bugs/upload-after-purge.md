@@ -29,7 +29,7 @@ that PUT, or if its bytes are useless.
 - Waiting for all senders would let one dead node block every purge.
 - A purge could abort multipart uploads, if each sender read the head between creating its upload and sending a part. That adds three sequential requests to every write,
   and a part that is in transit can still be stored after the abort.
-- Another listing soon after the proof would shorten the time, but the proof would be just as false until then.
+- Another listing soon after the proof would shorten the time, but the proof would be just as false until then. It [was added later](../erasure-proofs.md).
 - Encrypting each artifact with a key that only the conditional swap stores would work. It changes the format of every object, and adds a
   decryption to every range read. It was not built.
 

@@ -1,4 +1,4 @@
-"""Purges that meet an open import or further purges. Every object is scanned whenever the proof advances."""
+"""Purges that meet an import, further purges or a namespace deletion. Each new proof leads to a bucket scan."""
 
 import random
 import threading
@@ -42,9 +42,11 @@ class PurgeCheck:
         return self.post_request("v1/purge", {})["index_version"]
 
     def check_proof(self) -> Json:
-        """Reads and returns the metadata. If `erased_through_version` has advanced, this scans the bucket."""
-        metadata = self.client.call_until_success("metadata", "GET", "v1/metadata").response
-        if (version := metadata["erased_through_version"]) > self.erased_version:
+        """Returns the status of the purge. If `erased_through_version` has advanced, this scans the bucket."""
+        status = self.client.call_until_success("job", "GET", "v1/purge").response
+        if status["finish_time"] and status["erased_through_version"] < status["requested_version"]:
+            self.report.add_violation("purge", f"an incomplete purge has a finish_time: {status}")
+        if (version := status["erased_through_version"]) > self.erased_version:
             self.erased_version = version
             vectors = {
                 vector for vector, deleted in self.delete_versions.copy().items() if deleted <= version
@@ -54,7 +56,7 @@ class PurgeCheck:
                     "purge", f"{key} holds a row that was deleted up to version {version}"
                 )
             self.report.counts["checked: purge"] += 1
-        return metadata
+        return status
 
     def check_open_import(self) -> None:
         import_id = self.post_request("v1/imports", {})["import_id"]
@@ -65,7 +67,7 @@ class PurgeCheck:
         version = self.purge_last_row()
         wait_until(
             "a purge that ends or names the open import",
-            lambda: self.check_proof()["purge"].get("blocking_import_ids") or self.erased_version >= version,
+            lambda: self.check_proof()["blocking_import_ids"] or self.erased_version >= version,
         )
         self.client.call_until_success("release", "DELETE", route)
         wait_until(
@@ -98,7 +100,28 @@ class PurgeCheck:
             polling.result()
         self.report.figures["purges before the awaited proof"] = len(versions)
 
+    def delete_and_purge_namespace(self) -> None:
+        """Sends the deletion without a key, so that the second one leaves a snapshot."""
+        self.client.call_until_success("job", "DELETE", "v2")
+        version = self.post_request("v1/purge", {})["index_version"]
+        self.delete_versions |= {row["vector"]: version for row in self.rows}
+
+    def check_deleted_namespace(self) -> None:
+        self.delete_and_purge_namespace()
+        wait_until("the purge of the deleted namespace", lambda: self.check_proof()["finish_time"])
+        self.post_request("v2", {"upsert_rows": self.rows})
+        self.delete_and_purge_namespace()
+        wait_until(
+            "a purge that ends or names the snapshot of the deletion",
+            lambda: (status := self.check_proof())["finish_time"] or status["blocking_snapshots"],
+        )
+        for name in self.check_proof()["blocking_snapshots"]:
+            self.client.call_until_success("release", "DELETE", f"v1/snapshots/{name}", key=uuid.uuid4().hex)
+        wait_until("the purge after the release", lambda: self.check_proof()["finish_time"])
+        self.report.counts["checked: purge of a deleted namespace"] += 2
+
     def check_purges(self) -> None:
         self.post_request("v2", {"upsert_rows": self.rows})
         self.check_open_import()
         self.check_repeated_purges()
+        self.check_deleted_namespace()
