@@ -10,7 +10,15 @@ use super::purges::{contains_marker, generate_marker_rows, upload_after_purge, w
 use super::*;
 
 const MINUTE: Duration = Duration::from_secs(60);
-const HOUR: Duration = Duration::from_secs(3600);
+/// The default of an hour exceeds the timeout of a scenario.
+const RELISTING_DELAY: Duration = Duration::from_secs(900);
+
+fn create_relisting_topology() -> Topology {
+    let mut topology = Topology::default();
+    assert_eq!(topology.indexer.purge_relisting_delay, 60 * MINUTE);
+    topology.indexer.purge_relisting_delay = RELISTING_DELAY;
+    topology
+}
 
 async fn get_purge_status(simulation: &Simulation) -> Result<PurgeStatus> {
     simulation.call_node(2, async |node| node.get_retention_service().get_purge_status(NAME).await).await
@@ -135,9 +143,9 @@ async fn assert_no_store_request(simulation: &Simulation, duration: Duration) {
 }
 
 #[test]
-fn late_upload_is_deleted_an_hour_after_the_purge_without_other_requests() {
+fn late_upload_is_deleted_by_the_second_listing_without_other_requests() {
     for (has_restart, is_deleted) in [(false, false), (true, false), (true, true)] {
-        run_scenario(Topology::default(), async move |simulation| {
+        run_scenario(create_relisting_topology(), async move |simulation| {
             upsert_rows(&simulation, 0, 0..5).await;
             simulation.wait_until_settled(NAME).await;
             let upload = simulation.intercept(|_, access, key| access == Access::Put && is_data_key(key));
@@ -152,30 +160,30 @@ fn late_upload_is_deleted_an_hour_after_the_purge_without_other_requests() {
                 false => delete_rows(&simulation, 7..8).await,
             };
             run_purge(&simulation).await;
-            let relisting_time = Instant::now() + HOUR;
+            let relisting_time = Instant::now() + RELISTING_DELAY;
             assert!(!contains_marker(&simulation));
             if has_restart {
                 restart_all_nodes(&simulation).await;
             }
-            assert_no_store_request(&simulation, 50 * MINUTE).await;
+            assert_no_store_request(&simulation, 7 * MINUTE).await;
             upload.resume();
             sleep_until(relisting_time - MINUTE).await;
             assert!(contains_marker(&simulation));
             sleep_until(relisting_time + MINUTE).await;
             assert!(!contains_marker(&simulation), "the late upload has outlasted the second listing");
-            assert_no_store_request(&simulation, HOUR).await;
+            assert_no_store_request(&simulation, RELISTING_DELAY).await;
         });
     }
 }
 
 #[test]
 fn second_listing_is_repeated_if_its_leader_dies_before_the_deletion() {
-    run_scenario(Topology::default(), async |simulation| {
+    run_scenario(create_relisting_topology(), async |simulation| {
         simulation.restart_node(upload_after_purge(&simulation).await);
         let is_deletion = |_, access, key: &str| access == Access::Delete && is_data_key(key);
         let failing_requests = Some((is_deletion as _, Duration::from_millis(30)));
         simulation.set_store_faults(StoreFaults { failing_requests, ..StoreFaults::default() });
-        sleep(HOUR + 3 * MINUTE).await;
+        sleep(RELISTING_DELAY + 3 * MINUTE).await;
         assert!(contains_marker(&simulation) && simulation.get_head(NAME).find_maintenance_job().is_some());
         INDEXERS.for_each(|index| simulation.kill_node(index));
         simulation.set_store_faults(StoreFaults::default());
