@@ -13,7 +13,7 @@ use crate::rows::{Key, RowMask, iterate_set_bits, retain_set_bits};
 use crate::summary::KEY_BLOCK_ROW_COUNT;
 use crate::{
     AttributeOutput, AttributeReply, AttributeSelect, Extent, Filter, FormatError, ID_FIELD, IdColumn,
-    IdList, IdUnion, RequiredKeys, ResolvedFilter, RowId, SegmentData,
+    IdList, IdUnion, PageLister, PageStage, RequiredKeys, ResolvedFilter, RowId, SegmentData,
 };
 
 /// With more probes per key block, it is faster to test every row against the filter.
@@ -45,15 +45,10 @@ pub struct SelectQuery {
     pub mode: SelectMode,
 }
 
-impl SelectQuery {
-    /// How often [`Self::list_id_pages`] can return pages for one segment.
-    pub const PAGE_ROUND_COUNT: usize = 2;
-
-    /// Returns the pages that must be added to the `columns` of `data`, which has those of the filter, for the ids
-    /// and the values in the reply. Values take up to two calls.
-    pub fn list_id_pages(&self, data: &SegmentData) -> Result<Vec<Extent>, FormatError> {
-        if !self.may_need_id_pages(data) {
-            return Ok(Vec::new());
+impl PageLister for SelectQuery {
+    fn list_pages(&self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>, FormatError> {
+        if !self.has_costly_page_list(stage, data) {
+            return self.filter.as_ref().list_pages(stage, data);
         }
         let mut rows = RowMask::default();
         compute_live_matches(data, self.filter.as_ref(), &[], &mut rows.words)?;
@@ -63,16 +58,21 @@ impl SelectQuery {
         }
     }
 
-    /// Returns false if [`Self::list_id_pages`] is empty for any deletes.
-    pub fn may_need_id_pages(&self, data: &SegmentData) -> bool {
+    /// True for the stages whose pages depend on the live matches of `data`.
+    fn has_costly_page_list(&self, stage: PageStage, data: &SegmentData) -> bool {
         if let SelectMode::Attributes(select) = &self.mode {
-            return select.may_need_pages(data);
+            return select.may_need_pages(stage, data);
         }
         // The pages that verify a set of ids have all of its matches.
         let is_id_set = matches!(self.filter, Some(Filter::IdIn(_)));
-        self.get_id_limit().limit > 0 && !is_id_set && data.segment.get_resident_ids().is_none()
+        stage == PageStage::Keys
+            && self.get_id_limit().limit > 0
+            && !is_id_set
+            && data.segment.get_resident_ids().is_none()
     }
+}
 
+impl SelectQuery {
     /// Returns the positions in each run or log object, if the query names its rows by them.
     pub fn get_positions(&self) -> Option<&BTreeMap<u128, RoaringBitmap>> {
         let SelectMode::Attributes(select) = &self.mode else { return None };

@@ -53,7 +53,7 @@ fn build_index(key_pages: KeyPageOptions) -> (MemoryIndex, RunInfo) {
 fn build_paged_index(id_hash_bit_count: u8) -> MemoryIndex {
     let (index, _) =
         build_index(KeyPageOptions { page_bytes: 2000, id_hash_bit_count, ..Default::default() });
-    assert!(index.load_segment(0, 0, None).unwrap().segment.get_resident_ids().is_none());
+    assert!(index.load_segment(0, 0, &None).unwrap().segment.get_resident_ids().is_none());
     index
 }
 
@@ -235,7 +235,7 @@ fn a_long_id_takes_under_six_resident_bytes() {
 
 #[test]
 fn a_missing_page_is_an_error() {
-    let data = build_paged_index(0).load_segment(0, 0, None).unwrap();
+    let data = build_paged_index(0).load_segment(0, 0, &None).unwrap();
     for (filter, mode) in
         [(Some(!Filter::id_in(vec![create_id(1)])), SelectMode::Count), (None, SelectMode::Positions)]
     {

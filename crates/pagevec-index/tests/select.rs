@@ -40,7 +40,7 @@ fn check_select(create_id: impl Fn(u64) -> RowId) {
         let mut segments = Vec::new();
         for (run, run_index) in index.get_view().get_runs().iter().zip(0..) {
             let load_segment =
-                |segment_index| index.load_segment(run_index, segment_index, Some(&filter)).unwrap();
+                |segment_index| index.load_segment(run_index, segment_index, &Some(&filter)).unwrap();
             segments.extend((0..run.get_segments().len() as u32).map(load_segment));
         }
         assert!(segments.len() > 2);

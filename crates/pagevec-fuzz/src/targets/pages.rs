@@ -129,17 +129,9 @@ impl Backend<'_> {
         Ok(top.into())
     }
 
-    fn load_pages(&self, data: &mut SegmentData, extents: Vec<Extent>) -> Result<(), FormatError> {
-        for extent in extents {
-            data.columns.push(ColumnPage::decode(&extent, self.artifact.read_range(&extent))?.into());
-        }
-        Ok(())
-    }
-
-    fn load_segment(&self, index: usize, filter: Option<&Filter>) -> Result<SegmentData, FormatError> {
+    fn load_segment(&self, index: usize, operation: &impl PageLister) -> Result<SegmentData, FormatError> {
         let mut data = SegmentData::new(self.segments[index].clone());
-        let columns = filter.map(|filter| data.segment.list_large_columns(filter));
-        self.load_pages(&mut data, columns.unwrap_or_default()).map(|()| data)
+        data.load_pages(operation, |extent| Ok(self.artifact.read_range(extent))).map(|()| data)
     }
 
     fn select_rows(&self) -> Result<(), FormatError> {
@@ -149,10 +141,7 @@ impl Backend<'_> {
         for (filter, mode) in [None].into_iter().chain(filters).zip(modes.into_iter().cycle()) {
             let query = SelectQuery { filter, mode };
             for index in 0..self.segments.len() {
-                let mut data = self.load_segment(index, query.filter.as_ref())?;
-                let id_pages = query.list_id_pages(&data)?;
-                self.load_pages(&mut data, id_pages)?;
-                execute_select(&query, &[data])?;
+                execute_select(&query, &[self.load_segment(index, &query)?])?;
             }
         }
         Ok(())
@@ -169,9 +158,7 @@ impl SearchBackend for Backend<'_> {
     ) -> Result<Vec<ScanReply>, FormatError> {
         let mut inputs = Vec::new();
         for task in &tasks {
-            let mut data = self.load_segment(task.segment_index as usize, query.get_filter())?;
-            let id_pages = query.list_id_pages(&data);
-            self.load_pages(&mut data, id_pages)?;
+            let data = self.load_segment(task.segment_index as usize, &*query)?;
             inputs.push((task.clone(), data));
         }
         let reply = execute_scan(&query, &inputs)?;

@@ -18,7 +18,7 @@ use self::first_rows::find_first_rows;
 use self::group_counts::count_groups;
 use crate::format::{ColumnReader, IdLimit};
 use crate::rows::RowMask;
-use crate::{Extent, FormatError, Patch, RowId, SegmentData, ValueKey};
+use crate::{Extent, FormatError, PageStage, Patch, RowId, SegmentData, ValueKey};
 
 /// What a select computes from the `attributes` of the matching rows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,9 +150,14 @@ impl AttributeSelect {
         self.returns_ids() && data.segment.get_resident_ids().is_none()
     }
 
-    /// Returns false if [`Self::list_missing_pages`] is empty for any rows.
-    pub(crate) fn may_need_pages(&self, data: &SegmentData) -> bool {
-        self.needs_id_pages(data) || self.attributes.iter().any(|name| data.has_large_column(name))
+    /// Returns false if [`Self::list_missing_pages`] is empty in `stage` for any rows.
+    pub(crate) fn may_need_pages(&self, stage: PageStage, data: &SegmentData) -> bool {
+        let mut names = self.attributes.iter();
+        match stage {
+            PageStage::Filter | PageStage::Mask => false,
+            PageStage::Columns => names.any(|name| data.find_missing_column(name).is_some()),
+            PageStage::Keys => self.needs_id_pages(data) || names.any(|name| data.has_paged_dictionary(name)),
+        }
     }
 
     /// Returns the columns that `data` lacks, or once it has them, the pages of the returned ids and values.
@@ -170,9 +175,6 @@ impl AttributeSelect {
             return Ok(pages);
         }
         let columns = self.open_columns(data)?;
-        if !self.needs_id_pages(data) && !columns.iter().any(ColumnReader::has_paged_dictionary) {
-            return Ok(pages);
-        }
         match self.select_in_segment(data, &columns, matches) {
             Selection::Rows(rows) => {
                 for column in &columns {

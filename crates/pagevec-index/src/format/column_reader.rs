@@ -2,9 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use super::key_pages::PageDirectory;
 use super::segment_data::KeyPages;
-use super::{Extent, FormatError, SegmentData};
+use super::{Extent, FormatError, PageList, SectionKind, SegmentData};
 use crate::rows::PackedIntegers;
 use crate::{AttributeColumn, ValueKey};
 
@@ -13,32 +12,32 @@ pub(crate) struct ColumnReader<'a> {
     /// `None` if no row of the segment has the attribute.
     pub column: Option<&'a AttributeColumn>,
     scalar_codes: Option<&'a PackedIntegers>,
-    paged_dictionary: Option<(&'a PageDirectory, KeyPages<'a>)>,
+    paged_dictionary: Option<(&'a PageList, KeyPages<'a>)>,
     segment_page: &'a Extent,
 }
 
 impl SegmentData {
-    /// Returns whether the codes or the values of the attribute `name` are stored outside the segment.
-    pub(crate) fn has_large_column(&self, name: &str) -> bool {
-        self.segment.large_columns.iter().any(|(other, _)| other == name)
+    /// Returns whether the values of the attribute `name` are stored apart from its column.
+    pub(crate) fn has_paged_dictionary(&self, name: &str) -> bool {
+        self.segment.sections.find_pages(SectionKind::Dictionary, name).is_some()
     }
 
     /// Returns the page that [`Self::open_column`] needs, unless it is loaded.
     pub(crate) fn find_missing_column(&self, name: &str) -> Option<Extent> {
-        let (_, extent) = self.segment.large_columns.iter().find(|(other, _)| other == name)?;
-        self.find_column(name).is_none().then_some(*extent)
+        let pages = self.segment.sections.find_pages(SectionKind::Column, name)?;
+        self.find_column(name).is_none().then(|| pages.get_extent(0))
     }
 
     pub(crate) fn open_column(&self, name: &str) -> Result<ColumnReader<'_>, FormatError> {
         if let Some(extent) = self.find_missing_column(name) {
             return Err(FormatError::new(&extent, format!("column {name:?} is not loaded")));
         }
-        let directory = self.segment.paged_dictionaries.iter().find(|directory| directory.field == name);
+        let dictionary = self.segment.sections.find_pages(SectionKind::Dictionary, name);
         let column = self.find_column(name);
         Ok(ColumnReader {
             column,
             scalar_codes: column.and_then(AttributeColumn::get_scalar_codes),
-            paged_dictionary: directory.map(|directory| (directory, self.find_loaded_pages(directory))),
+            paged_dictionary: dictionary.map(|dictionary| (dictionary, self.find_loaded_pages(name))),
             segment_page: &self.segment.page,
         })
     }
@@ -61,18 +60,14 @@ impl ColumnReader<'_> {
         self.column.into_iter().flat_map(move |column| column.list_codes(row)).chain(missing_code)
     }
 
-    pub fn has_paged_dictionary(&self) -> bool {
-        self.paged_dictionary.is_some()
-    }
-
     /// Returns the pages that [`Self::decode_key`] needs for `codes` and that are not loaded.
     pub fn list_missing_pages(&self, codes: impl Iterator<Item = u64>) -> Vec<Extent> {
-        let (Some(column), Some((directory, pages))) = (self.column, &self.paged_dictionary) else {
+        let (Some(column), Some((dictionary, pages))) = (self.column, &self.paged_dictionary) else {
             return Vec::new();
         };
         let ranks = codes.filter_map(|code| code.checked_sub(1));
-        let page_indexes = ranks.map(|rank| directory.find_rank_page(rank, column.get_max_code()));
-        directory.plan_reads(&BTreeSet::from_iter(page_indexes.filter(|index| !pages.contains_key(index))))
+        let page_indexes = ranks.map(|rank| dictionary.find_rank_page(rank, column.get_max_code()));
+        dictionary.plan_reads(&BTreeSet::from_iter(page_indexes.filter(|index| !pages.contains_key(index))))
     }
 
     pub fn decode_key(&self, code: u64) -> Result<ValueKey, FormatError> {
@@ -80,7 +75,7 @@ impl ColumnReader<'_> {
             return Ok(ValueKey::Missing);
         };
         let key = match &self.paged_dictionary {
-            Some((directory, pages)) => (pages.get(&directory.find_rank_page(rank, column.get_max_code())))
+            Some((dictionary, pages)) => (pages.get(&dictionary.find_rank_page(rank, column.get_max_code())))
                 .and_then(|page| page.find_key(rank)),
             None => column.find_key(rank),
         };

@@ -4,8 +4,10 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// The version of the frames that this build writes. It also reads version 1.
-pub const FORMAT_VERSION: u8 = 2;
+use super::upgrade::deserialize_page;
+
+/// The version of the frames that this build writes. It also reads all earlier ones.
+pub const FORMAT_VERSION: u8 = 3;
 /// The frame's length and its checksum, both `u32`, precede the checksummed bytes.
 const PREFIX_BYTES: usize = 8;
 /// The prefix, the format version and the kind.
@@ -84,8 +86,7 @@ pub(super) fn begin_frame(kind: FrameKind, output: &mut Vec<u8>) {
     output.extend([FORMAT_VERSION, kind as u8]);
 }
 
-/// Returns an unsealed frame that holds `page` as MessagePack with field names, so that an older reader skips a new
-/// field. That field must be the last and have `#[serde(default)]`, because format 2 stores structs as arrays.
+/// Returns an unsealed frame that holds `page` as MessagePack with field names. A new field needs `#[serde(default)]`.
 pub(super) fn encode_page(kind: FrameKind, page: &impl Serialize, capacity: usize) -> Vec<u8> {
     let mut frame = Vec::with_capacity(capacity);
     begin_frame(kind, &mut frame);
@@ -93,10 +94,10 @@ pub(super) fn encode_page(kind: FrameKind, page: &impl Serialize, capacity: usiz
     frame
 }
 
-/// Returns a hash of the values in `page`. It omits the field names, so it equals the hash that format 2 stored.
+/// Returns a hash of the values in `page`. Runs store it, so it must not change with [`FORMAT_VERSION`].
 pub(super) fn hash_page(kind: FrameKind, page: &impl Serialize) -> u64 {
-    let mut frame = Vec::new();
-    begin_frame(kind, &mut frame);
+    const HASH_VERSION: u8 = 2;
+    let mut frame = [&[0; PREFIX_BYTES][..], &[HASH_VERSION, kind as u8]].concat();
     rmp_serde::encode::write(&mut frame, page).expect("stored types serialize without error");
     xxh3_64(&frame)
 }
@@ -161,12 +162,50 @@ pub(super) fn read_frame<'a>(
 /// Returns the length of the complete frames at the start of `bytes`. It does not verify them.
 pub fn measure_complete_frames(bytes: &[u8]) -> usize {
     let mut rest = bytes;
-    while let Some(length) = rest.first_chunk().map(|length| u32::from_le_bytes(*length) as usize)
-        && (HEADER_BYTES..=rest.len()).contains(&length)
-    {
+    while let Some(length) = get_frame_length(rest) {
         rest = &rest[length..];
     }
     bytes.len() - rest.len()
+}
+
+/// Returns the length of the frame that starts `bytes`, if it is complete.
+pub(super) fn get_frame_length(bytes: &[u8]) -> Option<usize> {
+    let length = u32::from_le_bytes(*bytes.first_chunk()?) as usize;
+    (HEADER_BYTES..=bytes.len()).contains(&length).then_some(length)
+}
+
+/// Verifies the consecutive frames of `bytes`, which were read from `extent`.
+pub(super) struct FrameReader<'a> {
+    extent: &'a Extent,
+    bytes: &'a [u8],
+    offset: usize,
+}
+
+impl<'a> FrameReader<'a> {
+    pub fn new(extent: &'a Extent, bytes: &'a [u8]) -> Self {
+        Self { extent, bytes, offset: 0 }
+    }
+
+    /// Fails unless the next frame is of `kind`.
+    pub fn read_next(&mut self, kind: FrameKind) -> Result<Frame<'a>, FormatError> {
+        let frame = read_frame(self.extent, self.bytes, self.offset)?;
+        if frame.kind != kind as u8 {
+            let message = format!("expected a {kind:?} frame at +{}, found kind {}", self.offset, frame.kind);
+            return Err(FormatError::new(self.extent, message));
+        }
+        self.offset += frame.extent.length as usize;
+        Ok(frame)
+    }
+
+    /// Like [`Self::read_next`], but also fails if other bytes follow the frame.
+    pub fn read_last(mut self, kind: FrameKind) -> Result<Frame<'a>, FormatError> {
+        let frame = self.read_next(kind)?;
+        if self.offset < self.bytes.len() {
+            let message = format!("expected one {kind:?} frame, but it ends at +{}", self.offset);
+            return Err(FormatError::new(self.extent, message));
+        }
+        Ok(frame)
+    }
 }
 
 /// Verifies and deserializes the single frame of `kind` that fills `extent`.
@@ -175,24 +214,7 @@ pub(super) fn decode_page<T: DeserializeOwned>(
     extent: &Extent,
     bytes: &[u8],
 ) -> Result<T, FormatError> {
-    decode_versioned_page::<T, T>(kind, extent, bytes)
-}
-
-/// Like [`decode_page`], for a page that frame version 1 stores as a `V1`.
-pub(super) fn decode_versioned_page<T: DeserializeOwned, V1: DeserializeOwned + Into<T>>(
-    kind: FrameKind,
-    extent: &Extent,
-    bytes: &[u8],
-) -> Result<T, FormatError> {
-    let mut offset = 0;
-    let page = decode_next_versioned_page::<T, V1>(kind, extent, bytes, &mut offset)?;
-    if offset < bytes.len() {
-        return Err(FormatError::new(
-            extent,
-            format!("expected one {kind:?} frame, but it ends at +{offset}"),
-        ));
-    }
-    Ok(page)
+    deserialize_page(&FrameReader::new(extent, bytes).read_last(kind)?)
 }
 
 /// Verifies and deserializes the one or more frames of `kind` that fill `extent`.
@@ -201,39 +223,10 @@ pub(crate) fn decode_pages<T: DeserializeOwned>(
     extent: &Extent,
     bytes: &[u8],
 ) -> Result<Vec<T>, FormatError> {
-    let (mut pages, mut offset) = (Vec::new(), 0);
-    while pages.is_empty() || offset < bytes.len() {
-        pages.push(decode_next_page(kind, extent, bytes, &mut offset)?);
+    let mut frames = FrameReader::new(extent, bytes);
+    let mut pages = Vec::new();
+    while pages.is_empty() || frames.offset < bytes.len() {
+        pages.push(deserialize_page(&frames.read_next(kind)?)?);
     }
     Ok(pages)
-}
-
-/// Verifies and deserializes the frame of `kind` at `offset` in `bytes`, and advances `offset` past it.
-pub(super) fn decode_next_page<T: DeserializeOwned>(
-    kind: FrameKind,
-    extent: &Extent,
-    bytes: &[u8],
-    offset: &mut usize,
-) -> Result<T, FormatError> {
-    decode_next_versioned_page::<T, T>(kind, extent, bytes, offset)
-}
-
-/// Like [`decode_next_page`], for a page that frame version 1 stores as a `V1`.
-pub(super) fn decode_next_versioned_page<T: DeserializeOwned, V1: DeserializeOwned + Into<T>>(
-    kind: FrameKind,
-    extent: &Extent,
-    bytes: &[u8],
-    offset: &mut usize,
-) -> Result<T, FormatError> {
-    let frame = read_frame(extent, bytes, *offset)?;
-    if frame.kind != kind as u8 {
-        let message = format!("expected a {kind:?} frame at +{offset}, found kind {}", frame.kind);
-        return Err(FormatError::new(extent, message));
-    }
-    *offset += frame.extent.length as usize;
-    match frame.version {
-        1 => postcard::from_bytes(frame.payload).map(V1::into).map_err(|error| error.to_string()),
-        _ => rmp_serde::from_slice(frame.payload).map_err(|error| error.to_string()),
-    }
-    .map_err(|error| FormatError::new(extent, format!("{kind:?} page: {error}")))
 }

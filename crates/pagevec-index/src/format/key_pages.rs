@@ -1,6 +1,6 @@
 //! Sorted keys that are too large to keep in memory: long ids, and the dictionaries of text attributes.
 //!
-//! They are stored in pages. A resident directory maps a key to the one page that can have it.
+//! They are stored in pages. Resident separators map a key to the one page that can have it.
 //!
 //! The order of fields is the stored format: see `docs/format.md`.
 
@@ -9,9 +9,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use super::Extent;
 use super::frame::{FrameKind, encode_page};
-use crate::AttributeColumn;
+use super::section_writer::SectionWriter;
+use super::{Extent, PageList};
+
 use crate::rows::{IdHash, Key, KeyArray, PackedIntegers};
 
 /// A page index takes one byte per row.
@@ -59,7 +60,7 @@ pub struct SortedKeyPage {
 
 impl SortedKeyPage {
     /// Returns the frame of this page, which is not sealed yet.
-    pub(super) fn encode_frame(&self) -> Vec<u8> {
+    fn encode_frame(&self) -> Vec<u8> {
         encode_page(FrameKind::SortedKeys, self, self.get_memory_bytes())
     }
 
@@ -91,27 +92,15 @@ impl SortedKeyPage {
     }
 }
 
-/// Stores pages as adjacent frames, and returns the extent of each.
-pub(super) type PageSink<'a> = &'a mut dyn FnMut(&[SortedKeyPage]) -> Vec<Extent>;
-
-/// The pages of one field of one segment.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct PageDirectory {
-    pub field: String,
-    /// For each page but the first, a key that is above all earlier keys and at most the page's first key.
-    separators: KeyArray,
-    pub extents: Vec<Extent>,
-}
-
-impl PageDirectory {
+impl SectionWriter {
     /// Stores `sorted_keys`, of which there is at least one. `rows` is empty or has one entry per key.
-    pub fn write_pages(
+    pub(super) fn write_key_pages(
+        &mut self,
         field: &str,
         sorted_keys: &[Key<'_>],
         rows: &[u64],
         page_bytes: usize,
-        sink: PageSink<'_>,
-    ) -> Self {
+    ) -> PageList {
         let total_bytes: usize = sorted_keys.iter().map(|key| key.get_byte_count()).sum();
         let page_count = total_bytes.div_ceil(page_bytes.max(1)).clamp(1, MAX_PAGE_COUNT);
         // Equal keys must share a page.
@@ -137,70 +126,46 @@ impl PageDirectory {
         let mut extents = Vec::new();
         while extents.len() <= separators.len() {
             let page_indexes = (extents.len()..=separators.len()).take(GROUP_PAGE_COUNT);
-            extents.extend(sink(&page_indexes.map(create_page).collect::<Vec<_>>()));
+            extents.extend(
+                self.append_frames(page_indexes.map(|index| create_page(index).encode_frame()).collect()),
+            );
         }
-        Self { field: field.to_owned(), separators: KeyArray::new(&separators), extents }
+        let mut pages = PageList::new(&extents);
+        pages.separators = Some(KeyArray::new(&separators).into());
+        pages
     }
+}
 
-    pub fn is_well_formed(&self) -> bool {
-        self.separators.is_well_formed() && self.separators.len() + 1 == self.extents.len()
-    }
-
+/// For pages of sorted keys.
+impl PageList {
     /// Returns the index of the only page that can have `key`.
     pub fn find_page(&self, key: Key<'_>) -> usize {
-        self.separators.find_partition_point(|separator| separator <= key)
+        self.separators
+            .as_ref()
+            .map_or(0, |separators| separators.find_partition_point(|separator| separator <= key))
     }
 
     /// Returns the page of the key with index `rank` among `key_count` distinct keys. All their pages but the last have
     /// the same length, and no smaller length gives as few pages.
     pub fn find_rank_page(&self, rank: u64, key_count: u64) -> usize {
-        (rank / key_count.div_ceil(self.extents.len() as u64).max(1)) as usize
+        (rank / key_count.div_ceil(self.count_pages() as u64).max(1)) as usize
     }
 
     /// Returns ranges that cover `page_indexes`. Each is one page or one whole group, so requests share them in a cache.
     pub fn plan_reads(&self, page_indexes: &BTreeSet<usize>) -> Vec<Extent> {
         let mut reads = Vec::new();
-        for (group, start) in self.extents.chunks(GROUP_PAGE_COUNT).zip((0..).step_by(GROUP_PAGE_COUNT)) {
-            let pages = page_indexes.range(start..start + group.len()).map(|&index| self.extents[index]);
-            let length = group[group.len() - 1].get_end().saturating_sub(group[0].offset);
-            if pages.clone().count() as u64 > length.div_ceil(MAX_BYTES_PER_SAVED_READ) {
-                reads.push(Extent { length, ..group[0] });
+        for start in (0..self.count_pages()).step_by(GROUP_PAGE_COUNT) {
+            let group_indexes = start..self.count_pages().min(start + GROUP_PAGE_COUNT);
+            let pages = page_indexes.range(group_indexes.clone()).map(|&index| self.get_extent(index));
+            let group = self.join_extents(group_indexes);
+            if pages.clone().count() as u64 > group.length.div_ceil(MAX_BYTES_PER_SAVED_READ) {
+                reads.push(group);
             } else {
                 reads.extend(pages);
             }
         }
         reads
     }
-
-    pub fn get_memory_bytes(&self) -> usize {
-        size_of::<Self>()
-            + self.field.len()
-            + self.separators.get_memory_bytes()
-            + size_of_val(self.extents.as_slice())
-    }
-}
-
-/// Moves the large dictionaries of `columns` into pages.
-pub(super) fn write_dictionary_pages(
-    columns: &mut [AttributeColumn],
-    options: &KeyPageOptions,
-    sink: PageSink<'_>,
-) -> Vec<PageDirectory> {
-    let mut directories = Vec::new();
-    for column in columns {
-        let max_bytes = options.max_dictionary_bytes_per_row.saturating_mul(column.len());
-        if let Some(keys) = column.take_large_dictionary(max_bytes.saturating_add(options.page_bytes)) {
-            let keys: Vec<_> = (0..keys.len()).map(|index| keys.get(index)).collect();
-            directories.push(PageDirectory::write_pages(
-                column.get_name(),
-                &keys,
-                &[],
-                options.page_bytes,
-                sink,
-            ));
-        }
-    }
-    directories
 }
 
 /// Returns the shortest prefix of `next` that is above `previous`.

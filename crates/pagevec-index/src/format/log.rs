@@ -8,13 +8,14 @@ use bytes::Bytes;
 use pagevec_vector::{CodeWidth, Metric, Projection};
 use serde::{Deserialize, Serialize};
 
-use super::frame::{FrameKind, decode_versioned_page, encode_page, seal_frame};
-use super::key_pages::{KeyPageOptions, write_dictionary_pages};
+use super::frame::{FrameKind, FrameReader, encode_page, seal_frame};
+use super::key_pages::KeyPageOptions;
 use super::locations::RecordLocations;
 use super::log_blocks::cluster_log_rows;
 use super::record::RecordContent;
-use super::segment::SegmentV1;
+use super::section_writer::SectionWriter;
 use super::segment_writer::{EncodedSegment, SegmentContent};
+use super::upgrade::deserialize_log;
 use super::{Extent, FormatError, QuantizedRows, RecordSpace, Segment};
 use crate::rows::IdReference;
 use crate::{IdColumn, IdList, PatchGroup, RowBatch, RowId};
@@ -27,7 +28,7 @@ const KEY_PAGE_BYTES: usize = 8 << 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct LogPage {
-    /// The extents of its large columns and key pages count from the end of the index section.
+    /// The offsets of its sections count from the end of the records.
     pub segment: Segment,
     pub deletes: IdList,
     pub record_bytes: u64,
@@ -90,6 +91,7 @@ pub fn write_log(
     let content = SegmentContent {
         rows,
         unfilterable_names: &Default::default(),
+        max_inline_column_bytes: usize::MAX,
         projection,
         code_width: CODE_WIDTH,
         space,
@@ -98,24 +100,12 @@ pub fn write_log(
         group_offsets,
         locations,
     };
-    let EncodedSegment { mut segment, mut large_columns, .. } = content.encode();
-    let (mut column_frames, mut body_bytes) = (Vec::new(), record_bytes);
-    let mut append_frame = |frame: Vec<u8>| {
-        let extent = Extent { artifact_id: id, part: 0, offset: body_bytes, length: frame.len() as u64 };
-        body_bytes = extent.get_end();
-        column_frames.push(frame);
-        extent
-    };
-    // The key pages precede the columns, so the last column ends the output.
+    let EncodedSegment { mut segment, large_columns, .. } = content.encode();
+    let mut writer = SectionWriter::new(id, usize::MAX, 0, Vec::new());
     let options = KeyPageOptions { page_bytes: KEY_PAGE_BYTES, ..KeyPageOptions::default() };
-    segment.paged_dictionaries = write_dictionary_pages(&mut large_columns, &options, &mut |pages| {
-        pages.iter().map(|page| append_frame(page.encode_frame())).collect()
-    });
-    for column in large_columns {
-        let extent = append_frame(encode_page(FrameKind::Column, &column, column.get_memory_bytes()));
-        segment.large_columns.push((column.get_name().to_owned(), extent));
-    }
+    writer.write_columns(&mut segment.sections, large_columns, &options);
 
+    let body_bytes = record_bytes + segment.sections.list_extents().map(|page| page.length).sum::<u64>();
     let capacity = segment.get_memory_bytes() + quantized_rows.get_memory_bytes() + body_bytes as usize;
     let LogEdits { deletes, matched_delete_count, patches } = edits;
     let page = LogPage { segment, deletes, record_bytes, quantized_rows, matched_delete_count, patches };
@@ -126,13 +116,7 @@ pub fn write_log(
     for (position, range) in (0..).zip(addresses.windows(2)) {
         get_content(position).append(true, &space.get_extent(range[0], range[1] - range[0]), &mut bytes);
     }
-    for mut frame in column_frames {
-        seal_frame(
-            &Extent { offset: bytes.len() as u64, length: frame.len() as u64, ..index_section },
-            &mut frame,
-        );
-        bytes.append(&mut frame);
-    }
+    writer.move_frames(&mut bytes);
     (bytes, index_section.length)
 }
 
@@ -154,8 +138,9 @@ impl LogIndex {
     /// Verifies and decodes the index section, which `extent` covers exactly.
     pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
         let LogPage { mut segment, deletes, record_bytes, quantized_rows, matched_delete_count, patches } =
-            decode_versioned_page::<_, LogPageV1>(FrameKind::LogIndex, extent, &bytes)?;
-        segment.finish_decoding(extent)?;
+            deserialize_log(&FrameReader::new(extent, &bytes).read_last(FrameKind::LogIndex)?)?;
+        let records = Extent { offset: extent.get_end(), length: record_bytes, ..*extent };
+        segment.finish_decoding(extent, records.get_end())?;
         FormatError::ensure(segment.first_position == 0, extent, "the first position is not 0")?;
         FormatError::ensure(
             quantized_rows.is_valid(segment.codes.get_dimension()),
@@ -169,11 +154,6 @@ impl LogIndex {
             "matched_delete_count exceeds the deletes",
         )?;
         segment.space.base_offset = extent.get_end();
-        let key_pages = segment.paged_dictionaries.iter_mut().flat_map(|directory| &mut directory.extents);
-        for page in segment.large_columns.iter_mut().map(|(_, column)| column).chain(key_pages) {
-            page.offset = page.offset.saturating_add(extent.get_end());
-        }
-        let records = Extent { offset: extent.get_end(), length: record_bytes, ..*extent };
         Ok(Self {
             segment: Arc::new(segment),
             deletes: deletes.into(),
@@ -253,7 +233,7 @@ impl LogIndex {
 
     /// Returns the length of the output of [`write_log`]. The object can continue after it.
     pub fn get_encoded_length(&self) -> u64 {
-        self.segment.large_columns.last().map_or(self.records, |(_, column)| *column).get_end()
+        self.segment.sections.list_extents().map(|page| page.get_end()).fold(self.records.get_end(), u64::max)
     }
 
     /// Returns the bytes that the decoded index section occupies, with its share of a [`super::LogView`].
@@ -263,26 +243,5 @@ impl LogIndex {
             + self.patches.iter().map(PatchGroup::get_memory_bytes).sum::<usize>()
             + self.deletes.get_memory_bytes()
             + self.count_written_ids() as usize * Self::TABLE_BYTES_PER_ID
-    }
-}
-
-/// A [`LogPage`] as frame version 1 stores it.
-#[derive(Deserialize)]
-struct LogPageV1 {
-    segment: SegmentV1,
-    deletes: IdList,
-    record_bytes: u64,
-}
-
-impl From<LogPageV1> for LogPage {
-    fn from(LogPageV1 { segment, deletes, record_bytes }: LogPageV1) -> Self {
-        Self {
-            segment: segment.into(),
-            deletes,
-            record_bytes,
-            quantized_rows: Default::default(),
-            matched_delete_count: 0,
-            patches: Vec::new(),
-        }
     }
 }

@@ -109,7 +109,7 @@ impl LogView {
         )
     }
 
-    /// Returns the pages that [`Self::find_masked_positions`] needs and that the `columns` of `data` lack.
+    /// Returns the pages that [`Self::find_masked_positions`] needs and that `data` lacks.
     pub(crate) fn list_mask_pages(&self, entry_count: usize, data: &SegmentData) -> Vec<Extent> {
         if data.segment.paged_ids.is_none() {
             return Vec::new();

@@ -11,16 +11,20 @@ mod log_blocks;
 mod log_level;
 mod log_patches;
 mod log_view;
+mod page_lister;
 mod paged_ids;
 mod quantized_rows;
 mod record;
 mod run_writer;
+mod section;
+mod section_writer;
 mod segment;
 mod segment_data;
 mod segment_writer;
 #[cfg(test)]
 mod tests;
 mod top;
+mod upgrade;
 
 pub use basis::{BasisId, BasisInfo};
 pub(crate) use column_reader::ColumnReader;
@@ -34,14 +38,17 @@ pub(crate) use locations::{Addresses, RecordSpace};
 pub use log::{LogEdits, LogIndex, write_log};
 pub use log_patches::LogPatches;
 pub use log_view::{LogEntry, LogView};
+pub use page_lister::{PageLister, PageStage};
 pub(crate) use paged_ids::IdLimit;
 pub use pagevec_vector::{Basis, CodeWidth};
 pub(crate) use quantized_rows::QuantizedRows;
 pub(crate) use record::read_records;
 pub use record::{decode_primary_rows, decode_rows, verify_records};
 pub use run_writer::{RunInfo, RunOptions, RunParts, stream_run, write_run};
+pub use section::SectionPage;
+pub(crate) use section::{PageList, SectionDirectory, SectionKind};
 pub use segment::Segment;
-pub use segment_data::{ColumnPage, SegmentData};
+pub use segment_data::SegmentData;
 pub use top::{RunTop, SegmentInfo};
 
 /// Returns whether `offsets` start at zero, never decrease and end at `end`.

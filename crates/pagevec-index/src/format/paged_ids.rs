@@ -10,7 +10,8 @@ use std::sync::Arc;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use super::key_pages::{KeyPageOptions, PageDirectory, PageSink, SortedKeyPage};
+use super::section_writer::SectionWriter;
+use super::{KeyPageOptions, PageList, SortedKeyPage};
 use crate::rows::{IdCondition, IdHash, Key, NumberSet, PackedIntegers, RowMask};
 use crate::{ID_FIELD, IdColumn, IdSet, IdType, RowId};
 
@@ -32,14 +33,17 @@ impl IdLimit {
 pub(super) struct PagedIds {
     pub id_type: IdType,
     pub hash_bit_count: u8,
-    hashes: PackedIntegers,
-    page_indexes: PackedIntegers,
-    pub directory: PageDirectory,
+    pub hashes: PackedIntegers,
+    pub page_indexes: PackedIntegers,
 }
 
 impl PagedIds {
     /// Stores `ids` in pages, unless `options` keep them resident.
-    pub fn write_pages(ids: &IdColumn, options: &KeyPageOptions, sink: PageSink<'_>) -> Option<Self> {
+    pub fn write_pages(
+        ids: &IdColumn,
+        options: &KeyPageOptions,
+        writer: &mut SectionWriter,
+    ) -> Option<(Self, PageList)> {
         let keys = (0..ids.len()).map(|row| ids.get_key(row));
         let max_bytes =
             options.max_id_bytes_per_row.saturating_mul(ids.len()).saturating_add(options.page_bytes);
@@ -49,26 +53,25 @@ impl PagedIds {
         let mut entries: Vec<(Key, u64)> = keys.clone().zip(0..).collect();
         entries.sort_unstable();
         let (sorted_keys, rows): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
-        let directory = PageDirectory::write_pages(ID_FIELD, &sorted_keys, &rows, options.page_bytes, sink);
+        let page_list = writer.write_key_pages(ID_FIELD, &sorted_keys, &rows, options.page_bytes);
         let hash_bit_count = options.id_hash_bit_count;
         let (hashes, page_indexes): (Vec<u64>, Vec<u64>) = keys
             .map(|key| {
-                (u64::from(IdHash::from_key(key, hash_bit_count).value), directory.find_page(key) as u64)
+                (u64::from(IdHash::from_key(key, hash_bit_count).value), page_list.find_page(key) as u64)
             })
             .unzip();
-        Some(Self {
+        let paged_ids = Self {
             id_type: ids.get_id_type(),
             hash_bit_count,
             hashes: PackedIntegers::new(&hashes),
             page_indexes: PackedIntegers::new(&page_indexes),
-            directory,
-        })
+        };
+        Some((paged_ids, page_list))
     }
 
-    pub fn is_well_formed(&self, row_count: usize) -> bool {
-        self.directory.is_well_formed()
-            && (self.hashes.len(), self.page_indexes.len()) == (row_count, row_count)
-            && (0..row_count).all(|row| self.get_page_index(row) < self.directory.extents.len())
+    pub fn is_well_formed(&self, row_count: usize, page_list: &PageList) -> bool {
+        (self.hashes.len(), self.page_indexes.len()) == (row_count, row_count)
+            && (0..row_count).all(|row| self.get_page_index(row) < page_list.count_pages())
     }
 
     pub fn get_hash(&self, row: usize) -> IdHash {
@@ -80,26 +83,26 @@ impl PagedIds {
     }
 
     /// Returns the pages that [`Self::match_condition`] needs.
-    pub fn list_condition_pages(&self, condition: &IdCondition<'_>) -> BTreeSet<usize> {
+    pub fn list_condition_pages(&self, page_list: &PageList, condition: &IdCondition<'_>) -> BTreeSet<usize> {
         match condition {
-            IdCondition::Below { key, .. } => BTreeSet::from([self.directory.find_page(*key)]),
+            IdCondition::Below { key, .. } => BTreeSet::from([page_list.find_page(*key)]),
             IdCondition::Member(set) => {
                 let indexes = set
                     .page_indexes
-                    .get_or_compute(self.directory.extents[0], || self.list_member_pages(set));
+                    .get_or_compute(page_list.get_extent(0), || self.list_member_pages(page_list, set));
                 indexes.iter().copied().collect()
             }
         }
     }
 
-    fn list_member_pages(&self, set: &IdSet) -> Arc<[usize]> {
+    fn list_member_pages(&self, page_list: &PageList, set: &IdSet) -> Arc<[usize]> {
         let mut hashes_by_page = BTreeMap::<usize, FxHashSet<u32>>::new();
         for row in self.match_hashes(set).iterate_rows() {
             hashes_by_page.entry(self.get_page_index(row)).or_default().insert(self.get_hash(row).value);
         }
         // A collision with an id that sorts into another page needs no load.
         hashes_by_page.retain(|&page_index, hashes| {
-            let mut ids = self.select_page_members(set, page_index).iter();
+            let mut ids = Self::select_page_members(page_list, set, page_index).iter();
             set.has_digests()
                 || ids.any(|id| hashes.contains(&IdHash::from_id(id, self.hash_bit_count).value))
         });
@@ -126,21 +129,22 @@ impl PagedIds {
     }
 
     /// Returns the ids of `set` that sort into the page `page_index`.
-    fn select_page_members<'a>(&self, set: &'a IdSet, page_index: usize) -> &'a [RowId] {
+    fn select_page_members<'a>(page_list: &PageList, set: &'a IdSet, page_index: usize) -> &'a [RowId] {
         let count_ids_before =
-            |end| set.get_ids().partition_point(|id| self.directory.find_page(Key::from_id(id)) < end);
+            |end| set.get_ids().partition_point(|id| page_list.find_page(Key::from_id(id)) < end);
         &set.get_ids()[count_ids_before(page_index)..count_ids_before(page_index + 1)]
     }
 
     fn list_member_rows<'a>(
-        &self,
+        page_list: &PageList,
         set: &IdSet,
         pages: impl Iterator<Item = &'a SortedKeyPage>,
     ) -> Arc<[usize]> {
         let mut rows = Vec::new();
         for page in pages {
-            let (ids, get_row) =
-                (self.select_page_members(set, page.page_index), |index| page.rows.get(index) as usize);
+            let (ids, get_row) = (Self::select_page_members(page_list, set, page.page_index), |index| {
+                page.rows.get(index) as usize
+            });
             rows.extend(ids.iter().flat_map(|id| page.find_equal_range(Key::from_id(id))).map(get_row));
             if set.has_digests() {
                 rows.extend(
@@ -156,6 +160,7 @@ impl PagedIds {
     /// Returns the rows that satisfy `condition`. `pages` must include [`Self::list_condition_pages`].
     pub fn match_condition<'a>(
         &self,
+        page_list: &PageList,
         condition: &IdCondition<'_>,
         pages: impl Iterator<Item = &'a SortedKeyPage>,
     ) -> RowMask {
@@ -163,13 +168,13 @@ impl PagedIds {
         let mut mask = RowMask::from_words(row_count, |_| 0);
         match *condition {
             IdCondition::Member(ref set) => {
-                let rows = set
-                    .member_rows
-                    .get_or_compute(self.directory.extents[0], || self.list_member_rows(set, pages));
+                let rows = set.member_rows.get_or_compute(page_list.get_extent(0), || {
+                    Self::list_member_rows(page_list, set, pages)
+                });
                 rows.iter().for_each(|&row| mask.insert_row(row));
             }
             IdCondition::Below { key, is_inclusive } => {
-                let page_index = self.directory.find_page(key);
+                let page_index = page_list.find_page(key);
                 if let Some(last) = (page_index as u64).checked_sub(1) {
                     mask =
                         RowMask::from_words(row_count, |rows| self.page_indexes.match_range(rows, 0, last));
@@ -187,8 +192,13 @@ impl PagedIds {
     }
 
     /// Returns the pages that have the ids of those of `rows` that are within `limit`.
-    pub fn list_row_pages(&self, rows: &RowMask, IdLimit { limit, descending }: IdLimit) -> BTreeSet<usize> {
-        let mut row_counts = vec![0; self.directory.extents.len()];
+    pub fn list_row_pages(
+        &self,
+        page_list: &PageList,
+        rows: &RowMask,
+        IdLimit { limit, descending }: IdLimit,
+    ) -> BTreeSet<usize> {
+        let mut row_counts = vec![0; page_list.count_pages()];
         rows.iterate_rows().for_each(|row| row_counts[self.get_page_index(row)] += 1);
         let mut page_indexes: Vec<usize> =
             (0..row_counts.len()).filter(|&index| row_counts[index] > 0).collect();
@@ -204,8 +214,6 @@ impl PagedIds {
     }
 
     pub fn get_memory_bytes(&self) -> usize {
-        self.hashes.get_memory_bytes()
-            + self.page_indexes.get_memory_bytes()
-            + self.directory.get_memory_bytes()
+        self.hashes.get_memory_bytes() + self.page_indexes.get_memory_bytes()
     }
 }

@@ -10,17 +10,20 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::frame::{FORMAT_VERSION, FrameKind, encode_page, hash_page, seal_frame};
-use super::key_pages::{KeyPageOptions, SortedKeyPage, write_dictionary_pages};
+use super::frame::{FORMAT_VERSION, FrameKind, encode_page, hash_page};
+use super::key_pages::KeyPageOptions;
 use super::locations::RecordLocations;
-use super::paged_ids::PagedIds;
 use super::record::RecordContent;
+use super::section_writer::SectionWriter;
 use super::segment::ExitBlocks;
 use super::segment_writer::{EncodedSegment, MIN_SHARED_ORIGIN_RATIO, SegmentContent, choose_origin};
-use super::{Addresses, BasisInfo, Extent, RecordSpace, RunTop, SegmentInfo, get_offset_range};
+use super::{
+    Addresses, Extent, PageList, RecordSpace, RunTop, SectionDirectory, SectionKind, SegmentInfo,
+    get_offset_range,
+};
+use crate::RowBatch;
 use crate::build::{Layout, LayoutOptions, build_layout};
 use crate::summary::build_summary;
-use crate::{AttributeColumn, IdColumn, RowBatch};
 
 /// A small `buffer_bytes` lowers the size of a part to no less than this.
 const MIN_PART_BYTES: usize = 1 << 20;
@@ -110,11 +113,6 @@ pub struct RunInfo {
 }
 
 impl RunInfo {
-    /// Returns whether an indexer is to rewrite the run in the current format.
-    pub fn has_older_format(&self) -> bool {
-        self.frame_version < FORMAT_VERSION
-    }
-
     /// Returns whether the run's basis can hold the vector of a row that was deleted at any time.
     pub fn has_older_basis(&self) -> bool {
         self.basis_row_count > 0 && self.basis_version < Basis::VERSION
@@ -174,46 +172,60 @@ pub async fn stream_run<F: Future<Output = ()>>(
         let parts = (first_part..last_part.min(first_part + batch_size)).into_par_iter();
         emit(parts.map(|part| (part as u32, writer.encode_record_part(part))).collect()).await;
     }
-    let mut pages = PageWriter {
-        id,
-        part: last_part as u32,
-        part_bytes,
-        bytes: writer.encode_record_part(last_part),
-        batch_size,
-        finished_parts: Vec::new(),
-        emitted_bytes: 0,
-    };
-    let record_part_lengths: PodVec<u64> = (0..=last_part).map(|part| writer.measure_part(part)).collect();
-    let has_copies = layout.records.len() > rows.len();
-    let sequential_copy =
-        if has_copies { pages.append_sequential_copy(rows, &layout.order, emit).await } else { Vec::new() };
+    let mut pages =
+        SectionWriter::new(id, part_bytes, last_part as u32, writer.encode_record_part(last_part));
+    let mut sections = SectionDirectory::default();
+    let record_parts = Vec::from_iter((0..=last_part).map(|part| Extent {
+        artifact_id: id,
+        part: part as u32,
+        offset: 0,
+        length: writer.measure_part(part),
+    }));
+    sections.insert_section(SectionKind::Records, "", PageList::new(&record_parts));
+    if layout.records.len() > rows.len() {
+        let mut ranges = Vec::<Extent>::new();
+        for (position, &row_index) in (0..).zip(&layout.order) {
+            let record = pages.append_record(&RecordContent {
+                rows,
+                row_index: row_index as usize,
+                position,
+                edges: &[],
+            });
+            match ranges.last_mut().filter(|range| range.part == record.part) {
+                Some(range) => range.length += record.length,
+                None => ranges.push(record),
+            }
+            emit_full_batch(&mut pages, batch_size, emit).await;
+        }
+        sections.insert_section(SectionKind::SequentialCopy, "", PageList::new(&ranges));
+    }
 
     let projection = Projection { metric, dimension: rows.dimension, basis: options.basis.as_deref() };
-    let basis_info = projection.basis.map(|basis| pages.append_basis(basis));
+    let basis_id = projection.basis.map(|basis| {
+        let page = pages.append_page(FrameKind::Basis, basis, basis.get_memory_bytes());
+        sections.insert_section(SectionKind::Basis, "", PageList::new(&[page]));
+        hash_page(FrameKind::Basis, basis)
+    });
     let code_width = CodeWidth::from_bits(options.code_bits);
     let (mut segments, mut groups) = (Vec::new(), Vec::new());
     let segment_indexes: Vec<usize> = (0..layout.segment_offsets.len() - 1).collect();
     for indexes in segment_indexes.chunks(rayon::current_num_threads()) {
-        let encode = |&index: &usize| {
-            writer.encode_segment(index, projection, code_width, &options.unfilterable_names)
-        };
+        let encode = |&index: &usize| writer.encode_segment(index, projection, code_width, options);
         for mut encoded in indexes.par_iter().map(encode).collect::<Vec<_>>() {
-            encoded.segment.basis_id = basis_info.map(|info| info.id);
+            encoded.segment.basis_id = basis_id;
             groups.append(&mut encoded.groups);
-            let is_large =
-                |column: &mut AttributeColumn| column.get_memory_bytes() > options.max_inline_column_bytes;
-            encoded.large_columns.extend(encoded.segment.columns.extract_if(.., is_large));
-            pages.append_key_pages(&mut encoded, &options.key_pages);
-            segments.push(pages.append_segment(encoded));
-            pages.emit_full_batch(emit).await;
+            segments.push(write_segment(&mut pages, encoded, &options.key_pages));
+            emit_full_batch(&mut pages, batch_size, emit).await;
         }
     }
 
-    let summary = build_summary(rows, &layout.order, &segments, &options.unfilterable_names, |slices| {
-        let encode_slice =
-            |slice: &PodVec<u64>| encode_page(FrameKind::KeySlice, slice, slice.get_memory_bytes());
-        pages.append_frames(slices.iter().map(encode_slice).collect())
-    });
+    let summary =
+        build_summary(rows, &layout.order, &segments, &options.unfilterable_names, |field, slices| {
+            let encode_slice =
+                |slice: &PodVec<u64>| encode_page(FrameKind::KeySlice, slice, slice.get_memory_bytes());
+            let extents = pages.append_frames(slices.iter().map(encode_slice).collect());
+            sections.insert_section(SectionKind::KeyIndex, field, PageList::new(&extents));
+        });
 
     let mut cells = vec![CellSummary::from_cells(&groups)];
     let get_groups = |&index: &usize| &groups[get_offset_range(&layout.segment_offsets, index)];
@@ -229,18 +241,12 @@ pub async fn stream_run<F: Future<Output = ()>>(
         groups: CentroidTable::new(&groups, projection),
         segment_offsets: PodVec(layout.segment_offsets.clone()),
         segments,
-        record_part_lengths,
-        summary: None,
-        sequential_copy,
-        basis_info,
+        summary: Some(summary),
+        sections,
+        basis_id,
         basis: None,
     };
-    let top_frames = pages.append_frames(vec![
-        encode_page(FrameKind::RunTop, &top, top.get_memory_bytes()),
-        encode_page(FrameKind::RunSummary, &summary, summary.get_memory_bytes()),
-        encode_page(FrameKind::SequentialCopy, &top.sequential_copy, 0),
-    ]);
-    let top_page = Extent { length: top_frames.iter().map(|frame| frame.length).sum(), ..top_frames[0] };
+    let top_page = pages.append_page(FrameKind::RunTop, &top, top.get_memory_bytes());
     pages.finish_part();
     emit(pages.finished_parts).await;
     RunInfo {
@@ -248,7 +254,8 @@ pub async fn stream_run<F: Future<Output = ()>>(
         row_count: rows.len() as u32,
         top: top_page,
         memory_bytes: top.segments.iter().map(|segment| segment.memory_bytes).sum(),
-        stored_bytes: top.record_part_lengths[..last_part].iter().sum::<u64>() + pages.emitted_bytes,
+        stored_bytes: record_parts[..last_part].iter().map(|part| part.length).sum::<u64>()
+            + pages.finished_bytes,
         frame_version: FORMAT_VERSION,
         code_width,
         omitted_row_bytes: CodeWidth::ALL.map(|width| {
@@ -262,111 +269,31 @@ pub async fn stream_run<F: Future<Output = ()>>(
     }
 }
 
-/// Packs pages into parts, starting in the last record part so that a small run is one object.
-struct PageWriter {
-    id: u128,
-    part: u32,
-    part_bytes: usize,
-    bytes: Vec<u8>,
+async fn emit_full_batch<F: Future<Output = ()>>(
+    pages: &mut SectionWriter,
     batch_size: usize,
-    finished_parts: RunParts,
-    emitted_bytes: u64,
+    emit: &impl Fn(RunParts) -> F,
+) {
+    if pages.finished_parts.len() >= batch_size {
+        emit(std::mem::take(&mut pages.finished_parts)).await;
+    }
 }
 
-impl PageWriter {
-    async fn emit_full_batch<F: Future<Output = ()>>(&mut self, emit: &impl Fn(RunParts) -> F) {
-        if self.finished_parts.len() >= self.batch_size {
-            emit(std::mem::take(&mut self.finished_parts)).await;
-        }
-    }
-
-    /// Appends one record without edges for each position of `order`. Returns their range in each part.
-    async fn append_sequential_copy<F: Future<Output = ()>>(
-        &mut self,
-        rows: &RowBatch,
-        order: &[u32],
-        emit: &impl Fn(RunParts) -> F,
-    ) -> Vec<Extent> {
-        let mut ranges = Vec::<Extent>::new();
-        for (position, &row_index) in (0..).zip(order) {
-            let content = RecordContent { rows, row_index: row_index as usize, position, edges: &[] };
-            let length = content.measure_bytes();
-            if !self.bytes.is_empty() && self.bytes.len() + length > self.part_bytes {
-                self.finish_part();
-                self.emit_full_batch(emit).await;
-                self.bytes.reserve_exact(self.part_bytes);
-            }
-            let (offset, length) = (self.bytes.len() as u64, length as u64);
-            let extent = Extent { artifact_id: self.id, part: self.part, offset, length };
-            content.append(true, &extent, &mut self.bytes);
-            match ranges.last_mut().filter(|range| range.part == extent.part) {
-                Some(range) => range.length += length,
-                None => ranges.push(extent),
-            }
-        }
-        ranges
-    }
-
-    fn append_basis(&mut self, basis: &Basis) -> BasisInfo {
-        let id = hash_page(FrameKind::Basis, basis);
-        BasisInfo { id, page: self.append_page(FrameKind::Basis, basis, basis.get_memory_bytes()) }
-    }
-
-    /// Moves the long ids and the large dictionaries of `encoded` into pages.
-    fn append_key_pages(&mut self, encoded: &mut EncodedSegment, options: &KeyPageOptions) {
-        let EncodedSegment { segment, large_columns, .. } = encoded;
-        let mut sink = |pages: &[SortedKeyPage]| {
-            self.append_frames(pages.iter().map(SortedKeyPage::encode_frame).collect())
-        };
-        if let Some(ids) = PagedIds::write_pages(&segment.ids, options, &mut sink) {
-            (segment.ids, segment.paged_ids) = (IdColumn::build([]), Some(Box::new(ids)));
-        }
-        segment.paged_dictionaries = write_dictionary_pages(large_columns, options, &mut sink);
-    }
-
-    fn append_segment(
-        &mut self,
-        EncodedSegment { mut segment, large_columns, .. }: EncodedSegment,
-    ) -> SegmentInfo {
-        for column in large_columns {
-            let page = self.append_page(FrameKind::Column, &column, column.get_memory_bytes());
-            segment.large_columns.push((column.get_name().to_owned(), page));
-        }
-        segment.large_columns.shrink_to_fit();
-        SegmentInfo {
-            page: self.append_page(FrameKind::Segment, &segment, segment.get_memory_bytes()),
-            first_position: segment.first_position,
-            row_count: segment.get_row_count(),
-            first_block: segment.first_block,
-            memory_bytes: segment.get_memory_bytes() as u64,
-            code_width: CodeWidth::Full,
-        }
-    }
-
-    fn append_page(&mut self, kind: FrameKind, page: &impl Serialize, capacity: usize) -> Extent {
-        self.append_frames(vec![encode_page(kind, page, capacity)])[0]
-    }
-
-    /// Appends `frames` to one part, so that a single range covers them. Returns the extent of each.
-    fn append_frames(&mut self, frames: Vec<Vec<u8>>) -> Vec<Extent> {
-        let total_bytes: usize = frames.iter().map(Vec::len).sum();
-        if !self.bytes.is_empty() && self.bytes.len() + total_bytes > self.part_bytes {
-            self.finish_part();
-        }
-        let append_frame = |mut frame: Vec<u8>| {
-            let (offset, length) = (self.bytes.len() as u64, frame.len() as u64);
-            let extent = Extent { artifact_id: self.id, part: self.part, offset, length };
-            seal_frame(&extent, &mut frame);
-            self.bytes.extend_from_slice(&frame);
-            extent
-        };
-        frames.into_iter().map(append_frame).collect()
-    }
-
-    fn finish_part(&mut self) {
-        self.emitted_bytes += self.bytes.len() as u64;
-        self.finished_parts.push((self.part, std::mem::take(&mut self.bytes)));
-        self.part += 1;
+fn write_segment(
+    pages: &mut SectionWriter,
+    encoded: EncodedSegment,
+    options: &KeyPageOptions,
+) -> SegmentInfo {
+    let EncodedSegment { mut segment, large_columns, .. } = encoded;
+    pages.write_long_ids(&mut segment, options);
+    pages.write_columns(&mut segment.sections, large_columns, options);
+    SegmentInfo {
+        page: pages.append_page(FrameKind::Segment, &segment, segment.get_memory_bytes()),
+        first_position: segment.first_position,
+        row_count: segment.get_row_count(),
+        first_block: segment.first_block,
+        memory_bytes: segment.get_memory_bytes() as u64,
+        code_width: CodeWidth::Full,
     }
 }
 
@@ -516,7 +443,7 @@ impl<'a> RunWriter<'a> {
         index: usize,
         projection: Projection,
         code_width: CodeWidth,
-        unfilterable_names: &BTreeSet<String>,
+        options: &RunOptions,
     ) -> EncodedSegment {
         let layout = self.layout;
         let rebase = |offsets: &[u32], range: Range<usize>| -> (Range<usize>, Vec<u32>) {
@@ -540,7 +467,8 @@ impl<'a> RunWriter<'a> {
         let (rows, space, order) = (self.rows, self.space, &layout.order[positions.clone()]);
         let mut encoded = SegmentContent {
             rows,
-            unfilterable_names,
+            unfilterable_names: &options.unfilterable_names,
+            max_inline_column_bytes: options.max_inline_column_bytes,
             projection,
             code_width,
             space,

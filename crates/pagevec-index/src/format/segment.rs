@@ -2,20 +2,24 @@
 //!
 //! The order of fields and variants is the stored format: see `docs/format.md`.
 
+use std::cell::LazyCell;
 use std::cmp::Ordering;
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use pagevec_vector::{BlockCodes, BlockCodesV1, CentroidTable, CentroidTableV1, CodeWidth, PodVec};
+use pagevec_vector::{BlockCodes, CentroidTable, CodeWidth, PodVec};
 use serde::{Deserialize, Serialize};
 
-use super::frame::{FrameKind, decode_versioned_page};
-use super::key_pages::PageDirectory;
+use super::frame::{FrameKind, FrameReader};
 use super::locations::LocationIndex;
 use super::paged_ids::PagedIds;
-use super::{BasisId, Extent, FormatError, RecordSpace, are_valid_offsets};
+use super::upgrade::deserialize_segment;
+use super::{
+    BasisId, Extent, FormatError, PageList, RecordSpace, SectionDirectory, SectionKind, SectionPage,
+    are_valid_offsets,
+};
 use crate::rows::IdHash;
-use crate::{AttributeColumn, Filter, IdColumn, IdType, RowId};
+use crate::{Filter, ID_FIELD, IdColumn, IdType, RowId};
 
 /// The bottom layer's edges condensed to scan blocks: for each row, the first other blocks that they reach.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -66,16 +70,10 @@ pub struct Segment {
     pub(super) storage_blocks: PodVec<[u32; 2]>,
     /// Empty if there are `paged_ids`.
     pub(super) ids: IdColumn,
-    pub(super) columns: Vec<AttributeColumn>,
-    /// The attributes whose columns are pages of their own.
-    pub(super) large_columns: Vec<(String, Extent)>,
+    pub(super) paged_ids: Option<Box<PagedIds>>,
+    pub(crate) sections: SectionDirectory,
     /// The basis of the rotated vectors; `None` for the fixed rotation.
     pub(crate) basis_id: Option<BasisId>,
-    #[serde(default)]
-    pub(super) paged_ids: Option<Box<PagedIds>>,
-    /// The pages of those large columns' dictionaries that are not stored with their column.
-    #[serde(default)]
-    pub(super) paged_dictionaries: Vec<PageDirectory>,
 }
 
 impl Segment {
@@ -90,15 +88,17 @@ impl Segment {
         bytes: Bytes,
         code_width: CodeWidth,
     ) -> Result<Self, FormatError> {
-        let mut segment = decode_versioned_page::<Self, SegmentV1>(FrameKind::Segment, extent, &bytes)?;
+        let mut segment =
+            deserialize_segment(&FrameReader::new(extent, &bytes).read_last(FrameKind::Segment)?)?;
         drop(bytes);
-        segment.finish_decoding(extent)?;
+        segment.finish_decoding(extent, 0)?;
         segment.codes.narrow_to(code_width);
         Ok(segment)
     }
 
-    /// Checks every condition that lookups rely on, and builds what is not stored.
-    pub(super) fn finish_decoding(&mut self, extent: &Extent) -> Result<(), FormatError> {
+    /// Checks every condition that lookups rely on, and builds what is not stored. The offsets of the sections
+    /// count from `base_offset`.
+    pub(super) fn finish_decoding(&mut self, extent: &Extent, base_offset: u64) -> Result<(), FormatError> {
         let ensure = |is_valid: bool, message: &str| FormatError::ensure(is_valid, extent, message);
         self.page = *extent;
         ensure(self.codes.is_valid(), "the codes are malformed")?;
@@ -113,13 +113,13 @@ impl Segment {
         let exit_count = row_count * usize::from(self.exits.count_per_row);
         ensure(self.exits.entries.len() == exit_count, "the exit blocks do not match the rows")?;
         ensure(self.locations.get_row_count() == row_count, "the record locations do not match the rows")?;
-        let has_valid_columns = self.columns.iter().all(|column| column.len() == row_count);
-        let has_valid_ids =
-            self.paged_ids.as_ref().map_or(self.ids.len() == row_count, |ids| ids.is_well_formed(row_count));
-        ensure(
-            self.paged_dictionaries.iter().all(PageDirectory::is_well_formed),
-            "a page directory is malformed",
-        )?;
+        self.sections.finish_decoding(extent, base_offset)?;
+        let mut columns = self.sections.list_resident_pages().filter_map(SectionPage::get_column);
+        let has_valid_columns = columns.all(|column| column.len() == row_count);
+        let has_valid_ids = match self.get_paged_ids() {
+            Some((ids, pages)) => ids.is_well_formed(row_count, pages),
+            None => self.paged_ids.is_none() && self.ids.len() == row_count,
+        };
         ensure(has_valid_ids && has_valid_columns, "a column does not match the rows")
     }
 
@@ -141,6 +141,11 @@ impl Segment {
     /// Returns the id of each row, or `None` if the ids are stored in pages.
     pub fn get_resident_ids(&self) -> Option<&IdColumn> {
         self.paged_ids.is_none().then_some(&self.ids)
+    }
+
+    /// Returns the resident part of the ids and their pages, if they are stored in pages.
+    pub(super) fn get_paged_ids(&self) -> Option<(&PagedIds, &PageList)> {
+        Some((self.paged_ids.as_ref()?, self.sections.find_pages(SectionKind::Ids, ID_FIELD)?))
     }
 
     /// Returns the id of `row`, or as the error its hash if the ids are stored in pages.
@@ -178,37 +183,42 @@ impl Segment {
     }
 
     /// Returns the pages of columns, dictionaries and ids that `filter` needs and that are not part of the segment.
-    pub fn list_large_columns(&self, filter: &Filter) -> Vec<Extent> {
+    pub(crate) fn list_filter_pages(&self, filter: &Filter) -> Vec<Extent> {
         let key_pages =
-            self.list_key_pages(filter).flat_map(|(directory, indexes)| directory.plan_reads(&indexes));
-        self.select_large_columns(filter).map(|(_, extent)| *extent).chain(key_pages).collect()
+            self.list_key_pages(filter).flat_map(|(_, pages, indexes)| pages.plan_reads(&indexes));
+        self.list_large_columns(filter).map(|(_, extent)| extent).chain(key_pages).collect()
     }
 
-    /// Returns each directory with the indexes of the pages that `filter` needs.
+    /// Returns each field that has pages of sorted keys, with the indexes of those that `filter` needs.
     pub(super) fn list_key_pages<'a>(
         &'a self,
         filter: &'a Filter,
-    ) -> impl Iterator<Item = (&'a PageDirectory, BTreeSet<usize>)> {
-        let id_pages = self.paged_ids.iter().map(|ids| {
+    ) -> impl Iterator<Item = (&'a str, &'a PageList, BTreeSet<usize>)> {
+        let id_pages = self.get_paged_ids().map(|(ids, pages)| {
             let conditions = filter.list_conditions().into_iter().filter_map(Filter::to_id_condition);
-            (&ids.directory, conditions.flat_map(|condition| ids.list_condition_pages(&condition)).collect())
+            (
+                ID_FIELD,
+                pages,
+                conditions.flat_map(|condition| ids.list_condition_pages(pages, &condition)).collect(),
+            )
         });
-        id_pages.chain(self.paged_dictionaries.iter().map(|directory| {
-            let keys = filter
-                .list_conditions()
-                .into_iter()
-                .flat_map(|node| node.list_operand_keys(&directory.field));
-            (directory, keys.map(|key| directory.find_page(key)).collect())
-        }))
+        id_pages.into_iter().chain(self.sections.list_on_demand(SectionKind::Dictionary).map(
+            |(field, pages)| {
+                let keys =
+                    filter.list_conditions().into_iter().flat_map(|node| node.list_operand_keys(field));
+                (field, pages, keys.map(|key| pages.find_page(key)).collect())
+            },
+        ))
     }
 
-    pub(super) fn select_large_columns<'a>(
+    /// Returns the name and the page of each column that `filter` tests and that is loaded on demand.
+    pub(super) fn list_large_columns<'a>(
         &'a self,
         filter: &'a Filter,
-    ) -> impl Iterator<Item = &'a (String, Extent)> {
-        let names =
-            if self.large_columns.is_empty() { BTreeSet::new() } else { filter.list_attribute_names() };
-        self.large_columns.iter().filter(move |(name, _)| names.contains(name.as_str()))
+    ) -> impl Iterator<Item = (&'a str, Extent)> {
+        let names = LazyCell::new(|| filter.list_attribute_names());
+        let columns = self.sections.list_on_demand(SectionKind::Column);
+        columns.filter(move |(name, _)| names.contains(name)).map(|(name, pages)| (name, pages.get_extent(0)))
     }
 
     /// Returns the bytes that the decoded segment occupies.
@@ -221,51 +231,6 @@ impl Segment {
             + self.ids.get_memory_bytes()
             + self.paged_ids.as_ref().map_or(0, |ids| ids.get_memory_bytes());
         let location_bytes = self.locations.get_memory_bytes() + self.storage_blocks.get_memory_bytes();
-        let column_bytes: usize = self.columns.iter().map(AttributeColumn::get_memory_bytes).sum();
-        let directory_bytes = size_of_val(self.large_columns.as_slice())
-            + self.paged_dictionaries.iter().map(PageDirectory::get_memory_bytes).sum::<usize>();
-        size_of::<Self>() + group_bytes + row_bytes + location_bytes + column_bytes + directory_bytes
-    }
-}
-
-/// A [`Segment`] as frame version 1 stores it.
-#[derive(Deserialize)]
-pub(super) struct SegmentV1 {
-    space: RecordSpace,
-    first_position: u32,
-    first_block: u32,
-    origin: PodVec<f32>,
-    groups: CentroidTableV1,
-    group_offsets: PodVec<u32>,
-    codes: BlockCodesV1,
-    exits: ExitBlocks,
-    locations: LocationIndex,
-    storage_blocks: PodVec<[u32; 2]>,
-    ids: IdColumn,
-    columns: Vec<AttributeColumn>,
-    large_columns: Vec<(String, Extent)>,
-}
-
-impl From<SegmentV1> for Segment {
-    fn from(stored: SegmentV1) -> Self {
-        Self {
-            page: Extent::default(),
-            space: stored.space,
-            first_position: stored.first_position,
-            first_block: stored.first_block,
-            origin: stored.origin,
-            groups: stored.groups.into(),
-            group_offsets: stored.group_offsets,
-            codes: stored.codes.into(),
-            exits: stored.exits,
-            locations: stored.locations,
-            storage_blocks: stored.storage_blocks,
-            ids: stored.ids,
-            columns: stored.columns,
-            large_columns: stored.large_columns,
-            basis_id: None,
-            paged_ids: None,
-            paged_dictionaries: Vec::new(),
-        }
+        size_of::<Self>() + group_bytes + row_bytes + location_bytes + self.sections.get_memory_bytes()
     }
 }

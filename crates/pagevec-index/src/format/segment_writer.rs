@@ -9,7 +9,7 @@ use rayon::prelude::*;
 
 use super::locations::RecordLocations;
 use super::segment::ExitBlocks;
-use super::{RecordSpace, Segment, get_offset_range};
+use super::{RecordSpace, SectionDirectory, Segment, get_offset_range};
 use crate::{AttributeColumn, IdColumn, RowBatch};
 
 /// The attribute columns inside a segment may take this many bytes per row, plus a fixed allowance.
@@ -26,6 +26,8 @@ const MIN_FITTED_ORIGIN_RATIO: f32 = 0.1;
 pub(super) struct SegmentContent<'a> {
     pub rows: &'a RowBatch,
     pub unfilterable_names: &'a BTreeSet<String>,
+    /// A larger column is loaded on demand, even if the segment has room for it.
+    pub max_inline_column_bytes: usize,
     pub projection: Projection<'a>,
     pub code_width: CodeWidth,
     pub space: RecordSpace,
@@ -84,6 +86,8 @@ impl SegmentContent<'_> {
             group.centroid.iter_mut().zip(&origin).for_each(|(value, origin)| *value += origin);
         }
         let (columns, large_columns) = self.build_columns();
+        let mut sections = SectionDirectory::default();
+        columns.into_iter().for_each(|column| sections.insert_resident_column(column));
         let segment = Segment {
             page: Default::default(),
             space: self.space,
@@ -97,11 +101,9 @@ impl SegmentContent<'_> {
             locations: self.locations.try_into().expect("every row has a record"),
             storage_blocks: PodVec::default(),
             ids: IdColumn::build(self.order.iter().map(|&row_index| &self.rows.ids[row_index as usize])),
-            columns,
-            large_columns: Vec::new(),
+            sections,
             basis_id: None,
             paged_ids: None,
-            paged_dictionaries: Vec::new(),
         };
         EncodedSegment { segment, large_columns, groups }
     }
@@ -140,7 +142,7 @@ impl SegmentContent<'_> {
         let mut total_bytes = 0;
         columns.into_iter().partition(|column| {
             total_bytes += column.get_memory_bytes();
-            total_bytes <= budget
+            total_bytes <= budget && column.get_memory_bytes() <= self.max_inline_column_bytes
         })
     }
 }

@@ -90,9 +90,9 @@ fn a_run_of_several_parts_round_trips() {
         }
         let filter = Filter::compare("text", Operator::Eq, "absent");
         assert!(SegmentData::new(segment.clone()).resolve_filter(&filter).is_err());
-        let page = segment.list_large_columns(&filter)[0];
+        let page = segment.list_filter_pages(&filter)[0];
         assert_eq!(
-            ColumnPage::decode(&page, run.get_bytes(&page)).unwrap().get_attribute().unwrap().get_name(),
+            SectionPage::decode(&page, run.get_bytes(&page)).unwrap().get_column().unwrap().get_name(),
             "text"
         );
     }
@@ -237,8 +237,7 @@ impl SearchBackend for AlteredRun {
     ) -> Result<Vec<ScanReply>, FormatError> {
         let page = SMALL_RUN.decode_top().get_segments()[0].page;
         let mut data = SegmentData::new(Arc::new(Segment::decode(&page, self.get_bytes(&page))?));
-        data.columns =
-            self.load_columns(data.segment.list_large_columns(query.get_filter().unwrap())).await?;
+        data.load_pages(&*query, |extent| Ok(self.get_bytes(extent)))?;
         Ok(vec![execute_scan(
             &query,
             &tasks.into_iter().map(|task| (task, data.clone())).collect::<Vec<_>>(),
@@ -282,7 +281,12 @@ fn valid_bytes_from_another_location_are_refused() {
     let mut future = SMALL_RUN.get_bytes(&top).to_vec();
     future[HEADER_BYTES - 2] = FORMAT_VERSION + 1;
     seal_frame(&top, &mut future);
-    assert!(RunTop::decode(&top, future.into()).unwrap_err().message.contains("format version 3"));
+    assert!(
+        RunTop::decode(&top, future.into())
+            .unwrap_err()
+            .message
+            .contains(&format!("format version {}", FORMAT_VERSION + 1))
+    );
 }
 
 proptest! {

@@ -5,13 +5,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pagevec_vector::{
-    Basis, CentroidTable, CentroidTableV1, CodeWidth, MAX_DIMENSION, PodVec, get_rotated_dimension,
-};
+use pagevec_vector::{Basis, CentroidTable, CodeWidth, MAX_DIMENSION, PodVec, get_rotated_dimension};
 use serde::{Deserialize, Serialize};
 
-use super::frame::{FrameKind, decode_next_page, decode_next_versioned_page};
-use super::{BasisId, BasisInfo, Extent, FormatError, RecordSpace, are_valid_offsets};
+use super::frame::FrameReader;
+use super::upgrade::deserialize_top;
+use super::{
+    BasisId, BasisInfo, Extent, FormatError, PageList, RecordSpace, SectionDirectory, SectionKind,
+    are_valid_offsets,
+};
 use crate::summary::RunSummary;
 
 /// What a node knows about a segment without loading it.
@@ -46,16 +48,11 @@ pub struct RunTop {
     /// Segments as ranges of groups.
     pub(crate) segment_offsets: PodVec<u32>,
     pub(super) segments: Vec<SegmentInfo>,
-    /// The length of the records in each of the first parts.
-    pub(super) record_part_lengths: PodVec<u64>,
-    /// The second frame of the page. A run of format 1 has none.
-    #[serde(skip)]
+    /// Without it, no segment is ruled out.
     pub(crate) summary: Option<RunSummary>,
-    /// The third frame: ranges with exactly one record per row. Empty in a run without copies or of format 1.
-    #[serde(skip)]
-    pub(super) sequential_copy: Vec<Extent>,
+    pub(crate) sections: SectionDirectory,
     /// `None` if the run has the fixed rotation.
-    pub(super) basis_info: Option<BasisInfo>,
+    pub(super) basis_id: Option<BasisId>,
     /// Shared with other runs, and not counted in the top's memory.
     #[serde(skip)]
     pub(super) basis: Option<Arc<Basis>>,
@@ -65,17 +62,15 @@ impl RunTop {
     /// Verifies and decodes the page at [`RunInfo::top`](super::RunInfo::top).
     pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
         let ensure = |is_valid: bool, message: &str| FormatError::ensure(is_valid, extent, message);
-        let mut offset = 0;
-        let mut top = Self {
-            page: *extent,
-            ..decode_next_versioned_page::<_, RunTopV1>(FrameKind::RunTop, extent, &bytes, &mut offset)?
-        };
-        if offset < bytes.len() {
-            let summary: RunSummary = decode_next_page(FrameKind::RunSummary, extent, &bytes, &mut offset)?;
-            ensure(summary.is_valid(top.segments.len()), "the summary is malformed")?;
-            top.summary = Some(summary);
-            top.sequential_copy = decode_next_page(FrameKind::SequentialCopy, extent, &bytes, &mut offset)?;
-        }
+        let mut top = Self { page: *extent, ..deserialize_top(&mut FrameReader::new(extent, &bytes))? };
+        top.sections.finish_decoding(extent, 0)?;
+        ensure(
+            top.summary.iter().all(|summary| summary.is_valid(top.segments.len())),
+            "the summary is malformed",
+        )?;
+        ensure(top.has_valid_key_indexes(), "a key index is malformed")?;
+        ensure(top.get_basis_info().is_some() == top.basis_id.is_some(), "the basis is missing")?;
+        ensure(top.sections.find_pages(SectionKind::Records, "").is_some(), "the records are missing")?;
         ensure(top.space.is_valid(extent.artifact_id), "the record address space is malformed")?;
         ensure((1..=MAX_DIMENSION).contains(&top.dimension), "the dimension is out of range")?;
         let dimension = get_rotated_dimension(top.dimension);
@@ -121,11 +116,14 @@ impl RunTop {
 
     /// Returns the basis that [`Self::set_basis`] must supply before the run can be searched.
     pub fn get_basis_info(&self) -> Option<BasisInfo> {
-        self.basis_info
+        Some(BasisInfo {
+            id: self.basis_id?,
+            page: self.sections.find_pages(SectionKind::Basis, "")?.get_extent(0),
+        })
     }
 
     pub(crate) fn get_basis_id(&self) -> Option<BasisId> {
-        self.basis_info.map(|info| info.id)
+        self.basis_id
     }
 
     /// Supplies the basis, which may have been decoded from any run with the same [`BasisInfo::id`].
@@ -167,14 +165,16 @@ impl RunTop {
 
     /// Returns the shortest ranges of whole records that together hold one primary record of each row.
     pub fn list_row_extents(&self) -> Vec<Extent> {
-        if self.sequential_copy.is_empty() { self.list_record_parts() } else { self.sequential_copy.clone() }
+        let copy = self.sections.find_pages(SectionKind::SequentialCopy, "");
+        copy.map_or_else(|| self.list_record_parts(), |pages| pages.list_extents().collect())
     }
 
     /// Returns ranges of whole records that together hold every record that a query can read.
     pub fn list_record_parts(&self) -> Vec<Extent> {
-        let parts = (0..).zip(self.record_part_lengths.iter());
-        parts
-            .map(|(part, &length)| Extent { artifact_id: self.get_run_id(), part, offset: 0, length })
+        self.sections
+            .find_pages(SectionKind::Records, "")
+            .into_iter()
+            .flat_map(PageList::list_extents)
             .collect()
     }
 
@@ -184,44 +184,6 @@ impl RunTop {
             self.origin.get_memory_bytes() + self.cells.get_memory_bytes() + self.groups.get_memory_bytes();
         let segment_bytes = self.segment_offsets.get_memory_bytes() + size_of_val(self.segments.as_slice());
         let summary_bytes = self.summary.as_ref().map_or(0, RunSummary::get_memory_bytes);
-        size_of::<Self>()
-            + centroid_bytes
-            + segment_bytes
-            + summary_bytes
-            + size_of_val(self.sequential_copy.as_slice())
-            + self.record_part_lengths.get_memory_bytes()
-    }
-}
-
-/// A [`RunTop`] as frame version 1 stores it.
-#[derive(Deserialize)]
-struct RunTopV1 {
-    space: RecordSpace,
-    dimension: usize,
-    origin: PodVec<f32>,
-    cells: CentroidTableV1,
-    groups: CentroidTableV1,
-    segment_offsets: PodVec<u32>,
-    segments: Vec<SegmentInfo>,
-    record_part_lengths: PodVec<u64>,
-}
-
-impl From<RunTopV1> for RunTop {
-    fn from(stored: RunTopV1) -> Self {
-        Self {
-            page: Extent::default(),
-            space: stored.space,
-            dimension: stored.dimension,
-            origin: stored.origin,
-            cells: stored.cells.into(),
-            groups: stored.groups.into(),
-            segment_offsets: stored.segment_offsets,
-            segments: stored.segments,
-            record_part_lengths: stored.record_part_lengths,
-            summary: None,
-            sequential_copy: Vec::new(),
-            basis_info: None,
-            basis: None,
-        }
+        size_of::<Self>() + centroid_bytes + segment_bytes + summary_bytes + self.sections.get_memory_bytes()
     }
 }

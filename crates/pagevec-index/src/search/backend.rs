@@ -5,7 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::{RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, SegmentTask};
-use crate::{ColumnPage, Extent, FormatError};
+use crate::{Extent, FormatError, SectionPage};
 
 /// The owners of the segments and the object store, as a search sees them.
 pub trait SearchBackend: Sync {
@@ -35,13 +35,13 @@ pub trait SearchBackend: Sync {
     }
 
     /// Returns the large columns of log objects at `extents`, in the same order. Override it to cache them.
-    fn load_columns(
+    fn load_pages(
         &self,
         extents: Vec<Extent>,
-    ) -> impl Future<Output = Result<Vec<Arc<ColumnPage>>, Self::Error>> + Send {
+    ) -> impl Future<Output = Result<Vec<Arc<SectionPage>>, Self::Error>> + Send {
         async move {
             let pages = extents.iter().zip(self.read(extents.clone()).await?);
-            pages.map(|(extent, bytes)| Ok(Arc::new(ColumnPage::decode(extent, bytes)?))).collect()
+            pages.map(|(extent, bytes)| Ok(Arc::new(SectionPage::decode(extent, bytes)?))).collect()
         }
     }
 

@@ -66,7 +66,7 @@ impl LogMask {
         Ok(())
     }
 
-    /// Returns the pages that [`Self::find_masked_positions`] needs and that the `columns` of `data` lack.
+    /// Returns the pages that [`Self::find_masked_positions`] needs and that `data` lacks.
     pub fn list_id_pages(&self, data: &SegmentData) -> Vec<Extent> {
         self.log.get().map(|log| log.list_mask_pages(self.extents.len(), data)).unwrap_or_default()
     }

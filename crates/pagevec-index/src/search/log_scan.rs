@@ -25,16 +25,16 @@ pub(super) async fn load_log_segments<B: SearchBackend>(
 ) -> Result<Vec<SegmentData>, B::Error> {
     let filter = context.query.get_filter();
     let list_columns = |entry: &&LogEntry| {
-        filter.map_or(Vec::new(), |filter| entry.index.get_segment().list_large_columns(filter))
+        filter.map_or(Vec::new(), |filter| entry.index.get_segment().list_filter_pages(filter))
     };
     let column_extents: Vec<_> = entries.iter().map(list_columns).collect();
     let mut columns = match column_extents.concat() {
         extents if extents.is_empty() => Default::default(),
-        extents => context.backend.load_columns(extents).await?.into_iter(),
+        extents => context.backend.load_pages(extents).await?.into_iter(),
     };
     let create_data = |(entry, extents): (&&LogEntry, Vec<Extent>)| {
         let mut data = SegmentData::new(entry.index.get_segment().clone());
-        data.columns.extend(columns.by_ref().take(extents.len()));
+        data.pages.extend(columns.by_ref().take(extents.len()));
         data.deleted.extend((!entry.superseded.is_empty()).then(|| entry.superseded.clone()));
         data
     };

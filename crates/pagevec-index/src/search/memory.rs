@@ -13,7 +13,7 @@ use super::{
     execute_scan,
 };
 use crate::{
-    ColumnPage, DuplicateDetector, Extent, FormatError, GraphNode, LogIndex, LogView, RowBatch, RowId,
+    DuplicateDetector, Extent, FormatError, GraphNode, LogIndex, LogView, PageLister, RowBatch, RowId,
     RunInfo, RunOptions, RunTop, Segment, SegmentData, SelectMode, SelectQuery, SelectReply, execute_select,
     update_run_graph, write_log, write_run,
 };
@@ -153,21 +153,8 @@ impl MemoryIndex {
 
     /// Runs `query` on all segments of the runs.
     pub fn select(&self, query: &SelectQuery) -> Result<SelectReply, FormatError> {
-        let load_segment = |(run_index, segment_index)| {
-            let mut data = self.load_segment(run_index, segment_index, query.filter.as_ref())?;
-            self.load_pages(query.list_id_pages(&data)?, &mut data)?;
-            Ok(data)
-        };
+        let load_segment = |(run_index, segment_index)| self.load_segment(run_index, segment_index, query);
         execute_select(query, &self.view.list_segments().map(load_segment).collect::<Result<Vec<_>, _>>()?)
-    }
-
-    fn load_pages(&self, extents: Vec<Extent>, data: &mut SegmentData) -> Result<(), FormatError> {
-        for extent in extents {
-            self.traffic.page_read_count.fetch_add(1, Ordering::Relaxed);
-            self.traffic.page_bytes.fetch_add(extent.length, Ordering::Relaxed);
-            data.columns.push(Arc::new(ColumnPage::decode(&extent, self.get_bytes(&extent)?)?));
-        }
-        Ok(())
     }
 
     /// Returns the stored bytes at `extent`.
@@ -185,20 +172,21 @@ impl MemoryIndex {
         futures::executor::block_on(Search::new(self.view.clone(), request, effort).run(&self.log, self))
     }
 
-    /// Returns what the owner of a segment passes to [`execute_scan`] for a request with `filter`.
+    /// Returns what the owner of a segment passes to `operation`.
     pub fn load_segment(
         &self,
         run_index: u32,
         segment_index: u32,
-        filter: Option<&crate::Filter>,
+        operation: &impl PageLister,
     ) -> Result<SegmentData, FormatError> {
         let run = &self.runs[run_index as usize];
         let mut data = SegmentData::new(run.segments[segment_index as usize].clone());
         data.deleted.push(run.deleted.clone());
-        self.load_pages(
-            filter.map_or(Vec::new(), |filter| data.segment.list_large_columns(filter)),
-            &mut data,
-        )?;
+        data.load_pages(operation, |extent| {
+            self.traffic.page_read_count.fetch_add(1, Ordering::Relaxed);
+            self.traffic.page_bytes.fetch_add(extent.length, Ordering::Relaxed);
+            self.get_bytes(extent)
+        })?;
         Ok(data)
     }
 }
@@ -213,8 +201,7 @@ impl SearchBackend for MemoryIndex {
     ) -> Result<Vec<ScanReply>, FormatError> {
         let mut owners = vec![Vec::new(); self.owner_count as usize];
         for task in tasks.into_iter().rev() {
-            let mut data = self.load_segment(task.run_index, task.segment_index, query.get_filter())?;
-            self.load_pages(query.list_id_pages(&data), &mut data)?;
+            let data = self.load_segment(task.run_index, task.segment_index, &*query)?;
             owners[((task.run_index * 7 + task.segment_index) % self.owner_count) as usize]
                 .push((task, data));
         }

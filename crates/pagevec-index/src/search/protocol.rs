@@ -10,7 +10,7 @@ use super::row_selection::ScanStatistics;
 use super::{LogMask, RotatedQueries, ScanFilter, SearchParameters, SegmentKey};
 use crate::format::Addresses;
 use crate::rows::IdHash;
-use crate::{Extent, Filter, RowId, Segment, SegmentData};
+use crate::{Extent, Filter, FormatError, PageLister, PageStage, RowId, Segment, SegmentData};
 
 /// What all tasks of one stage share.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,16 +36,19 @@ pub(super) struct ScanStep {
     pub rows: PodVec<RowEstimate>,
 }
 
+impl PageLister for ScanQuery {
+    fn list_pages(&self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>, FormatError> {
+        match &self.log_mask {
+            Some(mask) if stage == PageStage::Mask && self.is_mask_complete => Ok(mask.list_id_pages(data)),
+            _ => self.get_filter().list_pages(stage, data),
+        }
+    }
+}
+
 impl ScanQuery {
     /// Returns the filter, whose large columns the segments' data must include.
     pub fn get_filter(&self) -> Option<&Filter> {
         self.filter.as_deref().map(ScanFilter::get_stored_filter)
-    }
-
-    /// Returns the pages that must be added to the `columns` of `data` before a task is executed.
-    pub fn list_id_pages(&self, data: &SegmentData) -> Vec<Extent> {
-        let log_mask = self.log_mask.as_ref().filter(|_| self.is_mask_complete);
-        log_mask.map(|mask| mask.list_id_pages(data)).unwrap_or_default()
     }
 
     /// Returns the bound of the first step, if earlier stages have found enough matching rows for one.

@@ -5,10 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use pagevec_vector::PodVec;
 use rayon::prelude::*;
 
-use super::key_index::{KeyDirectory, compute_hash, count_key_blocks, create_entry, split_into_slices};
+use super::key_index::{
+    MAX_KEY_BLOCK_COUNT, compute_hash, count_key_blocks, create_entry, split_into_slices,
+};
 use super::{FieldSummary, KEY_BLOCK_ROW_COUNT, RunSummary, ValueBounds, bloom, compute_prefix};
 use crate::rows::Key;
-use crate::{Extent, ID_FIELD, RowBatch, SegmentInfo, Value};
+use crate::{ID_FIELD, RowBatch, SegmentInfo, Value};
 
 /// The Bloom filters of a segment take at most one word per this many rows, plus a fixed allowance.
 const ROWS_PER_BLOOM_WORD: usize = 128;
@@ -92,14 +94,14 @@ fn summarize_segment<'a>(
     fields
 }
 
-/// Summarizes `rows`. `order` maps a position to its index in `rows`. `write_slices` stores the slices of one key
-/// index as adjacent frames, and returns their extents.
+/// Summarizes `rows`. `order` maps a position to its index in `rows`. `write_slices` stores the slices of one
+/// field's key index as adjacent frames.
 pub fn build_summary(
     rows: &RowBatch,
     order: &[u32],
     segments: &[SegmentInfo],
     unfilterable_names: &BTreeSet<String>,
-    mut write_slices: impl FnMut(&[PodVec<u64>]) -> Vec<Extent>,
+    mut write_slices: impl FnMut(&str, &[PodVec<u64>]),
 ) -> RunSummary {
     let mut segment_fields: Vec<_> = (segments.par_iter())
         .map(|info| {
@@ -130,6 +132,9 @@ pub fn build_summary(
             }));
             first_block += count_key_blocks(info);
         }
+        if is_indexed && first_block <= MAX_KEY_BLOCK_COUNT {
+            write_slices(name, &split_into_slices(entries));
+        }
         FieldSummary {
             name: name.to_owned(),
             run_bounds: (segment_bounds.iter().copied().reduce(ValueBounds::merge_bounds))
@@ -137,8 +142,6 @@ pub fn build_summary(
             segment_bounds,
             bloom_offsets: PodVec(bloom_offsets),
             bloom_words: PodVec(bloom_words),
-            key_directory: (is_indexed && first_block <= KeyDirectory::MAX_BLOCK_COUNT)
-                .then(|| KeyDirectory::new(&write_slices(&split_into_slices(entries)))),
         }
     };
     RunSummary { fields: names.into_iter().map(summarize_field).collect() }

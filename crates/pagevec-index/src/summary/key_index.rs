@@ -8,13 +8,14 @@ use pagevec_vector::PodVec;
 use rayon::slice::ParallelSliceMut;
 use serde::{Deserialize, Serialize};
 
-use crate::format::{FrameKind, decode_pages};
+use crate::format::{FrameKind, SectionKind, decode_pages};
 use crate::rows::{IdReference, Key, Test};
 use crate::{Extent, Filter, FormatError, ID_FIELD, RunTop, SegmentInfo};
 
 pub const KEY_BLOCK_ROW_COUNT: u32 = 4096;
+pub(super) const MAX_KEY_BLOCK_COUNT: u32 = 1 << 20;
 /// The bits of an entry that hold its key block.
-pub(super) const BLOCK_MASK: u64 = KeyDirectory::MAX_BLOCK_COUNT as u64 - 1;
+pub(super) const BLOCK_MASK: u64 = MAX_KEY_BLOCK_COUNT as u64 - 1;
 /// A key index has up to 2 to this power slices. A smaller shard is read with the rest of its slice.
 const MAX_SHARD_BITS: u32 = 6;
 const MIN_SLICE_ENTRY_COUNT: u64 = 256;
@@ -60,28 +61,6 @@ pub(super) fn split_into_slices(mut entries: Vec<u64>) -> Vec<PodVec<u64>> {
         .collect()
 }
 
-/// The location of the slices of a key index.
-#[derive(Debug, Serialize, Deserialize)]
-pub(super) struct KeyDirectory {
-    part: u32,
-    /// The offset in `part` of each slice, and the end of the last.
-    pub offsets: PodVec<u64>,
-}
-
-impl KeyDirectory {
-    pub const MAX_BLOCK_COUNT: u32 = 1 << 20;
-
-    pub fn new(slices: &[Extent]) -> Self {
-        let offsets = [slices[0].offset].into_iter().chain(slices.iter().map(Extent::get_end)).collect();
-        Self { part: slices[0].part, offsets }
-    }
-
-    pub fn is_valid(&self) -> bool {
-        (0..=MAX_SHARD_BITS).any(|bit_count| self.offsets.len() == (1 << bit_count) + 1)
-            && self.offsets.is_sorted()
-    }
-}
-
 /// The slices of one run's key index that hold the entries of one shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyPage {
@@ -107,18 +86,20 @@ impl KeyPage {
 impl RunTop {
     /// Returns `None` if the run has no key index of `field`.
     pub fn get_key_page(&self, field: &str, shard: KeyShard) -> Option<KeyPage> {
-        let KeyDirectory { part, offsets } =
-            self.summary.as_ref()?.find_field(field)?.key_directory.as_ref()?;
-        let slice_count = offsets.len() - 1;
+        let slices = self.sections.find_pages(SectionKind::KeyIndex, field)?;
+        let slice_count = slices.count_pages();
         let first_slice = (shard.index as usize * slice_count) >> shard.bit_count;
-        let (offset, end) =
-            (offsets[first_slice], offsets[first_slice + (slice_count >> shard.bit_count).max(1)]);
         Some(KeyPage {
-            extent: Extent { artifact_id: self.get_run_id(), part: *part, offset, length: end - offset },
+            extent: slices.join_extents(first_slice..first_slice + (slice_count >> shard.bit_count).max(1)),
             block_count: self.get_segments().iter().map(count_key_blocks).sum(),
-            estimated_entry_count: ((offsets[slice_count] - offsets[0]) / size_of::<u64>() as u64)
+            estimated_entry_count: (slices.join_extents(0..slice_count).length / size_of::<u64>() as u64)
                 >> shard.bit_count,
         })
+    }
+
+    pub(crate) fn has_valid_key_indexes(&self) -> bool {
+        (self.sections.list_on_demand(SectionKind::KeyIndex))
+            .all(|(_, slices)| (0..=MAX_SHARD_BITS).any(|bit_count| slices.count_pages() == 1 << bit_count))
     }
 
     /// Returns the index of the segment that has key block `block`, and the index of the block in that segment.

@@ -21,31 +21,29 @@ pub use pruner::SegmentPruner;
 
 use crate::format::are_valid_offsets;
 use crate::rows::Key;
-use key_index::KeyDirectory;
 
 /// The summaries of every field that a row of the run has.
 ///
-/// The order of the members of this type and of those in it is the stored format: see `docs/format.md`.
+/// The names of the members of this type and of those in it are the stored format: see `docs/format.md`.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct RunSummary {
     /// Sorted by name.
-    fields: Vec<FieldSummary>,
+    pub fields: Vec<FieldSummary>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-struct FieldSummary {
-    name: String,
-    run_bounds: ValueBounds,
-    segment_bounds: Vec<ValueBounds>,
+pub(crate) struct FieldSummary {
+    pub name: String,
+    pub run_bounds: ValueBounds,
+    pub segment_bounds: Vec<ValueBounds>,
     /// The Bloom filter of each segment as a range of `bloom_words`. An empty one admits every value.
-    bloom_offsets: PodVec<u32>,
-    bloom_words: PodVec<u64>,
-    key_directory: Option<KeyDirectory>,
+    pub bloom_offsets: PodVec<u32>,
+    pub bloom_words: PodVec<u64>,
 }
 
 /// The range of the [`compute_prefix`] of a field's values. Without a value, `min` exceeds `max`.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-struct ValueBounds {
+pub(crate) struct ValueBounds {
     min: u64,
     max: u64,
     /// Whether any row lacks the field.
@@ -79,7 +77,6 @@ impl RunSummary {
             field.segment_bounds.len() == segment_count
                 && field.bloom_offsets.len() == segment_count + 1
                 && are_valid_offsets(&field.bloom_offsets, field.bloom_words.len())
-                && field.key_directory.as_ref().is_none_or(KeyDirectory::is_valid)
         })
     }
 
@@ -90,7 +87,6 @@ impl RunSummary {
                 + size_of_val(field.segment_bounds.as_slice())
                 + field.bloom_offsets.get_memory_bytes()
                 + field.bloom_words.get_memory_bytes()
-                + field.key_directory.as_ref().map_or(0, |directory| directory.offsets.get_memory_bytes())
         };
         self.fields.iter().map(measure_field).sum()
     }

@@ -10,7 +10,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_error::{Error, Result};
 use pagevec_index::{
-    ColumnPage, Extent, RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SegmentTask,
+    Extent, RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SectionPage,
+    SegmentTask,
 };
 use pagevec_storage::{Priority, retry_on_corruption};
 use parking_lot::Mutex;
@@ -244,9 +245,9 @@ impl SearchBackend for Backend<'_> {
         self.reads.read_round(&scored_reads, reads, |read| read.extent, is_costly, score).await
     }
 
-    async fn load_columns(&self, extents: Vec<Extent>) -> Result<Vec<Arc<ColumnPage>>> {
+    async fn load_pages(&self, extents: Vec<Extent>) -> Result<Vec<Arc<SectionPage>>> {
         let _stage = enter_stage(Stage::Read);
-        self.segments.load_columns(&self.reads.artifacts.namespace, extents).await
+        self.segments.load_pages(&self.reads.artifacts.namespace, extents).await
     }
 
     async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {

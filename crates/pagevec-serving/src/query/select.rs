@@ -6,8 +6,8 @@ use std::sync::Arc;
 use futures::future::try_join_all;
 use pagevec_error::{Error, Result};
 use pagevec_index::{
-    Extent, Filter, LogMask, RowBatch, RowId, SelectMatch, SelectMode, SelectQuery, SelectReply, decode_rows,
-    execute_select, verify_records,
+    Extent, Filter, LogMask, PageLister, PageStage, RowBatch, RowId, SegmentData, SelectMatch, SelectMode,
+    SelectQuery, SelectReply, decode_rows, execute_select, verify_records,
 };
 use rustc_hash::FxHashMap;
 
@@ -127,19 +127,13 @@ impl QueryService {
         };
         let entries = Vec::from_iter(version.log.get_entries().iter().filter(is_selected));
         let log_segments = try_join_all(entries.into_iter().map(|entry| async {
-            let segment = entry.index.get_segment().clone();
-            let mut data = self
-                .segment_client
-                .load_segment_data(&namespace.name, segment, log_query.filter.as_ref())
-                .await?;
+            let mut data = SegmentData::new(entry.index.get_segment().clone());
             data.deleted.push(entry.superseded.clone());
-            // A column tells which pages of its dictionary are needed.
-            for _ in 0..SelectQuery::PAGE_ROUND_COUNT {
-                let extents = log_query.list_id_pages(&data)?;
-                if extents.is_empty() {
-                    break;
+            for stage in PageStage::ALL {
+                let extents = log_query.list_pages(stage, &data)?;
+                if !extents.is_empty() {
+                    data.pages.extend(self.segment_client.load_pages(&namespace.name, extents).await?);
                 }
-                data.columns.extend(self.segment_client.load_columns(&namespace.name, extents).await?);
             }
             Ok::<_, Error>(data)
         }))

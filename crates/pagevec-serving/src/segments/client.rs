@@ -13,8 +13,8 @@ use futures::future::{BoxFuture, try_join_all};
 use pagevec_cluster::{Cluster, Health, Member};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
-    ColumnPage, Extent, Filter, LogMask, ScanFilter, ScanQuery, ScanReply, Segment, SegmentData, SegmentTask,
-    SelectQuery, SelectReply,
+    Extent, Filter, LogMask, ScanFilter, ScanQuery, ScanReply, SectionPage, SegmentTask, SelectQuery,
+    SelectReply,
 };
 use pagevec_storage::{Budget, HedgePolicy, LatencyTracker, send_hedged};
 use parking_lot::Mutex;
@@ -25,7 +25,7 @@ use super::filter_leases::{MAX_UNRESERVED_FILTER_BYTES, call_under_lease};
 use super::fleet::Owner;
 use super::key_client::KeyClient;
 use super::locator::SegmentLocator;
-use super::pages::{NamespaceKey, PageLoader, SegmentPage, list_large_columns};
+use super::pages::{NamespaceKey, PageLoader, SegmentPage};
 use super::routing::{Exclusions, Group, ReplicaRouter, get_replica_health};
 use super::run_set::{Routes, RunSet, SegmentAddress};
 use super::subquery::{
@@ -186,20 +186,9 @@ impl SegmentClient {
         Ok(SelectReply::merge(replies, &mode))
     }
 
-    /// Adds to the segment of a log object the large columns that `filter` needs.
-    pub async fn load_segment_data(
-        &self,
-        namespace: &str,
-        segment: Arc<Segment>,
-        filter: Option<&Filter>,
-    ) -> Result<SegmentData> {
-        let columns = self.load_columns(namespace, list_large_columns(&segment, filter)).await?;
-        Ok(SegmentData { segment, deleted: Vec::new(), columns })
-    }
-
-    /// Loads large attribute columns through the cache.
-    pub async fn load_columns(&self, namespace: &str, extents: Vec<Extent>) -> Result<Vec<Arc<ColumnPage>>> {
-        self.loader.load_columns(&NamespaceKey::new(namespace), extents).await
+    /// Loads pages of log objects through the cache.
+    pub async fn load_pages(&self, namespace: &str, extents: Vec<Extent>) -> Result<Vec<Arc<SectionPage>>> {
+        self.loader.load_pages(&NamespaceKey::new(namespace), extents).await
     }
 
     /// Repeats the operation if a segment has no live replica, and the membership has changed meanwhile.

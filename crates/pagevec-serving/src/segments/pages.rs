@@ -1,4 +1,4 @@
-//! Loads pages into the cache: segments, stored delete bitmaps and large attribute columns.
+//! Loads pages into the cache: segments, stored delete bitmaps and the sections that are loaded on demand.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{CodeWidth, ColumnPage, Extent, Filter, Segment, SegmentInfo};
+use pagevec_index::{CodeWidth, Extent, SectionPage, Segment, SegmentInfo};
 use pagevec_storage::{PageCache, Priority, Retention, SharedLoad, Store};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -79,11 +79,6 @@ impl From<&SegmentInfo> for SegmentPage {
     fn from(segment: &SegmentInfo) -> Self {
         Self { extent: segment.page, memory_bytes: segment.memory_bytes, code_width: segment.code_width }
     }
-}
-
-/// The columns that `filter` needs and that are not part of `segment`.
-pub fn list_large_columns(segment: &Segment, filter: Option<&Filter>) -> Vec<Extent> {
-    filter.map(|filter| segment.list_large_columns(filter)).unwrap_or_default()
 }
 
 /// Why a segment is loaded.
@@ -238,18 +233,18 @@ impl PageLoader {
         load.await
     }
 
-    /// Loads attribute columns that are too large to be part of their segment.
-    pub async fn load_columns(
+    /// Loads pages of the sections that are not resident.
+    pub async fn load_pages(
         self: &Arc<Self>,
         namespace: &NamespaceKey,
         extents: Vec<Extent>,
-    ) -> Result<Vec<Arc<ColumnPage>>> {
+    ) -> Result<Vec<Arc<SectionPage>>> {
         try_join_all(extents.into_iter().map(|extent| async move {
             let read =
                 self.clone().read_page(namespace.name.clone(), extent, Priority::Query, |extent, bytes| {
-                    let column = ColumnPage::decode(extent, bytes)?;
-                    let memory_bytes = column.get_memory_bytes() as u64;
-                    Ok((column, memory_bytes))
+                    let page = SectionPage::decode(extent, bytes)?;
+                    let memory_bytes = page.get_memory_bytes() as u64;
+                    Ok((page, memory_bytes))
                 });
             let key = namespace.get_page_key(extent);
             if extent.length > MAX_CANCELLABLE_BYTES {

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{ColumnPage, Extent, ScanQuery, Segment, SegmentData};
+use pagevec_index::{Extent, PageStage, ScanQuery, SectionPage, Segment, SegmentData};
 use pagevec_storage::{Environment, Priority, Retention};
 use tokio::sync::{OnceCell, Semaphore};
 
@@ -16,7 +16,7 @@ use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
 use super::filter_leases::FilterLeases;
 use super::key_server::KeyServer;
-use super::pages::{NamespaceKey, PageLoader, list_large_columns};
+use super::pages::{NamespaceKey, PageLoader};
 use super::subquery::{
     MaskedSelect, MissPolicy, RunDeletes, SegmentOperation, Subquery, SubqueryItem, SubqueryReply,
 };
@@ -244,46 +244,54 @@ impl SegmentServer {
             let loads = incomplete_items.into_iter().map(|item| self.load_input(context, item, scope));
             inputs.extend(try_join_all(loads).await?);
         }
-        self.load_id_pages(context, &mut inputs, scope).await?;
+        for stage in PageStage::ALL {
+            self.load_stage(context, stage, &mut inputs, scope).await?;
+        }
         Ok(inputs)
     }
 
-    /// Adds the pages of the ids that the operation returns, which depend on the filter and the deletes.
-    async fn load_id_pages<O: SegmentOperation>(
+    /// Adds the pages of `stage` to `inputs`.
+    async fn load_stage<O: SegmentOperation>(
         &self,
-        context: &Context<O>,
+        Context { namespace, operation, .. }: &Context<O>,
+        stage: PageStage,
         inputs: &mut [Input<O>],
         scope: &LoadScope,
     ) -> Result<()> {
-        for _ in 0..O::ID_PAGE_ROUND_COUNT {
-            let mut loads = Vec::new();
-            for (task, data) in &mut *inputs {
-                let extents = if context.operation.has_costly_page_list(data) {
-                    let (operation, task, data) = (context.operation.clone(), task.clone(), data.clone());
-                    self.environment.compute(move || operation.list_id_pages(&task, &data)).await?
-                } else {
-                    context.operation.list_id_pages(task, data)?
-                };
-                if !extents.is_empty() {
-                    let load = self.load_columns(&context.namespace, extents, scope);
-                    loads.push(async move { load.await.map(|pages| data.columns.extend(pages)) });
-                }
+        let mut loads = Vec::new();
+        for (_, data) in inputs {
+            let extents = if operation.has_costly_page_list(stage, data) {
+                let operation = operation.clone();
+                let data = data.clone();
+                self.environment.compute(move || operation.list_pages(stage, &data)).await?
+            } else {
+                operation.list_pages(stage, data)?
+            };
+            let find_cached = |extent: &Extent| self.loader.cache.get(&namespace.get_page_key(*extent));
+            // The common case, without the cost of one future per segment.
+            if let Some(pages) = extents.iter().map(find_cached).collect::<Option<Vec<_>>>() {
+                data.pages.extend(pages);
+            } else {
+                let load = self.load_pages(namespace, extents, scope);
+                loads.push(async move { load.await.map(|pages| data.pages.extend(pages)) });
             }
-            self.environment.count_event_if(!loads.is_empty(), "ids outside their segment");
-            if try_join_all(loads).await?.is_empty() {
-                break;
-            }
+        }
+        if !loads.is_empty() {
+            let has_columns = matches!(stage, PageStage::Filter | PageStage::Columns);
+            self.environment.count_event_if(has_columns, "column outside its segment");
+            self.environment.count_event_if(!has_columns, "ids outside their segment");
+            try_join_all(loads).await?;
         }
         Ok(())
     }
 
     /// Loads the pages of one item of `scope`. They stay in memory until it is executed, even if the cache evicts them.
-    async fn load_columns(
+    async fn load_pages(
         &self,
         namespace: &NamespaceKey,
         extents: Vec<Extent>,
         scope: &LoadScope,
-    ) -> Result<Vec<Arc<ColumnPage>>> {
+    ) -> Result<Vec<Arc<SectionPage>>> {
         let item_bytes = extents.iter().map(|extent| extent.length as usize).sum::<usize>();
         if let Some(memory) = scope.page_memory.as_ref().filter(|_| item_bytes > 0) {
             let pool = &self.loader.memory_pool;
@@ -291,48 +299,40 @@ impl SegmentServer {
                 .get_or_init(|| pool.wait_for_bytes(MemoryClass::Scan, item_bytes * scope.item_count))
                 .await;
         }
-        self.loader.load_columns(namespace, extents).await
+        self.loader.load_pages(namespace, extents).await
     }
 
     /// The common case, without the cost of one future per segment.
     fn find_resident_data<O: SegmentOperation>(
         &self,
-        Context { namespace, operation, runs }: &Context<O>,
+        Context { namespace, runs, .. }: &Context<O>,
         item: &SubqueryItem<O::Task>,
         segment: &Arc<Segment>,
     ) -> Option<SegmentData> {
         let (cache, deletes) = (&self.loader.cache, &runs[item.run_index]);
         let stored = deletes.stored.map(|artifact_id| cache.get(&namespace.get_deletes_key(artifact_id)));
         let deleted = stored.into_iter().chain(deletes.pending.clone().map(Some)).collect::<Option<_>>()?;
-        let column_extents = list_large_columns(segment, operation.get_filter()).into_iter();
-        let columns =
-            column_extents.map(|extent| cache.get(&namespace.get_page_key(extent))).collect::<Option<_>>()?;
-        Some(SegmentData { segment: segment.clone(), deleted, columns })
+        Some(SegmentData { segment: segment.clone(), deleted, pages: Vec::new() })
     }
 
     async fn load_input<O: SegmentOperation>(
         self: &Arc<Self>,
-        Context { namespace, operation, runs }: &Context<O>,
+        Context { namespace, runs, .. }: &Context<O>,
         (item, segment): AcceptedItem<O>,
         scope: &LoadScope,
     ) -> Result<Input<O>> {
         let deletes = &runs[item.run_index];
         let load_segment = async {
-            let segment = match segment {
-                Some(segment) => segment,
-                None => self.segment_cache.load_on_demand(namespace, item.page, scope.priority)?.await?,
-            };
-            let columns = self
-                .load_columns(namespace, list_large_columns(&segment, operation.get_filter()), scope)
-                .await?;
-            self.environment.count_event_if(!columns.is_empty(), "column outside its segment");
-            Ok((segment, columns))
+            match segment {
+                Some(segment) => Ok(segment),
+                None => self.segment_cache.load_on_demand(namespace, item.page, scope.priority)?.await,
+            }
         };
         let load_deletes = try_join_all(deletes.stored.map(|artifact_id| {
             self.loader.load_deletes(namespace, artifact_id, Retention::Transient, Priority::Query)
         }));
-        let ((segment, columns), mut deleted) = futures::future::try_join(load_segment, load_deletes).await?;
+        let (segment, mut deleted) = futures::future::try_join(load_segment, load_deletes).await?;
         deleted.extend(deletes.pending.clone());
-        Ok((item.task, SegmentData { segment, deleted, columns }))
+        Ok((item.task, SegmentData { segment, deleted, pages: Vec::new() }))
     }
 }

@@ -6,8 +6,8 @@ use pagevec_catalog::ArtifactId;
 use pagevec_cluster::Rpc;
 use pagevec_error::Result;
 use pagevec_index::{
-    Extent, Filter, IdProbe, LogMask, ScanFilter, ScanQuery, ScanReply, SegmentData, SegmentTask,
-    SelectQuery, SelectReply, execute_probed_select, execute_scan,
+    Extent, Filter, FormatError, IdProbe, LogMask, PageLister, PageStage, ScanFilter, ScanQuery, ScanReply,
+    SegmentData, SegmentTask, SelectQuery, SelectReply, execute_probed_select, execute_scan,
 };
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
@@ -23,12 +23,10 @@ const MIN_HEAVY_TASK_COST: usize = 16;
 
 /// Work that is done segment by segment. The merged outputs do not depend on how the segments are
 /// divided among calls of [`SegmentOperation::execute`].
-pub trait SegmentOperation: Serialize + DeserializeOwned + Send + Sync + 'static {
+pub trait SegmentOperation: PageLister + Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: &'static str;
     /// See [`Rpc::IS_POSITIONAL`].
     const IS_POSITIONAL: bool = false;
-    /// How often [`Self::list_id_pages`] can return pages for one segment.
-    const ID_PAGE_ROUND_COUNT: usize = 1;
     /// The parameters for one segment.
     type Task: Serialize + DeserializeOwned + Clone + Send + Sync + 'static;
     type Output: Serialize + DeserializeOwned + Send + 'static;
@@ -68,14 +66,6 @@ pub trait SegmentOperation: Serialize + DeserializeOwned + Send + Sync + 'static
         self.estimate_task_cost() >= MIN_HEAVY_TASK_COST
     }
 
-    /// Whether [`Self::list_id_pages`] tests every row of `data`, which must not delay an I/O thread.
-    fn has_costly_page_list(&self, _data: &SegmentData) -> bool {
-        false
-    }
-
-    /// The pages of the ids in the output. `data` has the deletes and the pages of the filter.
-    fn list_id_pages(&self, task: &Self::Task, data: &SegmentData) -> Result<Vec<Extent>>;
-
     fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<Self::Output>;
 }
 
@@ -114,10 +104,6 @@ impl SegmentOperation for ScanQuery {
         (self.get_width() / ROWS_PER_TASK_COST + condition_count / CONDITIONS_PER_TASK_COST).max(1)
     }
 
-    fn list_id_pages(&self, _: &SegmentTask, data: &SegmentData) -> Result<Vec<Extent>> {
-        Ok(self.list_id_pages(data))
-    }
-
     fn execute(&self, inputs: Vec<(SegmentTask, SegmentData)>) -> Result<ScanReply> {
         Ok(execute_scan(self, &inputs)?)
     }
@@ -131,7 +117,7 @@ pub struct MaskedSelect {
 }
 
 impl MaskedSelect {
-    fn apply_mask(&self, mut data: SegmentData) -> Result<SegmentData> {
+    fn apply_mask(&self, mut data: SegmentData) -> Result<SegmentData, FormatError> {
         if let Some(mask) = &self.log_mask {
             data.deleted.extend(mask.find_masked_positions(&data)?);
         }
@@ -139,10 +125,24 @@ impl MaskedSelect {
     }
 }
 
+impl PageLister for MaskedSelect {
+    fn list_pages(&self, stage: PageStage, data: &SegmentData) -> Result<Vec<Extent>, FormatError> {
+        match &self.log_mask {
+            Some(mask) if stage == PageStage::Mask => Ok(mask.list_id_pages(data)),
+            Some(_) if self.query.has_costly_page_list(stage, data) => {
+                self.query.list_pages(stage, &self.apply_mask(data.clone())?)
+            }
+            _ => self.query.list_pages(stage, data),
+        }
+    }
+
+    fn has_costly_page_list(&self, stage: PageStage, data: &SegmentData) -> bool {
+        self.is_long() && self.query.has_costly_page_list(stage, data)
+    }
+}
+
 impl SegmentOperation for MaskedSelect {
     const METHOD: &'static str = "segments.select";
-    /// The pages of the mask decide which rows are live, and the columns which of them are returned. Their pages follow.
-    const ID_PAGE_ROUND_COUNT: usize = 1 + SelectQuery::PAGE_ROUND_COUNT;
     /// Empty for a whole segment.
     type Task = Vec<IdProbe>;
     type Output = SelectReply;
@@ -157,18 +157,6 @@ impl SegmentOperation for MaskedSelect {
 
     fn is_long(&self) -> bool {
         self.query.get_positions().is_none()
-    }
-
-    fn has_costly_page_list(&self, data: &SegmentData) -> bool {
-        self.is_long() && self.query.may_need_id_pages(data)
-    }
-
-    fn list_id_pages(&self, _: &Self::Task, data: &SegmentData) -> Result<Vec<Extent>> {
-        let mask_pages = self.log_mask.as_ref().map(|mask| mask.list_id_pages(data)).unwrap_or_default();
-        if !mask_pages.is_empty() || !self.query.may_need_id_pages(data) {
-            return Ok(mask_pages);
-        }
-        Ok(self.query.list_id_pages(&self.apply_mask(data.clone())?)?)
     }
 
     fn execute(&self, inputs: Vec<(Self::Task, SegmentData)>) -> Result<SelectReply> {

@@ -749,7 +749,7 @@ async fn loads_of_deletes_and_of_large_columns_outlast_their_callers() {
     for (length, is_detached) in [(64 << 10, false), (5 << 20, true)] {
         let extent = Extent { artifact_id: 7, part: 0, offset: 0, length };
         assert!(
-            tokio::time::timeout(call_timeout, loader.load_columns(namespace, vec![extent])).await.is_err()
+            tokio::time::timeout(call_timeout, loader.load_pages(namespace, vec![extent])).await.is_err()
         );
         assert_eq!(loader.is_loading(&namespace.get_page_key(extent)), is_detached);
     }
