@@ -199,3 +199,11 @@ Seed 1, a dev build, two clusters at a time at a load average of 30 to 60. No ru
 | 3, 4,000, 120, without 744e7f6 | 14,136 | 9 | 0.984 to 0.991; 0.970 | 3 of 2,061 |
 
 The five misses are within the limit of 1%, and their cause was not found. Four were compacted rows, and one was imported.
+
+## The deletion of a missing namespace
+
+The model refused two successful deletions without a creation between them. But the second may cancel the upload of a copy, as documented. The first correction accepted any such deletion
+once a copy had started, and so also accepted two deletions after one refused copy, and a surplus one after a committed copy. Now each attempt of a copy that was sent permits one, except
+the attempt that has committed. Responses do not show whether an attempt has opened its upload, so the model assumes that it has.
+
+With seed 1 and a dev build, both configurations passed, with 58 and 57 histories of calls.
