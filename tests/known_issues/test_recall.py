@@ -1,20 +1,13 @@
-"""Recall below the documented 0.95."""
+"""The documented recall of 0.95, on running nodes."""
 
 import numpy as np
-import pytest
 from local_cluster import build_upserts, encode_vector, generate_vectors, wait_until
-
-
-class RecallBelowTarget(Exception):
-    pass
 
 
 def normalize_rows(vectors):
     return vectors / np.linalg.norm(vectors, axis=1, keepdims=True)
 
 
-# Not strict, because the test does not control the random choices of the index build.
-@pytest.mark.xfail(raises=RecallBelowTarget, strict=False)
 def test_recall_holds_near_30_000_near_duplicates(cluster):
     node, generator, dimension = cluster.start_node("query"), np.random.default_rng(12), 96
     cluster.start_node("indexer")
@@ -39,5 +32,4 @@ def test_recall_holds_near_30_000_near_duplicates(cluster):
         return sum(distances[row["id"]] <= max_distance for row in rows) / 10
 
     recall = np.mean([measure_recall(query) for query in draw_variants(100, 0.02)])
-    if recall < 0.95:
-        raise RecallBelowTarget(f"the recall is {recall:.3f}")
+    assert recall >= 0.95

@@ -34,8 +34,8 @@ impl TraversalCache {
         }
         let query = query.with_widths((0..step_count).map(|step| context.get_width(step)));
         let runs = Traversal::new(context, &query).await?;
-        let log_scan =
-            LogScan::new(&query, runs.steps.iter().map(|step| step.boundary.bound).fold(0.0, f32::max));
+        let max_bound = (0..step_count).map(|step| runs.compute_padded_bound(step)).fold(0.0, f32::max);
+        let log_scan = LogScan::new(&query, max_bound);
         self.0.push((query, runs, log_scan));
         Ok(self.0.len() - 1)
     }
@@ -118,8 +118,13 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
         let steps = &self.cache.0[index].1.steps[..=step];
         self.reply_row_counts.push(steps.iter().map(|step| step.candidates.len()).sum());
         let found = &steps[step];
+        // The ranks of an exhaustive search already include their errors.
+        let padded_bound = (!self.query.parameters.is_exhaustive).then(|| {
+            let run_bound = self.cache.0[index].1.compute_padded_bound(step);
+            self.pool.find_padded_bound(width).min(run_bound).min(self.limit)
+        });
         let (rows, mut boundary) =
-            self.pool.take_candidates(step, width, found.boundary.bound.min(self.limit));
+            self.pool.take_candidates(step, width, found.boundary.bound.min(self.limit), padded_bound);
         if boundary.bound == self.limit {
             boundary.bound = f32::INFINITY;
         }

@@ -46,6 +46,7 @@ impl LogScan {
     pub fn new(query: &ScanQuery, initial_bound: f32) -> Self {
         let (mut pool, query) = (Pool::new(&query.parameters), ScanQuery { log_mask: None, ..query.clone() });
         pool.max_bound = initial_bound;
+        pool.is_padded = true;
         Self { query, extents: Vec::new(), initial_bound, pool, scanned_code_count: 0 }
     }
 

@@ -18,6 +18,8 @@ use super::ties::CopyNoise;
 pub(super) const EXTRA_ROW_COUNT: usize = 30;
 /// This many noisy copies beyond the width are candidates if they may equal the query, so that it finds its own row.
 const EXTRA_COPY_COUNT: usize = 256;
+/// The rows within a bound were selected for their underestimates, so it can be this many standard errors too small.
+const BOUND_ERROR_MULTIPLE: f32 = 1.0;
 
 /// Returns the most candidates that `step` takes from one pool.
 pub(super) fn compute_step_capacity(step: usize, width: usize, base_candidate_count: usize) -> usize {
@@ -55,6 +57,11 @@ impl RowEstimate {
         // An estimate below its margin is mostly noise, and would exclude nearer rows whose estimates are precise.
         let rank_distance = rank_distance.max(margin).max(lower_bound).min(f32::MAX);
         Self { distance, error, first_pass_bound, lower_bound, rank_distance, noise, cells }
+    }
+
+    /// Returns the distance with which the row counts in a [padded bound](Pool::find_padded_bound).
+    pub fn compute_padded_distance(&self) -> f32 {
+        self.rank_distance + BOUND_ERROR_MULTIPLE * self.error
     }
 
     /// Rows with equal codes and centroids have equal keys. They are duplicates, unless their codes collide.
@@ -132,6 +139,8 @@ pub(super) struct Pool {
     sorted_count: usize,
     /// The bound of no step is larger.
     pub max_bound: f32,
+    /// Whether `max_bound` also covers the [padded bounds](Self::find_padded_bound).
+    pub is_padded: bool,
     /// Otherwise identical vectors count once, since they would leave a traversal with nothing to guide it.
     is_exhaustive: bool,
     base_candidate_count: usize,
@@ -145,6 +154,7 @@ impl Pool {
             rows: Vec::new(),
             sorted_count: 0,
             max_bound: f32::INFINITY,
+            is_padded: false,
             is_exhaustive,
             base_candidate_count,
             last_copies: FxHashMap::default(),
@@ -189,7 +199,8 @@ impl Pool {
     pub fn prune_rows(&mut self, max_width: usize) {
         if self.sorted_count == self.rows.len() || 2 * self.rows.len() > 3 * self.sorted_count {
             self.remove_surplus_copies(max_width.saturating_add(EXTRA_COPY_COUNT + 1));
-            let bound = self.find_bound(max_width);
+            let bound =
+                if self.is_padded { self.find_padded_bound(max_width) } else { self.find_bound(max_width) };
             if bound < self.max_bound {
                 self.max_bound = bound;
                 self.retain_rows(|row| row.first_pass_bound <= bound);
@@ -226,6 +237,17 @@ impl Pool {
         self.group_duplicates().nth(width - 1).map_or(f32::INFINITY, |rows| rows[0].estimate.rank_distance)
     }
 
+    /// Returns a bound that allows for the errors of the `width` rows within it. A row whose own error is far smaller,
+    /// such as one of a small write, can be a neighbor up to this distance. See `journal/near-duplicates.md`.
+    pub fn find_padded_bound(&mut self, width: usize) -> f32 {
+        let distances = self.group_duplicates().map(|rows| rows[0].estimate.compute_padded_distance());
+        let mut distances = Vec::from_iter(distances);
+        if distances.len() < width {
+            return f32::INFINITY;
+        }
+        *distances.select_nth_unstable_by(width - 1, f32::total_cmp).1
+    }
+
     pub fn find_nearest_rows(&mut self, width: usize) -> NearestRows {
         let (bound, max_count) = (self.find_bound(width), width.saturating_add(EXTRA_ROW_COUNT));
         let mut rows = Vec::with_capacity(max_count.min(self.rows.len()));
@@ -234,14 +256,23 @@ impl Pool {
         NearestRows { width, bound, rows }
     }
 
-    /// Returns the candidates within `max_bound` that `step` adds for the `width` nearest rows.
-    pub fn take_candidates(&mut self, step: usize, width: usize, max_bound: f32) -> (Vec<PoolRow>, Boundary) {
+    /// Returns the candidates within `max_bound` that `step` adds for the `width` nearest rows. They include all rows
+    /// whose estimate is within `padded_bound`.
+    pub fn take_candidates(
+        &mut self,
+        step: usize,
+        width: usize,
+        max_bound: f32,
+        padded_bound: Option<f32>,
+    ) -> (Vec<PoolRow>, Boundary) {
         let max_count = compute_step_capacity(step, width, self.base_candidate_count);
         let (bound, is_exhaustive) = (self.find_bound(width).min(max_bound), self.is_exhaustive);
         let (mut rows, mut boundary) = (Vec::new(), Boundary { bound, ..Boundary::default() });
         let all_rows = self.group_duplicates().flat_map(|rows| rows.iter_mut().enumerate());
-        for (tie_count, row) in all_rows.filter(|(_, row)| !row.is_taken && row.estimate.lower_bound <= bound)
-        {
+        let is_candidate = |row: &RowEstimate| {
+            row.lower_bound <= bound || padded_bound.is_some_and(|bound| row.rank_distance <= bound)
+        };
+        for (tie_count, row) in all_rows.filter(|(_, row)| !row.is_taken && is_candidate(&row.estimate)) {
             let may_equal_query = row.estimate.noise.is_copy() && row.estimate.lower_bound <= 0.0;
             match tie_count < width.saturating_add(if may_equal_query { EXTRA_COPY_COUNT } else { 0 }) {
                 true => rows.push(row),

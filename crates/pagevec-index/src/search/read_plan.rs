@@ -118,12 +118,13 @@ impl ReadPlan {
     /// Returns the probability that each row is among the `width` nearest.
     fn compute_probabilities(&self, width: usize) -> Vec<f32> {
         let (cutoff, crowding) = (self.find_cutoff(width), compute_crowding(self.rows.len(), width));
+        let cutoff_error = self.list_live_rows().take(width).map(|row| row.error).sum::<f32>() / width as f32;
         let compute_value = |row: &StepRow| {
+            // The estimate of a row of a small write is far more precise than the cutoff.
+            let error = row.estimate.error.max(if row.is_in_log { cutoff_error } else { 0.0 });
             // The recall check calibrates the effort on runs only, and their ranges also yield incidental rows.
             let factor = if row.is_in_log { MAX_CROWDING } else { crowding }.sqrt();
-            f32::EPSILON
-                .max(factor * compute_probability(row.estimate.distance, row.estimate.error, cutoff))
-                .min(1.0)
+            f32::EPSILON.max(factor * compute_probability(row.estimate.distance, error, cutoff)).min(1.0)
         };
         let mut probabilities: Vec<f32> = self.rows.iter().map(compute_value).collect();
         if self.steps.is_empty() {

@@ -78,7 +78,7 @@ fn scan_from_position(scan: &mut SegmentScan, position: u32) -> Result<StepReply
 }
 
 fn collect_step(SegmentScan { query, segment, pool, .. }: &mut SegmentScan, index: usize) -> StepReply {
-    let (rows, boundary) = pool.take_candidates(index, query.steps[index].width, f32::INFINITY);
+    let (rows, boundary) = pool.take_candidates(index, query.steps[index].width, f32::INFINITY, None);
     rows.iter()
         .for_each(|row| segment.locations.prefetch_row((row.key.1 - segment.get_first_position()) as usize));
     let candidates = rows.iter().map(|row| Candidate::new(segment, row, &query.parameters)).collect();

@@ -9,7 +9,7 @@ use rustc_hash::FxHashSet;
 
 use super::boost::{compute_exclusion_excess, compute_extra_effort, find_probe_distance, is_truncated};
 use super::context::Context;
-use super::pool::Pool;
+use super::pool::{Pool, RowEstimate};
 use super::protocol::{StepReply, TraversalStep, Work};
 use super::router::Router;
 use super::{ScanQuery, SearchBackend, SearchOutput, SegmentKey};
@@ -48,6 +48,15 @@ impl Traversal {
     /// Returns whether a candidate is known to have `id`.
     pub fn contains(&self, id: &RowId) -> bool {
         self.steps.iter().flat_map(|step| &step.candidates).any(|row| row.id.as_ref() == Ok(id))
+    }
+
+    /// Returns the bound of `step`, plus the padding of the candidates within it.
+    pub(super) fn compute_padded_bound(&self, step: usize) -> f32 {
+        let bound = self.steps[step].boundary.bound;
+        let rows = self.steps[..=step].iter().flat_map(|step| &step.candidates).map(|row| &row.estimate);
+        rows.filter(|row| row.rank_distance <= bound)
+            .map(RowEstimate::compute_padded_distance)
+            .fold(bound, f32::max)
     }
 
     async fn run_stages<B: SearchBackend>(
