@@ -1,7 +1,8 @@
 //! The rows and queries of a study: generated, or read from `.npy` files.
 
+use std::fs;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use pagevec_dataset::npy::NpyFile;
@@ -13,9 +14,10 @@ use serde::{Deserialize, Serialize};
 pub const FIRST_QUERY_INDEX: u64 = 1 << 50;
 /// The number of held-out queries whose mean is one query of the class `blended_queries`.
 const BLENDED_QUERY_COUNT: u64 = 3;
+const SOURCE_FILE_NAME: &str = "source";
 
 /// A query and its ground truth.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Query {
     /// `queries` for held-out rows. Other classes are unlike the rows.
     pub class: String,
@@ -23,8 +25,51 @@ pub struct Query {
     pub index: u64,
     /// The generator's topic, or 0.
     pub topic: u16,
+    /// See [`crate::attributes`]. `build` sets it.
+    pub subject: u32,
     pub vector: Vec<f32>,
     pub neighbor_ids: Vec<u64>,
+}
+
+/// Selects the rows of a study.
+#[derive(clap::Args, Serialize, Deserialize)]
+pub struct DatasetSource {
+    #[arg(long)]
+    pub row_count: u64,
+    /// A directory of real embeddings from `tools/embed_corpus.py`. Without it, rows are generated.
+    #[arg(long)]
+    dataset: Option<PathBuf>,
+    /// The names of the files with queries in that directory.
+    #[arg(long, value_delimiter = ',', default_value = "queries,short_queries,questions")]
+    query_classes: Vec<String>,
+    /// The seed of generated rows.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+}
+
+impl DatasetSource {
+    pub fn read(study_directory: &Path) -> Result<Self> {
+        Ok(serde_json::from_slice(&fs::read(study_directory.join(SOURCE_FILE_NAME))?)?)
+    }
+
+    pub fn write(&self, study_directory: &Path) -> Result<()> {
+        Ok(fs::write(study_directory.join(SOURCE_FILE_NAME), serde_json::to_vec(self)?)?)
+    }
+
+    pub fn open_dataset(&self) -> Result<Dataset> {
+        let Some(directory) = &self.dataset else { return Ok(Dataset::generate(self.seed)) };
+        let open_file = |name: &str| NpyFile::open(directory.join(format!("{name}.npy")));
+        let read_class = |class: &String| {
+            let file = open_file(class)?;
+            Ok((class.clone(), file.read_rows(0..file.get_row_count())?))
+        };
+        let base = open_file("base")?;
+        Ok(Dataset::Files {
+            dimension: base.get_dimension(),
+            rows: base.read_rows(0..self.row_count)?,
+            query_classes: self.query_classes.iter().map(read_class).collect::<Result<_>>()?,
+        })
+    }
 }
 
 pub enum Dataset {
@@ -33,31 +78,18 @@ pub enum Dataset {
     Files {
         dimension: usize,
         rows: Vec<f32>,
-        query_classes: Vec<(&'static str, Vec<f32>)>,
+        query_classes: Vec<(String, Vec<f32>)>,
     },
 }
 
 impl Dataset {
-    pub fn generate() -> Self {
-        let options = [0.0, 1.0]
-            .map(|short_query_fraction| GeneratorOptions { short_query_fraction, ..Default::default() });
+    pub fn generate(seed: u64) -> Self {
+        let options = [0.0, 1.0].map(|short_query_fraction| GeneratorOptions {
+            seed,
+            short_query_fraction,
+            ..Default::default()
+        });
         Self::Generated(options.map(Generator::with_options).into())
-    }
-
-    /// Reads `row_count` rows and the queries of a directory that `tools/embed_corpus.py` has written.
-    pub fn read_files(directory: &Path, row_count: u64) -> Result<Self> {
-        let open_file = |name: &str| NpyFile::open(directory.join(format!("{name}.npy")));
-        let read_class = |class| {
-            let file = open_file(class)?;
-            Ok((class, file.read_rows(0..file.get_row_count())?))
-        };
-        let classes = ["queries", "short_queries", "questions"].into_iter().map(read_class);
-        let (query_classes, base) = (classes.collect::<Result<_>>()?, open_file("base")?);
-        Ok(Self::Files {
-            dimension: base.get_dimension(),
-            rows: base.read_rows(0..row_count)?,
-            query_classes,
-        })
     }
 
     pub fn get_dimension(&self) -> usize {
@@ -88,6 +120,7 @@ impl Dataset {
             class: class.into(),
             index,
             topic,
+            subject: 0,
             vector,
             neighbor_ids: Vec::new(),
         };

@@ -1,16 +1,19 @@
 //! Measures the search on more rows than a disk has room for, for `docs/scale.md`.
 //!
 //! `build` stores only the top layers and the segments, 240 bytes per row. `measure` loads them and prints one
-//! table row per line of standard input. A line holds `effort` and fields of `SearchParameters` as `name=value`.
+//! table row per line of standard input. A line holds `effort` and fields of `SearchParameters` and of `Variant` as
+//! `name=value`. The ground truth of a filter is computed at its first use, and stored in the directory.
 //! `route` measures the top layers of far more runs, by giving those that `build` stored the centroids of smaller regions.
 //!
 //! ```text
 //! cargo run --release --example scale_study -- build /tmp/study --row-count 10000000
-//! printf 'effort=12\neffort=14\n' | cargo run --release --example scale_study -- measure /tmp/study
+//! printf 'effort=14\nfilter=Matter selectivity=0.001\n' | cargo run --release --example scale_study -- measure /tmp/study
 //! ```
 
+mod attributes;
 mod build;
 mod dataset;
+mod filters;
 mod fleet;
 mod measure;
 mod regions;
@@ -43,7 +46,13 @@ enum Command {
 #[derive(Serialize, Deserialize)]
 struct Pages {
     top: (Extent, Bytes),
-    segments: Vec<(Extent, Bytes)>,
+    segments: Vec<SegmentPages>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct SegmentPages {
+    segment: (Extent, Bytes),
+    large_columns: Vec<(Extent, Bytes)>,
 }
 
 /// Returns the files of `directory` that are named by `prefix` and consecutive indexes from 0.

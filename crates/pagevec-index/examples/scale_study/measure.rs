@@ -12,9 +12,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::executor::block_on;
 use pagevec_index::{
-    Basis, CodeWidth, Extent, Filter, FormatError, IndexView, LogView, Metric, Operator, RowId, RunTop,
-    ScanQuery, ScanReply, Search, SearchBackend, SearchOutput, SearchRequest, Segment, SegmentData,
-    SegmentTask, Value, execute_scan,
+    Basis, CodeWidth, DEFAULT_EFFORT, EffortBoost, Extent, FormatError, IndexView, LogView, Metric, RowId,
+    RunTop, ScanQuery, ScanReply, Search, SearchBackend, SearchOutput, SearchRequest, SectionPage, Segment,
+    SegmentData, SegmentTask, Traversal, execute_scan,
 };
 use rand::distr::weighted::WeightedIndex;
 use rand::prelude::*;
@@ -22,21 +22,22 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::dataset::Query;
+use crate::filters::{FilterKind, QuerySet, Workload};
 use crate::fleet::{count_calls, measure_memory_imbalance, place_segments};
 use crate::support::{Settings, read_cpu_ns};
 use crate::{
-    Pages, QUERY_FILE_PREFIX, RUN_FILE_PREFIX, TOP_K, decode_top, list_files, read_basis, update_graph,
+    Pages, QUERY_FILE_PREFIX, RUN_FILE_PREFIX, SegmentPages, TOP_K, decode_top, list_files, read_basis,
+    update_graph,
 };
 
-const TABLE_HEADER: &str = "| Variant | Coverage | Recall | Reads | KB | Codes | Segments | Runs | Stages | Calls | Busiest: uniform, Zipf, memory | Owner µs \
-    | Coordinator µs |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|";
+const ALIGNMENT_QUERY_COUNT: usize = 400;
+const ALIGNMENT_QUANTILE: f64 = 0.05;
+const TABLE_HEADER: &str = "| Variant | Matches | Coverage | Recall | Reads | KB | Codes | Segments | Runs | Stages | Calls | Busiest: uniform, Zipf, memory | Owner µs \
+    | Coordinator µs |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
 
 #[derive(clap::Args)]
 pub struct Arguments {
     directory: PathBuf,
-    /// Directories of smaller builds, each named by its row count. Their ground truth is that of a filter on the id,
-    /// which a variant selects with `id_limit`.
-    subset_directories: Vec<PathBuf>,
     /// The prefix of the codes to load: `Narrow`, `Medium` or `Full`.
     #[arg(long, default_value = "Full", value_parser = |name: &str| serde_json::from_value::<CodeWidth>(name.into()))]
     code_width: CodeWidth,
@@ -52,7 +53,11 @@ struct Variant {
     class: String,
     /// Queries with an even index serve for tuning, and the others for the reported figures.
     is_tuning: bool,
-    id_limit: Option<u64>,
+    filter: Option<FilterKind>,
+    /// The fraction of the rows that `filter` matches.
+    selectivity: f64,
+    /// The largest extra effort for queries with a low alignment. Its threshold is the first that a recall check tries.
+    extra_effort: u8,
     query_count: u64,
     node_count: usize,
     replica_count: usize,
@@ -65,7 +70,9 @@ impl Default for Variant {
         Self {
             class: "queries".into(),
             is_tuning: false,
-            id_limit: None,
+            filter: None,
+            selectivity: 1.0,
+            extra_effort: 0,
             query_count: u64::MAX,
             node_count: 40,
             replica_count: 2,
@@ -76,6 +83,7 @@ impl Default for Variant {
 
 /// What one query cost.
 struct Sample {
+    match_count: usize,
     /// The fraction of the true neighbors that are candidates.
     coverage: f64,
     recall: f64,
@@ -93,7 +101,7 @@ struct Traffic {
 }
 
 struct Backend<'a> {
-    segments: &'a [Vec<Arc<Segment>>],
+    segments: &'a [Vec<SegmentData>],
     traffic: Mutex<Traffic>,
 }
 
@@ -108,8 +116,8 @@ impl SearchBackend for Backend<'_> {
         let (start_ns, mut traffic) = (read_cpu_ns(), self.traffic.lock().expect("no query panics"));
         traffic.stages.push(tasks.iter().map(|task| (task.run_index, task.segment_index)).collect());
         let add_segment = |task: SegmentTask| {
-            let segment = self.segments[task.run_index as usize][task.segment_index as usize].clone();
-            (task, SegmentData::new(segment))
+            let data = self.segments[task.run_index as usize][task.segment_index as usize].clone();
+            (task, data)
         };
         let reply = execute_scan(&query, &tasks.into_iter().map(add_segment).collect::<Vec<_>>())?;
         traffic.owner_ns += read_cpu_ns() - start_ns;
@@ -123,17 +131,12 @@ impl SearchBackend for Backend<'_> {
 }
 
 pub fn measure_variants(arguments: &Arguments) -> Result<()> {
-    let mut query_sets = FxHashMap::from_iter([(None, read_queries(&arguments.directory)?)]);
-    for directory in &arguments.subset_directories {
-        let id_limit: u64 = directory.file_name().unwrap_or_default().to_string_lossy().parse()?;
-        query_sets.insert(Some(id_limit), read_queries(directory)?);
-    }
+    let queries = read_queries(&arguments.directory)?;
     let basis = read_basis(&arguments.directory)?;
     let paths = list_files(&arguments.directory, RUN_FILE_PREFIX);
     let (tops, segments): (Vec<_>, Vec<_>) =
         paths.par_iter().map(|path| load_run(path, &basis, arguments.code_width)).collect::<Result<_>>()?;
-    let records = find_neighbor_records(query_sets.values().flatten(), &segments);
-    let dimension = query_sets[&None].first().context("the directory has no queries")?.vector.len();
+    let dimension = queries.first().context("the directory has no queries")?.vector.len();
     let paths: Vec<[u16; 1]> = (0..tops.len() as u16).map(|region| [region]).collect();
     let graph = if arguments.no_graph { Arc::default() } else { update_graph(&[], &tops) };
     let runs = tops.into_iter().zip(paths.iter().map(|path| &path[..])).collect();
@@ -142,20 +145,34 @@ pub fn measure_variants(arguments: &Arguments) -> Result<()> {
         "{} runs, {} segments; bytes per row: {:.1} in segments, {:.2} in tops\n{TABLE_HEADER}",
         segments.len(),
         segments.iter().map(Vec::len).sum::<usize>(),
-        segments.iter().flatten().map(|segment| segment.get_memory_bytes()).sum::<usize>() as f64
+        segments.iter().flatten().map(|data| data.segment.get_memory_bytes()).sum::<usize>() as f64
             / index.get_row_count() as f64,
         index.get_runs().iter().map(|top| top.get_memory_bytes()).sum::<usize>() as f64
             / index.get_row_count() as f64,
     );
+    let workload = Workload {
+        directory: &arguments.directory,
+        segments: &segments,
+        row_count: index.get_row_count(),
+        queries: &queries,
+    };
+    let alignment_threshold = find_alignment_threshold(&index, &segments, &queries)?;
     let mut placements = FxHashMap::default();
     for line in std::io::stdin().lines() {
         let line = line?;
         let (settings, variant) = Settings::parse::<Variant>(&line)?;
-        let queries =
-            query_sets.get(&variant.id_limit).context("no subset directory is named by id_limit")?;
-        let filter = variant.id_limit.map(|limit| Filter::compare("id", Operator::Lt, Value::Uint(limit)));
-        let template = SearchRequest { top_k: TOP_K, filter, ..Default::default() };
-        let parameters = settings.create_parameters(&template)?;
+        let query_sets = match variant.filter {
+            Some(kind) => workload.load_query_sets(kind, variant.selectivity)?,
+            None => vec![QuerySet {
+                filter: None,
+                match_count: index.get_row_count() as usize,
+                queries: queries.clone(),
+            }],
+        };
+        let records = find_neighbor_records(query_sets.iter().flat_map(|set| &set.queries), &segments);
+        let mut parameters =
+            settings.create_parameters(&SearchRequest { top_k: TOP_K, ..Default::default() })?;
+        parameters.boost = EffortBoost { alignment_threshold, max_extra_effort: variant.extra_effort };
         let Variant { node_count, replica_count, is_hashed, .. } = variant;
         let placement = match placements.entry((node_count, replica_count, is_hashed)) {
             Entry::Occupied(entry) => entry.into_mut(),
@@ -164,8 +181,8 @@ pub fn measure_variants(arguments: &Arguments) -> Result<()> {
             }
         };
         let index = if is_hashed { &index } else { &*placement };
-        let run_query = |query: &Query| {
-            let request = SearchRequest { vector: query.vector.clone(), ..template.clone() };
+        let run_query = |(set, query): (&QuerySet, &Query)| {
+            let request = SearchRequest { filter: set.filter.clone(), ..create_request(query) };
             let backend = Backend { segments: &segments, traffic: Mutex::default() };
             let (log, start_ns) = (LogView::default(), read_cpu_ns());
             let mut search = Search::with_parameters(index.clone(), request, parameters);
@@ -178,19 +195,55 @@ pub fn measure_variants(arguments: &Arguments) -> Result<()> {
             let traffic = backend.traffic.into_inner().expect("no query panics");
             let is_read = |record: &Extent| traffic.reads.iter().any(|range| contains_record(range, record));
             let found_ids = query.neighbor_ids.iter().filter(|&&id| records[&id.into()].iter().any(is_read));
-            let [coverage, recall] =
-                [covered_count, found_ids.count()].map(|count| count as f64 / TOP_K as f64);
-            Ok(Sample { coverage, recall, topic: query.topic, work, traffic, total_ns })
+            let [coverage, recall] = [covered_count, found_ids.count()]
+                .map(|count| count as f64 / query.neighbor_ids.len() as f64);
+            Ok(Sample {
+                match_count: set.match_count,
+                coverage,
+                recall,
+                topic: query.topic,
+                work,
+                traffic,
+                total_ns,
+            })
         };
-        let is_selected = |query: &&Query| {
+        let is_selected = |(_, query): &(&QuerySet, &Query)| {
             query.class == variant.class
+                && !query.neighbor_ids.is_empty()
                 && query.index / 2 < variant.query_count
                 && query.index.is_multiple_of(2) == variant.is_tuning
         };
-        let samples: Vec<_> = queries.par_iter().filter(is_selected).map(run_query).collect::<Result<_>>()?;
+        let all_queries = query_sets.iter().flat_map(|set| set.queries.iter().map(move |query| (set, query)));
+        let mut selected_queries = Vec::from_iter(all_queries.filter(is_selected));
+        ensure!(!selected_queries.is_empty(), "{line:?} selects no query");
+        // Consecutive queries with one filter would find its rows in the CPU's cache.
+        selected_queries.shuffle(&mut StdRng::seed_from_u64(0));
+        let samples: Vec<_> = selected_queries.into_par_iter().map(run_query).collect::<Result<_>>()?;
         println!("{}", format_table_row(&line, &samples, placement, node_count));
     }
     Ok(())
+}
+
+fn create_request(query: &Query) -> SearchRequest {
+    SearchRequest { vector: query.vector.clone(), top_k: TOP_K, ..Default::default() }
+}
+
+/// Returns the quantile of the alignments of held-out rows at which a recall check starts.
+fn find_alignment_threshold(
+    index: &Arc<IndexView>,
+    segments: &[Vec<SegmentData>],
+    queries: &[Query],
+) -> Result<f32> {
+    let mut alignments = Vec::new();
+    for query in queries.iter().filter(|query| query.class == "queries").take(ALIGNMENT_QUERY_COUNT) {
+        let backend = Backend { segments, traffic: Mutex::default() };
+        let mut search = Search::new(index.clone(), create_request(query), DEFAULT_EFFORT);
+        let traversal = block_on(search.traverse_runs(&LogView::default(), &backend))?;
+        alignments.extend(traversal.and_then(Traversal::get_alignment));
+    }
+    alignments.sort_by(f32::total_cmp);
+    let rank = (ALIGNMENT_QUANTILE * alignments.len() as f64) as usize;
+    alignments.get(rank).copied().context("no query has an alignment")
 }
 
 fn contains_record(range: &Extent, record: &Extent) -> bool {
@@ -208,11 +261,11 @@ fn read_queries(directory: &Path) -> Result<Vec<Query>> {
 
 fn find_neighbor_records<'a>(
     queries: impl Iterator<Item = &'a Query>,
-    segments: &[Vec<Arc<Segment>>],
+    segments: &[Vec<SegmentData>],
 ) -> FxHashMap<RowId, Vec<Extent>> {
     let ids: &FxHashSet<RowId> =
         &queries.flat_map(|query| &query.neighbor_ids).map(|&id| id.into()).collect();
-    let records = segments.par_iter().flatten().flat_map_iter(|segment| {
+    let records = segments.par_iter().flatten().flat_map_iter(|SegmentData { segment, .. }| {
         let segment_ids = segment.get_resident_ids().expect("integer ids are resident");
         let rows = (0..segment_ids.len()).map(|row| (segment_ids.get(row), row));
         rows.filter(|(id, _)| ids.contains(id)).map(|(id, row)| (id, segment.list_records(row).collect()))
@@ -224,12 +277,16 @@ fn load_run(
     path: &PathBuf,
     basis: &Option<Arc<Basis>>,
     code_width: CodeWidth,
-) -> Result<(Arc<RunTop>, Vec<Arc<Segment>>)> {
+) -> Result<(Arc<RunTop>, Vec<SegmentData>)> {
     let Pages { top, segments } = postcard::from_bytes(&fs::read(path)?)?;
-    let segments = segments
-        .into_iter()
-        .map(|(page, bytes)| Segment::decode_with_width(&page, bytes, code_width).map(Arc::new));
-    Ok((decode_top(&top, basis)?, segments.collect::<Result<_, _>>()?))
+    let segments = segments.into_iter().map(|SegmentPages { segment: (page, bytes), large_columns }| {
+        let mut data = SegmentData::new(Segment::decode_with_width(&page, bytes, code_width)?.into());
+        for (page, bytes) in large_columns {
+            data.pages.push(SectionPage::decode(&page, bytes)?.into());
+        }
+        Ok(data)
+    });
+    Ok((decode_top(&top, basis)?, segments.collect::<Result<_>>()?))
 }
 
 /// Draws samples with the Zipf distribution over topics that the benchmarks use.
@@ -255,7 +312,8 @@ fn format_table_row(line: &str, samples: &[Sample], placement: &IndexView, node_
         runs.collect::<FxHashSet<_>>().len() as f64
     };
     format!(
-        "| {line} | {:.4} | {:.4} | {:.2} | {:.0} | {:.0} | {:.1} | {:.1} | {:.2} | {:.2} | {imbalance:.2}, {:.2}, {:.2} | {:.0} | {:.0} |",
+        "| {line} | {:.0} | {:.4} | {:.4} | {:.2} | {:.0} | {:.0} | {:.1} | {:.1} | {:.2} | {:.2} | {imbalance:.2}, {:.2}, {:.2} | {:.0} | {:.0} |",
+        mean(|sample| sample.match_count as f64),
         mean(|sample| sample.coverage),
         mean(|sample| sample.recall),
         mean(|sample| sample.traffic.reads.len() as f64),

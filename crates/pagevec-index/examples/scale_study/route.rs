@@ -70,7 +70,7 @@ pub fn measure_routing(arguments: &Arguments) -> Result<()> {
     let pages: Vec<_> = paths.into_iter().map(read_top).collect::<Result<_>>()?;
     ensure!(!pages.is_empty(), "{} has no runs", arguments.directory.display());
     let basis = read_basis(&arguments.directory)?;
-    let dataset = Dataset::generate();
+    let dataset = Dataset::generate(0);
     let Arguments { runs_per_region, sample_rows_per_run, replacement_count, first_query_index, .. } =
         *arguments;
     let mut queries: Vec<_> =

@@ -210,7 +210,7 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
         let index = self.cache.traverse_runs(self.context, &self.query, last_step.max(step) + 1).await?;
         let (_, runs, log_scan) = &mut self.cache.0[index];
         log_scan.extend(self.context).await?;
-        self.work.alignment = runs.steps[0].statistics.and_then(|statistics| statistics.alignment);
+        self.work.alignment = runs.get_alignment();
         self.work.scan_stages += runs.work.scan_stages;
         self.work.segment_task_count += runs.work.segment_task_count;
         self.work.scanned_code_count += runs.work.scanned_code_count + log_scan.scanned_code_count;

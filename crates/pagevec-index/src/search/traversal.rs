@@ -50,6 +50,11 @@ impl Traversal {
         self.steps.iter().flat_map(|step| &step.candidates).any(|row| row.id.as_ref() == Ok(id))
     }
 
+    /// Returns the [alignment](super::boost) of the query.
+    pub fn get_alignment(&self) -> Option<f32> {
+        self.steps[0].statistics.and_then(|statistics| statistics.alignment)
+    }
+
     /// Returns the bound of `step`, plus the padding of the candidates within it.
     pub(super) fn compute_padded_bound(&self, step: usize) -> f32 {
         let bound = self.steps[step].boundary.bound;
