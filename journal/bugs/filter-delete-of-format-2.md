@@ -10,7 +10,11 @@ When format 2 got only filters on ids during a build, 30 of 30 runs passed.
 
 **Cause.** Format 2 logs the matches of a filter [as deletes by id](../import-order.md#the-matches-of-a-filter-are-no-deletes-by-id). Format 3 and later mark them.
 
-**Open.** No fix is possible for the deletes that format 2 has logged. It stores the same ids and the same filter if the request also deletes a matched id by name, so keeping
-the imported row could undo an acknowledged delete. Refusing such an import was considered: its repetition would undo every write since its commit.
+**Fix.** Format 2 stores the same ids and the same filter if the request also deletes a matched id by name, so keeping the imported row could undo an acknowledged
+delete. The import now fails with `conflict`, if a log object or a write set of format 2 after its commit has both a filter and such ids. A flush keeps that
+finding in its write set. Refusing after any later delete would be simpler, but the result of deletes by id and of filters without a visible match is known.
 
-**Tests.** `a_delete_by_id_of_format_2_applies_to_an_import_although_a_filter_matched_that_id`. `a_filter_delete_of_format_2_keeps_an_imported_row_that_does_not_match` is expected to fail.
+**Limit.** A write set in which formats 3 to 6 have flushed such a log object does not show its origin. That needs one import to stay unpublished through two upgrades,
+and gives the result that the intermediate release would have published.
+
+**Test.** `an_import_of_format_2_fails_if_a_later_filter_has_deleted_rows`.

@@ -10,8 +10,10 @@
 
 **Cost.** After an upgrade from format 4 or 5 too, such a retry gets `outcome_unknown` until an hour after the first swap, even if its first attempt was refused.
 
-**Still open.** Format 1 also lacks the records of writes and of keyed requests, and formats 2 to 5 do not note that it preceded them. Such a retry is executed again
-if both upgrades fall between its attempts, as the intermediate release would have done. Preventing that would refuse every retry after a 429 or a closed connection, also with a key,
-for an hour after every upgrade. A node of format 6 that has already swapped a head of format 4 or 5 without this fix has not noted the missing records either.
+**Second fix.** Format 1 also lacks the records of writes and of keyed requests, and formats 2 to 5 do not note that it preceded them. Their heads now count as
+lacking all records. That refuses every unrecorded marked retry, also after a 429, for an hour after an upgrade from those formats.
 
-**Tests.** `a_retried_namespace_deletion_is_not_executed_after_two_upgrades`. `a_retried_write_of_format_1_is_not_executed_after_two_upgrades` is expected to fail.
+The same rule for format 6 would be simpler, but would fail keyed retries during the usual upgrade, when closed connections cause most of them. Format 6 stores when it replaced
+an earlier one, so that time applies to writes. Its first builds did not for formats 4 and 5, so keyless operations other than writes are refused for an hour after it too.
+
+**Tests.** `a_retried_namespace_deletion_is_not_executed_after_two_upgrades`. `a_retried_write_of_format_1_is_not_executed_after_two_upgrades`.

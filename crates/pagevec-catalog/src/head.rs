@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactId, Features, IdempotencyArchive, LogEntry, Pin, Purge};
+use crate::{ArtifactId, Features, IdempotencyArchive, ImportRefusal, LogEntry, Pin, Purge};
 
 pub(crate) const HISTORY_LENGTH: usize = 64;
 /// As many as a namespace can have open imports.
@@ -52,9 +52,9 @@ pub struct Head<S, I> {
     pub import_commits: VecDeque<(u64, u32, bool)>,
     /// Job id and publishing version of the most recent imports, oldest first.
     pub finished_imports: VecDeque<(u64, u64)>,
-    /// Job id and number of conflicting rows found, for the most recent imports that were refused, oldest first.
+    /// Job id and reason, for the most recent imports that were refused, oldest first.
     #[serde(default)]
-    pub refused_imports: VecDeque<(u64, u64)>,
+    pub refused_imports: VecDeque<(u64, ImportRefusal)>,
     /// The job ids of the most recent uploads that an equal import has ended, and of that import, oldest first.
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     pub superseded_imports: VecDeque<(u64, u64)>,
@@ -328,10 +328,10 @@ impl<S, I> Head<S, I> {
         append_to_history(&mut self.import_commits, (job_id, part_count, may_replace_rows), HISTORY_LENGTH);
     }
 
-    /// Ends the import `job_id`, which would have replaced at least `conflict_count` rows.
-    pub fn record_refused_import(&mut self, job_id: u64, conflict_count: u64) {
+    /// Ends the import `job_id` without a publication.
+    pub fn record_refused_import(&mut self, job_id: u64, refusal: ImportRefusal) {
         self.jobs.retain(|job| job.id != job_id);
-        append_to_history(&mut self.refused_imports, (job_id, conflict_count), REFUSAL_HISTORY_LENGTH);
+        append_to_history(&mut self.refused_imports, (job_id, refusal), REFUSAL_HISTORY_LENGTH);
     }
 
     /// Ends the import `job_id`, whose clients then follow the import `successor_id`.

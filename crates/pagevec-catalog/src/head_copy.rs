@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::creation_markers::StoredMarker;
 use crate::head_store::decode_head_content;
+use crate::upgrade::UpgradeImports;
 use crate::{Head, HeadContent, Receipts, StoredHead, format_head_copy_key, format_head_key};
 
 /// Reads `key`, and returns its content unless it is missing or corrupt, and the token for replacing it.
@@ -76,7 +77,7 @@ pub struct HeadCopy<S, I> {
     object_version: Option<ObjectVersion>,
 }
 
-impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadCopy<S, I> {
+impl<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports> HeadCopy<S, I> {
     /// Reads the copy of the head of `namespace`.
     pub async fn read(store: &Store, namespace: &str, priority: Priority) -> Result<Self, StoreError> {
         let key = format_head_copy_key(namespace);
@@ -111,7 +112,7 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadCopy<
     }
 }
 
-impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHead<S, I> {
+impl<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports> StoredHead<S, I> {
     /// Like [`Self::swap`], for the copy of a head that [`HeadPair::get_swap_base`] has returned.
     pub async fn swap_copy(
         &self,
@@ -144,7 +145,7 @@ pub struct HeadPair<S, I> {
     pub copy: HeadCopy<S, I>,
 }
 
-impl<S: Clone + Serialize + DeserializeOwned, I: Clone + Serialize + DeserializeOwned> HeadPair<S, I> {
+impl<S: Clone + Serialize + DeserializeOwned, I: Clone + Serialize + UpgradeImports> HeadPair<S, I> {
     /// Reads both objects concurrently.
     pub async fn read(store: &Store, namespace: &str, priority: Priority) -> Result<Self, StoreError> {
         let (stored, copy) = futures::try_join!(

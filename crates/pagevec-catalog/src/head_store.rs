@@ -10,13 +10,14 @@ use serde::de::DeserializeOwned;
 
 use crate::keys::{HEAD_DIRECTORY, format_head_key, parse_head_key};
 use crate::tombstones::format_tombstone_key;
+use crate::upgrade::UpgradeImports;
 use crate::{Head, Receipts, upgrade};
 
 /// The body of a head or of its copy.
 pub type HeadContent<S, I> = (Arc<Head<S, I>>, Receipts);
 
 /// Decodes the head of `namespace` or its copy, which has just been read from `key`.
-pub(crate) fn decode_head_content<S: DeserializeOwned, I: DeserializeOwned>(
+pub(crate) fn decode_head_content<S: DeserializeOwned, I: UpgradeImports>(
     store: &Store,
     namespace: &str,
     key: &str,
@@ -38,7 +39,7 @@ pub struct StoredHead<S, I> {
     pub(crate) copy_object_version: Option<ObjectVersion>,
 }
 
-impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> StoredHead<S, I> {
+impl<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports> StoredHead<S, I> {
     /// Reads the head with a request that starts after this call. A missing object is version 0.
     pub async fn read(store: &Store, namespace: &str, priority: Priority) -> Result<Self, StoreError> {
         let key = format_head_key(namespace);

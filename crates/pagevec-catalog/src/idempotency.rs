@@ -105,12 +105,12 @@ pub struct InlineRecords {
     pub records: Vec<IdempotencyRecord>,
     /// `time_ms` of the newest keyless record that was dropped for lack of space, before its retention ended.
     pub evicted_through_ms: Option<u64>,
-    /// Wall-clock time up to which keyless requests other than writes may have been committed without a record.
+    /// Wall-clock time up to which any request may have been committed without a record.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub unrecorded_through_ms: Option<u64>,
-    /// Whether `unrecorded_through_ms` also applies to writes and to keyed requests, as after format 1.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub lacks_all_records: bool,
+    /// Like `unrecorded_through_ms`, only for keyless requests other than writes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unrecorded_controls_through_ms: Option<u64>,
 }
 
 /// An artifact of one part, which holds a sorted list of records.

@@ -13,6 +13,7 @@ mod head;
 mod head_copy;
 mod head_store;
 mod idempotency;
+mod import_refusal;
 mod keys;
 mod log_entry;
 mod manifest;
@@ -43,6 +44,7 @@ pub use head::{Head, IndexPointer, Job, JobKind, Publication, PublicationKind, R
 pub use head_copy::{HeadCopy, HeadPair};
 pub use head_store::{HeadContent, StoredHead, list_namespace_names, list_recent_namespace_names};
 pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity};
+pub use import_refusal::ImportRefusal;
 pub use keys::{
     ArtifactId, format_head_copy_key, format_head_key, format_part_key, get_epoch, get_nonce,
     make_artifact_id, parse_artifact_id, parse_head_key,

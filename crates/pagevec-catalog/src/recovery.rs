@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use crate::creation_markers::{raise_marker_version, read_marker_version};
 use crate::head_copy::read_replaceable;
 use crate::head_store::decode_head_content;
+use crate::upgrade::UpgradeImports;
 use crate::{
     ArtifactId, Head, HeadContent, JobKind, Manifest, Pin, format_head_copy_key, format_head_key,
     format_part_key, get_epoch, get_nonce, list_artifacts, read_manifest,
@@ -79,7 +80,7 @@ struct HeadObject<S, I> {
     object_version: Option<ObjectVersion>,
 }
 
-impl<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned> HeadObject<S, I> {
+impl<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports> HeadObject<S, I> {
     /// Fails if this build may not change the content, which a recovery would store again or discard.
     async fn read_key(store: &Store, namespace: &str, key: String) -> Result<Self, StoreError> {
         let (content, object_version) = read_replaceable(store, &key, Priority::Head, |key, bytes| {
@@ -115,7 +116,7 @@ struct Inspection<S, I> {
     possible_loss: Option<RecoveryError>,
 }
 
-async fn inspect_namespace<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned>(
+async fn inspect_namespace<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports>(
     store: &Store,
     namespace: &str,
 ) -> Result<Inspection<S, I>, RecoveryError> {
@@ -170,7 +171,7 @@ pub async fn recover_head<S, I, R>(
 ) -> Result<Recovery, RecoveryError>
 where
     S: Clone + Serialize + DeserializeOwned,
-    I: Clone + Serialize + DeserializeOwned,
+    I: Clone + Serialize + UpgradeImports,
     R: Clone + PartialEq + DeserializeOwned,
 {
     let mut inspection_count = 0;
@@ -223,7 +224,7 @@ where
 
 /// Stores `content`, which derives from `source`, in both objects. The swap of `first` competes with those of the
 /// committers. That of `second` competes only with their delayed requests.
-async fn replace_objects<S: Serialize + DeserializeOwned, I: Serialize + DeserializeOwned>(
+async fn replace_objects<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports>(
     store: &Store,
     namespace: &str,
     [first, mut second]: [HeadObject<S, I>; 2],
@@ -289,7 +290,7 @@ async fn verify_parts(
 /// lack an artifact, instead of failing for them.
 async fn verify_references<
     S: DeserializeOwned,
-    I: DeserializeOwned,
+    I: UpgradeImports,
     R: Clone + PartialEq + DeserializeOwned,
 >(
     store: &Store,

@@ -56,7 +56,8 @@ impl Artifacts {
         self.read_object(id, part, unseal_upgrading::<Version1, T>).await
     }
 
-    async fn read_object<T>(
+    /// Reads a whole object, and passes its key and its bytes to `decode`.
+    pub async fn read_object<T>(
         &self,
         id: ArtifactId,
         part: u32,

@@ -8,17 +8,19 @@
 use std::collections::BTreeSet;
 use std::future::ready;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::stream::{self, BoxStream};
-use futures::{StreamExt, TryStreamExt};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use pagevec_catalog::{ArtifactId, LogEntry, format_part_key, get_nonce, list_artifacts, make_artifact_id};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Extent, Filter, RowId, SelectMatch};
-use pagevec_storage::{seal, unseal};
+use pagevec_storage::seal;
 use serde::{Deserialize, Serialize};
 
 use crate::artifacts::Artifacts;
 use crate::state::{ConflictPolicy, ImportCommit, list_committed_imports};
+use crate::upgrade::{decode_logged_filter, decode_write_set};
 use crate::versions::LoadedVersion;
 
 /// The nonce of a write set is this plus the last version that it covers. Parts have smaller nonces.
@@ -37,9 +39,12 @@ pub struct WriteSet {
     #[serde(default)]
     pub matched_ids: Vec<RowId>,
     /// Those of `ids` and `matched_ids`, in their shortest form, that had a row before these writes. Only the stored
-    /// write sets of an import with `on_conflict: fail` have them, and none before format 4.
+    /// write sets of an import with `on_conflict: fail` can have them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub preexisting_ids: Option<Vec<RowId>>,
+    /// Whether the other fields fail to determine which imported rows these writes delete.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_ambiguous: bool,
 }
 
 impl WriteSet {
@@ -53,10 +58,17 @@ impl WriteSet {
 }
 
 #[derive(Serialize, Deserialize)]
-struct StoredWriteSet {
+pub(crate) struct StoredWriteSet {
     /// Names the previous write set of the import, so that a reader detects a missing one.
-    previous_version: Option<u64>,
-    writes: WriteSet,
+    pub previous_version: Option<u64>,
+    pub writes: WriteSet,
+}
+
+/// The delete filter of a log object.
+pub(crate) struct LoggedFilter {
+    pub filter: Filter,
+    /// Whether the log object lists the matches of `filter` among its deletes by id.
+    pub has_unmarked_matches: bool,
 }
 
 fn format_filter_context(namespace: &str, log_id: ArtifactId) -> String {
@@ -68,25 +80,29 @@ pub fn append_delete_filter(namespace: &str, log_id: ArtifactId, filter: &Filter
     log_object.extend_from_slice(&seal(&format_filter_context(namespace, log_id), filter));
 }
 
-/// Reads the delete filters of the log entries that `is_selected` accepts.
+/// Returns a write set with only the delete filters of the log entries that `is_selected` accepts.
 async fn read_delete_filters(
     artifacts: &Artifacts,
     snapshot: &LoadedVersion,
     is_selected: impl Fn(&LogEntry) -> bool,
-) -> Result<Vec<Filter>> {
+) -> Result<WriteSet> {
     let mut reads = Vec::new();
     for (entry, loaded) in snapshot.head.log.iter().zip(snapshot.log.get_entries()) {
         let offset = loaded.index.get_encoded_length();
         if offset < entry.length && is_selected(entry) {
             let extent = Extent { artifact_id: entry.id, part: 0, offset, length: entry.length - offset };
             let context = format_filter_context(&artifacts.namespace, entry.id);
-            reads.push(
-                artifacts
-                    .read_decoded(extent, move |bytes| ready(unseal(&context, &bytes).map_err(Error::from))),
-            );
+            let decode =
+                move |bytes: Bytes| ready(decode_logged_filter(&context, &bytes).map_err(Error::from));
+            reads.push(artifacts.read_decoded(extent, decode).map_ok(move |logged| (logged, loaded)));
         }
     }
-    try_join_all(reads).await
+    let mut writes = WriteSet::default();
+    for (logged, loaded) in try_join_all(reads).await? {
+        writes.is_ambiguous |= logged.has_unmarked_matches && !loaded.index.get_deletes().is_empty();
+        writes.delete_filters.push(logged.filter);
+    }
+    Ok(writes)
 }
 
 /// Returns the writes in the log of `snapshot` that follow `commit`, without the filters up to `known_version`.
@@ -97,7 +113,9 @@ pub(crate) async fn read_logged_writes(
     known_version: u64,
 ) -> Result<WriteSet> {
     let is_later = |entry: &LogEntry| commit.is_before(entry, &snapshot.head);
-    let mut writes = WriteSet::default();
+    let has_new_filter = |entry: &LogEntry| is_later(entry) && entry.version > known_version;
+    let mut writes = read_delete_filters(artifacts, snapshot, has_new_filter).await?;
+    writes.is_ambiguous |= commit.has_unrecorded_writes;
     for (entry, loaded) in snapshot.head.log.iter().zip(snapshot.log.get_entries()) {
         if is_later(entry) {
             let [named_ids, matched_ids] = loaded.index.split_deletes();
@@ -106,8 +124,6 @@ pub(crate) async fn read_logged_writes(
             writes.matched_ids.extend(matched_ids);
         }
     }
-    let has_new_filter = |entry: &LogEntry| is_later(entry) && entry.version > known_version;
-    writes.delete_filters = read_delete_filters(artifacts, snapshot, has_new_filter).await?;
     Ok(writes)
 }
 
@@ -195,7 +211,7 @@ pub async fn read_write_sets(
     let is_write_set = move |id| (first_id..=last_id).contains(&id);
     let (listed, _) = list_artifacts(&artifacts.store, &artifacts.namespace, first_id, is_write_set).await?;
     let read_write_set = move |id| async move {
-        Ok((get_nonce(id) - FIRST_WRITE_SET_NONCE, artifacts.read_sealed::<StoredWriteSet>(id, 0).await?))
+        Ok((get_nonce(id) - FIRST_WRITE_SET_NONCE, artifacts.read_object(id, 0, decode_write_set).await?))
     };
     let reads: BoxStream<Result<_>> = stream::iter(Vec::from_iter(listed.into_keys().rev()))
         .map(read_write_set)

@@ -25,6 +25,7 @@ mod scope;
 mod segments;
 mod serving;
 pub mod state;
+mod upgrade;
 mod versions;
 mod write;
 

@@ -74,7 +74,7 @@ pub struct CopyCall {
 }
 
 /// The client's statement that an import is complete.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportCommit {
     pub part_count: u32,
     /// The position of the import among the writes: it overwrites earlier ones, and later ones overwrite it.
@@ -93,6 +93,9 @@ pub struct ImportCommit {
     /// The version of the last recovery that has invalidated the checkpoints of the build, or 0.
     #[serde(default)]
     pub recovery_version: u64,
+    /// Whether the log and the write sets can lack writes after `version`. Such an import is never published.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_unrecorded_writes: bool,
 }
 
 /// What an import does if the namespace has a row with one of its ids.

@@ -11,6 +11,17 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::{Features, Head, HeadContent, Receipts};
 
+/// The import state of a head, whose type this crate does not know.
+pub trait UpgradeImports: DeserializeOwned {
+    /// Converts the imports of `head`, which has just been decoded from `format_version`.
+    fn upgrade_imports<S>(head: &mut Head<S, Self>, format_version: u32);
+}
+
+#[cfg(test)]
+impl UpgradeImports for () {
+    fn upgrade_imports<S>(_: &mut Head<S, Self>, _: u32) {}
+}
+
 /// The part of a head that every later release keeps decodable.
 #[derive(Deserialize)]
 struct FeatureHeader {
@@ -18,7 +29,7 @@ struct FeatureHeader {
 }
 
 /// Decodes the head of `namespace` or its copy, which was read from `key` at the wall-clock time `now_ms`.
-pub fn decode_head_content<S: DeserializeOwned, I: DeserializeOwned>(
+pub fn decode_head_content<S: DeserializeOwned, I: UpgradeImports>(
     namespace: &str,
     key: &str,
     bytes: &[u8],
@@ -35,6 +46,7 @@ pub fn decode_head_content<S: DeserializeOwned, I: DeserializeOwned>(
     head.features.check_reader_support(namespace)?;
     let format_version = get_format_version(bytes);
     upgrade_head(&mut head, format_version);
+    I::upgrade_imports(&mut head, format_version);
     upgrade_receipts(&mut receipts, format_version, now_ms);
     Ok((head.into(), receipts))
 }
@@ -68,10 +80,12 @@ fn upgrade_head<S, I>(head: &mut Head<S, I>, format_version: u32) {
 
 /// Records which idempotency records a head of `format_version` can lack.
 fn upgrade_receipts(receipts: &mut Receipts, format_version: u32, now_ms: u64) {
-    // Format 2 recorded some keyless deletions under another fingerprint, and format 3 only writes and keyed requests.
-    // Formats 4 and 5 do not show when they replaced one of those.
-    if format_version <= 5 {
-        receipts.idempotency.unrecorded_through_ms = Some(now_ms);
-        receipts.idempotency.lacks_all_records = format_version == 1;
+    let records = &mut receipts.idempotency;
+    match format_version {
+        // Format 1 has no records, and formats 2 to 5 do not show when they replaced it.
+        ..=5 => records.unrecorded_through_ms = Some(now_ms),
+        // Formats 2 and 3 lack these records. Early builds of format 6 did not store when they replaced format 4 or 5.
+        6 => records.unrecorded_controls_through_ms = Some(now_ms),
+        _ => {}
     }
 }

@@ -2,6 +2,7 @@
 
 use futures::FutureExt;
 use futures::future::try_join;
+use pagevec_catalog::ImportRefusal;
 use pagevec_error::Result;
 use pagevec_serving::Control;
 use pagevec_serving::state::{ConflictPolicy, ImportCommit, create_missing_job_error, find_import};
@@ -42,7 +43,8 @@ pub async fn run_import(
     let Err(error) = publish.await else { return Ok(()) };
     // Until then the object can be restored. Later imports, patches and purges wait for the import.
     if job.term.namespace.get_state::<ImportFailure>().record_error(import_id, &error) > job.job_lifetime {
-        job.term.commit_control(Control::RefuseImport { job_id: import_id, conflict_count: 0 }).await?;
+        let refusal = ImportRefusal::MissingObject;
+        job.term.commit_control(Control::RefuseImport { job_id: import_id, refusal }).await?;
         let namespace = &job.term.namespace.name;
         tracing::error!(%error, %namespace, import_id, "discarded an import that lacks an object");
         return Err(create_missing_job_error(import_id));
@@ -122,7 +124,8 @@ async fn refuse_conflicting_import(job: &Job, import_id: u64, part_count: u32) -
     let check = ConflictCheck { job, import_id, part_count };
     let conflict_count = job.steps.run_once("count_conflicts", check.count_conflicts()).await?;
     if conflict_count > 0 {
-        job.term.commit_control(Control::RefuseImport { job_id: import_id, conflict_count }).await?;
+        let refusal = ImportRefusal::Conflicts(conflict_count);
+        job.term.commit_control(Control::RefuseImport { job_id: import_id, refusal }).await?;
         let namespace = &job.term.namespace.name;
         tracing::info!(%namespace, import_id, conflict_count, "refused an import that replaces rows");
         return Err(create_missing_job_error(import_id));

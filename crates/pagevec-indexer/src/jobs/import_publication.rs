@@ -8,11 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use pagevec_catalog::{EditInput, ManifestEdit, RunPositions};
+use pagevec_catalog::{EditInput, ImportRefusal, ManifestEdit, RunPositions};
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{Filter, RowId, RunInfo, SelectMatch};
-use pagevec_serving::state::{ConflictPolicy, ImportCommit, find_import_commit, list_committed_imports};
-use pagevec_serving::{LoadedIndex, LoadedVersion};
+use pagevec_serving::state::{
+    ConflictPolicy, ImportCommit, create_missing_job_error, find_import_commit, list_committed_imports,
+};
+use pagevec_serving::{Control, LoadedIndex, LoadedVersion};
 use rustc_hash::FxHashSet;
 use tokio::sync::Mutex;
 
@@ -118,6 +120,13 @@ impl<'a> PreparedImport<'a> {
         let first_run_index = self.preview.tops.len() - self.import.output.runs.len();
         let mut batches = resolver.read_later_writes(snapshot, import_id, self.write_set_version).await?;
         while let Some(writes) = batches.try_next().await? {
+            if writes.is_ambiguous {
+                let refusal = ImportRefusal::AmbiguousWrites;
+                self.job.term.commit_control(Control::RefuseImport { job_id: import_id, refusal }).await?;
+                let namespace = &self.job.term.namespace.name;
+                tracing::error!(%namespace, import_id, "refused an import whose later writes were not fully recorded");
+                return Err(create_missing_job_error(import_id));
+            }
             let mut delete_rows =
                 |matches: Vec<SelectMatch>| insert_positions(&mut self.superseded_positions, &matches);
             resolver

@@ -235,6 +235,7 @@ impl DeleteResolver {
                 id_bytes += measure_id_bytes(&next.ids);
                 batch.ids.extend(next.ids);
                 batch.delete_filters.extend(next.delete_filters);
+                batch.is_ambiguous |= next.is_ambiguous;
             }
             Ok(Some((batch, writes)))
         });

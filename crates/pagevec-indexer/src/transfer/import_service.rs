@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagevec_catalog::{WriteIdentity, get_epoch, get_nonce, list_artifacts, make_artifact_id};
+use pagevec_catalog::{ImportRefusal, WriteIdentity, get_epoch, get_nonce, list_artifacts, make_artifact_id};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{RowBatch, Schema, WriteRequest};
@@ -300,19 +300,8 @@ impl ImportService {
         if let Some(version) = head.find_import_version(job_id) {
             return Ok(ImportStatus::Done { version });
         }
-        if head.refused_imports.contains(&(job_id, 0)) {
-            let message = format!(
-                "import {job_id} was not applied: an object that it needs stayed missing or damaged, as the indexer's \
-                 log shows; import the rows again"
-            );
-            return Err(Error::new(ErrorCode::CorruptData, message));
-        }
-        if let Some((_, conflict_count)) = head.refused_imports.iter().find(|(id, _)| *id == job_id) {
-            let message = format!(
-                "import {job_id} was not applied: it would replace at least {conflict_count} existing rows of \
-                 namespace {name:?}; import under unused ids, or allow it to replace rows"
-            );
-            return Err(Error::new(ErrorCode::InvalidInput, message));
+        if let Some(&(_, refusal)) = head.refused_imports.iter().find(|(id, _)| *id == job_id) {
+            return Err(create_refusal_error(name, job_id, refusal));
         }
         if find_import(&head, job_id)?.commit.is_some() {
             let mut reply = ImportProgressReply::default();
@@ -466,4 +455,27 @@ async fn create_part(
         }
     }
     result
+}
+
+fn create_refusal_error(name: &str, job_id: u64, refusal: ImportRefusal) -> Error {
+    let create_error =
+        |code, cause: &str| Error::new(code, format!("import {job_id} was not applied: {cause}"));
+    match refusal {
+        ImportRefusal::MissingObject => create_error(
+            ErrorCode::CorruptData,
+            "an object that it needs stayed missing or damaged, as the indexer's log shows; import the rows again",
+        ),
+        ImportRefusal::Conflicts(conflict_count) => create_error(
+            ErrorCode::InvalidInput,
+            &format!(
+                "it would replace at least {conflict_count} existing rows of namespace {name:?}; import under unused \
+                 ids, or allow it to replace rows"
+            ),
+        ),
+        ImportRefusal::AmbiguousWrites => create_error(
+            ErrorCode::Conflict,
+            "an earlier release accepted writes after its commit, without recording which of its rows they delete; \
+             import the rows again, and then repeat those writes",
+        ),
+    }
 }

@@ -62,14 +62,12 @@ pub async fn check_revisions(node: &Arc<Node>, name: &str, version: u8, expected
 /// deleted by id, row 6 upserted, and row 7 deleted by a filter.
 #[tokio::test(start_paused = true)]
 async fn a_committed_import_of_each_version_is_published_and_later_writes_win() {
-    for version in 1..=6 {
+    for version in 2..=6 {
         let deployment = load_deployment(version).await;
         let node = deployment.start_query_node().await;
         check_revisions(&node, "imported", version, &[(1, 1), (2, 1), (3, 1), (4, 1), (6, 3)]).await;
         deployment.start_indexer(&FIXTURES[0]).await;
-        let mut imported_rows = vec![(1, 1), (2, 1), (3, 2), (4, 2), (6, 3), (7, 2), (8, 2)];
-        // Format 1 stores only the visible ids that a filter matched, and not the filter.
-        imported_rows.retain(|&(id, _)| id != 7 || version == 1);
+        let imported_rows = [(1, 1), (2, 1), (3, 2), (4, 2), (6, 3), (8, 2)];
         for (name, expected) in [("imported", &imported_rows[..]), ("created", &imported_rows[2..])] {
             wait_until_settled(&node, name).await;
             check_revisions(&node, name, version, expected).await;
@@ -77,35 +75,35 @@ async fn a_committed_import_of_each_version_is_published_and_later_writes_win() 
     }
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "Integer(7)")]
-async fn a_filter_delete_of_format_1_applies_to_a_committed_import() {
-    let deployment = load_deployment(1).await;
+/// Checks that the committed import of `name` in the fixture `directory_name` fails, and leaves the rows `expected`.
+async fn check_refused_import(directory_name: &str, version: u8, name: &str, expected: &[(u64, i64)]) {
+    let deployment = load_recording(directory_name).await;
     let node = deployment.start_query_node().await;
+    let import_id = node.describe_namespace(&Scope::anonymous(name)).await.unwrap().open_import_ids[0];
+    check_revisions(&node, name, version, expected).await;
     deployment.start_indexer(&FIXTURES[0]).await;
-    wait_until_settled(&node, "imported").await;
-    check_revisions(&node, "imported", 1, &[(1, 1), (2, 1), (3, 2), (4, 2), (6, 3), (8, 2)]).await;
+    wait_until_settled(&node, name).await;
+    let error =
+        node.get_import(&Scope::anonymous(name), import_id).await.expect_err("the import was published");
+    assert_eq!(error.code, ErrorCode::Conflict);
+    assert!(error.message.contains("an earlier release accepted writes after its commit"), "{error}");
+    check_revisions(&node, name, version, expected).await;
+}
+
+/// Format 1 stores only the visible ids that a filter matched, and not the filter.
+#[tokio::test(start_paused = true)]
+async fn an_import_of_format_1_fails_if_writes_have_followed_its_commit() {
+    check_refused_import("jobs_1", 1, "imported", &[(1, 1), (2, 1), (3, 1), (4, 1), (6, 3)]).await;
+    check_refused_import("jobs_1", 1, "created", &[(6, 3)]).await;
 }
 
 /// In `reimport_2/`, row 1 had revision 1. After the commit of an import of the rows 1 and 2 with revision 2, a filter
-/// deleted revision 1. In `named`, that request also deleted row 1 by id.
-async fn check_reimport_of_format_2(name: &str, expected: &[(u64, i64)]) {
-    let deployment = load_recording("reimport_2").await;
-    let node = deployment.start_query_node().await;
-    deployment.start_indexer(&FIXTURES[0]).await;
-    wait_until_settled(&node, name).await;
-    check_revisions(&node, name, 2, expected).await;
-}
-
+/// deleted revision 1. In `named`, that request also deleted row 1 by id. Format 2 stores the same for both.
 #[tokio::test(start_paused = true)]
-async fn a_delete_by_id_of_format_2_applies_to_an_import_although_a_filter_matched_that_id() {
-    check_reimport_of_format_2("named", &[(2, 2)]).await;
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "matched in format 2\n  left: [(Integer(2)")]
-async fn a_filter_delete_of_format_2_keeps_an_imported_row_that_does_not_match() {
-    check_reimport_of_format_2("matched", &[(1, 2), (2, 2)]).await;
+async fn an_import_of_format_2_fails_if_a_later_filter_has_deleted_rows() {
+    for name in ["named", "matched"] {
+        check_refused_import("reimport_2", 2, name, &[]).await;
+    }
 }
 
 /// `open` had the rows 1 to 4. Then came the snapshot `hold`, a delete of row 1, an export, an uncommitted upload of the
@@ -202,12 +200,11 @@ async fn a_transferring_copy_of_format_3_is_repeated_with_a_new_key() {
     check_revisions(&node, "transferring", 3, &[(1, 1), (2, 1), (3, 1), (4, 1)]).await;
 }
 
-/// Format 3 stored no record of a restore, a release, a copy or a deletion without a key. Formats 4 and 5 do not show
+/// Format 3 stored no record of a restore, a release, a copy or a deletion without a key. Formats 4 to 6 may not show
 /// whether format 3 preceded them, and format 2 recorded some deletions under another fingerprint.
 #[tokio::test(start_paused = true)]
 async fn a_keyless_retry_is_not_executed_if_format_3_may_have_committed_it_without_a_record() {
     for version in 2..=6 {
-        let expected = if version < 6 { Err(ErrorCode::OutcomeUnknown) } else { Ok(()) };
         let deployment = load_deployment(version).await;
         let node = deployment.start_query_node().await;
         let create_retry = |body| create_keyless_retry(&deployment, body);
@@ -215,14 +212,17 @@ async fn a_keyless_retry_is_not_executed_if_format_3_may_have_committed_it_witho
             let result = node.get_retention_service().delete_namespace("keyed", create_retry(body)).await;
             result.map(drop).map_err(|error| error.code)
         };
-        // Writes have records, and this one replaces the head of the earlier format.
+        // This replaces the head of the earlier format.
         let write = WriteRequest { deletes: vec![1.into()], ..WriteRequest::default() };
-        node.write_with_identity(&Scope::anonymous("keyed"), write, create_retry("write")).await.unwrap();
-        assert_eq!(delete_namespace("deletion").await, expected, "format {version}");
-        if expected.is_err() {
-            tokio::time::sleep(Duration::from_secs(3601)).await;
-            assert_eq!(delete_namespace("deletion").await, Ok(()));
-        }
+        node.write(&Scope::anonymous("keyed"), write.clone()).await.unwrap();
+        let retried_write =
+            node.write_with_identity(&Scope::anonymous("keyed"), write, create_retry("write")).await;
+        // Only format 6 shows that it has not just replaced format 1.
+        let expected_code = (version < 6).then_some(ErrorCode::OutcomeUnknown);
+        assert_eq!(retried_write.err().map(|error| error.code), expected_code, "format {version}");
+        assert_eq!(delete_namespace("deletion").await, Err(ErrorCode::OutcomeUnknown), "format {version}");
+        tokio::time::sleep(Duration::from_secs(3601)).await;
+        assert_eq!(delete_namespace("deletion").await, Ok(()));
     }
 }
 

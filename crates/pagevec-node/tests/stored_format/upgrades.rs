@@ -32,7 +32,6 @@ async fn a_retried_namespace_deletion_is_not_executed_after_two_upgrades() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the retry was executed")]
 async fn a_retried_write_of_format_1_is_not_executed_after_two_upgrades() {
     let deployment = load_recording("upgrade_1_5").await;
     let code = retry_row_delete(&deployment, &deployment.start_query_node().await).await;

@@ -320,7 +320,7 @@ impl Committer {
         }
     }
 
-    /// Like [`IdempotencyStore::find_repetition`], and accounts for the records that earlier formats lack.
+    /// Like [`IdempotencyStore::find_repetition`], and accounts for the requests that were committed without a record.
     async fn find_repetition(
         &self,
         namespace: &Namespace,
@@ -332,9 +332,11 @@ impl Committer {
             identity.arrival_time_ms.saturating_sub(self.limits.idempotency.retention.as_millis() as u64);
         let is_keyless_control = identity.key_hash.is_none()
             && matches!(operation, Operation::Control(_) | Operation::FindRepetition);
-        let may_lack_record = identity.is_retry
-            && (is_keyless_control || stored.receipts.idempotency.lacks_all_records)
-            && stored.receipts.idempotency.unrecorded_through_ms >= Some(window_start_ms);
+        let records = &stored.receipts.idempotency;
+        let unrecorded_through_ms = records
+            .unrecorded_through_ms
+            .max(records.unrecorded_controls_through_ms.filter(|_| is_keyless_control));
+        let may_lack_record = identity.is_retry && unrecorded_through_ms >= Some(window_start_ms);
         let repetition = self.idempotency_store.find_repetition(namespace, stored, identity).await?;
         Ok(repetition.or(may_lack_record.then_some(Repetition::Evicted)))
     }

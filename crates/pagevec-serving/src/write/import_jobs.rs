@@ -164,6 +164,7 @@ pub(super) fn commit_import(
         is_additive: false,
         write_set_version: None,
         recovery_version: 0,
+        has_unrecorded_writes: false,
     };
     *find_import_mut(head, job_id)? = ImportState { schema: Some(schema), commit: Some(commit), ..import };
     head.record_import_commit(job_id, part_count, conflict_policy == ConflictPolicy::Replace);

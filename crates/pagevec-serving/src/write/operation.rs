@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_catalog::{ArtifactId, ErasureProof, IndexPointer, Job, Pin, Publication};
+use pagevec_catalog::{ArtifactId, ErasureProof, ImportRefusal, IndexPointer, Job, Pin, Publication};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, WriteRequest};
 use serde::{Deserialize, Serialize};
@@ -86,11 +86,10 @@ pub enum Control {
     MarkImportAdditive {
         job_id: u64,
     },
-    /// Ends an import with [`ConflictPolicy::Fail`] that would replace at least `conflict_count` rows. With 0, it ends
-    /// an import that lacks an object.
+    /// Ends an import without a publication.
     RefuseImport {
         job_id: u64,
-        conflict_count: u64,
+        refusal: ImportRefusal,
     },
     /// Revokes an import, unless it is committed.
     AbortImport {
@@ -225,9 +224,9 @@ impl Control {
                 };
                 (commit.conflict_policy, commit.is_additive) = (ConflictPolicy::Fail, true);
             }
-            Self::RefuseImport { job_id, conflict_count } => {
+            Self::RefuseImport { job_id, refusal } => {
                 find_import(head, *job_id)?;
-                head.record_refused_import(*job_id, *conflict_count);
+                head.record_refused_import(*job_id, *refusal);
                 discard_import(head, now_ms);
             }
             Self::AbortImport { job_id } => {
@@ -370,7 +369,7 @@ impl IndexChange {
         head.record_publication(publication, self.import_id);
         for &(job_id, conflict_count) in &self.refused_imports {
             if head.find_job(job_id).is_some() {
-                head.record_refused_import(job_id, conflict_count);
+                head.record_refused_import(job_id, ImportRefusal::Conflicts(conflict_count));
                 discard_import(head, now_ms);
             }
         }
@@ -484,7 +483,7 @@ mod tests {
                 row_count: 1 << 34,
             };
             head.record_publication(publication, Some(version));
-            head.record_refused_import(version, 1 << 21);
+            head.record_refused_import(version, ImportRefusal::AmbiguousWrites);
             head.record_superseded_import(version, version);
             head.record_import_commit(version, 1 << 20, true);
             head.record_resume_key(version, u128::MAX, true, true);
