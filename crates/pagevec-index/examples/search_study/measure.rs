@@ -19,7 +19,7 @@ use crate::support::{Settings, read_cpu_ns};
 use crate::{Dataset, RESIDUE_ATTRIBUTE, RESIDUE_COUNT};
 
 pub const TABLE_HEADER: &str = "| Variant | Recall | Share <= 0.7 | Reads | p99 | KB | Rounds | Share > 1 | Codes | p99 \
-    | Segments | Stages | Reply KB | Owner µs | Coordinator µs |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
+    | Sign rows | Segments | Stages | Reply KB | Owner µs | Coordinator µs |\n|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|---|";
 
 /// The settings of a line that are particular to this study.
 #[derive(Deserialize)]
@@ -194,6 +194,7 @@ fn format_table_row(line: &str, samples: &[Sample]) -> String {
         format!("{:.2}%", mean(|sample| 100.0 * f64::from(sample.output.read_rounds > 1))),
         format!("{:.0}", mean(|sample| sample.output.scanned_code_count as f64)),
         p99(|sample| sample.output.scanned_code_count).to_string(),
+        format!("{:.0}", mean(|sample| sample.output.sign_scan_row_count as f64)),
         format!("{:.1}", mean(|sample| sample.output.segment_task_count.into())),
         format!("{:.2}", mean(|sample| sample.output.scan_stages.into())),
         format!("{:.1}", mean(|sample| sample.reply_bytes as f64 / 1e3)),

@@ -214,6 +214,7 @@ impl<'a, B: SearchBackend> CandidateStream<'a, B> {
         self.work.scan_stages += runs.work.scan_stages;
         self.work.segment_task_count += runs.work.segment_task_count;
         self.work.scanned_code_count += runs.work.scanned_code_count + log_scan.scanned_code_count;
+        self.work.sign_scan_row_count += runs.work.sign_scan_row_count;
         let new_rows =
             log_scan.pool.sort_rows().iter().filter(|row| self.candidates.insert(row.key, None).is_none());
         new_rows.for_each(|row| self.pool.insert_row(row.key, row.estimate));

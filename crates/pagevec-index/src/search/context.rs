@@ -66,6 +66,7 @@ impl<B: SearchBackend> Context<'_, B> {
         work.scan_stages += 1;
         work.segment_task_count += keys.len() as u32;
         work.scanned_code_count += replies.iter().map(|reply| reply.scanned_code_count).sum::<u64>();
+        work.sign_scan_row_count += replies.iter().map(|reply| reply.sign_scan_row_count).sum::<u64>();
         Ok(replies.into_iter().flat_map(|reply| reply.steps).collect())
     }
 

@@ -38,6 +38,7 @@ mod scan_filter;
 mod scored_range;
 mod segment_scan;
 mod segment_traversal;
+mod sign_scan;
 mod steps;
 mod task_execution;
 mod ties;

@@ -25,6 +25,11 @@ const BLOCK_SCORE_PER_LOG_SEGMENT_SIZE: f32 = 0.25;
 pub(super) const BLOCK_SCORE_PER_LEVEL: f32 = 0.33;
 /// The standard errors by which an estimate can be off. An exhaustive search allows them on either side.
 pub(super) const MAX_ERROR_MULTIPLE: f32 = 5.0;
+/// A sign scan reads 16 bytes of every row, so by default it is limited to this many rows.
+const DEFAULT_MAX_SIGN_SCAN_ROW_COUNT: u64 = 10_000_000;
+/// This `recall_target` removes that limit. Use it for queries that are rare names: it finds their mentions in other
+/// topics, but takes CPU seconds per billion rows. See `journal/sign-scan.md`.
+const UNLIMITED_SIGN_SCAN_RECALL_TARGET: f32 = 0.99;
 
 /// The thresholds of one search. [`Search::new`](super::Search::new) derives them; studies vary them.
 ///
@@ -59,6 +64,16 @@ pub struct SearchParameters {
     pub min_block_yield: f32,
     /// The most effort levels that the traversal adds when the rows that it finds contradict its scores.
     pub max_correction_effort: f32,
+    /// A sign scan requires an alignment below this.
+    pub max_sign_scan_alignment: f32,
+    /// It also requires this [trailing energy ratio](pagevec_vector::BlockCodes::compute_trailing_energy_ratio).
+    pub min_sign_scan_energy_ratio: f32,
+    /// It covers only the entry segments if the segments that may match the filter have more rows than this.
+    pub max_sign_scan_row_count: u64,
+    /// It selects the blocks with a row that differs in at most this many of [`pagevec_vector::COMPARED_SIGN_COUNT`] signs.
+    pub max_sign_distance: u32,
+    /// It selects at most this fraction of the blocks of a segment.
+    pub max_sign_block_fraction: f32,
     /// A read must yield this many expected neighbors, plus one such amount per `bytes_per_read`.
     pub read_cost: f32,
     /// The number of bytes that cost as much as one read.
@@ -99,6 +114,14 @@ impl SearchParameters {
             call_cost: 120_000.0,
             min_block_yield: 0.07 * tolerance.min(1.0),
             max_correction_effort: 6.0,
+            max_sign_scan_alignment: 0.36 + 0.01 * level.max(0.0),
+            min_sign_scan_energy_ratio: 1.0 - 0.02 * level.max(0.0),
+            max_sign_scan_row_count: match request.recall_target >= Some(UNLIMITED_SIGN_SCAN_RECALL_TARGET) {
+                true => u64::MAX,
+                false => DEFAULT_MAX_SIGN_SCAN_ROW_COUNT,
+            },
+            max_sign_distance: (21.0 + 0.3 * level.max(0.0)) as u32,
+            max_sign_block_fraction: 0.03 / tolerance.min(1.0),
             read_cost: (0.3 * tolerance).min(0.4),
             bytes_per_read: 2e6,
             max_range_bytes: 1_000_000,

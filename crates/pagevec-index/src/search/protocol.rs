@@ -101,6 +101,16 @@ pub(super) struct TraversalStep {
     pub group_count: u32,
     /// Whether a row equal to the query could be here. The nearest blocks are then scanned in any case.
     pub is_forced: bool,
+    pub mode: StepMode,
+}
+
+/// How a step chooses the blocks of a segment. A task does at most one [sign scan](super::sign_scan).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum StepMode {
+    /// An entry segment adds a sign scan if the query needs one.
+    Traversal,
+    TraversalAndSignScan,
+    SignScan,
 }
 
 /// The source and the position of a row. A source is the index of a run, or the number of runs plus that of a log object.
@@ -138,6 +148,7 @@ pub(super) struct TaskReply {
     pub key: SegmentKey,
     pub steps: Vec<StepReply>,
     pub scanned_code_count: u64,
+    pub sign_scan_row_count: u64,
 }
 
 /// What one step has found in one segment, or in all.

@@ -81,6 +81,8 @@ pub struct SearchOutput {
     pub scan_stages: u32,
     pub segment_task_count: u32,
     pub scanned_code_count: u64,
+    /// The rows whose residual's signs were compared with the query's.
+    pub sign_scan_row_count: u64,
     /// See [`EffortBoost`](super::EffortBoost). An exhaustive search has none.
     pub alignment: Option<f32>,
     /// The search has treated distances within this of that of its last row as equal to it.

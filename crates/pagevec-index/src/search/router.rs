@@ -3,12 +3,13 @@
 use std::ops::Range;
 
 use pagevec_vector::{compute_dot_product, sum_terms};
+use rustc_hash::FxHashSet;
 
 use super::density::estimate_densities;
 use super::descent::{Descent, PROBE_COUNT, Role};
 use super::math::{compute_logarithm, list_smallest};
 use super::parameters::BLOCK_SCORE_PER_LEVEL;
-use super::protocol::TraversalStep;
+use super::protocol::{StepMode, TraversalStep};
 use super::segment_traversal::FIRST_BATCH_BLOCK_COUNT;
 use super::steps::get_step_width;
 use super::{IndexView, RotatedQueries, SearchParameters, SegmentKey};
@@ -77,7 +78,13 @@ impl<'a> Router<'a> {
             self.entries.push(segment.key);
             // The model cannot tell where the rows are that match a filter.
             let score_offset = compute_score_offset(segment.fraction.max(mean_fraction));
-            let step = TraversalStep { index: 0, score_offset, group_count: u32::MAX, is_forced: false };
+            let step = TraversalStep {
+                index: 0,
+                score_offset,
+                group_count: u32::MAX,
+                is_forced: false,
+                mode: StepMode::Traversal,
+            };
             visits.extend(steps.clone().map(|index| (segment.key, TraversalStep { index, ..step })));
         }
         visits
@@ -129,10 +136,33 @@ impl<'a> Router<'a> {
             let score_offset = compute_score_offset(segment.fraction) + BLOCK_SCORE_PER_LEVEL * extra_effort;
             (
                 segment.key,
-                TraversalStep { index: step, score_offset, group_count, is_forced: forced.contains(&index) },
+                TraversalStep {
+                    index: step,
+                    score_offset,
+                    group_count,
+                    is_forced: forced.contains(&index),
+                    mode: StepMode::Traversal,
+                },
             )
         };
         chosen.into_iter().map(create_visit).collect()
+    }
+
+    /// Adds a sign scan to the `followers` of `step`, and a visit for it to each other of `segments` that is no entry.
+    pub fn add_sign_scans(&self, step: usize, segments: &[SegmentKey], followers: &mut Vec<Visit>) {
+        let mut visited_keys = FxHashSet::from_iter(self.entries.iter().copied());
+        for (key, step) in followers.iter_mut() {
+            visited_keys.insert(*key);
+            step.mode = StepMode::TraversalAndSignScan;
+        }
+        let step = TraversalStep {
+            index: step,
+            score_offset: 0.0,
+            group_count: 0,
+            is_forced: false,
+            mode: StepMode::SignScan,
+        };
+        followers.extend(segments.iter().filter(|key| !visited_keys.contains(key)).map(|&key| (key, step)));
     }
 
     /// Expands enough segments to choose `chosen_count` among them. Returns whether it has added any.

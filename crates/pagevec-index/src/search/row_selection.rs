@@ -19,6 +19,8 @@ pub(super) struct ScanStatistics {
     pub excluded_row_count: u64,
     /// See [`compute_alignment`](super::boost::compute_alignment).
     pub alignment: Option<f32>,
+    /// See [`needs_sign_scan`](super::sign_scan::needs_sign_scan).
+    pub needs_sign_scan: Option<bool>,
 }
 
 impl ScanStatistics {
@@ -29,6 +31,7 @@ impl ScanStatistics {
             self.matching_row_count += other.matching_row_count;
             self.excluded_row_count += other.excluded_row_count;
             self.alignment = self.alignment.or(other.alignment);
+            self.needs_sign_scan = self.needs_sign_scan.or(other.needs_sign_scan);
         }
     }
 
@@ -86,6 +89,11 @@ impl<'a> RowSelection<'a> {
                 filter.evaluate_word(first as usize, TILE_ROW_COUNT.min(end - first as usize)) != 0
             })
         })
+    }
+
+    /// Returns whether `row` matches the filter and is not deleted.
+    pub fn is_live_match(&self, row: u32) -> bool {
+        self.has_match(|| row..row + 1) && !self.is_deleted(row)
     }
 
     #[inline]

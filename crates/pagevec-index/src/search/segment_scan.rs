@@ -24,6 +24,7 @@ pub(super) struct SegmentScan<'a> {
     /// The 8-bit rows of a log object, and the rotated query.
     pub refinement: Option<(&'a QuantizedRows, &'a [f32])>,
     pub pool: &'a mut Pool,
+    pub sign_scan_row_count: u64,
 }
 
 impl<'a> SegmentScan<'a> {
@@ -45,7 +46,16 @@ impl<'a> SegmentScan<'a> {
         };
         let has_dimension = segment.codes.get_dimension() == scanner.get_dimension();
         FormatError::ensure(has_dimension, &segment.page, "the segment and the query differ in dimension")?;
-        Ok(Self { query, segment, scanner, selection, source, refinement: None, pool })
+        Ok(Self {
+            query,
+            segment,
+            scanner,
+            selection,
+            source,
+            refinement: None,
+            pool,
+            sign_scan_row_count: 0,
+        })
     }
 
     /// Adds the near rows of `blocks` to the pool. A traversal passes the `cells` of each block.

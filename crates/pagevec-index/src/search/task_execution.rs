@@ -29,7 +29,12 @@ pub fn execute_scan(
             }
         };
         let scanned_code_count = scan.selection.statistics.scanned_row_count;
-        Ok(TaskReply { key: (task.run_index, task.segment_index), steps, scanned_code_count })
+        Ok(TaskReply {
+            key: (task.run_index, task.segment_index),
+            steps,
+            scanned_code_count,
+            sign_scan_row_count: scan.sign_scan_row_count,
+        })
     };
     Ok(ScanReply { tasks: tasks.iter().map(execute).collect::<Result<_, _>>()? })
 }

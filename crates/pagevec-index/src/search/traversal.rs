@@ -12,6 +12,7 @@ use super::context::Context;
 use super::pool::{Pool, RowEstimate};
 use super::protocol::{StepReply, TraversalStep, Work};
 use super::router::Router;
+use super::sign_scan::list_sign_scan_segments;
 use super::{ScanQuery, SearchBackend, SearchOutput, SegmentKey};
 use crate::{RowId, SegmentPruner};
 
@@ -73,6 +74,7 @@ impl Traversal {
         // The pool has the candidates of the entry segments, which guide the other segments.
         let (mut pool, mut sent_keys) = (Pool::new(&query.parameters), FxHashSet::default());
         let (mut step, mut pooled_count) = (0, 0);
+        let mut sign_scan_segments = Vec::new();
         loop {
             let mut visits = Vec::new();
             while let Some((found, scan_step)) = self.steps.get_mut(step).zip(query.steps.get_mut(step)) {
@@ -94,13 +96,15 @@ impl Traversal {
                 found.boundary.extra_effort = extra_effort;
                 let rank = statistics.estimate_rank(nearest.width);
                 let probe_distance = find_probe_distance(&query, step, &nearest);
-                visits.extend(router.choose_followers(
-                    step,
-                    rank,
-                    extra_effort,
-                    probe_distance,
-                    &query.parameters,
-                ));
+                let mut followers =
+                    router.choose_followers(step, rank, extra_effort, probe_distance, &query.parameters);
+                if step == 0 && statistics.needs_sign_scan == Some(true) {
+                    sign_scan_segments = list_sign_scan_segments(context.index, &query);
+                }
+                if !sign_scan_segments.is_empty() {
+                    router.add_sign_scans(step, &sign_scan_segments, &mut followers);
+                }
+                visits.extend(followers);
                 (step, pooled_count) = (step + 1, 0);
             }
             if visits.is_empty() && step < self.steps.len() {

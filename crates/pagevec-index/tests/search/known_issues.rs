@@ -1,9 +1,7 @@
 //! Open bugs. Each test fails on its last assertion.
 
-use rand::SeedableRng;
-use rand::rngs::StdRng;
-
-use super::hard_queries::{create_model, draw_direction, mix_vectors};
+use super::hard_queries::mix_vectors;
+use super::rare_names::{CORPUS, scale_row_limit};
 use super::*;
 
 /// The scan of enclosing blocks, which finds rows by their own vectors, exceeds this limit.
@@ -64,25 +62,10 @@ fn an_exhaustive_search_is_exact_for_a_query_along_the_error_of_a_code() {
     assert!(model.check_search(&request).1 == 1.0, "the nearest row is missed");
 }
 
-/// Each row mixes one of 400 topics with one of 12,001 names. The queries stress a name.
-pub static SCATTERED_NEIGHBORS: LazyLock<(Model, Vec<Vec<f32>>)> = LazyLock::new(|| {
-    let mut random = StdRng::seed_from_u64(23);
-    let [topics, names] =
-        [400, 12_001].map(|count| Vec::from_iter((0..count).map(|_| draw_direction(&mut random, 128))));
-    let mut draw_vector = |index: usize, topic_weight: f32, name_weight: f32| {
-        let noise = draw_direction(&mut random, 128);
-        let (topic, name) = (&topics[index % topics.len()], &names[index % names.len()]);
-        mix_vectors(&[(topic_weight, topic), (0.5 * topic_weight, &noise), (name_weight, name)])
-    };
-    let rows = Vec::from_iter((0..120_000).map(|index| draw_vector(index, 1.0, 0.55)));
-    let queries = Vec::from_iter((120_000..120_040).map(|index| draw_vector(index, 0.35, 1.0)));
-    (create_model(Metric::Cosine, &rows), queries)
-});
-
+/// A sign scan is linear in the rows, so by default it has a row limit.
 #[test]
-#[should_panic(expected = "scattered neighbors have a recall")]
-fn neighbors_that_share_only_a_name_are_found_in_a_larger_index() {
-    let (model, queries) = &*SCATTERED_NEIGHBORS;
-    let (recall, _) = model.measure_queries(&queries.concat(), &Default::default());
-    assert!(recall >= 0.95, "scattered neighbors have a recall of {recall}");
+#[should_panic(expected = "name queries have a recall")]
+fn name_queries_reach_their_recall_above_the_row_limit_of_the_sign_scan() {
+    let recall = CORPUS.measure_queries(&CORPUS.name_queries, &Default::default(), scale_row_limit).recall;
+    assert!(recall >= 0.95, "name queries have a recall of {recall}");
 }

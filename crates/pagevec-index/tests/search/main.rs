@@ -10,6 +10,7 @@ mod magnitudes;
 mod model;
 mod near_duplicates;
 mod noisy_copies;
+mod rare_names;
 mod run_graph;
 mod unindexed_writes;
 mod verification;

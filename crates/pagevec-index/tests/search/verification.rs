@@ -1,6 +1,6 @@
 //! Verified searches, which supply the ground truth of the recall check until it has compared a query with every run.
 
-use super::known_issues::SCATTERED_NEIGHBORS;
+use super::rare_names::SCATTERED_NEIGHBORS;
 use super::*;
 
 /// Asserts that the verified search for `request` is exact, and returns the bytes that it has read.

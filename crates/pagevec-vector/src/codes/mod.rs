@@ -28,6 +28,7 @@ mod query;
 mod rotated_query;
 mod rotation;
 mod scan;
+mod sign_scan;
 #[cfg(test)]
 mod tests;
 mod version_1;
@@ -48,6 +49,7 @@ use rotation::{BAND_DIMENSION, is_rotated_dimension, sum_band_norms};
 pub use rotation::{MAX_DIMENSION, convert_to_squared_distance, get_rotated_dimension};
 pub use scan::{Estimate, RowSelector, ScanLimit, Scanner};
 use serde::{Deserialize, Serialize};
+pub use sign_scan::{COMPARED_SIGN_COUNT, SignMatch};
 pub use version_1::{BlockCodesV1, CentroidTableV1};
 
 use crate::PodVec;
@@ -93,6 +95,9 @@ pub struct BlockCodes {
     tiles: PodVec<u32>,
     /// The other planes, row-major, each row followed by its scalars in the other levels.
     refinements: PodVec<u32>,
+    /// The sign plane of each row, if [`Self::narrow_to`] has moved it out of `refinements`.
+    #[serde(skip)]
+    separate_signs: PodVec<[u32; WORDS_PER_PLANE]>,
 }
 
 /// Returns each band's fraction of the variance of the rotated `rows`, unless they are all equal.
@@ -126,6 +131,7 @@ impl BlockCodes {
             corrections: CentroidTable::with_dimension(dimension),
             tiles: PodVec(vec![0; TILE_PADDING]),
             refinements: PodVec::default(),
+            separate_signs: PodVec::default(),
         }
     }
 
@@ -169,7 +175,7 @@ impl BlockCodes {
         Self { allocation, fallback_allocation: Some(uniform.allocation), centroids, ..uniform }
     }
 
-    /// Frees all but the first level and the widest one within `width`. No block may be pushed afterwards.
+    /// Frees all but the first level and the widest one within `width`. Afterwards the codes may only be scanned.
     pub fn narrow_to(&mut self, width: CodeWidth) {
         let max_plane_count = width.count_planes(self.get_band_count());
         let level = self.levels.iter().rposition(|level| level.plane_count <= max_plane_count).unwrap_or(0);
@@ -194,6 +200,7 @@ impl BlockCodes {
             }
         }
         self.refinements.truncate(row_count * length);
+        self.separate_sign_plane();
         self.refinements.shrink_to_fit();
     }
 
@@ -240,6 +247,7 @@ impl BlockCodes {
         let freed_scalar_bytes = 4 * (self.levels.len() - level_count) * self.get_row_count() as usize;
         self.tiles.get_memory_bytes()
             + (self.refinements.get_memory_bytes() - freed_scalar_bytes)
+            + self.separate_signs.get_memory_bytes()
             + level_count * (size_of::<Level>() + self.levels[0].words.get_memory_bytes())
             + self.centroid_band_norms.get_memory_bytes()
             + self.blocks.get_memory_bytes()
@@ -297,7 +305,8 @@ impl BlockCodes {
 
     #[inline(always)]
     fn get_refinement_words_per_row(&self) -> usize {
-        (self.allocation.planes.len() - self.levels[0].plane_count) * WORDS_PER_PLANE + self.levels.len() - 1
+        let other_plane_count = self.levels[0].plane_count + usize::from(!self.separate_signs.is_empty());
+        (self.allocation.planes.len() - other_plane_count) * WORDS_PER_PLANE + self.levels.len() - 1
     }
 
     #[inline(always)]

@@ -301,6 +301,9 @@ impl Scanner {
             let first_pass_bound = lower_bounds[index].max(task.min_distance);
             if last_level > 0 {
                 prefetch(codes.get_refinement(row));
+                if let Some(signs) = codes.separate_signs.get(row as usize) {
+                    prefetch(signs);
+                }
                 self.survivors.push(Survivor { block_index, row, block, first_pass_bound });
                 self.survivor_words.extend((0..word_count).map(|word| words[word * row_count + index]));
             } else {
@@ -314,6 +317,7 @@ impl Scanner {
     fn refine_survivors(&mut self, codes: &BlockCodes, output: &mut Vec<Estimate>) {
         let (estimator, query) = (&self.estimator, &self.estimator.query);
         let (first_planes, other_planes) = estimator.planes.split_at(codes.levels[0].plane_count);
+        let sign_plane = codes.find_sign_plane().saturating_sub(first_planes.len());
         let mut first_words = self.survivor_words.chunks_exact(first_planes.len() * WORDS_PER_PLANE);
         output.reserve(self.survivors.len());
         query.cpu.vectorize(
@@ -326,9 +330,19 @@ impl Scanner {
                         survivors.iter().zip(&mut first_words)
                     {
                         let words = codes.get_refinement(row);
-                        let selected_sum =
-                            sum_selected_values(query.cpu, first_words, first_planes, &query.values)
-                                + sum_selected_values(query.cpu, words, other_planes, &query.values);
+                        let sum_planes =
+                            |words, planes| sum_selected_values(query.cpu, words, planes, &query.values);
+                        let other_sum = match codes.separate_signs.get(row as usize) {
+                            Some(signs) => {
+                                let (earlier_words, later_words) =
+                                    words.split_at(sign_plane * WORDS_PER_PLANE);
+                                sum_planes(earlier_words, &other_planes[..sign_plane])
+                                    + sum_planes(signs, &other_planes[sign_plane..=sign_plane])
+                                    + sum_planes(later_words, &other_planes[sign_plane + 1..])
+                            }
+                            None => sum_planes(words, other_planes),
+                        };
+                        let selected_sum = sum_planes(first_words, first_planes) + other_sum;
                         let (squared_distance, error) = terms.estimate_distance(
                             words[words.len() - 1],
                             2 * selected_sum - estimator.weighted_sum,

@@ -330,3 +330,51 @@ fn the_worst_case_bias_covers_a_query_that_matches_a_row_only_in_bands_without_p
         });
     assert!(plain_score < 4.0 && score < plain_score, "{plain_score}, {score}");
 }
+
+#[test]
+fn a_sign_scan_finds_the_block_of_a_residual_in_every_layout() {
+    const STEEP: Spectrum = |axis| DECAYING(axis).powi(2);
+    let mut samples = Vec::from([128, 768].map(|dimension| (None, Sample::generate(dimension, 1.0, 2))));
+    for width in CodeWidth::ALL {
+        for spectra in [[DECAYING; 3], [STEEP; 3], [STEEP, REVERSED, STEEP], [DECAYING, REVERSED, DECAYING]] {
+            samples.push((Some(&*BASIS), Sample::generate_with_basis(1.0, width, spectra)));
+        }
+    }
+    let mut layouts = std::collections::BTreeSet::new();
+    for (basis, Sample { rows, codes, .. }) in &samples {
+        let blocks = Vec::from_iter(0..codes.get_block_count() as u32);
+        // The first and last rows of tiles of several lengths.
+        for row in [0, 63, 64, 149, 151, 165, codes.get_row_count() - 1] {
+            let block = codes.find_block(row);
+            layouts.insert((codes.separate_signs.is_empty(), codes.blocks[block].uses_fallback));
+            let mut residual =
+                create_projection(rows[0].len(), *basis).project_rows([&rows[row as usize][..]]);
+            codes.centroids.subtract_centroid(block, &mut residual);
+            for index in codes.blocks[block].get_corrections() {
+                codes.corrections.subtract_centroid(index, &mut residual);
+            }
+            for cpu in Cpu::list_supported() {
+                let query = QuantizedQuery::new(&residual, &[], cpu);
+                let expected = [SignMatch { block: block as u32, distance: 0 }];
+                assert_eq!(codes.find_sign_matches(&query, &blocks, 10, |_| true), expected);
+                assert_eq!(codes.find_sign_matches(&query, &blocks, 10, |other| other != row), []);
+            }
+        }
+    }
+    assert_eq!(layouts.len(), 4, "the samples cover only {layouts:?}");
+}
+
+#[test]
+fn separating_the_sign_plane_changes_no_estimate_and_adds_no_memory() {
+    let projection = create_projection(BASIS_DIMENSION, Some(&BASIS));
+    let spectra: [Spectrum; 2] = [|axis| DECAYING(axis).powi(2), |axis| DECAYING(axis).powi(3)];
+    for spectrum in spectra {
+        let mut sample = Sample::encode(projection, 1.0, CodeWidth::Full, [spectrum; 3]);
+        let expected_estimates = sample.scan(Cpu::detect(), NO_LIMIT, u64::MAX);
+        let expected_bytes = sample.codes.get_memory_bytes();
+        sample.codes.narrow_to(CodeWidth::Full);
+        assert_eq!(sample.codes.separate_signs.len(), sample.rows.len());
+        assert_eq!(sample.scan(Cpu::detect(), NO_LIMIT, u64::MAX), expected_estimates);
+        assert_eq!(sample.codes.get_memory_bytes(), expected_bytes);
+    }
+}

@@ -91,6 +91,7 @@ impl From<BlockCodesV1> for BlockCodes {
             corrections: stored.corrections.into(),
             tiles: stored.first_plane,
             refinements: stored.second_plane,
+            separate_signs: PodVec::default(),
         }
     }
 }
