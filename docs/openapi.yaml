@@ -217,25 +217,13 @@ paths:
                 distance_metric: {$ref: "#/components/schemas/Metric"}
                 schema: {$ref: "#/components/schemas/Schema"}
                 resume_key: {type: string, description: Selects the unfinished import with the same key}
-                earlier_resume_keys:
-                  type: array
-                  items: {type: string}
-                  description: Other keys, which select only an import that is committed and not acknowledged
-                legacy_resume_keys:
-                  type: array
-                  items: {type: string}
-                  description: Like earlier_resume_keys, but they select no import that is recorded with resume_published
                 part_layout:
                   type: integer
                   description: The key selects an uploading import only if that has the same value
                 joined_import_ids:
                   type: array
                   items: {type: integer}
-                  description: The key selects a committed import among these, also after its acknowledgment
-                resume_published:
-                  type: boolean
-                  default: false
-                  description: The key also selects an import that is published but not acknowledged
+                  description: The key selects a committed import among these, also after its publication
       responses:
         "200":
           description: The job
@@ -246,22 +234,12 @@ paths:
                 properties:
                   import_id: {type: integer}
                   max_part_bytes: {type: integer, description: The decoded size up to which this node accepts any binary part}
-                  history:
-                    type: object
-                    description: What `pagevec import` needs to decide whether it requires `--confirm-reimport`
-                    properties:
-                      is_ambiguous: {type: boolean}
-                      may_have_finished_client: {type: boolean}
-                      has_legacy_key: {type: boolean}
-                      node_time_ms: {type: integer}
-                      unidentified_import_ms: {type: integer}
-                      may_have_deleted_import: {type: boolean}
         default: {$ref: "#/components/responses/Error"}
-  /v1/namespaces/{namespace}/imports/find:
+  /v1/namespaces/{namespace}/imports/receipts:
     parameters: [$ref: "#/components/parameters/Namespace"]
     post:
-      operationId: findCommittedImport
-      summary: Find a committed, unacknowledged import by its resume key
+      operationId: findImportReceipts
+      summary: Find the receipts of earlier imports by content digest
       x-access: read-only
       requestBody:
         required: true
@@ -270,12 +248,24 @@ paths:
             schema:
               type: object
               additionalProperties: false
-              required: [resume_keys]
-              properties: {resume_keys: {type: array, items: {type: string}}}
+              required: [content_digests]
+              properties: {content_digests: {type: array, items: {type: string}}}
       responses:
         "200":
-          description: The id of the import, or null
-          content: {application/json: {schema: {type: object, properties: {import_id: {type: [integer, "null"]}}}}}
+          description: One receipt or null for each digest
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  receipts:
+                    type: array
+                    items:
+                      type: [object, "null"]
+                      properties:
+                        version: {type: integer, description: The last commit with this digest}
+                        was_discarded: {type: boolean, description: Whether all imports with this digest were cancelled or have failed}
+                  wildcard_version: {type: [integer, "null"], description: The version of the receipt that matches any content}
         default: {$ref: "#/components/responses/Error"}
   /v1/namespaces/{namespace}/imports/{job_id}:
     parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
@@ -377,10 +367,15 @@ paths:
               properties:
                 part_count: {type: integer, minimum: 0}
                 on_conflict:
-                  description: With fail, an id that the namespace already has ends the import without any change. With fail_if_repeated, the commit also gets 400 if may_have_deleted_import holds
+                  description: With fail, an id that the namespace already has ends the import without any change
                   type: string
-                  enum: [replace, fail, fail_if_repeated]
+                  enum: [replace, fail]
                   default: replace
+                content_digests:
+                  type: array
+                  items: {type: string}
+                  description: The digests that get receipts, as 32 hexadecimal digits. By default, those of the first 256 parts
+                reimport_after: {type: integer, description: Confirms a repetition if it is the version of the latest matching receipt}
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -413,24 +408,6 @@ paths:
       summary: Cancel an import unless it is committed
       x-access: read-write
       parameters: [$ref: "#/components/parameters/IdempotencyKey"]
-      responses:
-        "200": {$ref: "#/components/responses/Status"}
-        default: {$ref: "#/components/responses/Error"}
-  /v1/namespaces/{namespace}/imports/{job_id}/acknowledge:
-    parameters: [$ref: "#/components/parameters/Namespace", $ref: "#/components/parameters/JobId"]
-    post:
-      operationId: acknowledgeImport
-      summary: Release the resume key of a published import
-      x-access: read-write
-      parameters: [$ref: "#/components/parameters/IdempotencyKey"]
-      requestBody:
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              properties:
-                keep_shared_key: {type: boolean, default: false, description: Keeps the key if several clients have joined the import}
       responses:
         "200": {$ref: "#/components/responses/Status"}
         default: {$ref: "#/components/responses/Error"}
@@ -721,7 +698,7 @@ components:
                 enum: [
                   invalid_input, malformed_json, wrong_json_type, unsupported, unauthorized, forbidden,
                   namespace_not_found, job_not_found, snapshot_not_found, conflict, route_not_found, method_not_allowed, request_timeout,
-                  body_too_large, overloaded, write_backlog, store_throttled, store_unavailable, node_unreachable,
+                  repeated_import, part_mismatch, body_too_large, overloaded, write_backlog, store_throttled, store_unavailable, node_unreachable,
                   deadline_exceeded, version_retired, head_lost, unsupported_format, not_ready,
                   outcome_unknown, corrupt_data, internal,
                 ]

@@ -15,3 +15,5 @@ without a trial: it refuses new files after a quick upgrade, and misses any larg
 
 **Test.** `a_skewed_command_or_modification_time_does_not_hide_the_repetition_of_an_import_of_format_3`.
 `a_skewed_file_server_does_not_hide_the_repetition_of_an_import_of_format_3` is expected to fail.
+
+**Later fix.** [Receipts](../import-receipts.md) have replaced this mechanism, and `repeating_an_import_that_was_published_before_the_upgrade_needs_a_confirmation` the expected failure.

@@ -1,4 +1,4 @@
-# A confirmed import leaves the refusal of another path (open)
+# A confirmed import leaves the refusal of another path
 
 **Found by.** A model tester of [the fix for relative paths](relative-path-repeats-import.md).
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried. The refusal loses no data.
 
 **Test.** The expected failure `test_a_confirmed_import_under_a_relative_path_needs_no_second_confirmation`.
+
+**Later fix.** [Receipts](../import-receipts.md) have replaced this mechanism, and `a_confirmation_applies_once` the expected failure.

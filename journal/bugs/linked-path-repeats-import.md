@@ -1,4 +1,4 @@
-# A killed import through a link is imported again under another path (open)
+# A killed import through a link is imported again under another path
 
 **Found by.** A model's review of [the fix for relative paths](relative-path-repeats-import.md).
 
@@ -11,3 +11,5 @@ A model tester of the repairs showed the same in the reverse order, for a link `
 **Fix.** None was tried. The import would need a second stored key without partition values.
 
 **Test.** The expected failure `test_repeating_a_linked_import_under_the_target_path_keeps_a_delete`.
+
+**Later fix.** [Receipts](../import-receipts.md) have replaced this mechanism, and `a_repetition_keeps_a_delete_whatever_its_path_time_format_or_row_order` the expected failure.

@@ -1,4 +1,4 @@
-# A killed import of `21941a4` is imported again under another path (open)
+# A killed import of `21941a4` is imported again under another path
 
 **Found by.** A model's review of [the fix for relative paths](relative-path-repeats-import.md).
 
@@ -9,3 +9,5 @@
 **Fix.** None was tried.
 
 **Test.** The expected failure `an_absolute_path_does_not_repeat_a_relative_import_of_an_earlier_release`.
+
+**Later fix.** [Receipts](../import-receipts.md) have replaced this mechanism, and `repeating_an_import_that_was_published_before_the_upgrade_needs_a_confirmation` the expected failure.

@@ -24,3 +24,5 @@ one that has exited. Only a flag for every re-import would.
 
 **Test.** `only_a_completed_command_is_imported_again`, `a_signal_during_the_acknowledgment_does_not_fail_the_command`.
 `repeating_a_command_that_was_killed_after_its_acknowledgment_keeps_a_delete` is expected to fail.
+
+**Later fix.** [Receipts](../import-receipts.md) have replaced this mechanism, and `a_repetition_keeps_a_delete_whatever_its_path_time_format_or_row_order` the expected failure.

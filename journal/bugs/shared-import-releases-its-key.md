@@ -16,3 +16,5 @@ if that is the namespace's last change. Otherwise it fails without `--confirm-re
 **Limit.** A command that has `--confirm-reimport` also confirms its repetition. The expected failure `test_repeating_a_confirmed_command_of_a_shared_import_keeps_a_delete` shows that.
 
 **Test.** `repeating_a_killed_command_keeps_a_delete_after_an_equal_command_has_finished`.
+
+**Later fix.** [Receipts](../import-receipts.md) have replaced this mechanism, and `a_confirmation_applies_once` the expected failure.

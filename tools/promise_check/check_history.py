@@ -18,6 +18,7 @@ from .report import Report
 REQUIRED_COUNTS = [
     "response: write, ok",
     "response: import, ok",
+    "response: repeated_import, repeated_import",
     "checked: search",
     "checked: filtered search",
     "checked: exact search",

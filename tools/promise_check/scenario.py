@@ -24,7 +24,7 @@ QUERY_CLIENT_COUNT = 12
 SELF_RETRIEVAL_CLIENT_COUNT = 4
 CONCURRENT_RETRY_ROUND_COUNT = 6
 MASS_DELETION_SEARCH_COUNT = 200
-Step = Callable[[random.Random], None]
+Step = Callable[[random.Random], object]
 
 
 class Scenario:

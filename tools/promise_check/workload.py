@@ -20,8 +20,9 @@ class Workload:
         # The auditor reads these ids, which narrows the version at which an unacknowledged write committed.
         self.latest_write_ids: dict[int, list] = {}
         self.unknown_write_ids: deque[list] = deque(maxlen=8)
+        self.last_imported_parts: list[list[Json]] = []
 
-    def run_write(self, source: random.Random, owner: int) -> None:
+    def run_write(self, source: random.Random, owner: int) -> Event:
         owned_ids = get_owned_ids(owner)
         numbers = {
             owned_ids[int(len(owned_ids) * source.random() ** 3)] for _ in range(source.randint(1, 24))
@@ -41,9 +42,11 @@ class Workload:
             kind = "invalid_write"
             body["upsert_rows"][-1]["score"] = "not an integer"
         ids = self.latest_write_ids[owner] = [row["id"] for row in body["upsert_rows"]] + body["deletes"]
-        if self.client.call(kind, "POST", "v2", body).has_unknown_outcome:
+        event = self.client.call(kind, "POST", "v2", body)
+        if event.has_unknown_outcome:
             self.unknown_write_ids.append(ids)
         time.sleep(source.expovariate(20))
+        return event
 
     def run_patch(self, source: random.Random, client_index: int) -> None:
         """Sends patches and conditional writes for the contended ids, and for a few that imports replace."""
@@ -101,29 +104,38 @@ class Workload:
     def import_rows(
         self, source: random.Random, numbers: list[int], is_cancelled: bool = False
     ) -> list[Json]:
-        """Uploads three overlapping parts in random order, records one event, and returns the published rows."""
+        """Uploads three overlapping parts, records one event, and returns the published rows."""
+        parts = [
+            [self.generator.generate_row(source, number) for number in {*numbers[index::3], *numbers[:9]}]
+            for index in range(3)
+        ]
+        route = self.upload_parts(source, parts)
+        if is_cancelled:
+            self.client.send_until_answered("release", "DELETE", route)
+            return []
+        self.last_imported_parts = parts
+        return self.publish_import(route, parts, {})
+
+    def upload_parts(self, source: random.Random, parts: list[list[Json]]) -> str:
+        """Opens an import, uploads `parts` in random order, and returns its route."""
         client = self.client
         body = {
             "distance_metric": self.generator.metric,
             "schema": SCHEMA,
             "resume_key": str(source.random()),
         }
-        route = (
-            f"v1/imports/{client.call_until_success('job', 'POST', 'v1/imports', body).response['import_id']}"
-        )
-        parts = [
-            [self.generator.generate_row(source, number) for number in {*numbers[index::3], *numbers[:9]}]
-            for index in range(3)
-        ]
-        for index in source.sample(range(3), 3):
+        import_id = client.call_until_success("job", "POST", "v1/imports", body).response["import_id"]
+        route = f"v1/imports/{import_id}"
+        for index in source.sample(range(len(parts)), len(parts)):
             client.call_until_success(
                 "import_part", "PUT", f"{route}/parts/{index}", {"upsert_rows": parts[index]}
             )
-        if is_cancelled:
-            client.send_until_answered("release", "DELETE", route)
-            return []
+        return route
+
+    def publish_import(self, route: str, parts: list[list[Json]], options: Json) -> list[Json]:
+        client = self.client
         start = time.monotonic()
-        client.call_until_success("job", "POST", f"{route}/commit", {"part_count": 3})
+        client.call_until_success("job", "POST", f"{route}/commit", {"part_count": len(parts)} | options)
         wait_until(
             f"publication of {route} on {client.namespace}",
             lambda: client.call_until_success("job", "GET", route).response["state"] == "done",
@@ -137,9 +149,23 @@ class Workload:
 
     def run_import(self, source: random.Random) -> None:
         numbers = source.sample(get_owned_ids(IMPORTER), source.choice([30, 1000]))
-        self.import_rows(source, numbers, is_cancelled=source.random() < 0.2)
-        for _ in range(8):
-            self.run_write(source, IMPORTER)
+        rows = self.import_rows(source, numbers, is_cancelled=source.random() < 0.2)
+        writes = [self.run_write(source, IMPORTER) for _ in range(8)]
+        if rows and any(write.status == 200 for write in writes):
+            self.repeat_import(source)
+
+    def repeat_import(self, source: random.Random) -> None:
+        """Repeats the last import, which an acknowledged write has followed, and sometimes confirms it."""
+        serials = self.generator.serials
+        parts = [[row | {"serial": next(serials)} for row in part] for part in self.last_imported_parts]
+        route = self.upload_parts(source, parts)
+        body = {"part_count": len(parts)}
+        refusal, _ = self.client.send_until_answered("repeated_import", "POST", f"{route}/commit", body)
+        if refusal.status == 409 and source.random() < 0.3:
+            version = int(refusal.response["error"].rpartition("reimport_after ")[2])
+            self.publish_import(route, parts, {"reimport_after": version})
+        else:
+            self.client.send_until_answered("release", "DELETE", route)
 
     def export_rows(self, delay_seconds: float) -> list[Json]:
         """Reads the parts `delay_seconds` after pinning, and records all rows as one event."""

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactId, Features, IdempotencyArchive, ImportRefusal, LogEntry, Pin, Purge};
+use crate::{ArtifactId, Features, IdempotencyArchive, ImportReceipts, ImportRefusal, LogEntry, Pin, Purge};
 
 pub(crate) const HISTORY_LENGTH: usize = 64;
 /// As many as a namespace can have open imports.
@@ -58,15 +58,9 @@ pub struct Head<S, I> {
     /// The job ids of the most recent uploads that an equal import has ended, and of that import, oldest first.
     #[serde(default, skip_serializing_if = "VecDeque::is_empty")]
     pub superseded_imports: VecDeque<(u64, u64)>,
-    /// The most recent published imports with a resume key that no acknowledgment has released, oldest first.
+    /// What the imports have committed. The receipts themselves are artifacts.
     #[serde(default)]
-    pub unacknowledged_imports: VecDeque<PublishedImport>,
-    /// See [`Self::find_unidentified_import_ms`]. `None` until the first publication in format 5.
-    #[serde(default)]
-    pub unidentified_import_ms: Option<u64>,
-    /// A lower bound on the ids of each of those imports that have a row in `index`. If it is `None`, `publications` give it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub unidentified_row_count: Option<u64>,
+    pub import_receipts: ImportReceipts,
     /// The most recent index publications, oldest first.
     pub publications: VecDeque<Publication>,
     /// Wall-clock time from which an indexer has work to do, or `None` if the namespace is settled.
@@ -94,26 +88,6 @@ pub struct Head<S, I> {
     /// The progress of the last purge.
     #[serde(default)]
     pub purge: Purge,
-}
-
-/// Lets an interrupted client find out that its import was published, so that it does not import the rows again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PublishedImport {
-    /// The key with which the client began the import.
-    pub resume_key: u128,
-    /// The job id.
-    pub id: u64,
-    /// The version that published the rows.
-    pub version: u64,
-    /// Whether that client acknowledges publications. If not, it may have finished.
-    #[serde(default)]
-    pub is_awaited: bool,
-    /// Whether several clients have joined the import. The acknowledgment of one does not show that all have finished.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_shared: bool,
-    /// The version of the first acknowledgment that has kept the key of a shared import.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub acknowledged_version: Option<u64>,
 }
 
 /// Names a manifest and the search effort that the recall check chose for it.
@@ -265,9 +239,7 @@ impl<S, I> Default for Head<S, I> {
             finished_imports: VecDeque::new(),
             refused_imports: VecDeque::new(),
             superseded_imports: VecDeque::new(),
-            unacknowledged_imports: VecDeque::new(),
-            unidentified_import_ms: None,
-            unidentified_row_count: None,
+            import_receipts: ImportReceipts::default(),
             publications: VecDeque::new(),
             maintenance_due_ms: None,
             log_only_until_ms: None,
@@ -346,69 +318,18 @@ impl<S, I> Head<S, I> {
             .fold(job_id, |id, &(ended_id, successor_id)| if id == ended_id { successor_id } else { id })
     }
 
-    /// Retains the `resume_key` of the import `job_id`, which this version publishes.
-    pub fn record_resume_key(&mut self, job_id: u64, resume_key: u128, is_awaited: bool, is_shared: bool) {
-        let (version, imports) = (self.version, &mut self.unacknowledged_imports);
-        if imports.len() >= HISTORY_LENGTH
-            && let Some(index) = imports.iter().position(|import| import.acknowledged_version.is_some())
-        {
-            imports.remove(index);
-        }
-        let import = PublishedImport {
-            resume_key,
-            id: job_id,
-            version,
-            is_awaited,
-            is_shared,
-            acknowledged_version: None,
-        };
-        append_to_history(imports, import, HISTORY_LENGTH);
-    }
-
-    /// Releases the resume key of the published import `job_id`, unless that is shared and `keeps_shared_key` is set.
-    pub fn acknowledge_import(&mut self, job_id: u64, keeps_shared_key: bool) {
-        let (job_id, imports) = (self.resolve_import_id(job_id), &mut self.unacknowledged_imports);
-        let Some(import) = imports.iter_mut().find(|import| import.id == job_id) else { return };
-        import.acknowledged_version.get_or_insert(self.version);
-        let (resume_key, is_kept) = (import.resume_key, keeps_shared_key && import.is_shared);
-        // Each import that began without `resumes_published` can add an entry with the same key.
-        imports.retain(|import| import.resume_key != resume_key || is_kept && import.id == job_id);
-    }
-
     /// Returns the version that published the import `job_id`, if the head still records it.
     pub fn find_import_version(&self, job_id: u64) -> Option<u64> {
-        let unacknowledged = self.unacknowledged_imports.iter().map(|import| (import.id, import.version));
-        let mut imports = self.finished_imports.iter().copied().chain(unacknowledged);
-        imports.find(|(id, _)| *id == job_id).map(|(_, version)| version)
-    }
-
-    /// Returns whether a client of the published import `job_id` may have finished before another joined it at
-    /// `join_version`.
-    pub fn may_have_finished_client(&self, job_id: u64, join_version: u64) -> bool {
-        self.unacknowledged_imports.iter().filter(|import| import.id == job_id).any(|import| {
-            !import.is_awaited || import.acknowledged_version.is_some_and(|version| version < join_version)
-        })
-    }
-
-    /// Returns whether [`Self::may_have_finished_client`] holds, and the rows may have changed since the publication.
-    pub fn is_import_ambiguous(&self, job_id: u64, join_version: u64) -> bool {
-        let has_pending_import = self.import_commits.iter().any(|(id, ..)| self.find_job(*id).is_some());
-        let is_last_change = |version| {
-            !has_pending_import
-                && (self.publications.iter())
-                    .any(|entry| entry.version == version && entry.time_ms >= self.updated_at_ms)
-        };
-        self.may_have_finished_client(job_id, join_version)
-            && !self.find_import_version(job_id).is_some_and(is_last_change)
+        self.finished_imports.iter().find(|(id, _)| *id == job_id).map(|(_, version)| *version)
     }
 
     /// Records `publication`, which completes the import `import_id` if there is one.
     pub fn record_publication(&mut self, publication: Publication, import_id: Option<u64>) {
-        self.unidentified_import_ms = Some(self.find_unidentified_import_ms());
         append_to_history(&mut self.publications, publication, HISTORY_LENGTH);
         if let Some(import_id) = import_id {
             self.jobs.retain(|job| job.id != import_id);
             append_to_history(&mut self.finished_imports, (import_id, publication.version), HISTORY_LENGTH);
+            self.settle_import_receipts();
         }
     }
 }

@@ -13,6 +13,7 @@ mod head;
 mod head_copy;
 mod head_store;
 mod idempotency;
+mod import_receipts;
 mod import_refusal;
 mod keys;
 mod log_entry;
@@ -26,7 +27,6 @@ mod receipts;
 mod recovery;
 mod retention;
 mod tombstones;
-mod unidentified_imports;
 pub mod upgrade;
 
 pub use creation_markers::{
@@ -44,6 +44,7 @@ pub use head::{Head, IndexPointer, Job, JobKind, Publication, PublicationKind, R
 pub use head_copy::{HeadCopy, HeadPair};
 pub use head_store::{HeadContent, StoredHead, list_namespace_names, list_recent_namespace_names};
 pub use idempotency::{IdempotencyArchive, IdempotencyRecord, InlineRecords, WriteIdentity};
+pub use import_receipts::{ImportReceipt, ImportReceipts, ReceiptArchive, RepeatableImport};
 pub use import_refusal::ImportRefusal;
 pub use keys::{
     ArtifactId, format_head_copy_key, format_head_key, format_part_key, get_epoch, get_nonce,

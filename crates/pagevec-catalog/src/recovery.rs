@@ -342,6 +342,8 @@ async fn check_artifacts<S, I, R: Clone + PartialEq + DeserializeOwned>(
 ) -> Result<(), StoreError> {
     let manifest: Manifest<R> = read_manifest(store, namespace, head).await?;
     let ids = head.list_artifact_ids().chain(manifest.list_artifact_ids());
-    let missing_id = ids.filter(|id| !stored_ids.contains(id)).min();
+    // The next import reports a lost archive of receipts, and no row depends on it.
+    let is_receipt_archive = |id| head.import_receipts.archives.iter().any(|archive| archive.id == id);
+    let missing_id = ids.filter(|&id| !stored_ids.contains(&id) && !is_receipt_archive(id)).min();
     missing_id.map_or(Ok(()), |id| Err(StoreError::NotFound { key: format_part_key(namespace, id, 0) }))
 }

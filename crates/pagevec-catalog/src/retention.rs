@@ -14,7 +14,8 @@ impl<S, I> Head<S, I> {
     pub fn list_artifact_ids(&self) -> impl Iterator<Item = ArtifactId> {
         let index_ids = self.index.iter().flat_map(|index| [index.manifest_id, index.validation_set_id]);
         let archive_ids = self.idempotency_archives.iter().map(|archive| archive.id);
-        index_ids.chain(archive_ids).chain(self.log.iter().map(|entry| entry.id))
+        let receipt_ids = self.import_receipts.archives.iter().map(|archive| archive.id);
+        index_ids.chain(archive_ids).chain(receipt_ids).chain(self.log.iter().map(|entry| entry.id))
     }
 
     /// Returns a version at or before every delete and overwrite in the log. The entry that the publication of an

@@ -56,6 +56,10 @@ pub enum ErrorCode {
     Conflict,
     /// The namespace uses a format version or a feature of a later release. An operator must upgrade the node.
     UnsupportedFormat,
+    /// The import repeats the content of an earlier one, and could undo a later write. It needs a confirmation.
+    RepeatedImport,
+    /// The stored parts of the import are not those of the request.
+    PartMismatch,
 }
 
 impl Error {

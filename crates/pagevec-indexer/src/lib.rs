@@ -20,7 +20,7 @@ pub use config::IndexerConfig;
 pub use indexer::Indexer;
 pub use scheduling::planner::{Compaction, CompactionPolicy};
 pub use transfer::export_service::{ExportDescription, ExportService};
-pub use transfer::import_service::{ImportHistory, ImportService, ImportStatus};
+pub use transfer::import_service::{CommitImportRequest, ImportService, ImportStatus, MatchingReceipts};
 pub use transfer::namespace_copy::{CopyOutcome, NamespaceCopy};
 pub use transfer::progress::BuildProgress;
 pub use validation::recall_service::{RecallSample, RecallService};

@@ -14,8 +14,8 @@ pub use pagevec_catalog::{Publication, PublicationKind, RecallAlarm, WriteIdenti
 pub use pagevec_cluster::{Member, Role};
 pub use pagevec_error::{Error, ErrorCode, Result};
 pub use pagevec_indexer::{
-    AUDIT_LOG_TARGET, BuildProgress, CopyOutcome, ExportDescription, ImportHistory, ImportStatus,
-    IndexerConfig, RecallSample,
+    AUDIT_LOG_TARGET, BuildProgress, CommitImportRequest, CopyOutcome, ExportDescription, ImportStatus,
+    IndexerConfig, MatchingReceipts, RecallSample,
 };
 pub use pagevec_serving::state::ConflictPolicy;
 pub use pagevec_serving::{

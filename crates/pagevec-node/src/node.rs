@@ -319,10 +319,9 @@ impl Node {
         part_count: u32,
         conflict_policy: ConflictPolicy,
     ) -> Result<()> {
-        self.indexer
-            .import_service
-            .commit_import(scope.get_namespace(), job_id, part_count, conflict_policy, None)
-            .await
+        let request =
+            crate::CommitImportRequest { part_count, on_conflict: conflict_policy, ..Default::default() };
+        self.indexer.import_service.commit_import(scope.get_namespace(), job_id, request, None).await
     }
 
     /// Cancels an import that has not been published, or releases an export.

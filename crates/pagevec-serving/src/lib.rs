@@ -52,6 +52,6 @@ pub use segments::{
 pub use serving::Serving;
 pub use versions::{Derivation, LoadedIndex, LoadedVersion, Prepare, Refresh, VersionCache};
 pub use write::{
-    CommitClient, Committed, Control, CopyChange, ImportRequest, IndexChange, WriteTargets,
-    conform_import_part, find_common_attributes,
+    CommitClient, Committed, Control, CopyChange, ImportContent, ImportRequest, IndexChange, StoredReceipts,
+    WriteTargets, conform_import_part, find_common_attributes,
 };

@@ -27,17 +27,11 @@ pub type Run = pagevec_catalog::Run<RunInfo>;
 /// An import job as the head records it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ImportState {
-    /// Lets a restarted client find its import.
+    /// Lets clients with the same input share the import until its publication.
     pub resume_key: Option<u128>,
     /// Distinguishes the uploads with one `resume_key` whose clients divide the rows into different parts.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part_layout: Option<u64>,
-    /// See [`pagevec_catalog::PublishedImport::is_awaited`].
-    #[serde(default)]
-    pub is_awaited: bool,
-    /// See [`pagevec_catalog::PublishedImport::is_shared`].
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub is_shared: bool,
     /// What the client declared. It applies to every part.
     pub declaration: SchemaUpdate,
     /// The attributes and options that the stored parts need. The commit adds those of the namespace, which adopts the
@@ -107,13 +101,6 @@ pub enum ConflictPolicy {
     Replace,
     /// The import ends with an error, and none of its rows is published.
     Fail,
-    /// The commit is refused if [`may_have_deleted_import`], and otherwise stores [`Self::Fail`].
-    FailIfRepeated,
-}
-
-impl ConflictPolicy {
-    /// The error message of a commit that [`Self::FailIfRepeated`] refuses.
-    pub const DELETED_IMPORT_MESSAGE: &str = "the rows of an earlier import may have been deleted";
 }
 
 impl ImportCommit {
@@ -150,18 +137,6 @@ pub fn list_committed_imports(head: &Head) -> impl Iterator<Item = (u64, ImportC
         JobKind::Import(import) => Some((job.id, import.commit?)),
         _ => None,
     })
-}
-
-/// Like [`Head::may_have_deleted_import`], and counts the pending imports that may replace rows. A later filter can
-/// delete their rows without matching a visible one.
-pub fn may_have_deleted_import(head: &Head) -> bool {
-    let may_hide_deletes = |(_, commit): (u64, ImportCommit)| {
-        commit.conflict_policy == ConflictPolicy::Replace
-            && (commit.write_set_version.is_some()
-                || head.log.iter().any(|entry| commit.is_before(entry, head)))
-    };
-    head.may_have_deleted_import()
-        || head.find_unidentified_import_ms() > 0 && list_committed_imports(head).any(may_hide_deletes)
 }
 
 /// Returns the job id and the state of each unpublished copy.

@@ -1,9 +1,10 @@
 //! Checked imports and exports.
 
-use pagevec_node::{ConflictPolicy, ErrorCode, ExportDescription, Result, Scope};
+use pagevec_node::{CommitImportRequest, ErrorCode, ExportDescription, Result, Scope};
+use pagevec_serving::state::find_import_commit;
 
-use crate::Simulation;
 use crate::table::{Shape, Table, check_row, create_batch};
+use crate::{Simulation, Write};
 
 impl Simulation {
     /// Opens an import through node `index`, and returns its job id.
@@ -24,6 +25,7 @@ impl Simulation {
         rows: &Table,
     ) -> Result<()> {
         self.with_namespace(name, |namespace| {
+            namespace.import_receipts.parts.entry(job_id).or_default().insert(part_index, rows.clone());
             namespace.imports.entry(job_id).or_default().extend(rows.clone())
         });
         let batch = create_batch(shape, rows);
@@ -41,10 +43,58 @@ impl Simulation {
         job_id: u64,
         part_count: u32,
     ) -> Result<()> {
-        self.call_node(index, async move |node| {
-            node.commit_import(&Scope::anonymous(name), job_id, part_count, ConflictPolicy::Replace).await
-        })
-        .await
+        self.commit_reimport(index, name, job_id, part_count, None).await
+    }
+
+    /// Like [`Self::commit_import`], with a confirmation.
+    pub async fn commit_reimport(
+        &self,
+        index: usize,
+        name: &'static str,
+        job_id: u64,
+        part_count: u32,
+        reimport_after: Option<u64>,
+    ) -> Result<()> {
+        self.with_namespace(name, |namespace| {
+            namespace.import_receipts.confirmations.entry(job_id).or_default().extend(reimport_after)
+        });
+        let request = CommitImportRequest { part_count, reimport_after, ..Default::default() };
+        let result = self
+            .call_node(index, async move |node| {
+                node.get_import_service().commit_import(name, job_id, request, None).await
+            })
+            .await;
+        if result.as_ref().is_err_and(|error| error.code == ErrorCode::RepeatedImport) {
+            let shares_part =
+                self.with_namespace(name, |namespace| namespace.import_receipts.shares_part(job_id));
+            assert!(shares_part, "{name} refused import {job_id}, whose content is new");
+            self.count_event("refused reimport");
+        }
+        result
+    }
+
+    /// Imports the same rows several times, with or without deletes between the imports, and with a current, a stale or
+    /// no confirmation.
+    pub(crate) async fn repeat_import(&self, name: &'static str, shape: Shape, rows: Table) -> Result<()> {
+        let mut confirmations = vec![None];
+        for _ in 0..3 {
+            let job_id = self.begin_import(self.choose_node(), name, shape).await?;
+            self.retry_on_random_nodes(|index| self.put_import_part(index, name, (job_id, 0), shape, &rows))
+                .await?;
+            let reimport_after = self.random.choose(&confirmations);
+            if self.commit_reimport(self.choose_node(), name, job_id, 1, reimport_after).await.is_err()
+                || self.random.draw_bool(0.2)
+            {
+                self.cancel_job(self.choose_node(), name, job_id).await?;
+            }
+            confirmations
+                .push(find_import_commit(&self.get_head(name), job_id).ok().map(|commit| commit.version));
+            if self.random.draw_bool(0.7) {
+                let write = Write::from_deletes(rows.keys().copied().take(1));
+                self.write(self.choose_node(), name, shape, write).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Cancels an import or releases an export.

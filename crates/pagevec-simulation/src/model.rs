@@ -7,6 +7,7 @@ mod calls;
 mod erasure;
 mod ground_truth;
 mod import;
+mod import_receipts;
 mod objects;
 mod retention;
 mod stored_index;
@@ -28,6 +29,7 @@ pub use self::calls::{Attribution, Call, Mutation, RowCounts, Success, get_row_c
 use self::erasure::ErasureModel;
 pub use self::erasure::{TRACED_COORDINATE, TRACED_DIMENSION};
 use self::import::{PendingImport, SerialHistory};
+use self::import_receipts::ImportReceiptModel;
 use self::objects::read_artifact;
 pub use self::objects::{Objects, parse_part_key};
 use self::retention::RetentionModel;
@@ -87,6 +89,7 @@ pub struct NamespaceModel {
     collected_ids: BTreeSet<ArtifactId>,
     /// The rows that clients have sent, by job id.
     pub imports: BTreeMap<u64, PendingImport>,
+    pub import_receipts: ImportReceiptModel,
     history: SerialHistory,
     pub retention: RetentionModel,
     pub erasure: ErasureModel,
@@ -235,6 +238,9 @@ impl Model {
             "the versions of {name} are not consecutive"
         );
         let restored_version = namespace.retention.observe_snapshots(name, &namespace.head, &head);
+        if let Some(event) = namespace.check_import_commit(name, &head, restored_version) {
+            self.count_event(event);
+        }
         let mut next = namespace.get_version(restored_version.unwrap_or(base_version));
         let previous_table = next.table.clone();
         if restored_version.is_some() {
@@ -437,6 +443,7 @@ impl Model {
     fn list_referenced_ids(&mut self, objects: &Objects, name: &str, head: &Head) -> BTreeSet<ArtifactId> {
         let mut ids: BTreeSet<_> = head.log.iter().map(|entry| entry.id).collect();
         ids.extend(head.idempotency_archives.iter().map(|archive| archive.id));
+        ids.extend(head.import_receipts.archives.iter().map(|archive| archive.id));
         if let Some(index) = head.index {
             let manifest = read_manifest(objects, name, index.manifest_id);
             ids.extend([index.manifest_id, index.validation_set_id]);

@@ -181,7 +181,10 @@ impl Simulation {
                 }
                 self.write(index, name, shape, write).await.map(drop)
             }
-            80..=153 => {
+            80..=83 => {
+                self.repeat_import(name, shape, self.generate_upserts(shape, draw_ids(20)).upserts).await
+            }
+            84..=153 => {
                 let query = Query {
                     vector_index: random.draw_index(2),
                     top_k: random.choose(&[3, 200]),

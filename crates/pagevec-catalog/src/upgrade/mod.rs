@@ -3,6 +3,7 @@
 //! A conversion happens in memory, on every read. The next swap stores a converted head in the current format, and
 //! immutable objects, such as pinned heads, keep theirs.
 
+mod imports;
 pub mod version_1;
 
 use pagevec_storage::{StoreError, read_format_version, unseal, unseal_upgrading};
@@ -75,6 +76,7 @@ fn upgrade_head<S, I>(head: &mut Head<S, I>, format_version: u32) {
     if format_version <= 6 {
         // The proof has ignored noncurrent object versions. An indexer repeats it.
         head.purge.proof = Default::default();
+        imports::add_wildcard_receipt(head);
     }
 }
 

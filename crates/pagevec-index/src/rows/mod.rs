@@ -4,6 +4,7 @@ mod attributes;
 mod batch;
 mod columns;
 mod condition;
+mod content_digest;
 mod datetime;
 mod filter;
 mod id;
@@ -25,6 +26,7 @@ pub(crate) use columns::{
     retain_set_bits,
 };
 pub use condition::{Condition, WriteConditions};
+pub use content_digest::ContentDigest;
 pub use filter::{Filter, IdSet, Operator, ResolvedFilter, RewriteCache, RowMatcher};
 pub(crate) use filter::{IdCondition, PagedKeys, Test};
 pub use id::{IdType, RowId};

@@ -1,29 +1,36 @@
 //! The client's side of a bulk import: parts are staged under a job, and become visible all at once.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pagevec_catalog::{ImportRefusal, WriteIdentity, get_epoch, get_nonce, list_artifacts, make_artifact_id};
+use futures::TryStreamExt;
+use pagevec_catalog::{
+    ImportReceipt, ImportRefusal, WriteIdentity, get_epoch, get_nonce, list_artifacts, make_artifact_id,
+};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{RowBatch, Schema, WriteRequest};
-use pagevec_serving::state::{ConflictPolicy, Head, find_import, may_have_deleted_import};
+use pagevec_index::{ContentDigest, RowBatch, Schema, WriteRequest};
+use pagevec_serving::state::{ConflictPolicy, Head, find_import};
 use pagevec_serving::{
-    Artifacts, Control, ImportRequest, NamespaceRegistry, conform_import_part, find_common_attributes,
-    find_job_holder,
+    Artifacts, Control, ImportContent, ImportRequest, NamespaceRegistry, StoredReceipts, conform_import_part,
+    find_common_attributes, find_job_holder,
 };
 use pagevec_storage::{Priority, SwapOutcome};
+use xxhash_rust::xxh3::Xxh3;
 
 use crate::scheduling::term::CatalogClient;
 use crate::transfer::progress::{BuildProgress, GetImportProgress, ImportProgressReply};
 use crate::transfer::staged::{
     PartSummary, ROWS_PART, SUMMARY_PART, decode_part, encode_part, has_type_conflict, match_stored_part,
-    read_summary,
+    read_summaries, read_summary,
 };
 
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_ATTEMPT_COUNT: usize = 4;
+/// Bounds the summaries that one commit request reads.
+const MAX_IDENTIFIED_PART_COUNT: u32 = 256;
 
 /// The progress of an import.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,24 +52,28 @@ pub enum ImportStatus {
     },
 }
 
-/// What a client needs to tell the repetition of an interrupted command from a new import.
-#[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
-pub struct ImportHistory {
-    /// See [`Head::is_import_ambiguous`].
-    pub is_ambiguous: bool,
-    /// See [`Head::may_have_finished_client`].
+/// A client's statement that an import is complete.
+#[derive(Clone, Debug, Default, serde::Serialize, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommitImportRequest {
+    /// The import consists of the parts `0..part_count`.
+    pub part_count: u32,
+    /// What happens if the namespace already has a row with an imported id.
     #[serde(default)]
-    pub may_have_finished_client: bool,
-    /// See [`Head::find_unidentified_import_ms`].
-    pub unidentified_import_ms: u64,
-    /// See [`may_have_deleted_import`].
-    #[serde(default)]
-    pub may_have_deleted_import: bool,
-    /// Whether only a legacy resume key has selected the import.
-    #[serde(default)]
-    pub has_legacy_key: bool,
-    /// The wall-clock time of the node.
-    pub node_time_ms: Option<u64>,
+    pub on_conflict: ConflictPolicy,
+    /// The digests that get receipts, such as one per file. By default, they are those of the first parts.
+    pub content_digests: Option<BTreeSet<ContentDigest>>,
+    /// Confirms a repetition, if it is the version of the latest matching receipt.
+    pub reimport_after: Option<u64>,
+}
+
+/// The result of [`ImportService::find_receipts`].
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct MatchingReceipts {
+    /// One entry for each requested digest.
+    pub receipts: Vec<Option<ImportReceipt>>,
+    /// The version of the receipt that matches any content.
+    pub wildcard_version: Option<u64>,
 }
 
 /// Accepts the parts of imports, and commits them.
@@ -80,16 +91,6 @@ impl ImportService {
         request: ImportRequest,
         identity: Option<WriteIdentity>,
     ) -> Result<u64> {
-        self.join_import(name, request, identity).await.map(|(job_id, _)| job_id)
-    }
-
-    /// Like [`Self::begin_import`], with the result of [`Self::record_resumed_import`].
-    pub async fn join_import(
-        &self,
-        name: &str,
-        request: ImportRequest,
-        identity: Option<WriteIdentity>,
-    ) -> Result<(u64, u64)> {
         let namespace = self.namespaces.open(name)?;
         // The result of a repeated idempotency key has precedence.
         let mut may_resume =
@@ -104,76 +105,45 @@ impl ImportService {
             }
             let control = Control::BeginImport(request.clone());
             match self.catalog.commit_client.commit_keyed_control(name, control, identity).await {
-                // The conflict persists if the committer's build ignores `part_layout`.
                 Err(error) if error.code == ErrorCode::Conflict && conflict_count < MAX_ATTEMPT_COUNT => {
                     may_resume = true;
                     conflict_count += 1;
                 }
-                result => return result.map(|committed| (committed.get_job_id(), committed.version)),
+                result => return result.map(|committed| committed.get_job_id()),
             }
         }
     }
 
-    /// Makes `job_id` the result of the key in `identity`, if there is one. Returns the first result of that key, and the
-    /// version that recorded it, or `u64::MAX` without a key.
-    pub async fn record_resumed_import(
+    /// Makes `job_id` the result of the key in `identity`, if there is one. Returns the first result of that key.
+    async fn record_resumed_import(
         &self,
         name: &str,
         job_id: u64,
         identity: Option<WriteIdentity>,
-    ) -> Result<(u64, u64)> {
+    ) -> Result<u64> {
         if identity.is_none_or(|identity| identity.key_hash.is_none()) {
-            return Ok((job_id, u64::MAX));
+            return Ok(job_id);
         }
         let control = Control::ResumeImport { job_id };
-        let committed = self.catalog.commit_client.commit_keyed_control(name, control, identity).await?;
-        Ok((committed.get_job_id(), committed.version))
+        Ok(self.catalog.commit_client.commit_keyed_control(name, control, identity).await?.get_job_id())
     }
 
-    /// Returns the job id of an import with one of `resume_keys` that is committed and not acknowledged. One of
-    /// `legacy_keys` selects such an import only if no client awaits it, and the second value tells whether one did.
-    pub async fn find_committed_import(
-        &self,
-        name: &str,
-        resume_keys: &[u128],
-        legacy_keys: &[u128],
-    ) -> Result<Option<(u64, bool)>> {
-        if resume_keys.is_empty() && legacy_keys.is_empty() {
-            return Ok(None);
+    /// Returns the receipts that a commit with `digests` would match now.
+    pub async fn find_receipts(&self, name: &str, digests: &[ContentDigest]) -> Result<MatchingReceipts> {
+        let namespace = self.namespaces.open(name)?;
+        let head = self.catalog.head_reader.confirm_head(&namespace).await?;
+        let mut receipts = Vec::new();
+        if !digests.is_empty() {
+            let artifacts = Artifacts::new(&self.catalog.store, &namespace.name, Priority::Background);
+            let stored = StoredReceipts::read_archives(&artifacts, &head).await?;
+            if let Some(id) = stored.get_lost_archive_id() {
+                let key = artifacts.format_key(id, 0);
+                let message = format!("the object {key}, which has receipts of imports, is missing");
+                return Err(Error::new(ErrorCode::Conflict, message));
+            }
+            receipts.extend(digests.iter().map(|digest| stored.find_receipt(digest)));
         }
-        let head = self.catalog.head_reader.confirm_durable_head(&self.namespaces.open(name)?).await?;
-        let find_job_id = |&key: &u128| {
-            let request =
-                ImportRequest { resume_key: Some(key), resumes_published: true, ..Default::default() };
-            let is_uploading = |id| find_import(&head, id).is_ok_and(|import| import.commit.is_none());
-            request.find_resumed_import(&head).filter(|&id| !is_uploading(id))
-        };
-        let is_awaited = |id| {
-            find_import(&head, id).is_ok_and(|import| import.is_awaited)
-                || head.unacknowledged_imports.iter().any(|import| import.id == id && import.is_awaited)
-        };
-        let legacy_id = legacy_keys.iter().filter_map(find_job_id).find(|&id| !is_awaited(id));
-        let exact_id = resume_keys.iter().find_map(find_job_id);
-        Ok(exact_id.or(legacy_id).map(|job_id| (job_id, exact_id.is_none())))
-    }
-
-    /// Returns what the head leaves open about earlier imports of the input of `job_id`, for a client that has been
-    /// running since `join_version`.
-    pub async fn describe_import_history(
-        &self,
-        name: &str,
-        job_id: u64,
-        join_version: u64,
-    ) -> Result<ImportHistory> {
-        let head = self.catalog.head_reader.confirm_head(&self.namespaces.open(name)?).await?;
-        Ok(ImportHistory {
-            is_ambiguous: head.is_import_ambiguous(job_id, join_version),
-            may_have_finished_client: head.may_have_finished_client(job_id, join_version),
-            unidentified_import_ms: head.find_unidentified_import_ms(),
-            may_have_deleted_import: may_have_deleted_import(&head),
-            has_legacy_key: false,
-            node_time_ms: Some(self.catalog.store.get_environment().get_unix_time_ms()),
-        })
+        Ok(MatchingReceipts { receipts, wildcard_version: head.import_receipts.wildcard_version })
     }
 
     /// Adds the attributes of `schema` to an uploading import, so that later parts do not have to imply their types.
@@ -240,7 +210,7 @@ impl ImportService {
         let Some(summary) = create_part(&artifacts, &key, &bytes, Arc::new(summary), base_schema).await?
         else {
             let message = format!("part {part_index} of import {job_id} is already stored with other rows");
-            return Err(Error::new(ErrorCode::InvalidInput, message));
+            return Err(Error::new(ErrorCode::PartMismatch, message));
         };
         // Only the summary makes the part present, so the schema covers every part and no refused one.
         let store_summary = async {
@@ -327,39 +297,62 @@ impl ImportService {
         Ok(ImportStatus::Uploading { part_indexes: parts.map(|(id, _)| get_nonce(id) as u32).collect() })
     }
 
-    /// Declares that the import consists of the parts `0..part_count`, and hands it to the indexers. Where
-    /// parts share an id, the later part wins. A repetition has no further effect, and fails if its parameters differ.
+    /// Hands the import to the indexers, unless it repeats earlier content after a write. Where parts share an id, the
+    /// later part wins. A second commit of `job_id` has no further effect, and fails if its parameters differ.
     pub async fn commit_import(
         &self,
         name: &str,
         job_id: u64,
-        part_count: u32,
-        conflict_policy: ConflictPolicy,
+        request: CommitImportRequest,
         identity: Option<WriteIdentity>,
     ) -> Result<()> {
-        let control = (self.check_parts(name, job_id, part_count).await).map(|()| Control::CommitImport {
-            job_id,
-            part_count,
-            conflict_policy,
-        });
-        self.catalog.commit_client.commit_job_control(name, control, identity).await
+        let CommitImportRequest { part_count, on_conflict, content_digests, reimport_after } = request;
+        let control = async {
+            let mut content = ImportContent::default();
+            if let ImportStatus::Uploading { part_indexes } = self.get_import(name, job_id).await? {
+                check_parts(job_id, part_count, &part_indexes)?;
+                match self.identify_parts(name, job_id, part_count).await {
+                    // Another client has committed the import meanwhile, and its parts may be collected.
+                    Err(_)
+                        if !matches!(
+                            self.get_import(name, job_id).await?,
+                            ImportStatus::Uploading { .. }
+                        ) => {}
+                    result => content = result?,
+                }
+            }
+            content.digests = content_digests.filter(|digests| !digests.is_empty()).or(content.digests);
+            Ok(Control::CommitImport {
+                job_id,
+                part_count,
+                conflict_policy: on_conflict,
+                content,
+                reimport_after,
+            })
+        };
+        self.catalog.commit_client.commit_job_control(name, control.await, identity).await
     }
 
-    /// Fails if the import is uploading, and its stored parts are not `0..part_count`.
-    async fn check_parts(&self, name: &str, job_id: u64, part_count: u32) -> Result<()> {
-        let ImportStatus::Uploading { part_indexes } = self.get_import(name, job_id).await? else {
-            return Ok(());
-        };
-        let missing_index = (0..part_count).find(|&index| part_indexes.get(index as usize) != Some(&index));
-        let problem = match missing_index {
-            Some(index) => format!("part {index} is missing"),
-            None if part_indexes.len() > part_count as usize => {
-                format!("{} parts are stored", part_indexes.len())
-            }
-            None => return Ok(()),
-        };
-        let message = format!("cannot commit import {job_id} with part_count {part_count}: {problem}");
-        Err(Error::new(ErrorCode::InvalidInput, message))
+    /// Derives the content of an import from the summaries of its first parts: the digest of each, and that of all.
+    async fn identify_parts(&self, name: &str, job_id: u64, part_count: u32) -> Result<ImportContent> {
+        let artifacts = Artifacts::new(&self.catalog.store, &name.into(), Priority::Background);
+        let mut summaries = read_summaries(&artifacts, job_id, 0..part_count.min(MAX_IDENTIFIED_PART_COUNT));
+        let mut digests = BTreeSet::new();
+        let mut total_digest = ContentDigest::EMPTY;
+        let mut hasher = Box::new(Xxh3::new());
+        while let Some(summary) = summaries.try_next().await? {
+            let PartSummary { digest: Some(digest), content_digest: Some(content_digest), .. } = summary
+            else {
+                return Ok(ImportContent::default());
+            };
+            hasher.update(&digest.to_le_bytes());
+            digests.insert(content_digest);
+            total_digest += content_digest;
+        }
+        digests.insert(total_digest);
+        digests.remove(&ContentDigest::EMPTY);
+        let fingerprint = (part_count <= MAX_IDENTIFIED_PART_COUNT).then(|| hasher.digest128());
+        Ok(ImportContent { digests: Some(digests), fingerprint })
     }
 
     /// Cancels an import that has not been published, or releases an export.
@@ -398,21 +391,23 @@ impl ImportService {
             .commit_job_control(name, Ok(Control::AbortImport { job_id }), identity)
             .await
     }
+}
 
-    /// Records that a client has seen the publication of an import. See [`Head::acknowledge_import`].
-    pub async fn acknowledge_import(
-        &self,
-        name: &str,
-        job_id: u64,
-        keeps_shared_key: bool,
-        identity: Option<WriteIdentity>,
-    ) -> Result<()> {
-        let control = self.get_import(name, job_id).await.and_then(|status| match status {
-            ImportStatus::Done { .. } => Ok(Control::AcknowledgeImport { job_id, keeps_shared_key }),
-            _ => Err(Error::new(ErrorCode::Conflict, format!("import {job_id} is not published yet"))),
-        });
-        self.catalog.commit_client.commit_job_control(name, control, identity).await
+/// Fails unless the stored `part_indexes` are `0..part_count`.
+fn check_parts(job_id: u64, part_count: u32, part_indexes: &[u32]) -> Result<()> {
+    let create_error = |code, problem| {
+        Error::new(code, format!("cannot commit import {job_id} with part_count {part_count}: {problem}"))
+    };
+    if let Some(index) = (0..part_count).find(|&index| part_indexes.get(index as usize) != Some(&index)) {
+        return Err(create_error(ErrorCode::InvalidInput, format!("part {index} is missing")));
     }
+    if part_indexes.len() > part_count as usize {
+        return Err(create_error(
+            ErrorCode::PartMismatch,
+            format!("{} parts are stored", part_indexes.len()),
+        ));
+    }
+    Ok(())
 }
 
 /// Stores `bytes`, which `summary` describes, unless `key` exists. Returns the summary of the stored object, or `None`

@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use pagevec_catalog::{ArtifactId, make_artifact_id};
 use pagevec_error::Result;
-use pagevec_index::{Extent, RowBatch, RowId, Schema};
+use pagevec_index::{ContentDigest, Extent, RowBatch, RowId, Schema};
 use pagevec_serving::Artifacts;
 pub use pagevec_serving::state::{ROWS_PART, SUMMARY_PART};
 use pagevec_storage::measure_sealed_length;
@@ -50,6 +50,9 @@ pub struct PartSummary {
     /// The XXH3-128 of [`RowBatch::encode`] of all rows. Absent before format 4.
     #[serde(default)]
     pub digest: Option<u128>,
+    /// Absent before format 7.
+    #[serde(default)]
+    pub content_digest: Option<ContentDigest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +70,7 @@ pub fn encode_part(artifact_id: ArtifactId, key: &str, rows: RowBatch) -> (Bytes
         length: length as u64,
     };
     let digest = Some(xxh3_128(&rows.encode()));
+    let content_digest = Some(ContentDigest::from_rows(&rows));
     let (mut bytes, mut ids, mut sections) = (BytesMut::new(), Vec::new(), Vec::new());
     for batch in rows.split_by_bytes(MAX_EXTENT_MEMORY_BYTES as usize) {
         let section = encode_section(key, bytes.len() as u64, &batch);
@@ -76,7 +80,7 @@ pub fn encode_part(artifact_id: ArtifactId, key: &str, rows: RowBatch) -> (Bytes
         ids.extend(batch.ids);
     }
     let rows = locate(0, bytes.len());
-    (bytes.freeze(), PartSummary { rows, ids, sections, digest })
+    (bytes.freeze(), PartSummary { rows, ids, sections, digest, content_digest })
 }
 
 /// Returns the rows and the sections of the `stored` content of `key`, whose artifact `location` names.
@@ -121,6 +125,7 @@ pub fn match_stored_part(key: &str, stored: &[u8], expected: &PartSummary) -> Op
         ids: rows.ids,
         sections,
         digest,
+        content_digest: expected.content_digest,
     })
 }
 

@@ -1,7 +1,7 @@
 //! Repeated steps of imports and exports, and the preconditions of an import.
 
 use pagevec_index::{AttributeSchema, Metric, ScalarType, SchemaUpdate, Value};
-use pagevec_node::{ImportRequest, ImportStatus};
+use pagevec_node::{CommitImportRequest, ImportRequest, ImportStatus};
 use pagevec_serving::state::{ConflictPolicy, Head, JobKind};
 
 use super::*;
@@ -30,6 +30,15 @@ async fn upload_import(node: &Node, declaration: SchemaUpdate, parts: &[RowBatch
         node.put_import_part(&SCOPE, job_id, index, rows.clone()).await.unwrap();
     }
     job_id
+}
+
+/// Commits an import, with the confirmation that the refusal of a repetition names.
+async fn commit_confirmed_import(node: &Node, job_id: u64, part_count: u32, on_conflict: ConflictPolicy) {
+    let Err(error) = node.commit_import(&SCOPE, job_id, part_count, on_conflict).await else { return };
+    assert_eq!(error.code, ErrorCode::RepeatedImport, "{error}");
+    let reimport_after = error.message.rsplit(' ').next().unwrap().parse().ok();
+    let request = CommitImportRequest { part_count, on_conflict, reimport_after, content_digests: None };
+    node.get_import_service().commit_import(NAME, job_id, request, None).await.unwrap();
 }
 
 async fn delete_by_filter(node: &Node, filter: Filter) -> Result<(), ErrorCode> {
@@ -209,7 +218,7 @@ async fn a_refused_part_adds_no_attribute() {
     let node = &deployment.node;
     let job_id = upload_import(node, SchemaUpdate::default(), &[create_upsert(0..5, 1.0).upserts]).await;
     let result = node.put_import_part(&SCOPE, job_id, 0, create_rows(5..9, "year", Value::Int(1))).await;
-    assert_eq!(result.unwrap_err().code, ErrorCode::InvalidInput);
+    assert_eq!(result.unwrap_err().code, ErrorCode::PartMismatch);
     node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Replace).await.unwrap();
     sleep(MAINTENANCE_DURATION).await;
     let description = node.describe_namespace(&SCOPE).await.unwrap();
@@ -259,7 +268,7 @@ async fn a_part_is_conformed_to_the_types_that_a_concurrent_part_has_fixed() {
         };
         assert_eq!(futures::join!(put_part(0, Value::Float(1.5)), put_part(1, value)), (Ok(()), expected));
         assert_eq!(put_part(1, Value::Int(2)).await, Ok(()));
-        assert_eq!(put_part(1, Value::Int(3)).await, Err(ErrorCode::InvalidInput));
+        assert_eq!(put_part(1, Value::Int(3)).await, Err(ErrorCode::PartMismatch));
         node.commit_import(&SCOPE, job_id, 2, ConflictPolicy::Replace).await.unwrap();
         sleep(MAINTENANCE_DURATION).await;
         let filter = Filter::compare("score", Operator::Eq, Value::Float(2.0));
@@ -355,12 +364,12 @@ async fn import_filtered_id(years: &[i64], later_write: WriteRequest) -> Result<
     node.write(&SCOPE, WriteRequest { upserts: create_row(0), ..WriteRequest::default() }).await.unwrap();
     for &year in years {
         let job_id = upload_import(node, SchemaUpdate::default(), &[create_row(year)]).await;
-        node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Replace).await.unwrap();
+        commit_confirmed_import(node, job_id, 1, ConflictPolicy::Replace).await;
     }
     let filter = Filter::compare("year", Operator::Eq, Value::Int(years[years.len() - 1]));
     delete_by_filter(node, filter).await.unwrap();
     let job_id = upload_import(node, SchemaUpdate::default(), &[create_row(9)]).await;
-    node.commit_import(&SCOPE, job_id, 1, ConflictPolicy::Fail).await.unwrap();
+    commit_confirmed_import(node, job_id, 1, ConflictPolicy::Fail).await;
     node.write(&SCOPE, later_write).await.unwrap();
     start_indexer(&mut deployment).await;
     deployment.node.get_import(&SCOPE, job_id).await.map_err(|error| error.code)
@@ -402,7 +411,8 @@ async fn check_conflict_history(steps: &[Step]) {
     node.write(&SCOPE, WriteRequest { upserts: other_row, ..WriteRequest::default() }).await.unwrap();
     let commit_row = async |year, policy| {
         let job_id = upload_import(node, SchemaUpdate::default(), &[create_row(year)]).await;
-        node.commit_import(&SCOPE, job_id, 1, policy).await.map(|()| job_id).unwrap()
+        commit_confirmed_import(node, job_id, 1, policy).await;
+        job_id
     };
     let (mut stored_year, mut cancelled_ids, mut job_id, mut has_conflict) = (None, Vec::new(), 0, false);
     for &step in steps {
@@ -474,7 +484,7 @@ async fn any_number_of_ids_that_a_filter_deletes_from_a_pending_import_are_no_co
     {
         job_id = upload_import(node, SchemaUpdate::default(), &[create_rows(0..5, "year", Value::Int(year))])
             .await;
-        node.commit_import(&SCOPE, job_id, 1, policy).await.unwrap();
+        commit_confirmed_import(node, job_id, 1, policy).await;
         if year == 2 {
             delete_by_filter(node, Filter::compare("year", Operator::Eq, Value::Int(year))).await.unwrap();
         }
@@ -497,7 +507,7 @@ async fn one_live_id_in_any_page_of_deleted_ones_is_a_conflict() {
             let ids = (0..7).filter(|id| year != 2 || Some(*id) != live_id);
             let parts = Vec::from_iter(ids.map(|id| create_rows(id..id + 1, "year", Value::Int(year))));
             job_id = upload_import(node, SchemaUpdate::default(), &parts).await;
-            node.commit_import(&SCOPE, job_id, parts.len() as u32, policy).await.unwrap();
+            commit_confirmed_import(node, job_id, parts.len() as u32, policy).await;
             if year == 2 {
                 delete_by_filter(node, Filter::compare("year", Operator::Eq, Value::Int(2))).await.unwrap();
             }

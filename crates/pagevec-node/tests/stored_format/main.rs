@@ -132,6 +132,17 @@ async fn check_searches(node: &Arc<Node>, fixture: &Fixture, expected: &Table) {
     }
 }
 
+/// Commits an import of one part to a namespace with imports of an earlier format, which needs a confirmation.
+async fn commit_confirmed_import(node: &Node, name: &str, job_id: u64) {
+    let error =
+        node.commit_import(&Scope::anonymous(name), job_id, 1, ConflictPolicy::Replace).await.unwrap_err();
+    assert_eq!(error.code, pagevec_node::ErrorCode::RepeatedImport);
+    let service = node.get_import_service();
+    let reimport_after = service.find_receipts(name, &[]).await.unwrap().wildcard_version;
+    let request = pagevec_node::CommitImportRequest { part_count: 1, reimport_after, ..Default::default() };
+    service.commit_import(name, job_id, request, None).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn each_version_has_every_kind_of_state() {
     for version in RELEASED_VERSIONS {

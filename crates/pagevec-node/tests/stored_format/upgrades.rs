@@ -43,7 +43,8 @@ async fn format_6_retains_which_records_and_resume_keys_format_1_lacks() {
     let deployment = load_recording("upgrade_1_6").await;
     let node = deployment.start_query_node().await;
     assert_eq!(retry_row_delete(&deployment, &node).await, Some(ErrorCode::OutcomeUnknown));
-    assert_eq!(read_head(&deployment, "upgraded").await.unidentified_row_count, Some(3));
+    let head = read_head(&deployment, "upgraded").await;
+    assert!(head.import_receipts.wildcard_version.is_some());
 }
 
 /// The store denied the writes of the marker of `uncollected`, which has row 1.
@@ -76,7 +77,7 @@ async fn uploads_of_format_6_keep_their_successor_and_their_part_layout() {
         let job_id = node.get_import_service().begin_import(NAME, request, None).await.unwrap();
         assert_eq!(job_id == job.id, part_layout == 3);
     }
-    node.commit_import(&Scope::anonymous(NAME), job.id, 1, ConflictPolicy::Replace).await.unwrap();
+    commit_confirmed_import(&node, NAME, job.id).await;
     deployment.start_indexer(&FIXTURES[0]).await;
     wait_until_settled(&node, NAME).await;
     assert!(matches!(node.get_import(&Scope::anonymous(NAME), 1).await, Ok(ImportStatus::Done { .. })));

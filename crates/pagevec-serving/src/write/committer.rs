@@ -21,6 +21,7 @@ use super::copy_jobs::{CopyChecker, create_result_record};
 use super::delete_matcher::DeleteMatcher;
 use super::group::{Group, GroupFootprint, Proposal};
 use super::idempotency::{IdempotencyStore, Repetition};
+use super::import_receipts::ReceiptUpdate;
 use super::import_reconciler::ImportReconciler;
 use super::operation::{Control, Operation};
 use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
@@ -401,6 +402,11 @@ impl Committer {
         for pending in &*group {
             preconditions.push(self.check_preconditions(namespace, base, &pending.request).await);
         }
+        let artifacts = Artifacts::new(&self.store, &namespace.name, Priority::Head);
+        let receipt_update = ReceiptUpdate::check_commit(&artifacts, &base.head, &operations[0]).await;
+        if let Err(error) = &receipt_update {
+            preconditions[0] = Err(error.clone());
+        }
         let inputs = Group {
             preconditions,
             name: namespace.name.clone(),
@@ -490,6 +496,9 @@ impl Committer {
             }
             let (archives, marker) = log_result.and(archives)?;
             self.idempotency_store.set_archives(namespace, &mut head, archives);
+            if let Ok(Some(update)) = receipt_update {
+                head.import_receipts = update.store_archives(&artifacts).await?;
+            }
             write_pinned_head(&self.store, &namespace.name, &base.head, &head).await?;
             let outcome = self.head_reader.swap_head(namespace, base, &marker, head, receipts).await;
             if outcome.is_err() {

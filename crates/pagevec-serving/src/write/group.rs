@@ -178,6 +178,7 @@ impl Group {
         // The writes of one swap share an update time.
         head.updated_at_ms = self.base.updated_at_ms;
         adopt_schema(head, schema, self.now_ms);
+        head.import_receipts.repeatable_import = None;
         head.is_provisional &= request.upserts.is_empty() && request.schema == Default::default();
         Ok(request)
     }

@@ -9,7 +9,7 @@ use super::pending_schema::{conform_import_part, merge_pending_schemas};
 use crate::limits::Limits;
 use crate::state::{
     ConflictPolicy, Head, ImportCommit, ImportState, JobKind, create_missing_job_error, find_import,
-    list_committed_imports, may_have_deleted_import,
+    list_committed_imports,
 };
 
 /// A client's request to open an import.
@@ -20,13 +20,9 @@ pub struct ImportRequest {
     pub filterable_names: Vec<String>,
     /// An unfinished import with this key is resumed instead.
     pub resume_key: Option<u128>,
-    /// Whether that also applies to a published import that no client has acknowledged.
-    pub resumes_published: bool,
     /// If set, an uploading import is resumed only if it has this [`ImportState::part_layout`].
-    #[serde(default)]
     pub part_layout: Option<u64>,
-    /// The imports that the client has shared before. A committed one is resumed, also after its acknowledgment.
-    #[serde(default)]
+    /// The imports that the client has shared before. A committed one is resumed, also after its publication.
     pub joined_import_ids: Vec<u64>,
 }
 
@@ -34,14 +30,12 @@ impl ImportRequest {
     /// Returns the id of the import of `head` that the request resumes.
     pub fn find_resumed_import(&self, head: &Head) -> Option<u64> {
         let resume_key = self.resume_key?;
-        let published = (head.unacknowledged_imports.iter())
-            .find(|import| self.resumes_published && import.resume_key == resume_key);
         let open = list_equal_imports(head, resume_key).find(|(_, import)| {
             import.commit.is_some() || self.part_layout.is_none() || self.part_layout == import.part_layout
         });
         let mut joined_ids = self.joined_import_ids.iter().map(|&job_id| head.resolve_import_id(job_id));
         let joined_id = joined_ids.find(|&job_id| is_import_committed(head, job_id).unwrap_or(false));
-        joined_id.or(open.map(|(job_id, _)| job_id)).or(published.map(|import| import.id))
+        joined_id.or(open.map(|(job_id, _)| job_id))
     }
 
     /// Opens the import in `head`. Fails with `Conflict` if the request resumes one.
@@ -49,33 +43,16 @@ impl ImportRequest {
         if let Some(job_id) = self.find_resumed_import(head) {
             return Err(Error::new(ErrorCode::Conflict, format!("import {job_id} has the same resume_key")));
         }
-        let Self {
-            declaration,
-            filterable_names,
-            resume_key,
-            resumes_published: is_awaited,
-            part_layout,
-            ..
-        } = self.clone();
+        let Self { declaration, filterable_names, resume_key, part_layout, .. } = self.clone();
         if let Some(schema) = &head.schema {
             WriteRequest { filterable_names, ..Default::default() }.conform(Some(schema))?;
         }
-        let is_shared = !self.joined_import_ids.is_empty();
         begin_import(
             head,
-            ImportState { resume_key, part_layout, is_awaited, is_shared, declaration, ..Default::default() },
+            ImportState { resume_key, part_layout, declaration, ..Default::default() },
             now_ms,
             limits,
         )
-    }
-}
-
-/// Records that another client has joined the open or published import `job_id`.
-pub(super) fn mark_import_shared(head: &mut Head, job_id: u64) {
-    if let Ok(import) = find_import_mut(head, job_id) {
-        import.is_shared = true;
-    } else if let Some(import) = head.unacknowledged_imports.iter_mut().find(|import| import.id == job_id) {
-        import.is_shared = true;
     }
 }
 
@@ -168,6 +145,7 @@ pub(super) fn commit_import(
     };
     *find_import_mut(head, job_id)? = ImportState { schema: Some(schema), commit: Some(commit), ..import };
     head.record_import_commit(job_id, part_count, conflict_policy == ConflictPolicy::Replace);
+    head.import_receipts.repeatable_import = None;
     supersede_equal_uploads(head, job_id, now_ms)?;
     merge_pending_schemas(head)?;
     check_job_bytes(head)?;
@@ -193,12 +171,6 @@ pub(super) fn commit_client_import(
         _ if is_committed => return Ok(()),
         _ if find_import(head, job_id)?.copy.is_some() => {
             "belongs to a copy, which only its own request commits".into()
-        }
-        _ if conflict_policy == ConflictPolicy::FailIfRepeated => {
-            if may_have_deleted_import(head) {
-                return Err(Error::new(ErrorCode::InvalidInput, ConflictPolicy::DELETED_IMPORT_MESSAGE));
-            }
-            return commit_import(head, job_id, part_count, ConflictPolicy::Fail, now_ms).map(drop);
         }
         _ => return commit_import(head, job_id, part_count, conflict_policy, now_ms).map(drop),
     };
@@ -232,11 +204,13 @@ pub(crate) fn reset_imports(head: &mut Head, now_ms: u64) -> Vec<u64> {
 /// Accounts for an import that has left `head` without being published.
 pub(super) fn discard_import(head: &mut Head, now_ms: u64) {
     head.discarded_at_ms = Some(now_ms);
+    head.settle_import_receipts();
     if head.is_provisional && list_committed_imports(head).next().is_none() {
         // The log and the index have no rows, and the leader's plans derive from them.
         head.jobs.retain(|job| !is_maintenance(job));
         (head.schema, head.is_provisional, head.index) = (None, false, None);
         head.log.clear();
         head.publications.clear();
+        head.import_receipts = Default::default();
     }
 }

@@ -11,8 +11,8 @@ use super::copy_jobs::CopyChange;
 use super::idempotency::Repetition;
 use super::import_jobs::{
     ImportRequest, admit_import_schemas, commit_client_import, discard_import, find_uploading_import,
-    mark_import_shared,
 };
+use super::import_receipts::ImportContent;
 use super::retention::RetentionChange;
 use crate::limits::Limits;
 use crate::state::{
@@ -66,7 +66,7 @@ impl Operation {
 pub enum Control {
     Retention(RetentionChange),
     BeginImport(ImportRequest),
-    /// Marks the import as shared. The `applied_counts` of its receipt and its record are the bits of `job_id`.
+    /// Records which import a keyed request has resumed. The `applied_counts` of its receipt and its record are the bits of `job_id`.
     ResumeImport {
         job_id: u64,
     },
@@ -81,6 +81,9 @@ pub enum Control {
         job_id: u64,
         part_count: u32,
         conflict_policy: ConflictPolicy,
+        content: ImportContent,
+        /// Confirms a repetition, if it is the version of the latest receipt that `content` matches.
+        reimport_after: Option<u64>,
     },
     /// Gives an import that replaces no row [`ConflictPolicy::Fail`], so that writes can rely on the visible rows.
     MarkImportAdditive {
@@ -98,12 +101,6 @@ pub enum Control {
     /// Like `EndJob`, but only for an import.
     CancelImport {
         job_id: u64,
-    },
-    /// See [`Head::acknowledge_import`].
-    AcknowledgeImport {
-        job_id: u64,
-        #[serde(default)]
-        keeps_shared_key: bool,
     },
     /// Pins the version of a snapshot, or else the current one.
     BeginExport {
@@ -214,7 +211,7 @@ impl Control {
                 }
                 admit_import_schemas(head, *job_id, now_ms)?;
             }
-            Self::CommitImport { job_id, part_count, conflict_policy } => {
+            Self::CommitImport { job_id, part_count, conflict_policy, .. } => {
                 commit_client_import(head, *job_id, *part_count, *conflict_policy, now_ms)?;
             }
             Self::MarkImportAdditive { job_id } => {
@@ -236,10 +233,6 @@ impl Control {
             Self::CancelImport { job_id } => {
                 find_import(head, *job_id)?;
                 Self::EndJob { job_id: *job_id }.apply(name, head, now_ms, limits)?;
-            }
-            Self::ResumeImport { job_id } => mark_import_shared(head, *job_id),
-            Self::AcknowledgeImport { job_id, keeps_shared_key } => {
-                head.acknowledge_import(*job_id, *keeps_shared_key);
             }
             Self::BeginExport { snapshot_name, copy_destination, output_key, shares_output } => {
                 let pin = match snapshot_name {
@@ -286,7 +279,7 @@ impl Control {
                 head.find_job(*job_id).ok_or_else(|| create_missing_job_error(*job_id))?;
                 head.collection_failure_ms = *time_ms;
             }
-            Self::Advance => {}
+            Self::Advance | Self::ResumeImport { .. } => {}
             Self::Settle {
                 expected_version,
                 due_ms,
@@ -343,19 +336,9 @@ impl IndexChange {
             adopt_schema(head, merge_schemas(head.schema.as_ref(), schema)?, now_ms);
             head.is_provisional = false;
         }
-        if let Some(import_id) = self.import_id
-            && let &ImportState { resume_key: Some(resume_key), is_awaited, is_shared, .. } =
-                find_import(head, import_id)?
-        {
-            head.record_resume_key(import_id, resume_key, is_awaited, is_shared);
-        }
         if self.discards_rows {
             head.discarded_at_ms = Some(now_ms);
         }
-        head.record_unidentified_deletes(
-            self.flushed_version,
-            self.import_id.is_some() && self.discards_rows,
-        );
         head.index = Some(self.index);
         head.log.retain(|entry| entry.version > self.flushed_version);
         for job in &mut head.jobs {
@@ -416,12 +399,14 @@ fn merge_schemas(current: Option<&Schema>, addition: &Schema) -> Result<Schema> 
 #[cfg(test)]
 mod tests {
     use pagevec_catalog::{
-        AppliedCounts, IdempotencyArchive, LogEntry, PublicationKind, Receipt, Receipts, WriteIdentity,
+        AppliedCounts, IdempotencyArchive, LogEntry, PublicationKind, Receipt, ReceiptArchive, Receipts,
+        WriteIdentity,
     };
     use pagevec_index::limits::{MAX_ATTRIBUTE_COUNT, MAX_ATTRIBUTE_NAME_BYTES};
     use pagevec_index::{IdType, Metric, ScalarType, SchemaUpdate};
 
     use super::*;
+    use crate::write::import_receipts::MAX_SETTLED_ARCHIVE_COUNT;
     use crate::write::retention::{
         MAX_DELETION_SNAPSHOT_COUNT, MAX_SNAPSHOT_COUNT, MAX_SNAPSHOT_NAME_LENGTH,
     };
@@ -486,10 +471,10 @@ mod tests {
             head.record_refused_import(version, ImportRefusal::AmbiguousWrites);
             head.record_superseded_import(version, version);
             head.record_import_commit(version, 1 << 20, true);
-            head.record_resume_key(version, u128::MAX, true, true);
             receipts.record(receipt, usize::MAX);
         }
-        head.unacknowledged_imports.iter_mut().for_each(|import| import.acknowledged_version = Some(version));
+        let archive = ReceiptArchive { id, pending_job_id: Some(version), ..Default::default() };
+        head.import_receipts.archives = vec![archive; MAX_SETTLED_ARCHIVE_COUNT + MAX_JOB_COUNT];
 
         let begin_import = Control::BeginImport(ImportRequest { declaration, ..ImportRequest::default() });
         let add_import = |head: &mut Head| {

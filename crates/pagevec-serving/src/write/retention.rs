@@ -158,7 +158,7 @@ fn restore_version(name: &str, head: &mut Head, pinned: &Head, now_ms: u64) -> R
     }
     // The leader's plans derive from the replaced index and log.
     head.jobs.retain(|job| !matches!(job.kind, JobKind::Maintenance { .. }));
-    head.unacknowledged_imports.retain(|import| import.version <= pinned.version);
+    head.restore_import_receipts(pinned);
     (head.schema, head.index) = (pinned.schema.clone(), pinned.index);
     head.restore_log(pinned);
     (head.created_at_ms, head.discarded_at_ms) = (pinned.created_at_ms, Some(now_ms));

@@ -363,9 +363,12 @@ fn later_writes_and_deleted_rows_are_no_conflicts() {
         wait_until_flushed(&simulation).await;
         let mut expected = generate_rows(&simulation, 0..30, 4);
         let job_id = upload_import(&simulation, &[&expected]).await;
-        let blocked_reads = block_reads(&simulation, job_id, SUMMARY_PART);
         delete_rows(&simulation, 0..5).await;
+        // The commit reads the summary too, so no indexer may run until the reads are blocked.
+        INDEXERS.for_each(|index| simulation.kill_node(index));
         commit_without_replacing(&simulation, job_id).await;
+        let blocked_reads = block_reads(&simulation, job_id, SUMMARY_PART);
+        crate::restart_indexers(&simulation).await;
         expected.extend(write_rows(&simulation, 10..25, 4).await);
         wait_until_flushed(&simulation).await;
         drop(blocked_reads);

@@ -11,6 +11,7 @@ mod head_forks;
 mod head_loss;
 mod head_reads;
 mod import_order;
+mod import_receipts;
 mod job_costs;
 mod lost_inputs;
 mod network_faults;

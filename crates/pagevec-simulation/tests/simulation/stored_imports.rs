@@ -142,8 +142,12 @@ fn unknown_outcome_of_a_flush_cancels_no_build() {
         let get_term = || simulation.get_head(NAME).find_maintenance_job();
         simulation.wait_until("a term has begun", || get_term().is_some()).await;
         let term = get_term();
-        let swap =
-            simulation.intercept(|_, access, key| access == Access::Swap && key.starts_with("heads/")).await;
+        // The swap that has begun the term can still be in progress.
+        let observer = simulation.clone();
+        let is_flush_swap = move |_, access, key: &str| {
+            access == Access::Swap && key.starts_with("heads/") && observer.get_head(NAME).log.is_empty()
+        };
+        let swap = simulation.intercept(is_flush_swap).await;
         simulation
             .wait_until("the outcome is unknown", || simulation.get_event_count("undecided publication") > 0)
             .await;

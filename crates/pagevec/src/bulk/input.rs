@@ -20,8 +20,6 @@ const PARALLEL_READ_COUNT: usize = 64;
 /// The size of sequential reads from a bucket, which the store splits into parallel requests.
 const REMOTE_BUFFER_BYTES: usize = 64 << 20;
 const LOCAL_BUFFER_BYTES: usize = 64 << 10;
-/// A modification time that is further ahead of the status time was set on purpose, and not by a skewed clock.
-const MAX_CLOCK_SKEW_MS: i64 = 24 * 3_600_000;
 pub const CHANGED_FILE_MESSAGE: &str = "the file was changed or replaced while it was being read";
 
 /// A file to import. It holds no descriptor, so an import may name any number of files.
@@ -32,8 +30,6 @@ pub struct InputFile {
     pub size: u64,
     /// Changes when the content changes.
     pub revision: String,
-    /// Wall-clock time of the last change, without a skew that the status time of a local file reveals.
-    pub modified_at_ms: u64,
     content: Content,
     /// The decoders of some formats keep only the text of a read error, so its kind is recorded here.
     has_failed_read: Arc<AtomicBool>,
@@ -68,15 +64,10 @@ impl InputFile {
         let modified_ns = metadata.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
         let revision = format!("{}@{modified_ns}", std::fs::canonicalize(path)?.display());
         let content = Content::Local(get_change_stamp(&metadata));
-        // A copy can preserve the modification time of a machine whose clock is ahead.
-        let (modified_ms, status_ms) =
-            ((modified_ns / 1_000_000) as i64, metadata.ctime() * 1000 + metadata.ctime_nsec() / 1_000_000);
-        let is_skewed = (status_ms..status_ms + MAX_CLOCK_SKEW_MS).contains(&modified_ms);
         Ok(Self {
             name: path.into(),
             size: metadata.len(),
             revision,
-            modified_at_ms: if is_skewed { status_ms } else { modified_ms } as u64,
             content,
             has_failed_read: Arc::default(),
         })
@@ -91,14 +82,7 @@ impl InputFile {
             confirms_reads: true,
             runtime: Handle::current(),
         };
-        Self {
-            name: name.into(),
-            size: entry.size,
-            revision,
-            modified_at_ms: entry.last_modified_ms,
-            content,
-            has_failed_read: Arc::default(),
-        }
+        Self { name: name.into(), size: entry.size, revision, content, has_failed_read: Arc::default() }
     }
 
     pub fn from_bytes(name: &str, bytes: Bytes) -> Self {
@@ -106,7 +90,6 @@ impl InputFile {
             name: name.into(),
             size: bytes.len() as u64,
             revision: name.to_owned(),
-            modified_at_ms: 0,
             content: Content::Memory(bytes),
             has_failed_read: Arc::default(),
         }

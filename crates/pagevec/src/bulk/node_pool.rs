@@ -339,6 +339,12 @@ pub fn has_status(error: &anyhow::Error, status: u16) -> bool {
     error.downcast_ref().is_some_and(|error: &ResponseError| error.status == status)
 }
 
+pub fn has_code(error: &anyhow::Error, code: pagevec_node::ErrorCode) -> bool {
+    error
+        .downcast_ref()
+        .is_some_and(|error: &ResponseError| error.code == crate::http::Code::Node(code).get_name())
+}
+
 fn is_loopback(url: &Url) -> bool {
     let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
     host == "localhost" || host.parse().is_ok_and(|address: std::net::IpAddr| address.is_loopback())

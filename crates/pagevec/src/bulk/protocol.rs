@@ -1,7 +1,9 @@
 //! The JSON bodies of the import and export routes, shared by the server and the commands.
 
-use pagevec_index::{InvalidInput, Schema, SchemaUpdate, WriteRequest, format_metric, parse_metric};
-use pagevec_node::{BuildProgress, ConflictPolicy, ImportHistory};
+use pagevec_index::{
+    ContentDigest, InvalidInput, Schema, SchemaUpdate, WriteRequest, format_metric, parse_metric,
+};
+use pagevec_node::BuildProgress;
 use serde::{Deserialize, Serialize};
 use serde_json::Value as Json;
 
@@ -65,15 +67,6 @@ pub struct BeginImportRequest {
     pub schema: Option<Json>,
     /// If an unfinished import has the same key, it is returned instead of a new one.
     pub resume_key: Option<String>,
-    /// Whether the key also selects an import that is published but not acknowledged.
-    #[serde(default)]
-    pub resume_published: bool,
-    /// Other keys of the same input. They select only an import that is committed and not acknowledged.
-    #[serde(default)]
-    pub earlier_resume_keys: Vec<String>,
-    /// Like `earlier_resume_keys`, but they select no import for which the head records `resume_published`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub legacy_resume_keys: Vec<String>,
     /// Identifies a division into parts. If set, the key selects an uploading import only if that has the same value.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub part_layout: Option<u64>,
@@ -87,9 +80,6 @@ pub struct BeginImportResponse {
     pub import_id: u64,
     /// The answering node accepts a binary part if neither it nor its decoded rows exceed this size.
     pub max_part_bytes: usize,
-    /// Present if the request has `resume_published`.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub history: Option<ImportHistory>,
 }
 
 /// A stored part of an import.
@@ -107,11 +97,8 @@ pub fn format_digest(digest: u128) -> String {
 
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct CommitImportRequest {
-    pub part_count: u32,
-    /// What happens if the namespace already has a row with an imported id.
-    #[serde(default)]
-    pub on_conflict: ConflictPolicy,
+pub struct FindReceiptsRequest {
+    pub content_digests: Vec<ContentDigest>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -8,8 +8,7 @@ use axum::{Json, Router};
 use bytes::Bytes;
 use pagevec_index::RowBatch;
 use pagevec_node::{
-    Control, Error, ErrorCode, ExportDescription, ImportHistory, ImportRequest, ImportStatus,
-    MemoryReservation,
+    Control, ExportDescription, ImportRequest, ImportStatus, MatchingReceipts, MemoryReservation,
 };
 use serde::Deserialize;
 use serde_json::{Value as JsonValue, json};
@@ -25,7 +24,7 @@ use crate::wire::{UpsertRows, parse_json};
 pub fn create_routes() -> Router<ApiState> {
     Router::new()
         .route("/v1/namespaces/{namespace}/imports", post(begin_import))
-        .route("/v1/namespaces/{namespace}/imports/find", post(find_committed_import))
+        .route("/v1/namespaces/{namespace}/imports/receipts", post(find_receipts))
         .route("/v1/namespaces/{namespace}/imports/{job_id}", get(get_import).delete(cancel_import))
         .route(
             "/v1/namespaces/{namespace}/imports/{job_id}/parts/{part_index}",
@@ -33,7 +32,6 @@ pub fn create_routes() -> Router<ApiState> {
         )
         .route("/v1/namespaces/{namespace}/imports/{job_id}/schema", post(extend_import_schema))
         .route("/v1/namespaces/{namespace}/imports/{job_id}/abort", post(abort_import))
-        .route("/v1/namespaces/{namespace}/imports/{job_id}/acknowledge", post(acknowledge_import))
         .route("/v1/namespaces/{namespace}/imports/{job_id}/commit", post(commit_import))
         .route("/v1/namespaces/{namespace}/exports", post(begin_export))
         .route("/v1/namespaces/{namespace}/exports/find", post(find_exports))
@@ -61,78 +59,30 @@ async fn begin_import(
     request: Request,
 ) -> Result<Response, ApiError> {
     let (
-        BeginImportRequest {
-            distance_metric,
-            schema,
-            resume_key,
-            resume_published,
-            earlier_resume_keys,
-            legacy_resume_keys,
-            part_layout,
-            joined_import_ids,
-        },
+        BeginImportRequest { distance_metric, schema, resume_key, part_layout, joined_import_ids },
         identity,
     ) = attempt.parse_request(&state, request).await?;
-    // A job id is the version that opened the job.
-    let first_joined_id = joined_import_ids.iter().copied().min();
     let request = ImportRequest {
         filterable_names: schema.as_ref().map(list_filterable_names).unwrap_or_default(),
         declaration: WireSchema { distance_metric, schema }.parse_update()?,
         resume_key: resume_key.map(hash_key),
-        resumes_published: resume_published,
         part_layout,
         joined_import_ids,
     };
-    let service = state.node.get_import_service();
-    let earlier_keys: Vec<_> = earlier_resume_keys.into_iter().map(hash_key).collect();
-    let legacy_keys: Vec<_> = legacy_resume_keys.into_iter().map(hash_key).collect();
-    let committed_import =
-        service.find_committed_import(scope.get_namespace(), &earlier_keys, &legacy_keys).await?;
-    let (import_id, join_version) = match committed_import {
-        Some((import_id, _)) => {
-            service.record_resumed_import(scope.get_namespace(), import_id, identity).await?
-        }
-        None => service.join_import(scope.get_namespace(), request, identity).await?,
-    };
-    let join_version = first_joined_id.unwrap_or(join_version);
-    let max_part_bytes = get_max_part_bytes(&state);
-    let history = match resume_published {
-        // The import is open, so no error may deny that effect.
-        true => Some(
-            service.describe_import_history(scope.get_namespace(), import_id, join_version).await.map_err(
-                |error| {
-                    Error::new(
-                        ErrorCode::OutcomeUnknown,
-                        format!("import {import_id} is open, but describing it failed: {error}"),
-                    )
-                },
-            )?,
-        ),
-        false => None,
-    };
-    let has_legacy_key = committed_import == Some((import_id, true));
-    let history = history.map(|history| ImportHistory { has_legacy_key, ..history });
+    let import_id =
+        state.node.get_import_service().begin_import(scope.get_namespace(), request, identity).await?;
     let details = AuditDetails { job_id: Some(import_id), ..AuditDetails::default() };
-    Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes, history })))
+    Ok(details.attach_to(Json(BeginImportResponse { import_id, max_part_bytes: get_max_part_bytes(&state) })))
 }
 
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct FindImportRequest {
-    resume_keys: Vec<String>,
-}
-
-async fn find_committed_import(
+async fn find_receipts(
     State(state): State<ApiState>,
     ReadAccess(scope): ReadAccess,
     request: Request,
-) -> Result<Json<JsonValue>, ApiError> {
-    let (FindImportRequest { resume_keys }, _reservation) =
+) -> Result<Json<MatchingReceipts>, ApiError> {
+    let (FindReceiptsRequest { content_digests }, _reservation) =
         state.read_body(request).await?.parse(parse_json).await?;
-    let keys = Vec::from_iter(resume_keys.into_iter().map(hash_key));
-    let import =
-        state.node.get_import_service().find_committed_import(scope.get_namespace(), &keys, &[]).await?;
-    Ok(Json(json!({"import_id": import.map(|(import_id, _)| import_id)})))
+    Ok(Json(state.node.get_import_service().find_receipts(scope.get_namespace(), &content_digests).await?))
 }
 
 fn hash_key(key: String) -> u128 {
@@ -257,14 +207,9 @@ async fn commit_import(
     path: JobPath,
     request: Request,
 ) -> Result<Json<JsonValue>, ApiError> {
-    let (CommitImportRequest { part_count, on_conflict }, identity) =
-        attempt.parse_request(&state, request).await?;
+    let (request, identity) = attempt.parse_request(&state, request).await?;
     let job_id = parse_job_path(path)?.job_id;
-    state
-        .node
-        .get_import_service()
-        .commit_import(scope.get_namespace(), job_id, part_count, on_conflict, identity)
-        .await?;
+    state.node.get_import_service().commit_import(scope.get_namespace(), job_id, request, identity).await?;
     Ok(Json(json!({"status": "OK"})))
 }
 
@@ -309,30 +254,6 @@ async fn abort_import(
         .node
         .get_import_service()
         .abort_import(scope.get_namespace(), parse_job_path(path)?.job_id, identity)
-        .await?;
-    Ok(Json(json!({"status": "OK"})))
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct AcknowledgeImportRequest {
-    #[serde(default)]
-    keep_shared_key: bool,
-}
-
-async fn acknowledge_import(
-    State(state): State<ApiState>,
-    WriteAccess(scope): WriteAccess,
-    attempt: AttemptHeaders,
-    path: JobPath,
-    request: Request,
-) -> Result<Json<JsonValue>, ApiError> {
-    let (AcknowledgeImportRequest { keep_shared_key }, identity) =
-        attempt.parse_request(&state, request).await?;
-    state
-        .node
-        .get_import_service()
-        .acknowledge_import(scope.get_namespace(), parse_job_path(path)?.job_id, keep_shared_key, identity)
         .await?;
     Ok(Json(json!({"status": "OK"})))
 }

@@ -65,7 +65,6 @@ pub(super) fn find_operation(method: &str, route: &str) -> Option<&'static str> 
         ("PUT", "/imports/{job_id}/parts/{part_index}") => "put_import_part",
         ("POST", "/imports/{job_id}/commit") => "commit_import",
         ("POST", "/imports/{job_id}/schema") => "extend_import_schema",
-        ("POST", "/imports/{job_id}/acknowledge") => "acknowledge_import",
         ("DELETE", "/imports/{job_id}") | ("POST", "/imports/{job_id}/abort") => "cancel_import",
         ("POST", "/exports") => "begin_export",
         ("GET", "/exports/{job_id}/parts/{part_index}") => "get_export_part",

@@ -6,6 +6,7 @@ mod faults;
 mod listings;
 mod multiple_nodes;
 mod proxy;
+mod repetitions;
 mod upgrades;
 
 use std::path::{Path, PathBuf};
@@ -41,6 +42,13 @@ async fn expect_success(command: &mut Command) -> String {
     let stderr = String::from_utf8(output.stderr).unwrap();
     assert!(output.status.success(), "{stderr}");
     stderr
+}
+
+/// Runs an import that must be refused as a repetition, and returns the flag that the error names.
+async fn expect_repetition(command: &mut Command) -> String {
+    let message = expect_failure(command).await;
+    let (_, suffix) = message.split_once("--reimport-after ").unwrap_or_else(|| panic!("{message}"));
+    format!("--reimport-after={}", String::from_iter(suffix.chars().take_while(char::is_ascii_digit)))
 }
 
 async fn list_rows(api: &Api, namespace: &str) -> Json {

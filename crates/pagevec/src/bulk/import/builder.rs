@@ -1,9 +1,10 @@
 //! Validates chunks in order, against the flags and the growing schema.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use anyhow::{Context, anyhow};
-use pagevec_index::{AttributeSchema, InvalidInput, RowBatch, RowId, Schema, WriteRequest};
+use pagevec_index::{AttributeSchema, ContentDigest, InvalidInput, RowBatch, RowId, Schema, WriteRequest};
 use rustc_hash::FxHashMap;
 
 use super::distinct_ids::{DEFAULT_ID_MEMORY_BYTES, DistinctIdCounter};
@@ -24,6 +25,13 @@ pub struct Part {
     /// Whether the ids are row numbers that no flag asked for.
     pub has_implicit_ids: bool,
     pub input_bytes: u64,
+    /// The index of the part's file in the input.
+    pub file_index: usize,
+    pub path: Arc<str>,
+    /// Includes the rows that a later row of the part has replaced.
+    pub row_digest: ContentDigest,
+    /// Empty unless the ids are row numbers, which change with the order of the files and with `--first-id`.
+    pub vector_digest: ContentDigest,
 }
 
 /// The state that validation carries from one chunk to the next.
@@ -33,7 +41,7 @@ pub struct PartBuilder {
     inherited_attributes: BTreeMap<String, AttributeSchema>,
     options: ReadOptions,
     types: TypeOptions,
-    pub partitions: Partitions,
+    partitions: Partitions,
     numbering: RowNumbering,
     /// The columns of all headers and paths, and of the rows so far.
     column_names: ColumnNames,
@@ -87,8 +95,13 @@ impl PartBuilder {
         })
     }
 
-    /// `path` names the file of `chunk`.
-    pub fn build_part(&mut self, path: &str, mut chunk: Chunk) -> anyhow::Result<Option<Part>> {
+    /// `file_index` and `path` identify the file of `chunk`.
+    pub fn build_part(
+        &mut self,
+        file_index: usize,
+        path: &str,
+        mut chunk: Chunk,
+    ) -> anyhow::Result<Option<Part>> {
         if chunk.rows.is_empty() && chunk.schema.dimension.is_none() {
             return Ok(None);
         }
@@ -110,6 +123,8 @@ impl PartBuilder {
         self.column_names.extend(column_names);
         self.types.convert_datetimes(&types, &mut rows.attributes);
         let row_count = rows.len();
+        let row_digest = ContentDigest::from_rows(&rows);
+        let vector_digest = if has_ids { ContentDigest::EMPTY } else { ContentDigest::from_vectors(&rows) };
         let kept_indexes = remove_overwritten_rows(&mut rows);
         let mut request = WriteRequest { upserts: rows, schema: types, ..Default::default() };
         let mut schema =
@@ -132,7 +147,16 @@ impl PartBuilder {
         }
         schema.attributes.retain(|name, attribute| self.inherited_attributes.get(name) != Some(attribute));
         let has_implicit_ids = self.numbering.has_implicit_ids();
-        Ok(Some(Part { rows: request.upserts, schema, has_implicit_ids, input_bytes }))
+        Ok(Some(Part {
+            rows: request.upserts,
+            schema,
+            has_implicit_ids,
+            input_bytes,
+            file_index,
+            path: path.into(),
+            row_digest,
+            vector_digest,
+        }))
     }
 
     /// Makes the checks that need all rows. Returns what the user should know about the ids.

@@ -47,7 +47,7 @@ pub fn remove_markers(files: &[InputFile]) -> Vec<InputFile> {
     files
 }
 
-pub fn remove_success_markers(files: &[InputFile]) -> Vec<InputFile> {
+fn remove_success_markers(files: &[InputFile]) -> Vec<InputFile> {
     files.iter().filter(|file| file.name.rsplit('/').next() != Some("_SUCCESS")).cloned().collect()
 }
 

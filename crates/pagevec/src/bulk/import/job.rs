@@ -2,26 +2,24 @@
 
 use std::cell::Cell;
 use std::collections::BTreeSet;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use pagevec_index::{RowBatch, Schema};
-use pagevec_node::{ConflictPolicy, ImportHistory};
+use pagevec_node::{CommitImportRequest, ConflictPolicy, ErrorCode};
 use serde_json::json;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::REIMPORT_ADVICE;
 use super::build_display::BuildDisplay;
 use super::builder::Part;
 use super::parts::InvalidFile;
-use super::resume_keys::PossibleKeys;
-use crate::bulk::node_pool::{CLEANUP_TIMEOUT, NodePool, has_status, is_refusal};
+use super::receipts::InputDigests;
+use crate::bulk::node_pool::{CLEANUP_TIMEOUT, NodePool, has_code, has_status, is_refusal};
 use crate::bulk::progress::{BYTES_TEMPLATE, start_progress_bar};
 use crate::bulk::protocol::{
-    BeginImportRequest, BeginImportResponse, CommitImportRequest, ImportState, PartResponse, WireSchema,
-    format_digest,
+    BeginImportRequest, BeginImportResponse, ImportState, PartResponse, WireSchema, format_digest,
 };
 use crate::bulk::run_blocking;
 use crate::output::{eprint_line, print_line};
@@ -33,7 +31,8 @@ const MAX_UPLOAD_BYTES: usize = 36 << 20;
 const ENCODING_OVERHEAD_BYTES: usize = 64;
 
 const IMPLICIT_IDS_ADVICE: &str = "The files have no id column, so their ids are row numbers from 0. Pass a \
-    --first-id above the namespace's ids to add the rows, --first-id 0 to replace rows, or --id-column";
+    --first-id above the namespace's ids to add the rows, --first-id 0 to replace rows, or --id-column. If this \
+    command repeats an interrupted one, that import is already complete";
 
 /// The job has a part with other rows than this command has read for it.
 #[derive(Debug, thiserror::Error)]
@@ -56,13 +55,6 @@ pub struct ImportJob {
     max_part_bytes: usize,
     /// Whether the job is shared only with commands that divide the rows in the same way.
     has_part_layout: bool,
-    pub history: ImportHistory,
-    /// An upper bound on how far the clock of this machine is ahead of that of the node.
-    pub clock_lead_ms: u64,
-    /// Why the import may replace no row, and the remedy. `None` if it may.
-    pub conflict_advice: Option<&'static str>,
-    /// Whether the command may repeat an import whose resume key is lost.
-    pub may_be_repetition: bool,
 }
 
 impl ImportJob {
@@ -72,7 +64,6 @@ impl ImportJob {
         namespace_path: &str,
         initial_schema: Schema,
         resume_key: String,
-        possible_keys: PossibleKeys,
         mismatch: Option<&PartMismatch>,
     ) -> anyhow::Result<Self> {
         let part_layout = mismatch.map(|mismatch| mismatch.part_layout);
@@ -81,9 +72,6 @@ impl ImportJob {
             distance_metric,
             schema,
             resume_key: Some(resume_key),
-            resume_published: true,
-            earlier_resume_keys: Vec::from_iter(possible_keys.exact_keys),
-            legacy_resume_keys: Vec::from_iter(possible_keys.legacy_keys),
             part_layout,
             joined_import_ids: mismatch
                 .map(|mismatch| mismatch.joined_import_ids.clone())
@@ -91,9 +79,8 @@ impl ImportJob {
         };
         let imports_path = format!("{namespace_path}/imports");
         // A retry must get the job of the first attempt, even if an equal command has finished it meanwhile.
-        let BeginImportResponse { import_id, max_part_bytes, history } =
+        let BeginImportResponse { import_id, max_part_bytes } =
             pool.post_keyed_json(&imports_path, &request).await?;
-        let (history, now_ms) = (history.unwrap_or_default(), UNIX_EPOCH.elapsed()?.as_millis() as u64);
         let path = format!("{imports_path}/{import_id}");
         // Any node can get any part.
         let states = pool.get_json_from_each_node(&path).await;
@@ -111,10 +98,6 @@ impl ImportJob {
             initial_schema,
             max_part_bytes,
             has_part_layout: part_layout == Some(max_part_bytes as u64),
-            history,
-            clock_lead_ms: history.node_time_ms.map_or(0, |node_time_ms| now_ms.saturating_sub(node_time_ms)),
-            conflict_advice: None,
-            may_be_repetition: false,
         })
     }
 
@@ -137,20 +120,37 @@ impl ImportJob {
         stored_parts: BTreeSet<u32>,
         total_bytes: u64,
         concurrency: usize,
+        reimport_after: Option<u64>,
     ) -> anyhow::Result<()> {
         if !stored_parts.is_empty() {
             eprint_line!("resuming: {} parts are already uploaded", stored_parts.len());
         }
         let start_time = Instant::now();
+        let mut digests = InputDigests::default();
         let upload = async {
+            let parts = parts.inspect_ok(|part| digests.add_part(part));
             let (request, row_count) =
                 self.upload_parts(parts, &stored_parts, total_bytes, concurrency).await?;
+            let request = CommitImportRequest {
+                content_digests: Some(digests.list_digests()),
+                reimport_after,
+                ..request
+            };
             self.post_action("commit", &request).await.map_err(|error| self.classify_refusal(error))?;
             Ok(row_count)
         };
         match upload.await {
             Ok(row_count) => {
                 print_line!("uploaded {row_count} rows in {:.1} s", start_time.elapsed().as_secs_f64())
+            }
+            Err(error) if has_code(&error, ErrorCode::RepeatedImport) => {
+                if let Err(error) = self.handle_failure(error).await {
+                    let details = digests.describe_receipts(&self.pool, &self.imports_path).await;
+                    bail!(
+                        "{error:#}\n{}",
+                        details.unwrap_or_else(|error| format!("cannot list the receipts: {error:#}"))
+                    );
+                }
             }
             Err(error) => self.handle_failure(error).await?,
         }
@@ -167,10 +167,9 @@ impl ImportJob {
     ) -> anyhow::Result<(CommitImportRequest, usize)> {
         let progress = &start_progress_bar("uploading", BYTES_TEMPLATE, total_bytes);
         let (mut schema, mut row_count) = (self.initial_schema.clone(), 0);
-        let mut on_conflict =
-            if self.may_be_repetition { ConflictPolicy::FailIfRepeated } else { ConflictPolicy::Replace };
+        let mut on_conflict = ConflictPolicy::Replace;
         let batches = parts.and_then(|part| {
-            if part.has_implicit_ids && on_conflict == ConflictPolicy::Replace {
+            if part.has_implicit_ids {
                 on_conflict = ConflictPolicy::Fail;
             }
             row_count += part.rows.len();
@@ -204,7 +203,7 @@ impl ImportJob {
             stored_row_count == row_count,
             "the nodes have stored {stored_row_count} of {row_count} rows"
         );
-        Ok((CommitImportRequest { part_count, on_conflict }, row_count))
+        Ok((CommitImportRequest { part_count, on_conflict, ..Default::default() }, row_count))
     }
 
     async fn upload_part(
@@ -236,21 +235,13 @@ impl ImportJob {
         .into()
     }
 
-    /// Converts a refusal that is due to the stored parts into a [`PartMismatch`], and adds the remedy to that of a
-    /// possible repetition. Both have the code of invalid rows.
+    /// Converts a refusal that is due to the stored parts into a [`PartMismatch`].
     fn classify_refusal(&self, error: anyhow::Error) -> anyhow::Error {
-        let message = format!("{error:#}");
-        if has_status(&error, 400) && message.contains(ConflictPolicy::DELETED_IMPORT_MESSAGE) {
-            return error.context(REIMPORT_ADVICE);
-        }
-        let is_mismatch = has_status(&error, 400)
-            && (message.contains("is already stored with other rows")
-                || message.contains("parts are stored"));
-        if is_mismatch { self.create_mismatch_error() } else { error }
+        if has_code(&error, ErrorCode::PartMismatch) { self.create_mismatch_error() } else { error }
     }
 
     /// Succeeds if the request was refused because an earlier attempt or an equal command has committed the job.
-    /// Invalid input cancels an uncommitted job. Any other failure leaves it for the same command to resume.
+    /// Invalid or repeated input cancels an uncommitted job. Any other failure leaves it for the same command to resume.
     async fn handle_failure(&self, error: anyhow::Error) -> anyhow::Result<()> {
         if (is_refusal(&error) || error.is::<PartMismatch>())
             && let Ok(ImportState::Building { .. } | ImportState::Done { .. }) = self.get_state().await
@@ -264,13 +255,14 @@ impl ImportJob {
         }
         if !(error.is::<InvalidFile>()
             || error.is::<PartMismatch>()
+            || has_code(&error, ErrorCode::RepeatedImport)
             || has_status(&error, 400)
             || has_status(&error, 413))
         {
             return Err(error.context("the import was interrupted; repeat the command to resume it"));
         }
         let cleanup = async {
-            self.abort_upload().await?;
+            self.abort_job(&self.path).await?;
             // Invalid input fails every command with this resume key.
             if error.is::<InvalidFile>() { self.abort_previous_uploads().await } else { Ok(()) }
         };
@@ -279,11 +271,6 @@ impl ImportJob {
             Ok(()) => Err(error.context("nothing was imported")),
             Err(abort_error) => bail!("{error:#}\nthe import was not cancelled: {abort_error:#}"),
         }
-    }
-
-    /// Cancels the import, and fails if it is committed.
-    pub async fn abort_upload(&self) -> anyhow::Result<()> {
-        self.abort_job(&self.path).await
     }
 
     /// Cancels the open imports that this command has left after a [`PartMismatch`].
@@ -297,6 +284,7 @@ impl ImportJob {
         Ok(())
     }
 
+    /// Cancels the import at `path`, and fails if it is committed.
     async fn abort_job(&self, path: &str) -> anyhow::Result<()> {
         let outcome = self.pool.post_action(&format!("{path}/abort"), &json!({})).await;
         outcome.with_context(|| format!("cannot abort {path}"))
@@ -308,7 +296,7 @@ impl ImportJob {
             let state = match self.get_state().await {
                 // Only an import that may replace no row can be refused after its commit.
                 Err(error) if has_status(&error, 400) => {
-                    bail!("{error:#}\n{}", self.conflict_advice.unwrap_or(IMPLICIT_IDS_ADVICE))
+                    bail!("{error:#}\n{IMPLICIT_IDS_ADVICE}")
                 }
                 state => state.context("cannot follow the committed import")?,
             };
@@ -319,15 +307,5 @@ impl ImportJob {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
-    }
-
-    /// Like [`Self::release_resume_key`], unless another command has shared the job, and so may still be repeated.
-    pub async fn acknowledge_publication(&self) -> anyhow::Result<()> {
-        self.post_action("acknowledge", &json!({"keep_shared_key": true})).await
-    }
-
-    /// From now on, the same files and flags begin a new import.
-    pub async fn release_resume_key(&self) -> anyhow::Result<()> {
-        self.post_action("acknowledge", &json!({})).await
     }
 }

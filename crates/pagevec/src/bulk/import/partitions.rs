@@ -21,17 +21,6 @@ pub struct Partitions {
     /// The columns with a value that is not an integer in its usual form. `007` is a string.
     text_columns: ColumnNames,
     pub column_names: ColumnNames,
-    /// Describes the paths whose `name=value` directories give other attributes as typed than in their canonical form.
-    pub noncanonical_values: String,
-    /// The share of each file in `noncanonical_values`, by the number of leading `name=value` directories that a
-    /// relative path omits.
-    relative_values: Vec<Vec<String>>,
-}
-
-fn list_pairs(path: &str) -> Vec<(&str, &str)> {
-    let directory = path.rsplit_once('/').map_or("", |(directory, _)| directory);
-    let pairs = directory.split('/').filter_map(|component| component.split_once('='));
-    pairs.filter(|(name, _)| !name.is_empty()).collect()
 }
 
 /// Removes each directory of `path` that a later `..` leaves.
@@ -47,43 +36,24 @@ fn remove_parent_components(path: &str) -> String {
     components.join("/")
 }
 
-/// Returns whether the path of `file` has a `name=value` directory that its canonical form lacks.
-pub fn has_linked_values(file: &InputFile) -> bool {
-    let canonical_pairs = list_pairs(&file.revision);
-    list_pairs(&remove_parent_components(&file.name)).iter().any(|pair| !canonical_pairs.contains(pair))
-}
-
-/// Returns the share of `file` under `path` in [`Partitions::noncanonical_values`], for the directories whose name
-/// `is_used`.
-pub fn format_noncanonical_values(file: &InputFile, path: &str, is_used: impl Fn(&str) -> bool) -> String {
-    // The revision starts with the canonical path.
-    let [pairs, canonical_pairs] = [path, &file.revision].map(|path| {
-        let mut pairs = list_pairs(path);
-        pairs.retain(|(name, _)| is_used(&percent_decode_str(name).decode_utf8_lossy()));
-        pairs
-    });
-    if pairs == canonical_pairs { String::new() } else { format!("{:?}", (&file.revision, &pairs)) }
+/// Returns the percent-encoded name and value of each `name=value` directory of `path`.
+pub fn list_path_values(path: &str) -> Vec<(String, String)> {
+    let direct_path = remove_parent_components(path);
+    let directory = direct_path.rsplit_once('/').map_or("", |(directory, _)| directory);
+    let pairs = directory.split('/').filter_map(|component| component.split_once('='));
+    pairs.filter(|(name, _)| !name.is_empty()).map(|(name, text)| (name.into(), text.into())).collect()
 }
 
 impl Partitions {
     /// A column in `stored_names` is read from the file, with its nulls, and not from its path.
     pub fn add_file(&mut self, file: &InputFile, stored_names: &ColumnNames) -> anyhow::Result<()> {
-        let direct_path = remove_parent_components(&file.name);
-        let (path, pairs) = (&file.name, list_pairs(&direct_path));
-        let format_values =
-            |path: &str| format_noncanonical_values(file, path, |name| !stored_names.contains(name));
-        self.noncanonical_values += &format_values(&direct_path);
-        let directories =
-            Vec::from_iter(list_pairs(&file.revision).iter().map(|(name, text)| format!("{name}={text}/")));
-        self.relative_values.push(Vec::from_iter(
-            (0..=directories.len()).map(|count| format_values(&directories[count..].concat())),
-        ));
-        let decode_text = |text| {
+        let path = &file.name;
+        let decode_text = |text: &str| {
             let decoded = percent_decode_str(text).decode_utf8().map(String::from);
             decoded.with_context(|| format!("{path}: the percent-encoded text {text:?} is not UTF-8"))
         };
-        for (name, text) in pairs {
-            let (name, text) = (decode_text(name)?, decode_text(text)?);
+        for (name, text) in list_path_values(path) {
+            let (name, text) = (decode_text(&name)?, decode_text(&text)?);
             self.column_names.insert(name.clone());
             if text != NULL_PARTITION && !stored_names.contains(&name) {
                 if !text.parse().is_ok_and(|number: i64| number.to_string() == text) {
@@ -93,17 +63,6 @@ impl Partitions {
             }
         }
         Ok(())
-    }
-
-    /// Returns the other values that `noncanonical_values` has for absolute and relative paths of the same files.
-    pub fn list_alternative_values(&self) -> Vec<String> {
-        let max_count = self.relative_values.iter().map(Vec::len).max().unwrap_or(0);
-        let join_shares = |count: usize| {
-            String::from_iter(
-                self.relative_values.iter().map(|shares| shares[count.min(shares.len() - 1)].as_str()),
-            )
-        };
-        (0..max_count).map(join_shares).filter(|values| *values != self.noncanonical_values).collect()
     }
 
     /// Adds the values of `path` to the rows that lack them. `known` has all types so far, and

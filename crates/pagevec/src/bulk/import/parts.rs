@@ -18,10 +18,6 @@ pub struct PartStream {
     pub parts: BoxStream<'static, anyhow::Result<Part>>,
     /// What the user should know about the ids, if anything. It is set before `parts` ends.
     pub id_notice: Arc<OnceLock<String>>,
-    /// Identifies the attributes that the paths supply, as far as their spelling changes them.
-    pub partition_values: String,
-    /// The same for the paths that name these files from other working directories.
-    pub alternative_partition_values: Vec<String>,
 }
 
 /// The context of an error that a file's content causes, so that repeating the import cannot help.
@@ -70,17 +66,15 @@ pub async fn read_parts(
     });
     let headers: Vec<_> = checks.buffered(concurrency).try_collect().await?;
     let mut builder = PartBuilder::new(namespace_schema, options.clone(), types.clone(), &files, &headers)?;
-    let alternative_partition_values = builder.partitions.list_alternative_values();
-    let partition_values = std::mem::take(&mut builder.partitions.noncanonical_values);
     let consistency_check = check_consistent_reads(files.clone());
 
     let (chunk_sender, mut chunk_receiver) = mpsc::channel(concurrency.div_ceil(2));
     let reader = run_blocking(move || {
-        for file in files {
+        for (file_index, file) in files.into_iter().enumerate() {
             for task in open(&file)?.1 {
                 let task = task.map_err(|error| name_file(error, &file))?;
                 // A closed channel means that a later stage has failed, and that stage reports the error.
-                if chunk_sender.blocking_send((file.clone(), run_blocking(task))).is_err() {
+                if chunk_sender.blocking_send((file_index, file.clone(), run_blocking(task))).is_err() {
                     return Ok(());
                 }
             }
@@ -91,9 +85,9 @@ pub async fn read_parts(
     let id_notice = Arc::new(OnceLock::new());
     let notice_slot = id_notice.clone();
     let validator = run_blocking(move || {
-        while let Some((file, chunk)) = chunk_receiver.blocking_recv() {
-            let part =
-                futures::executor::block_on(chunk).and_then(|chunk| builder.build_part(&file.name, chunk));
+        while let Some((file_index, file, chunk)) = chunk_receiver.blocking_recv() {
+            let part = futures::executor::block_on(chunk)
+                .and_then(|chunk| builder.build_part(file_index, &file.name, chunk));
             if let Some(part) = part.map_err(|error| name_file(error, &file))?
                 && part_sender.blocking_send(part).is_err()
             {
@@ -117,7 +111,5 @@ pub async fn read_parts(
     Ok(PartStream {
         parts: parts.chain(outcomes.filter_map(async |outcome| outcome.transpose())).boxed(),
         id_notice,
-        partition_values,
-        alternative_partition_values,
     })
 }

@@ -20,7 +20,7 @@ pub fn read_file_rows(
     let mut builder = PartBuilder::new(None, options, Default::default(), &[file], &[header])?;
     let mut rows = RowBatch::default();
     for task in tasks {
-        builder.build_part(name, task?()?)?.into_iter().for_each(|part| rows.append(part.rows));
+        builder.build_part(0, name, task?()?)?.into_iter().for_each(|part| rows.append(part.rows));
     }
     builder.finish_validation().map(|_| rows)
 }

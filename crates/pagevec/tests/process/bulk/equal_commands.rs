@@ -150,24 +150,15 @@ async fn repeating_a_killed_command_keeps_a_delete_after_an_equal_command_has_fi
         expect_success(&mut create_import(&second_node.api, &path)).await;
         interrupted.kill().await.unwrap();
         let mut command = create_import(&node.api, &path);
-        let message = expect_success(&mut command).await;
         node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
-        let output = command.output().await.unwrap();
+        let confirmation = expect_repetition(&mut command).await;
         assert_eq!(count_rows(&node.api).await, ROW_COUNT - 1, "the deleted row is back");
-        assert!(message.contains("already published"), "{message}");
-        assert_eq!(output.status.code(), Some(1));
-        assert!(String::from_utf8_lossy(&output.stderr).contains("--confirm-reimport"), "{output:?}");
-
-        expect_success(create_import(&node.api, &path).arg("--confirm-reimport")).await;
-        assert_eq!(count_rows(&node.api).await, ROW_COUNT);
-        // That import had a single command.
-        node.api.post_body("docs", json!({"deletes": [6]})).await.expect_success();
-        expect_success(&mut command).await;
+        expect_success(command.arg(confirmation)).await;
         assert_has_vectors(&node.api, "docs").await;
     };
     tokio::join!(
         run_commands("/parts/1", &[]),
-        run_commands("/acknowledge", &[]),
+        run_commands("/commit", &[]),
         run_commands("/parts/1", &["--max-body-size", "16KiB"])
     );
 }
@@ -193,13 +184,13 @@ async fn a_link_with_another_partition_value_does_not_resume_the_import_of_its_t
     let [target, link] = ["privilege=no", "privilege=yes"].map(|name| directory.path().join(name));
     let path = write_vectors(&target);
     std::os::unix::fs::symlink(&target, &link).unwrap();
-    start_blocked_import(&node.api, &path, "/acknowledge").await.0.kill().await.unwrap();
+    expect_success(&mut create_import(&node.api, &path)).await;
     expect_success(&mut create_import(&node.api, &link.join(path.file_name().unwrap()))).await;
     assert_eq!(list_rows(&node.api, "docs").await[0]["privilege"], "yes");
 }
 
 #[tokio::test]
-async fn a_relative_path_resumes_the_import_if_the_omitted_directory_gives_no_attribute() {
+async fn a_relative_path_repeats_the_import_if_the_omitted_directory_gives_no_attribute() {
     let run_commands = async |is_first_relative: bool| {
         let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
         let (node, partition) = (Node::start(&store, &[]).await, directory.path().join("batch=7"));
@@ -211,11 +202,9 @@ async fn a_relative_path_resumes_the_import_if_the_omitted_directory_gives_no_at
             command.arg("--no-discovery").current_dir(&partition);
             command
         };
-        let first =
-            start_blocked_command(&node.api, "/acknowledge", |api| create_command(api, is_first_relative));
-        first.await.0.kill().await.unwrap();
+        expect_success(&mut create_command(&node.api, is_first_relative)).await;
         node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
-        expect_success(&mut create_command(&node.api, !is_first_relative)).await;
+        expect_repetition(&mut create_command(&node.api, !is_first_relative)).await;
         assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
     };
     tokio::join!(run_commands(false), run_commands(true));
@@ -234,27 +223,26 @@ async fn a_repetition_from_another_partition_directory_needs_a_confirmation() {
             command.arg("--no-discovery").current_dir(directory.path().join(components[..depth].concat()));
             command
         };
-        let first = start_blocked_command(&node.api, "/acknowledge", |api| create_command(api, first_depth));
-        first.await.0.kill().await.unwrap();
+        expect_success(&mut create_command(&node.api, first_depth)).await;
         node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
         let mut command = create_command(&node.api, second_depth);
-        assert!(expect_failure(&mut command).await.contains("--confirm-reimport"));
+        let confirmation = expect_repetition(&mut command).await;
         assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
         assert_eq!(get_metadata(&node.api).await["open_import_ids"], json!([]));
-        expect_success(command.arg("--confirm-reimport")).await;
+        expect_success(command.arg(confirmation)).await;
         assert_eq!(count_rows(&node.api).await, 1);
     };
     tokio::join!(run_commands(0, 2), run_commands(1, 0), run_commands(2, 1));
 }
 
 #[tokio::test]
-async fn a_confirmed_command_imports_again_after_a_shared_import_without_later_writes() {
+async fn a_command_imports_again_after_a_shared_import_without_later_writes() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let (node, path) = (Node::start(&store, &[]).await, write_vectors(directory.path()));
     start_blocked_import(&node.api, &path, "/commit").await.0.kill().await.unwrap();
     let mut command = create_import(&node.api, &path);
     expect_success(&mut command).await;
-    let message = expect_success(command.arg("--confirm-reimport")).await;
+    let message = expect_success(&mut command).await;
     assert!(!message.contains("resuming"), "{message}");
 }
 

@@ -4,9 +4,7 @@ use std::fs::File;
 use std::sync::Arc;
 
 use axum::http::StatusCode;
-use base64::prelude::{BASE64_STANDARD, Engine};
 use rustix::process::Signal;
-use sha2::{Digest, Sha256};
 use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::sync::Notify;
 
@@ -130,7 +128,7 @@ async fn a_refusal_that_is_not_due_to_the_input_keeps_the_upload() {
 }
 
 #[tokio::test]
-async fn only_a_completed_command_is_imported_again() {
+async fn repeating_a_command_that_was_killed_after_its_commit_keeps_a_delete() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
     let node = Node::start(&store, &["--role", "query"]).await;
     let mut command = create_import(&node.api, write_vectors(directory.path()));
@@ -142,21 +140,9 @@ async fn only_a_completed_command_is_imported_again() {
     wait_until("the import is published", async || count_rows(&node.api).await == ROW_COUNT).await;
     node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
 
-    expect_success(&mut command).await;
-    assert!(expect_failure(&mut command).await.contains("--confirm-reimport"));
+    let confirmation = expect_repetition(&mut command).await;
     assert_eq!(count_rows(&node.api).await, ROW_COUNT - 1);
-    expect_success(command.arg("--confirm-reimport")).await;
-    assert_has_vectors(&node.api, "docs").await;
-}
-
-#[tokio::test]
-async fn an_uninterrupted_command_is_imported_again_without_a_confirmation() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &[]).await;
-    let mut command = create_import(&node.api, write_vectors(directory.path()));
-    expect_success(command.args(["--first-id", "0"])).await;
-    node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
-    expect_success(&mut command).await;
+    expect_success(command.arg(confirmation)).await;
     assert_has_vectors(&node.api, "docs").await;
 }
 
@@ -386,219 +372,6 @@ async fn closed_output_streams_do_not_fail_a_transfer() {
     }
 }
 
-/// Commits a file under the resume key that an earlier release derived from its `flags`, deletes its row, and
-/// repeats the command.
-async fn repeat_import_of_earlier_release(flags: &str) {
-    tokio::join!(repeat_import_with_path(flags, false), repeat_import_with_path(flags, true));
-}
-
-/// A relative path omits the partition directory.
-async fn repeat_import_with_path(flags: &str, is_relative: bool) {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &[]).await;
-    let path = directory.path().canonicalize().unwrap().join("matter=m7/rows.jsonl");
-    let row = json!({"id": 1, "vector": [1]});
-    std::fs::create_dir(path.parent().unwrap()).unwrap();
-    std::fs::write(&path, row.to_string()).unwrap();
-    File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    let key_text = format!("{flags}{:?}", (format!("{}@0", path.display()), row.to_string().len()));
-    commit_earlier_import(&node.api, &key_text, json!([row])).await;
-    wait_until("the import is published", async || count_rows(&node.api).await == 1).await;
-    node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
-    let location = if is_relative { Path::new("rows.jsonl") } else { path.as_path() };
-    let mut command = create_import(&node.api, location);
-    // The earlier command may have finished, so a success without an import could be wrong too.
-    let message = expect_failure(command.current_dir(path.parent().unwrap())).await;
-    assert!(message.contains("--confirm-reimport"), "{message}");
-    assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
-    expect_success(command.arg("--confirm-reimport")).await;
-    assert_eq!(count_rows(&node.api).await, 1);
-}
-
-#[tokio::test]
-async fn a_repeated_command_finds_the_import_of_format_3() {
-    repeat_import_of_earlier_release(&format_flags(
-        "excluded_columns: [], unnested_columns: [], no_quoting: false",
-    ))
-    .await;
-}
-
-#[tokio::test]
-async fn a_repeated_command_finds_the_import_of_format_2() {
-    repeat_import_of_earlier_release(&format_flags("excluded_columns: []")).await;
-}
-
-#[tokio::test]
-async fn a_repeated_command_finds_the_import_of_format_1() {
-    repeat_import_of_earlier_release(
-        "(\"0.1.0\", None, None, 0, 16000, ReadOptions { format: None, id_column: None, vector_column: None, \
-         excluded_columns: [] })",
-    )
-    .await;
-}
-
-#[tokio::test]
-async fn a_repeated_command_finds_the_directory_import_of_format_1() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &["--role", "query"]).await;
-    let root = directory.path().canonicalize().unwrap();
-    let mut key_text = "(\"0.1.0\", None, None, 0, 16000, ReadOptions { format: None, id_column: None, \
-                        vector_column: None, excluded_columns: [] })"
-        .to_owned();
-    for path in ["10.jsonl", "2.jsonl"].map(|name| root.join(name)) {
-        std::fs::write(&path, "[1]").unwrap();
-        File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        key_text += &format!("{:?}", (format!("{}@0", path.display()), 3));
-    }
-    commit_earlier_import(&node.api, &key_text, json!([{"id": 1, "vector": [1]}])).await;
-    let mut child = create_import(&node.api, root.join("")).spawn().unwrap();
-    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
-    let line = tokio::time::timeout(TIMEOUT, lines.next_line()).await;
-    assert_eq!(line.unwrap().unwrap().unwrap(), "resuming: every part is already uploaded");
-}
-
-/// Writes `files` to `directory`, and publishes the row 1 under the key that format 3 derived from them.
-async fn publish_earlier_import(api: &Api, directory: &Path, files: &[(&str, &str)]) {
-    let mut key_text = format_flags("excluded_columns: [], unnested_columns: [], no_quoting: false");
-    for (name, content) in files {
-        let path = directory.canonicalize().unwrap().join(name);
-        std::fs::write(&path, content).unwrap();
-        File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-        key_text += &format!("{:?}", (format!("{}@0", path.display()), content.len()));
-    }
-    commit_earlier_import(api, &key_text, json!([{"id": 1, "vector": [1]}])).await;
-    wait_until("the import is published", async || count_rows(api).await == 1).await;
-}
-
-#[tokio::test]
-async fn a_link_with_another_partition_value_does_not_resume_an_import_of_format_3() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &[]).await;
-    let [target, link] = ["target", "privilege=yes"].map(|name| directory.path().join(name));
-    std::fs::create_dir(&target).unwrap();
-    std::os::unix::fs::symlink(&target, &link).unwrap();
-    publish_earlier_import(&node.api, &target, &[("rows.csv", "id,vector\n1,[1]")]).await;
-    let mut command = create_import(&node.api, link);
-    assert!(expect_failure(&mut command).await.contains("symbolic links"));
-    expect_success(command.arg("--confirm-reimport")).await;
-    let rows = list_rows(&node.api, "docs").await;
-    assert_eq!(rows[0]["privilege"], "yes", "the partition value of the link is not imported");
-}
-
-/// The resume key is that of `21941a4` for the path `rows.csv` in the working directory `batch=7`.
-#[tokio::test]
-#[should_panic(expected = "the deleted row is back")]
-async fn an_absolute_path_does_not_repeat_a_relative_import_of_an_earlier_release() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let (node, content) = (Node::start(&store, &[]).await, "id,vector,batch\n1,[1],7\n");
-    let path = directory.path().canonicalize().unwrap().join("batch=7/rows.csv");
-    std::fs::create_dir(path.parent().unwrap()).unwrap();
-    std::fs::write(&path, content).unwrap();
-    File::open(&path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
-    let flags = format_flags("excluded_columns: [], unnested_columns: [], no_quoting: false");
-    let revision = format!("{}@0", path.display());
-    let key_text = format!("{flags}({revision:?}, {})({revision:?}, [])", content.len());
-    commit_earlier_import(&node.api, &key_text, json!([{"id": 1, "vector": [1], "batch": 7}])).await;
-    wait_until("the import is published", async || count_rows(&node.api).await == 1).await;
-    node.api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
-    // The original path finds the import, which shows that `key_text` is correct.
-    let message =
-        expect_failure(create_import(&node.api, "rows.csv").current_dir(path.parent().unwrap())).await;
-    assert!(message.contains("--confirm-reimport"), "{message}");
-    tokio::time::timeout(TIMEOUT, create_import(&node.api, &path).output()).await.unwrap().unwrap();
-    assert_eq!(count_rows(&node.api).await, 0, "the deleted row is back");
-}
-
-/// Like [`publish_earlier_import`], and deletes the row.
-async fn delete_earlier_import(api: &Api, directory: &Path, files: &[(&str, &str)]) {
-    publish_earlier_import(api, directory, files).await;
-    api.post_body("docs", json!({"deletes": [1]})).await.expect_success();
-}
-
-#[tokio::test]
-async fn a_repeated_command_finds_an_import_whose_key_includes_an_empty_marker() {
-    for marker_name in ["DONE", "_SUCCESS"] {
-        let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-        let node = Node::start(&store, &[]).await;
-        delete_earlier_import(
-            &node.api,
-            directory.path(),
-            &[(marker_name, ""), ("rows.csv", "id,vector\n1,[1]")],
-        )
-        .await;
-        let mut command = create_import(&node.api, marker_name);
-        let message = expect_failure(command.arg("rows.csv").current_dir(directory.path())).await;
-        assert!(message.contains("--confirm-reimport"), "{message}");
-        assert_eq!(count_rows(&node.api).await, 0);
-    }
-}
-
-#[tokio::test]
-async fn refused_content_that_an_earlier_release_has_imported_gets_no_remedy() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &[]).await;
-    let file = ("part-00000-a-c000.csv", "id,vector,path\n1,[1],\"a,\\\\b\"\n");
-    delete_earlier_import(&node.api, directory.path(), &[file]).await;
-    let mut command = create_import(&node.api, directory.path());
-    for is_imported in [true, false] {
-        let message = expect_failure(&mut command).await;
-        assert!(message.contains("backslash escape"), "{message}");
-        assert_eq!(message.contains("rename it"), !is_imported, "{message}");
-        assert_eq!(message.contains("already committed"), is_imported, "{message}");
-        command.args(["--format", "csv"]);
-    }
-}
-
-/// Sends the requests of an earlier release's command, whose resume key is the digest of `key_text`.
-async fn commit_earlier_import(api: &Api, key_text: &str, rows: Json) {
-    let send = async |method, suffix: &str, body: Json| {
-        let request = api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}"));
-        Reply::receive(request.json(&body)).await.expect_success()
-    };
-    send(Method::POST, "", json!({"resume_key": BASE64_STANDARD.encode(Sha256::digest(key_text))})).await;
-    send(Method::PUT, "/1/parts/0", json!({"upsert_rows": rows})).await;
-    send(Method::POST, "/1/commit", json!({"part_count": 1})).await;
-}
-
-/// Starts an import of `path`, and returns it once `api` has applied its acknowledgment, whose response is withheld.
-async fn start_acknowledging_import(api: &Api, path: &Path) -> tokio::process::Child {
-    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
-    let proxy = start_proxy(api, move |request| {
-        let sender = request.path.ends_with("/acknowledge").then(|| sender.clone());
-        async move {
-            let response = request.forward().await;
-            if sender.is_some_and(|sender| sender.send(()).is_ok()) {
-                std::future::pending::<()>().await;
-            }
-            response
-        }
-    })
-    .await;
-    let child = create_import(&proxy, path).args(["--first-id", "0"]).spawn().unwrap();
-    tokio::time::timeout(TIMEOUT, receiver.recv()).await.unwrap();
-    child
-}
-
-#[tokio::test]
-async fn a_signal_during_the_acknowledgment_does_not_fail_the_command() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &[]).await;
-    let mut child = start_acknowledging_import(&node.api, &write_vectors(directory.path())).await;
-    send_signal(&child, Signal::TERM);
-    assert_eq!(child.wait().await.unwrap().code(), Some(0));
-}
-
-#[tokio::test]
-#[should_panic(expected = "the deleted row is back")]
-async fn repeating_a_command_that_was_killed_after_its_acknowledgment_keeps_a_delete() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let (node, path) = (Node::start(&store, &[]).await, write_vectors(directory.path()));
-    start_acknowledging_import(&node.api, &path).await.kill().await.unwrap();
-    node.api.post_body("docs", json!({"deletes": [5]})).await.expect_success();
-    expect_success(create_import(&node.api, &path).args(["--first-id", "0"])).await;
-    assert_eq!(count_rows(&node.api).await, ROW_COUNT - 1, "the deleted row is back");
-}
-
 #[tokio::test]
 async fn a_namespace_named_with_dots_is_imported_and_exported() {
     let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
@@ -611,15 +384,6 @@ async fn a_namespace_named_with_dots_is_imported_and_exported() {
     assert_has_vectors(&node.api, "~.").await;
     let listing = node.api.get_path("/v1/namespaces").await.expect_success();
     assert_eq!([0, 1].map(|index| listing["namespaces"][index]["id"].clone()), [".", ".."]);
-}
-
-fn format_flags(read_options: &str) -> String {
-    format!(
-        "(\"0.1.0\", TypeOptions {{ metric: None, schema: DeclaredSchema {{ typed: {:?}, untyped: {{}}, filterable_names: \
-         [] }}, datetime_unit: None }}, 16000, ReadOptions {{ format: None, id_column: None, vector_column: None, \
-         {read_options}, first_id: None, allow_partial_export: false }})",
-        pagevec_index::SchemaUpdate::default(),
-    )
 }
 
 #[tokio::test]
@@ -720,30 +484,6 @@ async fn the_key_of_a_released_export_repeats_a_result_without_a_description() {
     Reply::receive(node.api.create_request(Method::DELETE, &path)).await.expect_success();
     assert_eq!(begin_export().await, response);
     assert_eq!(get_metadata(&node.api).await["open_export_ids"], json!([]));
-}
-
-#[tokio::test]
-async fn an_acknowledgment_releases_every_import_with_its_resume_key() {
-    let store = start_store();
-    let node = Node::start(&store, &[]).await;
-    let send = async |method, suffix: &str, body: Json| {
-        let request = node.api.create_request(method, &format!("/v1/namespaces/docs/imports{suffix}"));
-        Reply::receive(request.json(&body)).await.expect_success()
-    };
-    let get_state = async |id: &Json| {
-        node.api.get_path(&format!("/v1/namespaces/docs/imports/{id}")).await.body["state"].take()
-    };
-    for _ in 0..2 {
-        let id = send(Method::POST, "", json!({"resume_key": "key"})).await["import_id"].take();
-        send(Method::PUT, &format!("/{id}/parts/0"), json!({"upsert_rows": [{"id": 1, "vector": [1]}]}))
-            .await;
-        send(Method::POST, &format!("/{id}/commit"), json!({"part_count": 1})).await;
-        wait_until("the import is published", async || get_state(&id).await == "done").await;
-    }
-    let request = json!({"resume_key": "key", "resume_published": true});
-    let id = send(Method::POST, "", request.clone()).await["import_id"].take();
-    send(Method::POST, &format!("/{id}/acknowledge"), json!({})).await;
-    assert_eq!(get_state(&send(Method::POST, "", request).await["import_id"]).await, "uploading");
 }
 
 #[tokio::test]

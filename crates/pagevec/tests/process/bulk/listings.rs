@@ -1,9 +1,6 @@
 //! Imports whose result depends on the listings of a bucket.
 
-use axum::http::StatusCode;
-
 use super::faults::put_object;
-use super::proxy::start_refusing_proxy;
 use super::*;
 use crate::gateways::start_listing_policy;
 
@@ -220,7 +217,8 @@ async fn a_missing_streamed_file_fails_the_import_of_each_directory_that_include
             (&["day=1"], true),
             (&["day=1", "day=1 2/b.csv"], true),
         ] {
-            let mut command = create_bulk_command("import", &node.api, "docs", root.join(names[0]));
+            let namespace = format!("docs-{}", names.len());
+            let mut command = create_bulk_command("import", &node.api, &namespace, root.join(names[0]));
             allow_bucket_access(command.args(names[1..].iter().map(|name| root.join(name))), &store);
             if is_complete {
                 expect_success(command.args(["--exclude-column", "day"])).await;
@@ -229,33 +227,6 @@ async fn a_missing_streamed_file_fails_the_import_of_each_directory_that_include
                 assert!(message.contains("day=1 2/lost.csv") && !message.contains("a.csv"), "{message}");
             }
         }
-    }
-}
-
-#[tokio::test]
-async fn a_refusal_advises_no_other_file_list_if_the_files_are_already_imported() {
-    let (store, directory) = (start_store(), tempfile::tempdir().unwrap());
-    let node = Node::start(&store, &[]).await;
-    for id in [1, 2] {
-        std::fs::write(directory.path().join(format!("{id}.csv")), format!("id,vector\n{id},[1]")).unwrap();
-    }
-    // Without the log and the acknowledgment, this equals an interrupted command of a release that read no logs.
-    let proxy = start_refusing_proxy(&node.api, "/acknowledge", StatusCode::BAD_REQUEST).await;
-    expect_success(create_bulk_command("import", &proxy, "docs", directory.path()).arg("--no-discovery"))
-        .await;
-    node.api.upsert_row("other", 1).await.expect_success();
-    std::fs::create_dir(directory.path().join("_spark_metadata")).unwrap();
-    std::fs::write(directory.path().join("_spark_metadata/0"), format_stream_batch("1.csv", 15)).unwrap();
-
-    for (namespace, is_imported) in [("docs", true), ("other", false)] {
-        let message =
-            expect_failure(&mut create_bulk_command("import", &node.api, namespace, directory.path())).await;
-        assert!(message.contains("2.csv"), "{message}");
-        assert_eq!(message.contains("move them away"), !is_imported, "{message}");
-        assert_eq!(message.contains("already committed"), is_imported, "{message}");
-        let metadata =
-            node.api.get_path(&format!("/v2/namespaces/{namespace}/metadata")).await.expect_success();
-        assert_eq!(metadata["open_import_ids"], json!([]));
     }
 }
 

@@ -1,0 +1,184 @@
+//! Imports of content that the namespace has had before.
+
+use super::faults::{count_rows, get_metadata};
+use super::proxy::start_proxy;
+use super::*;
+
+struct Setup {
+    node: Node,
+    directory: tempfile::TempDir,
+    _store: TestStore,
+}
+
+impl Setup {
+    /// Starts a node, and writes `a.csv` with the ids 1 and 2, `b.csv` with 3, and `c.csv` with 4.
+    async fn start_node() -> Self {
+        let store = start_store();
+        let node = Node::start(&store, &[]).await;
+        let setup = Self { node, directory: tempfile::tempdir().unwrap(), _store: store };
+        setup.write_file("a.csv", "id,vector\n1,[1]\n2,[2]\n");
+        setup.write_file("b.csv", "id,vector\n3,[3]\n");
+        setup.write_file("c.csv", "id,vector\n4,[4]\n");
+        setup
+    }
+
+    fn write_file(&self, name: &str, content: &str) {
+        std::fs::write(self.directory.path().join(name), content).unwrap();
+    }
+
+    fn create_import(&self, arguments: &[&str]) -> Command {
+        let mut command = create_bulk_command("import", &self.node.api, "docs", arguments[0]);
+        command.args(&arguments[1..]).current_dir(&self.directory);
+        command
+    }
+
+    async fn import_files(&self, arguments: &[&str]) {
+        expect_success(&mut self.create_import(arguments)).await;
+    }
+
+    async fn delete_row(&self, id: u64) {
+        self.node.api.post_body("docs", json!({"deletes": [id]})).await.expect_success();
+    }
+
+    /// Checks that the import changes no row and leaves no upload, and returns the flag that confirms it.
+    async fn expect_refusal(&self, arguments: &[&str]) -> String {
+        let rows = list_rows(&self.node.api, "docs").await;
+        let confirmation = expect_repetition(&mut self.create_import(arguments)).await;
+        assert_eq!(list_rows(&self.node.api, "docs").await, rows, "{arguments:?}");
+        assert_eq!(get_metadata(&self.node.api).await["open_import_ids"], json!([]));
+        confirmation
+    }
+}
+
+/// Uploads `rows` as the only part of an import, and returns the path of the import.
+pub async fn upload_rows(api: &Api, rows: Json) -> String {
+    let begin = api.create_request(Method::POST, "/v1/namespaces/docs/imports").json(&json!({}));
+    let path =
+        format!("/v1/namespaces/docs/imports/{}", Reply::receive(begin).await.expect_success()["import_id"]);
+    let upload = api.create_request(Method::PUT, &format!("{path}/parts/0"));
+    Reply::receive(upload.json(&json!({"upsert_rows": rows}))).await.expect_success();
+    path
+}
+
+#[tokio::test]
+async fn a_repetition_keeps_a_delete_whatever_its_path_time_format_or_row_order() {
+    let setup = Setup::start_node().await;
+    std::os::unix::fs::symlink(&setup.directory, setup.directory.path().join("batch=7")).unwrap();
+    setup.import_files(&["batch=7/a.csv"]).await;
+    setup.delete_row(1).await;
+    let confirmation = setup.expect_refusal(&["batch=7/a.csv"]).await;
+    setup.write_file("download.csv", "id,vector\n1,[1]\n2,[2]\n");
+    setup.write_file("a.json", r#"[{"id": 2, "vector": [2], "label": "x"}, {"id": 1, "vector": [1]}]"#);
+    setup.write_file("1.csv", "id,vector\n1,[1]\n");
+    setup.write_file("2.csv", "id,vector\n2,[2]\n");
+    for arguments in
+        [&["a.csv"][..], &["download.csv"], &["a.json"], &["a.csv", "--part-size=1"], &["2.csv", "1.csv"]]
+    {
+        assert_eq!(setup.expect_refusal(arguments).await, confirmation);
+    }
+    setup.import_files(&["a.csv", &confirmation]).await;
+    assert_eq!(count_rows(&setup.node.api).await, 2);
+}
+
+#[tokio::test]
+async fn a_subset_or_superset_of_the_files_is_refused_and_new_files_are_named() {
+    let setup = Setup::start_node().await;
+    setup.write_file("empty.csv", "id,vector\n");
+    setup.import_files(&["a.csv", "b.csv", "empty.csv"]).await;
+    setup.delete_row(3).await;
+    for arguments in [&["b.csv"][..], &["b.csv", "a.csv"], &["b.csv", "b.csv"], &["a.csv", "b.csv", "c.csv"]]
+    {
+        setup.expect_refusal(arguments).await;
+    }
+    let message = expect_failure(&mut setup.create_import(&["b.csv"])).await;
+    assert!(message.contains("Every file is already imported"), "{message}");
+    let message = expect_failure(&mut setup.create_import(&["a.csv", "c.csv"])).await;
+    assert!(message.contains("1 of 2 files") && message.trim_end().ends_with(": c.csv"), "{message}");
+    setup.import_files(&["c.csv", "empty.csv"]).await;
+    assert_eq!(count_rows(&setup.node.api).await, 3);
+}
+
+#[tokio::test]
+async fn a_confirmation_applies_once() {
+    let setup = Setup::start_node().await;
+    setup.import_files(&["a.csv"]).await;
+    setup.delete_row(1).await;
+    let confirmation = setup.expect_refusal(&["a.csv", "--reimport-after=1000000"]).await;
+    // Without a further write, a repetition needs no confirmation.
+    for arguments in [&["a.csv", &confirmation][..], &["a.csv", &confirmation], &["a.csv"]] {
+        setup.import_files(arguments).await;
+    }
+    setup.delete_row(2).await;
+    assert_ne!(setup.expect_refusal(&["a.csv", &confirmation]).await, confirmation);
+}
+
+#[tokio::test]
+async fn a_repetition_does_not_undo_a_later_import() {
+    for correction in ["id,vector\n1,[9]\n", "id,vector,privileged\n1,[1],true\n2,[2],true\n"] {
+        let setup = Setup::start_node().await;
+        setup.write_file("correction.csv", correction);
+        setup.import_files(&["a.csv"]).await;
+        setup.import_files(&["correction.csv"]).await;
+        setup.expect_refusal(&["a.csv"]).await;
+        setup.expect_refusal(&["correction.csv", "a.csv"]).await;
+    }
+}
+
+#[tokio::test]
+async fn a_file_without_ids_is_recognized_under_other_row_numbers() {
+    let setup = Setup::start_node().await;
+    setup.write_file("a.jsonl", "[1]\n[2]\n");
+    setup.write_file("b.jsonl", "[3]\n");
+    setup.import_files(&["a.jsonl", "b.jsonl", "--first-id=1"]).await;
+    setup.delete_row(3).await;
+    for arguments in [&["b.jsonl", "a.jsonl", "--first-id=1"][..], &["b.jsonl", "--first-id=9"], &["b.csv"]] {
+        setup.expect_refusal(arguments).await;
+    }
+}
+
+#[tokio::test]
+async fn a_file_with_a_repeated_id_is_recognized_with_another_part_size() {
+    let setup = Setup::start_node().await;
+    setup.write_file("a.csv", "id,vector\n1,[1]\n1,[2]\n2,[3]\n");
+    setup.import_files(&["a.csv"]).await;
+    setup.delete_row(1).await;
+    setup.expect_refusal(&["a.csv", "--part-size=1"]).await;
+}
+
+#[tokio::test]
+async fn a_delete_that_directly_precedes_the_commit_of_a_repetition_is_kept() {
+    let setup = Setup::start_node().await;
+    setup.import_files(&["a.csv"]).await;
+    let api = setup.node.api.clone();
+    let proxy = start_proxy(&setup.node.api, move |request| {
+        let api = api.clone();
+        async move {
+            if request.path.ends_with("/commit") {
+                api.post_body("docs", json!({"deletes": [2]})).await.expect_success();
+            }
+            request.forward().await
+        }
+    })
+    .await;
+    let mut command = create_bulk_command("import", &proxy, "docs", setup.directory.path().join("a.csv"));
+    expect_repetition(command.arg("--no-discovery")).await;
+    assert_eq!(count_rows(&setup.node.api).await, 1, "the deleted row is back");
+}
+
+#[tokio::test]
+async fn a_part_with_the_rows_of_an_imported_file_needs_a_confirmation() {
+    let setup = Setup::start_node().await;
+    let api = &setup.node.api;
+    setup.import_files(&["a.csv", "b.csv"]).await;
+    setup.delete_row(3).await;
+    let confirmation = setup.expect_refusal(&["b.csv"]).await;
+    let version: u64 = confirmation.trim_start_matches("--reimport-after=").parse().unwrap();
+    let path = upload_rows(api, json!([{"id": 3, "vector": [3]}])).await;
+    let send_commit =
+        |body: Json| Reply::receive(api.create_request(Method::POST, &format!("{path}/commit")).json(&body));
+    for body in [json!({"part_count": 1}), json!({"part_count": 1, "content_digests": []})] {
+        send_commit(body).await.expect_error(409, "repeated_import", &format!("reimport_after {version}"));
+    }
+    send_commit(json!({"part_count": 1, "reimport_after": version})).await.expect_success();
+    wait_until("the import is published", async || count_rows(api).await == 3).await;
+}
