@@ -1,26 +1,107 @@
 //! The job that rewrites runs. It has no checkpoints, because its input is a few runs of full capacity at most.
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use futures::FutureExt;
 use pagevec_catalog::{EditInput, ManifestEdit, RunPositions};
+use pagevec_cluster::Role;
 use pagevec_error::Result;
 use pagevec_serving::LoadedVersion;
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
-use super::context::Job;
+use super::context::{Job, JobFactory, JobMode};
+use super::maintenance_job::{EndedJob, JobLauncher, MaintenanceJob};
+use crate::building::capacity::compute_batch_row_count;
 use crate::building::run_builder::{BuildInput, BuildOutput};
 use crate::building::source::Source;
 use crate::building::step_runner::join_steps;
+use crate::building::worker_pool::SLOTS_PER_WORKER;
 use crate::collection::purge::find_next_delete_version;
 use crate::publication::base::Base;
 use crate::publication::candidate::{EditKind, ResolvedEdit};
 use crate::publication::delete_resolver::insert_positions;
 use crate::publication::prefetcher::BACKGROUND_PREFETCH_TIMEOUT;
-use crate::scheduling::planner::{Compaction, list_input_runs};
+use crate::scheduling::admission::run_admitted;
+use crate::scheduling::planner::{
+    Compaction, CompactionPolicy, batch_compactions, list_input_runs, prioritize_descendants,
+};
+
+/// Compaction jobs that may be in progress per indexer. Their inputs and outputs exist side by side.
+const COMPACTIONS_PER_INDEXER: usize = 4;
+/// Other jobs leave one slot for the root and one for its descendants. Under steady writes they always run.
+const MIN_COMPACTION_SLOT_COUNT: usize = 2;
+/// Time without batches after a failed compaction, so that a corrupt run does not block other regions.
+const BATCHING_BACKOFF: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct CompactionJob {
+    failure_time: Option<Instant>,
+}
+
+impl MaintenanceJob for CompactionJob {
+    fn start_due_jobs(&mut self, launcher: &mut JobLauncher) {
+        let JobLauncher { version, now_ms, factory, .. } = *launcher;
+        let JobFactory { services, term, locks, .. } = factory;
+        let index = &version.index;
+        let capacity = services.run_builder.compute_capacity(index, 0);
+        let busy_ids =
+            index.manifest.runs.iter().map(|run| run.id).filter(|&id| locks.borrow().is_locked(id)).collect();
+        let budget = services
+            .run_builder
+            .fleet_monitor
+            .measure_budget(&term.namespace.name, index.run_set.get_usage().size);
+        // The other half holds the flushes during a push-down.
+        let max_root_bytes = budget.broadcast_bytes / 2;
+        let max_segment_bytes = budget.max_segment_bytes;
+        let indexer_count = services.cluster.list_members_with_role(Role::Indexer).len().max(1);
+        // One slot stays free for the merges of flushed runs.
+        let max_conversion_count = SLOTS_PER_WORKER * indexer_count - 1;
+        let policy =
+            CompactionPolicy { max_root_bytes, max_segment_bytes, max_conversion_count, ..launcher.policy };
+        let compactions = policy.plan_compactions(&index.manifest, &busy_ids, &capacity, now_ms);
+        let running_count = launcher.count_own_jobs();
+        let free_count = (COMPACTIONS_PER_INDEXER * indexer_count)
+            .saturating_sub(launcher.running_jobs.count_jobs())
+            .max(MIN_COMPACTION_SLOT_COUNT.saturating_sub(running_count));
+        let query_nodes = services.cluster.list_members_with_role(Role::Query);
+        let max_row_count = match self.failure_time.is_some_and(|time| time.elapsed() < BATCHING_BACKOFF) {
+            true => 0,
+            false => compute_batch_row_count(&services.config, &query_nodes, capacity.dimension),
+        };
+        let mut batches = batch_compactions(compactions, &index.manifest, max_row_count);
+        prioritize_descendants(&mut batches, &index.manifest, &busy_ids);
+        for batch in batches.into_iter().take(free_count) {
+            let inputs = list_input_runs(&batch, &index.manifest);
+            let input_ids = inputs.clone().map(|run| run.id).collect();
+            let splitter_ids = index.manifest.regions.values().filter_map(|region| region.splitter_id);
+            let read_ids = inputs.filter_map(|run| run.deletes.get_stored_id()).chain(splitter_ids).collect();
+            let number = launcher.running_jobs.get_next_number();
+            // After a concurrent publication, the end of its job leads to a new plan.
+            if locks
+                .send_if_modified(|locks| locks.lock_inputs(number, index.manifest_id, input_ids, read_ids))
+            {
+                let queue = services.admission_queues.compactions.clone();
+                launcher.spawn_job(JobMode::Background, |job| {
+                    let task = run_compactions(job, version.clone(), batch, now_ms).boxed();
+                    if index.manifest.regions.is_empty() { run_admitted(queue, task).boxed() } else { task }
+                });
+            }
+        }
+    }
+
+    fn end_job(&mut self, job: EndedJob) {
+        job.locks.send_modify(|locks| locks.unlock_inputs(job.number));
+        if job.has_failed {
+            self.failure_time = Some(Instant::now());
+        }
+    }
+}
 
 /// Runs `compactions` and publishes them together. They were planned on `snapshot` at `now_ms`, and their inputs are
 /// locked for `job`.
-pub async fn run_compactions(
+async fn run_compactions(
     job: Job,
     snapshot: Arc<LoadedVersion>,
     compactions: Vec<Compaction>,

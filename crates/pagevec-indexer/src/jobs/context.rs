@@ -34,14 +34,17 @@ use crate::validation::validator::Validator;
 const LOWER_EFFORT_PERIOD: u32 = 32;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// Selects the resources of a job.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum JobKind {
-    Flush,
-    Compaction,
-    Placement,
-    Validation,
-    SplitterRefit,
-    Import { import_id: u64, recovery_version: u64 },
+pub enum JobMode {
+    /// Writers wait for the job, so it has separate budgets and publishes first.
+    Urgent,
+    Background,
+    /// A background job whose steps have checkpoints.
+    Import {
+        import_id: u64,
+        recovery_version: u64,
+    },
 }
 
 /// What the jobs of all namespaces share.
@@ -87,17 +90,15 @@ pub struct Job {
 }
 
 impl JobFactory {
-    pub fn create_job(&self, number: u32, kind: JobKind) -> Job {
+    pub fn create_job(&self, number: u32, mode: JobMode) -> Job {
         let (services, term) = (&self.services, &self.term);
         let (environment, artifacts) =
             (term.catalog.store.get_environment(), term.open_artifacts(Priority::Background));
         let ids = Arc::new(IdAllocator::for_job(term.id, number, environment));
-        let (output_ids, mode) = match kind {
-            JobKind::Flush => (ids.clone(), StepMode::Urgent),
-            JobKind::Compaction | JobKind::Placement | JobKind::Validation | JobKind::SplitterRefit => {
-                (ids.clone(), StepMode::Background)
-            }
-            JobKind::Import { import_id, recovery_version } => (
+        let (output_ids, step_mode) = match mode {
+            JobMode::Urgent => (ids.clone(), StepMode::Urgent),
+            JobMode::Background => (ids.clone(), StepMode::Background),
+            JobMode::Import { import_id, recovery_version } => (
                 Arc::new(IdAllocator::for_import(import_id, environment)),
                 StepMode::Stored(
                     Checkpoints::new(artifacts.clone(), import_id).with_recovery_version(recovery_version),
@@ -105,19 +106,19 @@ impl JobFactory {
             ),
         };
         Job {
-            ticket: JobTicket { number, start: Instant::now(), is_flush: kind == JobKind::Flush },
+            ticket: JobTicket { number, start: Instant::now(), is_flush: mode == JobMode::Urgent },
             config: services.config.clone(),
             job_lifetime: services.flush_policy.limits.job_lifetime,
             term: term.clone(),
             locks: self.locks.clone(),
-            steps: StepRunner::new(services.worker_pool.clone(), artifacts, output_ids, mode),
+            steps: StepRunner::new(services.worker_pool.clone(), artifacts, output_ids, step_mode),
             run_builder: self.run_builder.clone(),
             resolver: DeleteResolver {
                 segments: services.segment_client.clone(),
                 artifacts: term.open_artifacts(Priority::Warming),
                 config: services.config.clone(),
-                budget: match kind {
-                    JobKind::Flush => services.flush_select_budget.clone(),
+                budget: match mode {
+                    JobMode::Urgent => services.flush_select_budget.clone(),
                     _ => services.background_select_budget.clone(),
                 },
             },
@@ -136,7 +137,7 @@ impl JobFactory {
                 ids,
                 term_id: term.id,
                 may_lower_effort: number.is_multiple_of(LOWER_EFFORT_PERIOD),
-                search_limits: self.search_limits[usize::from(kind != JobKind::Flush)].clone(),
+                search_limits: self.search_limits[usize::from(mode != JobMode::Urgent)].clone(),
                 rebase_search_limits: self.search_limits[2].clone(),
                 stored_deletes: Default::default(),
             },

@@ -2,24 +2,52 @@
 
 use std::sync::Arc;
 
+use futures::FutureExt;
 use pagevec_catalog::EditInput;
 use pagevec_error::Result;
 use pagevec_serving::LoadedVersion;
 use pagevec_serving::later_writes::store_write_sets;
 use pagevec_storage::Priority;
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
-use super::context::Job;
+use super::context::{Job, JobMode};
 use super::flush_input::{FlushInput, prepare_flush_input};
+use super::maintenance_job::{JobLauncher, MaintenanceJob};
 use crate::building::run_builder::BuildInput;
 use crate::building::source::Size;
 use crate::collection::purge::{find_delete_version, find_next_delete_version};
 use crate::publication::base::Base;
 use crate::publication::candidate::{EditKind, ResolvedEdit};
 use crate::publication::deleted_rows::LocatedRows;
+use crate::scheduling::flush_policy::LogSize;
+
+pub struct FlushJob;
+
+impl MaintenanceJob for FlushJob {
+    fn is_urgent(&self) -> bool {
+        true
+    }
+
+    fn start_due_jobs(&mut self, launcher: &mut JobLauncher) {
+        let Some(plan) = launcher.flush_plan.filter(|_| launcher.count_own_jobs() == 0) else { return };
+        if Instant::now() < plan.start_time {
+            launcher.wake_times.push(plan.start_time);
+        } else if launcher
+            .flush_admission
+            .try_admit(&launcher.factory.services.admission_queues, plan.log_size)
+        {
+            let permit = launcher.flush_admission.permit.take();
+            let version = launcher.version.clone();
+            launcher.spawn_job(JobMode::Urgent, |job| {
+                run_flush(job, version, plan.log_size == LogSize::Large).inspect(|_| drop(permit)).boxed()
+            });
+        }
+    }
+}
 
 /// Indexes the log of `snapshot`. With `is_large`, its size has started the flush.
-pub async fn run_flush(job: Job, snapshot: Arc<LoadedVersion>, is_large: bool) -> Result<()> {
+async fn run_flush(job: Job, snapshot: Arc<LoadedVersion>, is_large: bool) -> Result<()> {
     let Some((first, last)) = snapshot.head.log.first().zip(snapshot.head.log.last()) else { return Ok(()) };
     let (job, flushed_version, oldest_ms) = (&job, last.version, first.time_ms);
     // An import that is published during the flush can make the basis of the new run stale.

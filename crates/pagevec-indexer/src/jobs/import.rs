@@ -5,22 +5,67 @@ use futures::future::try_join;
 use pagevec_catalog::ImportRefusal;
 use pagevec_error::Result;
 use pagevec_serving::Control;
-use pagevec_serving::state::{ConflictPolicy, ImportCommit, create_missing_job_error, find_import};
+use pagevec_serving::state::{
+    ConflictPolicy, ImportCommit, create_missing_job_error, find_import, list_committed_imports,
+};
 use tokio_util::sync::CancellationToken;
 
-use super::context::Job;
+use super::context::{Job, JobMode};
 use super::import_conflicts::ConflictCheck;
 use super::import_publication::{BuiltImport, publish_import};
+use super::maintenance_job::{EndedJob, JobLauncher, MaintenanceJob};
 use super::pending_conflicts::list_earlier_imports;
 use crate::AUDIT_LOG_TARGET;
 use crate::building::deduplication::{DeduplicationPlan, list_import_sources};
 use crate::building::run_builder::{BuildInput, BuildOutput};
 use crate::building::source::Size;
+use crate::scheduling::run_locks::RunLocks;
 use crate::transfer::namespace_copy::release_copy_exports;
 use crate::transfer::progress::{ImportFailure, ImportProgress};
 
+#[derive(Default)]
+pub struct ImportBuildJob {
+    /// The job id of the running import, and the token that stops its build.
+    running_import: Option<(u64, CancellationToken)>,
+}
+
+impl MaintenanceJob for ImportBuildJob {
+    /// Starts the import that was committed first, unless one is running. Stops one that has been cancelled.
+    fn start_due_jobs(&mut self, launcher: &mut JobLauncher) {
+        let head = &launcher.version.head;
+        if let Some((import_id, cancellation)) = &self.running_import {
+            if head.find_job(*import_id).is_none() {
+                cancellation.cancel();
+            }
+        } else if let Some((import_id, commit)) =
+            list_committed_imports(head).min_by_key(|(_, commit)| commit.version)
+            && !commit.is_blocked_by_log(head)
+            // The import stores the validation set, and that of an earlier manifest has the vectors of deleted rows.
+            && launcher.factory.locks.borrow().get_manifest_id() == head.get_manifest_id()
+        {
+            let cancellation = self.running_import.insert((import_id, CancellationToken::new())).1.clone();
+            let mut input =
+                BuildInput::new(launcher.version, launcher.factory.publisher.get_validation_set());
+            // A delete filter since the commit needs its columns, even if the head has made them unfilterable.
+            if let Some(schema) = find_import(head, import_id).ok().and_then(|import| import.schema.clone()) {
+                input.schema = schema;
+            }
+            launcher
+                .spawn_job(JobMode::Import { import_id, recovery_version: commit.recovery_version }, |job| {
+                    run_import(job, input, import_id, commit, cancellation).boxed()
+                });
+        }
+    }
+
+    fn end_job(&mut self, job: EndedJob) {
+        self.running_import = None;
+        job.locks.send_modify(RunLocks::release_import_locks);
+        job.gc_schedule.request_listing();
+    }
+}
+
 /// Builds and publishes the import `import_id`. `cancellation` stops the build once the head no longer lists it.
-pub async fn run_import(
+async fn run_import(
     job: Job,
     input: BuildInput,
     import_id: u64,

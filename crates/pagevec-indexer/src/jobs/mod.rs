@@ -7,15 +7,23 @@ mod flush_input;
 mod import;
 mod import_conflicts;
 mod import_publication;
+mod maintenance_job;
 mod pending_conflicts;
 mod placement;
 mod splitters;
 mod validation;
 
-pub use self::compaction::run_compactions;
-pub use self::context::{Job, JobFactory, JobKind, JobServices};
-pub use self::flush::run_flush;
-pub use self::import::run_import;
-pub use self::placement::run_placement;
-pub use self::splitters::{list_stale_regions, run_splitter_refit};
-pub use self::validation::{is_validation_due, run_validation};
+pub use self::context::{JobFactory, JobServices};
+pub use self::maintenance_job::{EndedJob, JobLauncher, MaintenanceJob};
+
+/// Returns all kinds, in the order in which they take the free job slots.
+pub fn create_job_kinds() -> Vec<Box<dyn MaintenanceJob>> {
+    vec![
+        Box::new(flush::FlushJob),
+        Box::new(placement::PlacementJob),
+        Box::new(import::ImportBuildJob::default()),
+        Box::new(compaction::CompactionJob::default()),
+        Box::new(splitters::SplitterRefitJob),
+        Box::new(validation::ValidationJob::default()),
+    ]
+}

@@ -2,20 +2,37 @@
 //!
 //! Rows keep their positions, so it rewrites and locks no run.
 
+use futures::FutureExt;
 use pagevec_catalog::PlacementSummary;
 use pagevec_error::Result;
 use pagevec_serving::LoadedIndex;
 
-use super::context::Job;
+use super::context::{Job, JobMode};
+use super::maintenance_job::{JobLauncher, MaintenanceJob};
 use crate::placement::code_width::{needs_width_change, plan_width_changes};
 use crate::placement::fleet_monitor::PlacementBudget;
 use crate::placement::rebalancer::{
-    PlacementChange, RebalancingPlan, adopt_current_placement, needs_rebalancing, summarize_placement,
+    PlacementChange, RebalancingPlan, adopt_current_placement, is_placement_due, needs_rebalancing,
+    summarize_placement,
 };
 use crate::publication::candidate::{EditKind, ResolvedEdit};
 
+pub struct PlacementJob;
+
+impl MaintenanceJob for PlacementJob {
+    fn start_due_jobs(&mut self, launcher: &mut JobLauncher) {
+        let fleet = launcher.factory.services.run_builder.fleet_monitor.observe_fleet();
+        let name = &launcher.factory.term.namespace.name;
+        if launcher.version.head.index.is_some_and(|index| is_placement_due(&fleet, name, index.placement))
+            && launcher.count_own_jobs() == 0
+        {
+            launcher.spawn_job(JobMode::Background, |job| run_placement(job).boxed());
+        }
+    }
+}
+
 /// Does the first of these that is due: storing the current nodes, one change of widths, or a whole rebalancing.
-pub async fn run_placement(job: Job) -> Result<()> {
+async fn run_placement(job: Job) -> Result<()> {
     let (snapshot, environment) =
         (job.term.confirm_version().await?, job.term.catalog.store.get_environment());
     let (index, has_summary) =

@@ -5,22 +5,38 @@
 use std::collections::BTreeMap;
 use std::future::ready;
 
+use futures::FutureExt;
 use pagevec_catalog::{ArtifactId, Region, RegionPath};
 use pagevec_error::Result;
 use pagevec_serving::LoadedIndex;
 use pagevec_serving::state::Manifest;
 
-use super::context::Job;
+use super::context::{Job, JobMode};
+use super::maintenance_job::{JobLauncher, MaintenanceJob};
 use crate::building::source::Source;
 use crate::building::step_runner::join_steps;
 use crate::building::worker::{RefitSplitter, SampleRequest};
-use crate::collection::purge::find_next_delete_version;
+use crate::collection::purge::{find_next_delete_version, has_purged_runs};
 use crate::publication::base::Base;
 use crate::publication::candidate::{EditKind, ResolvedEdit};
 use crate::scheduling::planner::CompactionPolicy;
 
+pub struct SplitterRefitJob;
+
+impl MaintenanceJob for SplitterRefitJob {
+    /// A refit for a purge waits for its rewrites, which replace the runs that the job reads.
+    fn start_due_jobs(&mut self, launcher: &mut JobLauncher) {
+        let JobLauncher { version, now_ms, mut policy, .. } = *launcher;
+        let manifest = &version.index.manifest;
+        policy.purged_version.take_if(|purged_version| has_purged_runs(manifest, *purged_version));
+        if list_stale_regions(manifest, policy, now_ms).next().is_some() && launcher.count_own_jobs() == 0 {
+            launcher.spawn_job(JobMode::Background, |job| run_splitter_refit(job, policy, now_ms).boxed());
+        }
+    }
+}
+
 /// Returns the regions whose splitters may derive from a row whose erasure `policy` requires at `now_ms`.
-pub fn list_stale_regions(
+fn list_stale_regions(
     manifest: &Manifest,
     policy: CompactionPolicy,
     now_ms: u64,
@@ -59,7 +75,7 @@ async fn refit_region(
     job.steps.call_worker(create_request).await
 }
 
-pub async fn run_splitter_refit(job: Job, policy: CompactionPolicy, now_ms: u64) -> Result<()> {
+async fn run_splitter_refit(job: Job, policy: CompactionPolicy, now_ms: u64) -> Result<()> {
     let Base { snapshot, pin, .. } = job.pin_base().await?;
     let (index, next_delete_version) = (snapshot.index.clone(), find_next_delete_version(&snapshot.head));
     let manifest = index.manifest.clone();

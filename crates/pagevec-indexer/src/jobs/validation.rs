@@ -3,7 +3,7 @@
 use std::future::ready;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_cluster::Role;
 use pagevec_error::Result;
 use pagevec_serving::pack_by_bytes;
@@ -11,11 +11,13 @@ use pagevec_serving::state::Manifest;
 use roaring::RoaringBitmap;
 use tokio::time::Instant;
 
-use super::context::Job;
+use super::context::{Job, JobMode};
+use super::maintenance_job::{EndedJob, JobLauncher, MaintenanceJob};
 use crate::building::source::Source;
 use crate::building::worker::ScanRows;
 use crate::publication::base::Base;
 use crate::publication::candidate::{EditKind, ResolvedEdit};
+use crate::scheduling::admission::run_admitted;
 use crate::validation::{SetUpdate, ValidationSet};
 
 /// No step starts after this time, which bounds the work that a lost leader repeats.
@@ -23,13 +25,46 @@ const SCAN_DURATION: Duration = Duration::from_secs(60);
 /// A step reads one run, or several of this many times `IndexerConfig::ground_truth_scan_bytes`.
 const STEP_BYTES_FACTOR: u64 = 8;
 const MAX_STEP_RUN_COUNT: u64 = 256;
+/// Time without a validation job after a failed one, which may have read much before it met a corrupt run.
+const VALIDATION_BACKOFF: Duration = Duration::from_secs(600);
+
+#[derive(Default)]
+pub struct ValidationJob {
+    failure_time: Option<Instant>,
+}
+
+impl MaintenanceJob for ValidationJob {
+    fn start_due_jobs(&mut self, launcher: &mut JobLauncher) {
+        // The term does not wait for the end of the backoff.
+        if self.failure_time.is_some_and(|time| time.elapsed() < VALIDATION_BACKOFF)
+            || launcher.count_own_jobs() > 0
+        {
+            return;
+        }
+        let is_idle = launcher.running_jobs.count_jobs() == 0
+            && launcher.flush_plan.is_none_or(|plan| plan.is_deferred);
+        let set = launcher.factory.publisher.get_validation_set();
+        if is_validation_due(&launcher.version.index.manifest, &set, is_idle) {
+            let queue = launcher.factory.services.admission_queues.compactions.clone();
+            launcher.spawn_job(JobMode::Background, |job| {
+                run_admitted(queue, run_validation(job).boxed()).boxed()
+            });
+        }
+    }
+
+    fn end_job(&mut self, job: EndedJob) {
+        if job.has_failed {
+            self.failure_time = Some(Instant::now());
+        }
+    }
+}
 
 /// Returns whether the index of `manifest` and `set` needs the job. With `is_idle`, no other job will measure it.
-pub fn is_validation_due(manifest: &Manifest, set: &ValidationSet, is_idle: bool) -> bool {
+fn is_validation_due(manifest: &Manifest, set: &ValidationSet, is_idle: bool) -> bool {
     set.partial_check_count > 0 || (set.is_rebased && is_idle) || set.list_due_runs(manifest).next().is_some()
 }
 
-pub async fn run_validation(job: Job) -> Result<()> {
+async fn run_validation(job: Job) -> Result<()> {
     let update = scan_due_runs(&job, job.pin_base().await?).await?;
     let create_edit =
         || ResolvedEdit { set_update: Some(&update), ..ResolvedEdit::without_rows(EditKind::Validation) };

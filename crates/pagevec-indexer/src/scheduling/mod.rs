@@ -6,6 +6,7 @@ pub mod indexer_monitor;
 pub mod planner;
 pub mod retry;
 pub mod run_locks;
+pub mod running_jobs;
 pub mod scheduler;
 pub mod supervisor;
 pub mod term;
