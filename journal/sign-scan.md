@@ -20,3 +20,51 @@ These are from a study on the 502,000 legal rows, where the search without extra
 | **A scan of the residuals' signs in band 1** | 0 | 0.98 | 0.98 |
 
 Lists need the centroids of every region, so they are linear too, and they need a rebuild. The signs are already in every code.
+
+## Design
+
+- **The plane's layout.** Many stored segments keep band 1 outside the first pass, in row-major refinements, where a scan would load a cache line per row. The prototype
+  added the plane to the first pass of new segments, which left stored indexes at 0.87. Now loading a segment moves the plane to an array of its own. Memory and estimates are unchanged.
+- **72 of 128 signs.** The query's smallest coordinates add mostly noise, and a mask costs one instruction. For Gaussian coordinates that separates a mention about 12% better
+  (calculated; not measured by itself).
+- **Filters and deletes** are evaluated only for rows with similar signs, so excluded mentions do not use up the block limit.
+- **Detection.** Alignment alone falls with a filter's selectivity. With a 5% filter, ordinary queries then compared 136,000 rows, against 11,000 with the energy ratio as a second condition.
+- **Band 0** serves if there is no band 1. The former expected failure, in 128 dimensions, then passes.
+
+## Thresholds
+
+`search_study` on 500,000 chunks of Debian documentation and dictionaries plus 2,000 mentions, with all-mpnet-base-v2, no copies and no extra effort.
+Cells are means over 200 names or 1,000 short queries.
+
+| Alignment, energy ratio, distance, blocks | Recall of names | Their codes | Short queries: codes | Their compared rows |
+|---|---|---|---|---|
+| No sign scan | 0.937 | 84,600 | 54,000 | 0 |
+| 0.36, 1.0, 21, 3% | 0.983 | 96,000 | 58,200 | 128,000 |
+| 0.36, any, 21, 3% | 0.990 | 98,300 | | |
+| 0.36, 1.1, 21, 3% | 0.966 | 93,100 | 56,800 | 81,000 |
+| 0.36, 1.0, 23, 10% | 0.984 | 123,900 | | |
+| 0.36, 1.0, 19, 1.5% | 0.982 | 88,900 | 55,300 | 129,000 |
+| **0.32, 1.0, 19, 1.5%** | 0.980 | 88,900 | 55,100 | 96,000 |
+| 0.30, 1.0, 19, 1.5% | 0.978 | 88,800 | 54,800 | 73,000 |
+
+The second row was chosen on 70,000 rows, on the wrong guess that further blocks are cheap and useful. With it, a 50% filter gave 0.988 instead of 0.945.
+An alignment of 0.30 detected only 72% of the names on 70,000 rows. The energy ratio has been measured with only one model.
+
+## Running nodes
+
+The same corpus, with three other samples of names and other queries. The previous release built the indexes, and chose 8 extra levels. Each release then served each index twice,
+alternately, on a loaded machine. The new build also has unrelated changes.
+
+| Queries | Recall | Reads | CPU of the node, ms | Range of the six pairs |
+|---|---|---|---|---|
+| Names | 0.962, 0.956, 0.953 to **0.980, 0.979, 0.972** | 5.34 to 5.48 | 4.98 to 5.60 | -6% to +27% |
+| Ordinary | | 4.35 to 4.35 | 3.33 to 3.60 | -9% to +19% |
+| Short | | 5.65 to 5.66 | 4.42 to 4.63 | 0% to +11% |
+
+Three nodes returned the same answers as one. This corpus is easier than the legal one, on which only the prototype ran: 0.88 to 0.97.
+Without HTTP and the store client, in `search_study` on eight threads, short queries take 17 to 25% more CPU. A compared row costs about 2.5 ns there.
+
+## Limit
+
+The scan is linear: CPU seconds for a billion rows (extrapolated). So by default it ends at 10 million rows in the segments that may match, and a `recall_target` of 0.99 removes that limit.
+Neither recall nor cost is measured above 502,000 rows. At 10 million rows, one scan extrapolates to 25 ms, for about a fifth of the short queries.

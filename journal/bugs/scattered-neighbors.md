@@ -37,4 +37,4 @@ on generated embeddings 0.23 to 0.78, with a median of 0.38. With 16 more levels
 **Limit.** No centroid shows a name, so recall depends on the share of the blocks that a query scans. No sublinear search of this layout finds such rows among billions.
 
 **Tests.** `a_class_just_below_its_target_gets_the_smallest_boost` and `neighbors_that_share_only_a_name_with_the_query_are_found_without_extra_effort`.
-The expected failure `neighbors_that_share_only_a_name_are_found_in_a_larger_index` has 0.9475 on 120,000 rows.
+`neighbors_that_share_only_a_name_are_found_in_a_larger_index` had 0.9475 on 120,000 rows, and passes with [the sign scan](../sign-scan.md).
