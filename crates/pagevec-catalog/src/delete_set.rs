@@ -16,13 +16,13 @@ use crate::ArtifactId;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct DeleteSet {
     stored: Option<ArtifactId>,
-    /// The length of the stored bitmap, which is never empty. Format 1 did not record it.
+    /// The length of the stored bitmap, which is never empty. 0 is unknown.
     #[serde(default)]
     stored_count: u64,
     /// Successive manifests share this bitmap.
     pending: Arc<RoaringBitmap>,
     oldest_ms: Option<u64>,
-    /// A version at or before that of every delete. It is 0 before format 3.
+    /// A version at or before that of every delete.
     #[serde(default)]
     oldest_version: u64,
 }
@@ -58,7 +58,7 @@ impl DeleteSet {
         self.oldest_ms.map(|_| self.oldest_version)
     }
 
-    /// Returns the stored bitmap of a format 1 manifest. It can overlap the pending positions, and
+    /// Returns the stored bitmap if its length is unknown. It can overlap the pending positions, and
     /// [`Self::get_count`] is valid only after it has been passed to [`Self::set_stored_bitmap`].
     pub fn get_uncounted_bitmap_id(&self) -> Option<ArtifactId> {
         self.stored.filter(|_| self.stored_count == 0)

@@ -20,10 +20,10 @@ pub struct Head<S, I> {
     /// What a node must implement to read or to change this version.
     #[serde(default, skip_serializing_if = "Features::is_empty")]
     pub features: Features,
-    /// Whether the swap of the copy commits the next version. Before format 5, the swap of the head did.
+    /// Whether the swap of the copy commits the next version. See `upgrade/commit_order.rs`.
     #[serde(default)]
     pub commits_in_copy: bool,
-    /// Random. Tells apart the heads that were proposed for one version. It is 0 before format 3.
+    /// Random. Tells apart the heads that were proposed for one version. 0 is unknown.
     #[serde(default)]
     pub swap_id: u64,
     /// The `swap_id` of the previous version.
@@ -108,13 +108,14 @@ pub struct IndexPointer {
     pub alignment_threshold: f32,
     /// Number of live rows when `effort` was last calibrated.
     pub calibrated_row_count: u64,
-    /// `None` for an index that was published in format 1 or 2.
+    /// `None` if it is unknown.
     #[serde(default)]
     pub placement: Option<crate::PlacementSummary>,
 }
 
 /// A registration that protects the artifacts whose epoch is `id`. Removing it revokes the job.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(from = "crate::upgrade::StoredJob<I>")]
 pub struct Job<I> {
     /// The version that registered the job.
     pub id: u64,
@@ -124,7 +125,7 @@ pub struct Job<I> {
     pub kind: JobKind<I>,
 }
 
-/// The kinds of jobs.
+/// The kinds of jobs. `upgrade/jobs.rs` decodes them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum JobKind<I> {
     /// Indexing and compaction. At most one exists, and only it may publish.
@@ -134,8 +135,6 @@ pub enum JobKind<I> {
     },
     /// A bulk import, whose uploaded parts carry the job's epoch.
     Import(I),
-    /// An export of formats 1 and 2, which pins the version `Job::id`. See [`Job::get_pin`].
-    Export,
     /// An export, a named snapshot or the content of a deleted namespace.
     Pin(Pin),
 }

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 
 use crate::creation_markers::StoredMarker;
 use crate::head_store::decode_head_content;
-use crate::upgrade::UpgradeImports;
+use crate::upgrade::{UpgradeImports, upgrade_commit_order};
 use crate::{Head, HeadContent, Receipts, StoredHead, format_head_copy_key, format_head_key};
 
 /// Reads `key`, and returns its content unless it is missing or corrupt, and the token for replacing it.
@@ -61,7 +61,7 @@ impl<S, I> Head<S, I> {
 
     /// Returns whether this head was proposed as the next version after `base`.
     pub fn is_successor_of(&self, base: &Self) -> bool {
-        // A recovery skips versions. Before format 3, `swap_id` is 0 and identifies no version.
+        // A recovery skips versions. A `swap_id` of 0 identifies no version.
         let is_later =
             if base.swap_id == 0 { self.version == base.version + 1 } else { self.version > base.version };
         base.version > 0 && is_later && self.base_swap_id == base.swap_id
@@ -73,7 +73,7 @@ impl<S, I> Head<S, I> {
 pub struct HeadCopy<S, I> {
     /// Has version 0 if the object is missing or corrupt.
     pub head: Arc<Head<S, I>>,
-    receipts: Receipts,
+    pub(crate) receipts: Receipts,
     object_version: Option<ObjectVersion>,
 }
 
@@ -89,7 +89,7 @@ impl<S: Serialize + DeserializeOwned, I: Serialize + UpgradeImports> HeadCopy<S,
         Ok(Self { head, receipts, object_version })
     }
 
-    /// Returns the version whose commit the copy proves. A copy of formats 2 to 4 can be a proposal that has lost.
+    /// Returns the version whose commit the copy proves. Without `commits_in_copy`, it can be a proposal that has lost.
     pub fn get_proven_version(&self) -> u64 {
         self.head.version - u64::from(!self.head.commits_in_copy && self.head.version > 1)
     }
@@ -163,7 +163,7 @@ impl<S: Clone + Serialize + DeserializeOwned, I: Clone + Serialize + UpgradeImpo
     /// Returns whether the head lacks the last version: its swap is pending, has failed or was rolled back.
     pub fn is_copy_ahead(&self) -> bool {
         let (head, copy) = (&self.stored.head, &self.copy.head);
-        // A node of format 4 can still store a proposal in the copy after the head is upgraded.
+        // A delayed proposal without `commits_in_copy` can reach the copy after the head has that field.
         copy.is_successor_of(head) && (copy.commits_in_copy || !head.commits_in_copy)
     }
 
@@ -227,17 +227,10 @@ impl<S: Clone + Serialize + DeserializeOwned, I: Clone + Serialize + UpgradeImpo
         Ok(HeadCopy::swap(store, namespace, &content, expected).await?.map(|copy| Self { copy, ..self }))
     }
 
-    /// Like [`Self::synchronize_objects`], but first upgrades a head of formats 1 to 4, without a new version. Nodes
-    /// of those formats commit by swapping the head, and can neither read nor swap it afterwards.
-    pub async fn prepare_swap(mut self, store: &Store, namespace: &str) -> Result<Option<Self>, SwapError> {
+    /// Like [`Self::synchronize_objects`], but first makes the swap of the copy the one that commits.
+    pub async fn prepare_swap(self, store: &Store, namespace: &str) -> Result<Option<Self>, SwapError> {
         self.check_writer_support(namespace).map_err(SwapError::without_effect)?;
-        if self.stored.head.version > 0 && !self.stored.head.commits_in_copy {
-            let receipts = if self.is_copy_ahead() { &self.copy.receipts } else { &self.stored.receipts };
-            let head = Head { commits_in_copy: true, ..Head::clone(self.get_newest_head()) };
-            let content = (Arc::new(head), receipts.clone());
-            let Some(stored) = self.stored.swap(store, namespace, &content).await? else { return Ok(None) };
-            self.stored = stored;
-        }
-        self.synchronize_objects(store, namespace).await
+        let Some(pair) = upgrade_commit_order(store, namespace, self).await? else { return Ok(None) };
+        pair.synchronize_objects(store, namespace).await
     }
 }

@@ -115,7 +115,7 @@ pub struct InlineRecords {
 
 /// An artifact of one part, which holds a sorted list of records.
 ///
-/// It is stored as a tuple, so the order of the fields is the stored format. Formats 2 and 3 name the fields.
+/// It is stored as a tuple, so the order of the fields is the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "ArchiveTuple")]
 pub struct IdempotencyArchive {
@@ -126,13 +126,13 @@ pub struct IdempotencyArchive {
     /// The largest version of its retries without a key, or 0. Most first attempts need not read the archive.
     #[serde(default)]
     pub retry_version: u64,
-    /// [`IdempotencyRecord::has_key`] of all its records. `None` in formats 2 and 3, which mix both kinds.
+    /// [`IdempotencyRecord::has_key`] of all its records. `None` if it can have both kinds.
     #[serde(default)]
     pub has_keys: Option<bool>,
     /// A lower bound on its age: the sum of the times for which committers have known it, by their monotonic clocks.
     #[serde(default)]
     pub age_seconds: u64,
-    /// A Bloom filter of the fingerprints of its retries without a key. `None` if it has none, and before format 5.
+    /// A Bloom filter of the fingerprints of its retries without a key. `None` if it has none, or if they are unknown.
     #[serde(default)]
     pub retry_filter: Option<RetryFilter>,
 }

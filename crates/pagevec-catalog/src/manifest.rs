@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ArtifactId, DeleteSet, PlacementGoal, ShardAssignment};
 
-/// Stands for the memory of each shard's node in format 2, which did not store it.
+/// Stands for the memory of each node that `shard_memory_bytes` lacks.
 const UNKNOWN_MEMORY_BYTES: u64 = 1 << 44;
 
 /// Child indexes from the root of the region tree, which is the empty path.
@@ -73,13 +73,13 @@ pub struct Region {
     pub splitter_id: Option<ArtifactId>,
     /// Number of children.
     pub child_count: u16,
-    /// A version at or before each delete of a row that the splitter may derive from. It is 0 before format 5.
+    /// A version at or before each delete of a row that the splitter may derive from.
     #[serde(default)]
     pub oldest_delete_version: u64,
-    /// The wall-clock time of the oldest such delete, if there is one. It is 0 before format 6.
+    /// The wall-clock time of the oldest such delete, if there is one. 0 is unknown.
     #[serde(default)]
     pub oldest_delete_ms: u64,
-    /// Bit `child % 64` is 0 if that child has had such a delete. All are 0 before format 5.
+    /// Bit `child % 64` is 0 if that child may have had such a delete.
     #[serde(default)]
     pub clean_child_bits: u64,
 }

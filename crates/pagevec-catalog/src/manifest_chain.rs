@@ -2,15 +2,12 @@
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal, unseal_upgrading};
+use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::upgrade::version_1;
+use crate::upgrade::{decode_manifest, recount_deletes};
 use crate::{ArtifactId, Manifest, ManifestDelta, format_part_key};
-
-const BITMAP_READ_CONCURRENCY: usize = 64;
 
 /// The field that only a delta has.
 #[derive(Deserialize)]
@@ -66,25 +63,14 @@ impl<R: Clone + PartialEq + DeserializeOwned> Manifest<R> {
     ) -> Result<Self, StoreError> {
         let format_key = |id| format_part_key(namespace, id, 0);
         let last_object = read_object(format_key(id)).await?;
-        let header: ChainHeader = unseal_upgrading::<version_1::Manifest, _>(&format_key(id), &last_object)?;
+        let header: ChainHeader = decode_manifest(&format_key(id), &last_object)?;
         let mut keys: Vec<_> = header.base_ids.into_iter().map(format_key).collect();
         let mut objects = try_join_all(keys.iter().cloned().map(&read_object)).await?;
         keys.push(format_key(id));
         objects.push(last_object);
 
-        let mut manifest: Self = unseal_upgrading::<version_1::Manifest, _>(&keys[0], &objects[0])?;
-        // The delete counts of format 1 can be too high, so its bitmaps are read and counted.
-        let mut reads = Vec::new();
-        for run in &mut manifest.runs {
-            if let Some(bitmap_id) = run.deletes.get_uncounted_bitmap_id() {
-                let (key, read) = (format_key(bitmap_id), read_object(format_key(bitmap_id)));
-                reads.push(async move {
-                    run.deletes.set_stored_bitmap(bitmap_id, &unseal(&key, &read.await?)?);
-                    Ok::<_, StoreError>(())
-                });
-            }
-        }
-        stream::iter(reads).buffer_unordered(BITMAP_READ_CONCURRENCY).try_collect::<()>().await?;
+        let mut manifest: Self = decode_manifest(&keys[0], &objects[0])?;
+        recount_deletes(namespace, &mut manifest, read_object).await?;
         for (key, object) in keys.iter().zip(&objects).skip(1) {
             manifest = unseal::<ManifestDelta<R>>(key, object)?.apply(&manifest);
         }

@@ -3,8 +3,6 @@
 //!
 //! The names of fields are the stored format: see `docs/format.md`.
 
-use std::borrow::Cow;
-
 use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -29,9 +27,22 @@ pub struct Pin {
     /// For an export, identifies the output of its client. A later export with the same key releases this one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub output_key: Option<u128>,
-    /// Whether an export serves its patched rows as parts of their own. It is false before format 4.
+    /// Whether an export serves its patched rows as parts of their own.
     #[serde(default)]
     pub has_patch_parts: bool,
+    /// Whether an export serves each log entry as one part, whatever its size.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_undivided_log_parts: bool,
+    /// Whether `head_id` may never have been stored. Nobody can read such a pin, so it then retains nothing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_lack_head: bool,
+}
+
+/// The content of the artifact [`Pin::head_id`].
+pub(crate) struct PinnedHead<S, I> {
+    pub head: Head<S, I>,
+    /// Whether `head` lacks the jobs of its committed imports, which may have replaced any row at any time.
+    pub omits_imports: bool,
 }
 
 /// Competing swaps store equal bytes under this id.
@@ -50,6 +61,8 @@ impl Pin {
             copy_destination: None,
             output_key: None,
             has_patch_parts: true,
+            has_undivided_log_parts: false,
+            may_lack_head: false,
         }
     }
 
@@ -59,15 +72,14 @@ impl Pin {
         store: &Store,
         namespace: &str,
     ) -> Result<Head<S, I>, StoreError> {
-        Ok(self.read_versioned_head(store, namespace).await?.0)
+        Ok(self.read_artifact(store, namespace).await?.head)
     }
 
-    /// Like [`Self::read_head`], and also returns the format version in which the head is stored.
-    pub(crate) async fn read_versioned_head<S: DeserializeOwned, I: DeserializeOwned>(
+    pub(crate) async fn read_artifact<S: DeserializeOwned, I: DeserializeOwned>(
         &self,
         store: &Store,
         namespace: &str,
-    ) -> Result<(Head<S, I>, u32), StoreError> {
+    ) -> Result<PinnedHead<S, I>, StoreError> {
         let key = format_part_key(namespace, self.head_id, 0);
         retry_on_corruption(StoreError::is_corrupt, || async {
             let object = store.get(&key, Priority::Warming).await?;
@@ -80,12 +92,9 @@ impl Pin {
 
 impl<I> Job<I> {
     /// Returns the pin, if the job is one.
-    pub fn get_pin(&self) -> Option<Cow<'_, Pin>> {
+    pub fn get_pin(&self) -> Option<&Pin> {
         match &self.kind {
-            JobKind::Pin(pin) => Some(Cow::Borrowed(pin)),
-            JobKind::Export => {
-                Some(Cow::Owned(Pin { head_id: make_artifact_id(self.id, 0), ..Pin::new(self.id, None, 0) }))
-            }
+            JobKind::Pin(pin) => Some(pin),
             _ => None,
         }
     }

@@ -12,14 +12,12 @@ use serde::de::DeserializeOwned;
 use crate::creation_markers::{raise_marker_version, read_marker_version};
 use crate::head_copy::read_replaceable;
 use crate::head_store::decode_head_content;
-use crate::upgrade::UpgradeImports;
+use crate::upgrade::{COPY_ARTIFACT_NONCE, UpgradeImports};
 use crate::{
     ArtifactId, Head, HeadContent, JobKind, Manifest, Pin, format_head_copy_key, format_head_key,
     format_part_key, get_epoch, get_nonce, list_artifacts, read_manifest,
 };
 
-/// A committer of formats 3 and 4 stored the head as an artifact with this nonce if it could not replace the copy.
-const COPY_ARTIFACT_NONCE: u64 = u64::MAX;
 /// A commit in progress looks like a lost version, until it swaps the copy or deletes its log object.
 const MAX_INSPECTION_COUNT: u32 = 4;
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(500);
@@ -247,7 +245,7 @@ async fn replace_objects<S: Serialize + DeserializeOwned, I: Serialize + Upgrade
         if current.version >= content.0.version {
             break;
         }
-        // A copy of formats 2 to 4 and a head of version 1 can be proposals that have lost.
+        // A copy without `commits_in_copy` and a head of version 1 can be proposals that have lost.
         let has_other_writes = if current.commits_in_copy || second.key == format_head_key(namespace) {
             get_content_version(current) > get_content_version(source)
                 || (current.version == source.version && current.version > 1 && !current.is_same_swap(source))
@@ -310,12 +308,11 @@ async fn verify_references<
         }
         result => result?,
     }
-    let pins = Vec::from_iter(head.jobs.iter().filter_map(|job| Some((job.id, job.get_pin()?.into_owned()))));
+    let pins = Vec::from_iter(head.jobs.iter().filter_map(|job| Some((job.id, job.get_pin()?.clone()))));
     let mut released_pins = Vec::new();
     for (job_id, pin) in pins {
         let result = match pin.read_head(store, namespace).await {
-            // Formats 1 and 2 stored the head of an export after the swap, so collection tolerates its absence.
-            Err(StoreError::NotFound { .. }) if pin.version == job_id => Ok(()),
+            Err(StoreError::NotFound { .. }) if pin.may_lack_head => Ok(()),
             Err(error) => Err(error),
             Ok(pinned) => check_artifacts::<S, I, R>(store, namespace, &pinned, &stored_ids).await,
         };

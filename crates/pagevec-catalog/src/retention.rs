@@ -7,6 +7,7 @@ use pagevec_storage::{Priority, Store, StoreError};
 use rustc_hash::FxHashSet;
 use serde::de::DeserializeOwned;
 
+use crate::pins::PinnedHead;
 use crate::{ArtifactId, Head, Manifest, Pin, get_epoch};
 
 impl<S, I> Head<S, I> {
@@ -66,7 +67,7 @@ impl Retained {
     /// as a whole, because the caller runs that job and knows which of them it may still publish.
     pub fn new<S, I, R>(head: &Head<S, I>, manifest: &Manifest<R>, own_job_id: Option<u64>) -> Self {
         let pins: BTreeMap<_, _> =
-            head.jobs.iter().filter_map(|job| Some((job.id, job.get_pin()?.into_owned()))).collect();
+            head.jobs.iter().filter_map(|job| Some((job.id, job.get_pin()?.clone()))).collect();
         let job_ids = head.jobs.iter().map(|job| job.id);
         Self {
             version: head.version,
@@ -124,17 +125,15 @@ impl PinCache {
             let content = match self.0.entry(pin.head_id) {
                 Entry::Occupied(entry) => entry.into_mut(),
                 Entry::Vacant(entry) => {
-                    entry.insert(match pin.read_versioned_head::<S, I>(store, namespace).await {
-                        // Formats 1 and 2 stored the head after the swap. Nobody can read an export that lacks it.
-                        Err(StoreError::NotFound { .. }) if pin.version == job_id => PinContent::default(),
+                    entry.insert(match pin.read_artifact::<S, I>(store, namespace).await {
+                        Err(StoreError::NotFound { .. }) if pin.may_lack_head => PinContent::default(),
                         result => {
-                            let (head, format_version) = result?;
+                            let PinnedHead { head, omits_imports } = result?;
                             let manifest: Manifest<R> = read_manifest(store, namespace, &head).await?;
                             let artifact_ids =
                                 head.list_artifact_ids().chain(manifest.list_artifact_ids()).collect();
-                            // Format 3 omitted the committed imports, which may have replaced any row at any time.
                             let erased_version =
-                                if format_version == 3 { 0 } else { find_erased_version(&head, &manifest) };
+                                if omits_imports { 0 } else { find_erased_version(&head, &manifest) };
                             PinContent { artifact_ids, erased_version }
                         }
                     })

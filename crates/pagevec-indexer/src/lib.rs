@@ -12,6 +12,7 @@ mod placement;
 mod publication;
 mod scheduling;
 mod transfer;
+mod upgrade;
 mod validation;
 
 pub use building::capacity::{Capacity, choose_child_count, choose_copy_count};

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pagevec_catalog::{ArtifactId, DeleteSet, format_part_key};
 use pagevec_error::{Error, Result};
 use pagevec_index::Extent;
-use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal, unseal_upgrading};
+use pagevec_storage::{Priority, Store, StoreError, retry_on_corruption, seal, unseal};
 use roaring::RoaringBitmap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -45,15 +45,6 @@ impl Artifacts {
     /// Reads a whole object that [`Self::put_sealed`] wrote.
     pub async fn read_sealed<T: DeserializeOwned>(&self, id: ArtifactId, part: u32) -> Result<T> {
         self.read_object(id, part, unseal).await
-    }
-
-    /// Like [`Self::read_sealed`], for a `T` that was `Version1` in format 1.
-    pub async fn read_upgrading<Version1: Serialize + DeserializeOwned, T: DeserializeOwned>(
-        &self,
-        id: ArtifactId,
-        part: u32,
-    ) -> Result<T> {
-        self.read_object(id, part, unseal_upgrading::<Version1, T>).await
     }
 
     /// Reads a whole object, and passes its key and its bytes to `decode`.

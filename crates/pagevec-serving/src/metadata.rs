@@ -87,9 +87,7 @@ impl MetadataService {
             is_settled: head.maintenance_due_ms != Some(0),
             committer_address: self.election.elect_committer(&namespace).http_address.to_string(),
             open_import_ids: list_job_ids(|kind| matches!(kind, JobKind::Import(_))),
-            open_export_ids: list_job_ids(|kind| {
-                matches!(kind, JobKind::Export | JobKind::Pin(Pin { name: None, .. }))
-            }),
+            open_export_ids: list_job_ids(|kind| matches!(kind, JobKind::Pin(Pin { name: None, .. }))),
             purge: PurgeStatus::new(head),
             publications: head.publications.iter().copied().collect(),
         })

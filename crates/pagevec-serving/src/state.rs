@@ -37,7 +37,7 @@ pub struct ImportState {
     /// The attributes and options that the stored parts need. The commit adds those of the namespace, which adopts the
     /// result at the publication.
     pub schema: Option<Schema>,
-    /// The XXH3-64 of the names of the attributes that every stored row has. `None` without rows, and before format 4.
+    /// The XXH3-64 of the names of the attributes that every stored row has. `None` without rows, or if they are unknown.
     #[serde(default)]
     pub common_attribute_hashes: Option<BTreeSet<u64>>,
     /// `None` while parts are accepted.

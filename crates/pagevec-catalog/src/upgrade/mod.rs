@@ -3,13 +3,21 @@
 //! A conversion happens in memory, on every read. The next swap stores a converted head in the current format, and
 //! immutable objects, such as pinned heads, keep theirs.
 
+mod commit_order;
 mod imports;
+mod jobs;
+mod manifests;
 pub mod version_1;
 
 use pagevec_storage::{StoreError, read_format_version, unseal, unseal_upgrading};
 use serde::Deserialize;
 use serde::de::{DeserializeOwned, IgnoredAny};
 
+pub(crate) use self::commit_order::{COPY_ARTIFACT_NONCE, upgrade_commit_order};
+pub(crate) use self::jobs::StoredJob;
+pub use self::manifests::decode_manifest;
+pub(crate) use self::manifests::recount_deletes;
+use crate::pins::PinnedHead;
 use crate::{Features, Head, HeadContent, Receipts};
 
 /// The import state of a head, whose type this crate does not know.
@@ -52,15 +60,15 @@ pub fn decode_head_content<S: DeserializeOwned, I: UpgradeImports>(
     Ok((head.into(), receipts))
 }
 
-/// Decodes a pinned head, and also returns its format version. The head with the pin has all of its features.
+/// Decodes a pinned head. The head with the pin has all of its features.
 pub(crate) fn decode_pinned_head<S: DeserializeOwned, I: DeserializeOwned>(
     key: &str,
     bytes: &[u8],
-) -> Result<(Head<S, I>, u32), StoreError> {
+) -> Result<PinnedHead<S, I>, StoreError> {
     let mut head = unseal_upgrading::<version_1::Head, _>(key, bytes)?;
     let format_version = get_format_version(bytes);
     upgrade_head(&mut head, format_version);
-    Ok((head, format_version))
+    Ok(PinnedHead { head, omits_imports: format_version == 3 })
 }
 
 fn get_format_version(bytes: &[u8]) -> u32 {

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
 
 /// The body of a head object.
 pub type HeadObject = (Head, Receipts);
@@ -202,21 +201,4 @@ struct Deletes {
 struct Region {
     splitter_id: Option<u128>,
     child_count: u16,
-}
-
-/// The body of a probes object.
-pub type Probes = Vec<Probe>;
-
-#[derive(Serialize, Deserialize)]
-pub struct Probe {
-    id: RowId,
-    vector: Vec<f32>,
-    neighbors: Vec<(RowId, f32)>,
-}
-
-#[derive(Serialize, Deserialize)]
-enum RowId {
-    Integer(u64),
-    Uuid(Uuid),
-    Text(String),
 }

@@ -1,11 +1,11 @@
 //! The bodies of sealed objects, with a valid checksum. The selector is the format version.
 
-use pagevec_catalog::upgrade::{decode_head_content, version_1};
+use pagevec_catalog::upgrade::{decode_head_content, decode_manifest};
 use pagevec_catalog::{IdempotencyRecord, ManifestDelta};
 use pagevec_index::build::Splitter;
 use pagevec_index::{RowBatch, RunInfo};
 use pagevec_serving::state::{HeadContent, Manifest};
-use pagevec_storage::{seal, seal_body, unseal, unseal_upgrading};
+use pagevec_storage::{seal, seal_body, unseal};
 use roaring::RoaringBitmap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -36,7 +36,7 @@ fn upgrade_object(input: &Input) -> Vec<Vec<u8>> {
     let bytes = &seal_body(KEY, input.selector.into(), &input.payload);
     let objects = [
         decode_head_content("namespace", KEY, bytes, 0).map(seal_again::<HeadContent>),
-        unseal_upgrading::<version_1::Manifest, Manifest>(KEY, bytes).map(seal_again),
+        decode_manifest::<Manifest>(KEY, bytes).map(seal_again),
         unseal::<ManifestDelta<RunInfo>>(KEY, bytes).map(seal_again),
         unseal::<RoaringBitmap>(KEY, bytes).map(seal_again),
         unseal::<Vec<IdempotencyRecord>>(KEY, bytes).map(seal_again),

@@ -1,6 +1,5 @@
 //! Export: a job pins one version, and any node serves its rows part by part.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
@@ -34,8 +33,8 @@ struct Export {
     snapshot: LoadedVersion,
     /// The runs, and then the log entries. Each extent is a part, without its patched rows.
     sources: Vec<Source>,
-    /// The remaining parts. Patches can make the rows of one extent thousands of times larger. A job of format 3
-    /// has none, and its patched rows stay in the parts of `sources`.
+    /// The remaining parts. Patches can make the rows of one extent thousands of times larger. Without
+    /// [`Pin::has_patch_parts`] there are none, and patched rows stay in the parts of `sources`.
     patched_rows: Vec<PatchedRows>,
     last_use: Mutex<Instant>,
     /// Overlapping part requests must not keep an evicted export loaded.
@@ -244,7 +243,7 @@ impl ExportService {
     async fn find_pin(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<Pin> {
         let head = self.catalog.head_reader.confirm_head(namespace).await?;
         let pin = head.find_job(job_id).and_then(Job::get_pin).filter(|pin| pin.name.is_none());
-        pin.map(Cow::into_owned).ok_or_else(|| create_missing_job_error(job_id))
+        pin.cloned().ok_or_else(|| create_missing_job_error(job_id))
     }
 
     async fn find_patched_rows(
@@ -279,8 +278,7 @@ impl ExportService {
         }
         let head = Arc::new(pin.read_head(&self.catalog.store, &namespace.name).await?);
         let (snapshot, memory) = self.catalog.version_cache.load_retained_version(namespace, head).await?;
-        // Only formats 1 and 2 pin the version of the job itself. They served each log entry as one part.
-        if pin.version == job_id && Source::list_log(&snapshot).any(|source| source.extents.len() > 1) {
+        if pin.has_undivided_log_parts && Source::list_log(&snapshot).any(|source| source.extents.len() > 1) {
             let message = format!(
                 "export {job_id} was begun by an earlier release, which numbered its parts differently: discard its \
                  output, send DELETE /v1/namespaces/{}/exports/{job_id}, and export again",

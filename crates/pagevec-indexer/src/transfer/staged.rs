@@ -44,21 +44,15 @@ impl PartSection {
 pub struct PartSummary {
     pub rows: Extent,
     pub ids: Vec<RowId>,
-    /// Empty in formats 1 and 2, where `rows` is one section.
+    /// If it is empty, `rows` is one section.
     #[serde(default)]
     pub sections: Vec<PartSection>,
-    /// The XXH3-128 of [`RowBatch::encode`] of all rows. Absent before format 4.
+    /// The XXH3-128 of [`RowBatch::encode`] of all rows. `None` if it is unknown.
     #[serde(default)]
     pub digest: Option<u128>,
     /// Absent before format 7.
     #[serde(default)]
     pub content_digest: Option<ContentDigest>,
-}
-
-#[derive(Serialize, Deserialize)]
-struct PartSummaryV1 {
-    rows: Extent,
-    ids: Vec<RowId>,
 }
 
 /// Encodes `rows` for storage at `key`, which is [`ROWS_PART`] of `artifact_id`.
@@ -131,7 +125,7 @@ pub fn match_stored_part(key: &str, stored: &[u8], expected: &PartSummary) -> Op
 
 pub async fn read_summary(artifacts: &Artifacts, import_id: u64, part_index: u32) -> Result<PartSummary> {
     let id = make_artifact_id(import_id, part_index.into());
-    artifacts.read_upgrading::<PartSummaryV1, _>(id, SUMMARY_PART).await
+    artifacts.read_object(id, SUMMARY_PART, crate::upgrade::decode_part_summary).await
 }
 
 pub fn measure_id_bytes(ids: &[RowId]) -> u64 {

@@ -18,5 +18,5 @@ pub mod validator;
 pub use self::reading::RowScanner;
 pub use self::sampling::{QueryClass, RECALL_DEPTH, ValidationQuery, derive_queries};
 pub use self::searcher::{CandidateSearcher, SearchLimits};
-pub use self::set::{TaskGroundTruth, ValidationSet};
+pub use self::set::{PendingScan, TaskGroundTruth, ValidationSet};
 pub use self::update::SetUpdate;

@@ -18,6 +18,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::sampling::{QueryClass, ValidationQuery};
+use crate::upgrade::{StoredPendingScan, decode_validation_set};
 
 /// A validation job scans a run once one query in this many needs it. So at most about
 /// this many rows are read per written row.
@@ -39,20 +40,16 @@ pub struct ValidationSet {
     pub partial_check_count: u32,
     /// Whether the index combines edits that were measured separately.
     pub is_rebased: bool,
-    /// At least [`Self::list_unsearched_numbers`], for nodes that do not know [`PendingScan::searched`].
-    unsearched_numbers: RoaringBitmap,
 }
 
 /// The queries, by number, that have not been compared with all rows of one run.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct PendingScan {
-    waiting: RoaringBitmap,
+#[serde(from = "StoredPendingScan")]
+pub struct PendingScan {
+    pub waiting: RoaringBitmap,
     /// Those for which a wide search has scanned all codes of the run.
-    #[serde(default, skip_serializing_if = "RoaringBitmap::is_empty")]
-    searched: RoaringBitmap,
-    /// Format 2 had compared these with a part of the run. They count as waiting.
-    #[serde(default, skip_serializing)]
-    started: RoaringBitmap,
+    #[serde(skip_serializing_if = "RoaringBitmap::is_empty")]
+    pub searched: RoaringBitmap,
 }
 
 /// The queries of one task, and their neighbors among the rows that it has built.
@@ -95,23 +92,13 @@ impl TaskGroundTruth {
 
 impl ValidationSet {
     pub async fn read(artifacts: &Artifacts, head: &Head) -> Result<Self> {
-        /// The ground truth of format 1 came from codes. It is ignored, and the next publication draws new queries.
-        #[derive(Serialize, Deserialize)]
-        struct Version1 {
-            probes: pagevec_catalog::upgrade::version_1::Probes,
-        }
         let Some(index) = head.index else { return Ok(Self::default()) };
-        match artifacts.read_upgrading::<Version1, Self>(index.validation_set_id, 0).await {
+        match artifacts.read_object(index.validation_set_id, 0, decode_validation_set).await {
             Err(error) if error.is_corrupt() || error.code == ErrorCode::VersionRetired => {
                 tracing::warn!(%error, namespace = %artifacts.namespace, "drawing new validation queries");
                 Ok(Self::default())
             }
-            result => result.map(|mut set| {
-                set.pending_scans
-                    .values_mut()
-                    .for_each(|scan| scan.waiting |= std::mem::take(&mut scan.started));
-                set
-            }),
+            result => result,
         }
     }
 
@@ -349,7 +336,6 @@ impl ValidationSet {
             scan.searched.optimize();
             !scan.waiting.is_empty()
         });
-        self.unsearched_numbers = self.list_unsearched_numbers();
     }
 
     /// Starts the ground truth anew for the queries that deletes have left too few neighbors. Returns their numbers.

@@ -23,7 +23,7 @@ use pagevec_catalog::{ArtifactId, format_part_key};
 use pagevec_index::{Attributes, Filter, Operator, RowBatch, RowId, SearchRequest, Strategy, Value};
 use pagevec_node::{ConflictPolicy, ImportStatus, LookupRequest, Node, Scope};
 use pagevec_serving::state::{Head, JobKind, Manifest, StoredHead};
-use pagevec_storage::{Priority, Store, unseal_upgrading};
+use pagevec_storage::{Priority, Store};
 
 use crate::deployment::{Deployment, wait_until_settled};
 use crate::rows::{FIXTURES, Fixture, LOGGED_WRITES, STAGED_WRITE, Write};
@@ -58,11 +58,11 @@ async fn read_state(store: &Store, name: &str) -> (Arc<Head>, Manifest) {
     let head = StoredHead::read(store, name, Priority::Query).await.unwrap().head;
     let key = format_part_key(name, head.get_manifest_id().unwrap(), 0);
     let (bytes, _) = store.get(&key, Priority::Query).await.unwrap().unwrap();
-    (head, unseal_upgrading::<pagevec_catalog::upgrade::version_1::Manifest, _>(&key, &bytes).unwrap())
+    (head, pagevec_catalog::upgrade::decode_manifest(&key, &bytes).unwrap())
 }
 
 fn is_export(kind: &JobKind) -> bool {
-    matches!(kind, JobKind::Export | JobKind::Pin(pagevec_catalog::Pin { name: None, .. }))
+    matches!(kind, JobKind::Pin(pagevec_catalog::Pin { name: None, .. }))
 }
 
 fn find_job_id(head: &Head, is_expected: impl Fn(&JobKind) -> bool) -> u64 {

@@ -214,7 +214,7 @@ impl Group {
         let (delete_count, row_bytes) = (edits.deletes.len() as u32, rows.get_memory_bytes() as u64);
         let (mut bytes, index_length) = write_log(id, &rows, edits, schema.metric, &near_duplicates);
         if let Some(mut filter) = delete_filter {
-            // The imports of formats 1 to 3 cannot be checked, so their rows that lack the attribute are kept.
+            // Imports without `common_attribute_hashes` cannot be checked, so their rows that lack the attribute are kept.
             filter.exclude_missing_from_ranges();
             append_delete_filter(&self.name, id, &filter, &mut bytes);
         }

@@ -33,7 +33,7 @@ pub enum Repetition {
     Keyed(IdempotencyRecord),
     /// The attempt has no key, and a recorded request with its fingerprint can be another attempt of the same call.
     Ambiguous(EqualRequests),
-    /// The record of an earlier attempt may have been evicted, or an earlier format may have stored none.
+    /// The record of an earlier attempt may have been evicted, or may never have been stored.
     Evicted,
 }
 
@@ -168,7 +168,7 @@ impl IdempotencyStore {
             (base.idempotency_archives.iter())
                 .filter(|archive| archive.may_hold_records(true) && !get_remaining_time(archive).is_zero()),
         );
-        // An archive of formats 2 and 3 also has keyless records. The lookup of the key has cached it.
+        // An archive without `has_keys` also has keyless records. The lookup of the key has cached it.
         let count_keys = |archive: &&IdempotencyArchive| {
             let cache = namespace.get_state::<ArchiveCache>().0.lock();
             let mixed_archive = cache.get(&archive.id).filter(|_| archive.has_keys.is_none());
