@@ -22,10 +22,8 @@ pub struct WriteRequest {
     pub deletes: Vec<RowId>,
     pub delete_filter: Option<Filter>,
     /// Whether `delete_filter` deletes only some rows, instead of failing, if it matches too many for one write.
-    #[serde(default)]
     pub allows_partial_delete: bool,
     /// Whether the outcome omits the ids that `delete_filter` matches. The log can then hold digests of long ones.
-    #[serde(default)]
     pub omits_matched_ids: bool,
     /// Whether the write fails, instead of creating the namespace, if that is missing at its commit.
     pub requires_existing_namespace: bool,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pagevec_cluster::{Cluster, Member, Rpc};
-use pagevec_error::{ErrorCode, Result};
+use pagevec_error::Result;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -89,12 +89,8 @@ pub(super) async fn call_under_lease<O: SegmentOperation>(
         cluster.spawn(async move { drop(caller.call(&owner, release, SENDER_RESPONSE_TIMEOUT).await) });
     }
     let acquisition = AcquireLease { lease_id, filter_bytes, is_long: subquery.operation.is_long() };
-    let result = cluster.call_with_response_timeout(owner, acquisition, timeout, response_timeout).await;
+    cluster.call_with_response_timeout(owner, acquisition, timeout, response_timeout).await?;
     let timeout = deadline.saturating_duration_since(Instant::now());
-    // Earlier builds of protocol 5 lack the method. If the owner is unreachable, the next call fails too.
-    if result.as_ref().is_err_and(|error| error.code != ErrorCode::NodeUnreachable || timeout.is_zero()) {
-        result?;
-    }
     let call = cluster.call_with_response_timeout(owner, subquery, timeout, response_timeout);
     call_with_renewals(call, || cluster.call(owner, UpdateLease::Renew { lease_id }, timeout)).await
 }

@@ -109,7 +109,6 @@ pub enum Control {
         /// See [`Pin::output_key`].
         output_key: Option<u128>,
         /// Whether the open exports with that key remain.
-        #[serde(default)]
         shares_output: bool,
     },
     /// Revokes an import or an export.
