@@ -9,7 +9,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::StoreError;
 
 const MAGIC: [u8; 4] = *b"PVEC";
-const FORMAT_VERSION: u32 = 7;
+/// The version of the stored format that this build writes.
+pub const FORMAT_VERSION: u32 = 7;
 const HEADER_LENGTH: usize = 16;
 
 type DecodeResult<T> = Result<T, Box<dyn std::error::Error>>;

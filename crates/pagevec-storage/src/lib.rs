@@ -35,7 +35,9 @@ pub use config::{Credentials, StoreConfig};
 pub use corruption::retry_on_corruption;
 #[cfg(feature = "test-support")]
 pub use envelope::seal_body;
-pub use envelope::{measure_sealed_length, read_format_version, seal, unseal, unseal_upgrading};
+pub use envelope::{
+    FORMAT_VERSION, measure_sealed_length, read_format_version, seal, unseal, unseal_upgrading,
+};
 pub use environment::Environment;
 #[cfg(feature = "test-support")]
 pub use environment::{CpuCosts, ProcessState};

@@ -1,5 +1,6 @@
 //! Real nodes in virtual time on a bucket in memory, which is loaded from or saved to a directory.
 
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +10,7 @@ use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use pagevec_cluster::MemoryNetwork;
 use pagevec_node::{IndexerConfig, Node, NodeConfig, Role, Scope};
-use pagevec_storage::{Environment, Priority, Store};
+use pagevec_storage::{Environment, FORMAT_VERSION, Priority, Store};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use walkdir::WalkDir;
@@ -21,6 +22,12 @@ const SETTLE_TIMEOUT: Duration = Duration::from_secs(300);
 
 fn format_fixture_directory(name: &str) -> String {
     format!("{}/tests/stored_format/{name}", env!("CARGO_MANIFEST_DIR"))
+}
+
+/// Returns every earlier format version, and the current one if it has a fixture `{prefix}_{version}`.
+pub fn list_stored_versions(prefix: &str) -> RangeInclusive<u8> {
+    let has_fixture = Path::new(&format_fixture_directory(&format!("{prefix}_{FORMAT_VERSION}"))).exists();
+    1..=FORMAT_VERSION as u8 - u8::from(!has_fixture)
 }
 
 pub struct Deployment {
@@ -75,9 +82,9 @@ impl Deployment {
         deployment
     }
 
-    /// Writes every object but the heartbeats as the fixture of the format `version`, which must not exist.
-    pub async fn save(&self, version: u8) {
-        let directory = &format_fixture_directory(&format!("version_{version}"));
+    /// Writes every object but the heartbeats as the fixture of the current format, which must not exist.
+    pub async fn save(&self) {
+        let directory = &format_fixture_directory(&format!("version_{FORMAT_VERSION}"));
         std::fs::create_dir(directory).unwrap_or_else(|error| panic!("cannot create {directory}: {error}"));
         let objects: Vec<_> = self.bucket.list(None).try_collect().await.unwrap();
         for key in objects.iter().map(|object| object.location.as_ref()) {

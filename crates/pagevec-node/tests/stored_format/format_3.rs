@@ -58,23 +58,10 @@ async fn check_rows(node: &Arc<Node>, expected: &Table) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn version_3_has_a_snapshot_a_patch_and_manifest_deltas() {
-    check_snapshot_and_patch(3).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn version_4_has_a_snapshot_a_patch_and_manifest_deltas() {
-    check_snapshot_and_patch(4).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn version_5_has_a_snapshot_a_patch_and_manifest_deltas() {
-    check_snapshot_and_patch(5).await;
-}
-
-#[tokio::test(start_paused = true)]
-async fn version_6_has_a_snapshot_a_patch_and_manifest_deltas() {
-    check_snapshot_and_patch(6).await;
+async fn each_version_from_3_has_a_snapshot_a_patch_and_manifest_deltas() {
+    for version in list_stored_versions("version").filter(|&version| version >= 3) {
+        check_snapshot_and_patch(version).await;
+    }
 }
 
 async fn check_snapshot_and_patch(version: u8) {

@@ -1,8 +1,7 @@
-//! Writes the fixture of the last of `RELEASED_VERSIONS`.
+//! Writes the fixture of the current format. `add_fixtures.sh` runs it.
 
 use pagevec_node::Scope;
 
-use crate::RELEASED_VERSIONS;
 use crate::deployment::{Deployment, wait_until_settled};
 use crate::format_3::write_snapshot_and_patch;
 use crate::rows::{FIXTURES, LOGGED_WRITES, LONG_IDS, STAGED_WRITE};
@@ -36,5 +35,5 @@ async fn write_fixture() {
         node.begin_export(&Scope::anonymous(name)).await.unwrap();
     }
     write_snapshot_and_patch(&node, &deployment).await;
-    deployment.save(RELEASED_VERSIONS.len() as u8).await;
+    deployment.save().await;
 }

@@ -1,6 +1,7 @@
-//! Committed imports, copies and idempotency keys, in the buckets `jobs_1/` to `jobs_6/`.
+//! Committed imports, copies and idempotency keys, in the buckets `jobs_*/`.
 //!
-//! The release binaries of `8e299ad`, `905d9da`, `fb4cb34`, `d333b7b`, `63bad54` and `21941a4` wrote them through HTTP.
+//! The release binaries of `8e299ad`, `905d9da`, `fb4cb34`, `d333b7b`, `63bad54` and `21941a4` wrote the first six through
+//! HTTP, and those of `3e8d3a9` wrote `jobs_6_release/`. Each later one is from the commit that added it.
 //! Their indexer was stopped before the imports and copies began, and their query node was killed. A row is
 //! `{id, vector: [id, revision], revision, number: id}`. Each test describes its namespaces.
 
@@ -25,8 +26,10 @@ pub async fn load_recording(directory_name: &str) -> Deployment {
     deployment
 }
 
-async fn load_deployment(version: u8) -> Deployment {
-    load_recording(&format!("jobs_{version}")).await
+/// Returns the format version and the directory name of each fixture from `min_version` on.
+fn list_recordings(min_version: u8) -> impl Iterator<Item = (u8, String)> {
+    let recordings = list_stored_versions("jobs").map(|version| (version, format!("jobs_{version}")));
+    recordings.chain([(6, "jobs_6_release".into())]).filter(move |(version, _)| *version >= min_version)
 }
 
 /// Returns the identity that the releases computed for a write to `name`.
@@ -62,8 +65,8 @@ pub async fn check_revisions(node: &Arc<Node>, name: &str, version: u8, expected
 /// deleted by id, row 6 upserted, and row 7 deleted by a filter.
 #[tokio::test(start_paused = true)]
 async fn a_committed_import_of_each_version_is_published_and_later_writes_win() {
-    for version in 2..=6 {
-        let deployment = load_deployment(version).await;
+    for (version, directory_name) in list_recordings(2) {
+        let deployment = load_recording(&directory_name).await;
         let node = deployment.start_query_node().await;
         check_revisions(&node, "imported", version, &[(1, 1), (2, 1), (3, 1), (4, 1), (6, 3)]).await;
         deployment.start_indexer(&FIXTURES[0]).await;
@@ -109,9 +112,9 @@ async fn an_import_of_format_2_fails_if_a_later_filter_has_deleted_rows() {
 /// `open` had the rows 1 to 4. Then came the snapshot `hold`, a delete of row 1, an export, an uncommitted upload of the
 /// rows 4 and 5, and a delete of row 2.
 #[tokio::test(start_paused = true)]
-async fn an_upload_an_export_and_a_snapshot_of_formats_5_and_6_keep_their_rows() {
-    for version in 5..=6 {
-        let deployment = load_deployment(version).await;
+async fn an_upload_an_export_and_a_snapshot_of_each_version_keep_their_rows() {
+    for (version, directory_name) in list_recordings(5) {
+        let deployment = load_recording(&directory_name).await;
         let node = deployment.start_query_node().await;
         deployment.start_indexer(&FIXTURES[0]).await;
         let description = node.describe_namespace(&Scope::anonymous("open")).await.unwrap();
@@ -132,11 +135,36 @@ async fn an_upload_an_export_and_a_snapshot_of_formats_5_and_6_keep_their_rows()
     }
 }
 
+/// `patched` has the indexed rows 1 to 4. A patch set the `number` of row 1 to 10. After the snapshot `hold`, a patch by
+/// filter removed that of the rows 3 and 4. Both are in the log.
+#[tokio::test(start_paused = true)]
+async fn patches_of_each_version_are_read_flushed_and_restored() {
+    let scope = &Scope::anonymous("patched");
+    // `jobs_6` lacks this namespace.
+    for (version, directory_name) in list_recordings(6).filter(|(_, name)| name != "jobs_6") {
+        let deployment = load_recording(&directory_name).await;
+        let node = deployment.start_query_node().await;
+        let check_numbers = async |expected: [Option<i64>; 4]| {
+            let request = LookupRequest { limit: 100, include_attributes: true, ..Default::default() };
+            let rows = node.lookup(scope, request).await.unwrap().rows.into_iter();
+            let numbers = Vec::from_iter(rows.map(|row| row.attributes.unwrap().get("number").cloned()));
+            assert_eq!(numbers, expected.map(|number| number.map(Value::Int)), "{directory_name}");
+            check_revisions(&node, "patched", version, &[(1, 1), (2, 1), (3, 1), (4, 1)]).await;
+        };
+        check_numbers([Some(10), Some(2), None, None]).await;
+        deployment.start_indexer(&FIXTURES[0]).await;
+        wait_until_settled(&node, "patched").await;
+        check_numbers([Some(10), Some(2), None, None]).await;
+        node.get_retention_service().restore_snapshot("patched", "hold", None).await.unwrap();
+        check_numbers([Some(10), Some(2), Some(3), Some(4)]).await;
+    }
+}
+
 /// In `keyed`, the rows 1 and 2 were upserted with a key and then deleted. 300 keyed writes have followed the first.
 #[tokio::test(start_paused = true)]
 async fn archived_and_inline_keys_of_each_version_are_recognized() {
-    for version in 2..=6 {
-        let deployment = load_deployment(version).await;
+    for (version, directory_name) in list_recordings(2) {
+        let deployment = load_recording(&directory_name).await;
         let node = deployment.start_query_node().await;
         let stored_version = node.describe_namespace(&Scope::anonymous("keyed")).await.unwrap().version;
         for (key, id) in [("archived", 1), ("inline", 2)] {
@@ -154,8 +182,8 @@ async fn archived_and_inline_keys_of_each_version_are_recognized() {
 }
 
 /// Repeats the copy of the rows 1 to 4 from `source` to `name`, whose first attempt had the key `copy`.
-async fn check_repeated_copy(version: u8, name: &str, source: &str) {
-    let deployment = load_deployment(version).await;
+async fn check_repeated_copy(directory_name: &str, version: u8, name: &str, source: &str) {
+    let deployment = load_recording(directory_name).await;
     let node = deployment.start_query_node().await;
     deployment.start_indexer(&FIXTURES[0]).await;
     let identity =
@@ -175,21 +203,21 @@ async fn check_repeated_copy(version: u8, name: &str, source: &str) {
 
 #[tokio::test(start_paused = true)]
 async fn a_building_copy_of_each_version_is_continued_by_its_key() {
-    for version in 3..=6 {
-        check_repeated_copy(version, "building", "source-a").await;
+    for (version, directory_name) in list_recordings(3) {
+        check_repeated_copy(&directory_name, version, "building", "source-a").await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_transferring_copy_of_each_version_is_continued_by_its_key() {
-    for version in 3..=6 {
-        check_repeated_copy(version, "transferring", "source-b").await;
+    for (version, directory_name) in list_recordings(3) {
+        check_repeated_copy(&directory_name, version, "transferring", "source-b").await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_transferring_copy_of_format_3_is_repeated_with_a_new_key() {
-    let deployment = load_deployment(3).await;
+    let deployment = load_recording("jobs_3").await;
     let node = deployment.start_query_node().await;
     deployment.start_indexer(&FIXTURES[0]).await;
     let identity =
@@ -204,8 +232,8 @@ async fn a_transferring_copy_of_format_3_is_repeated_with_a_new_key() {
 /// whether format 3 preceded them, and format 2 recorded some deletions under another fingerprint.
 #[tokio::test(start_paused = true)]
 async fn a_keyless_retry_is_not_executed_if_format_3_may_have_committed_it_without_a_record() {
-    for version in 2..=6 {
-        let deployment = load_deployment(version).await;
+    for (version, directory_name) in list_recordings(2) {
+        let deployment = load_recording(&directory_name).await;
         let node = deployment.start_query_node().await;
         let create_retry = |body| create_keyless_retry(&deployment, body);
         let delete_namespace = async |body| {
@@ -254,7 +282,7 @@ async fn no_retry_is_executed_if_format_1_may_have_committed_it() {
 
 #[tokio::test(start_paused = true)]
 async fn a_keyless_retry_is_not_executed_after_a_recovery_from_a_copy_of_format_3() {
-    let deployment = load_deployment(3).await;
+    let deployment = load_recording("jobs_3").await;
     deployment.store.delete(vec![pagevec_catalog::format_head_key("keyed")]).await.unwrap();
     let node = deployment.start_query_node().await;
     pagevec_node::recover_head(&deployment.store, "keyed", true).await.unwrap();

@@ -1,8 +1,8 @@
-//! Every version of pagevec must open the buckets in `version_1/` to `version_6/`. The commits `8e299ad` and `905d9da`
+//! Every version of pagevec must open the buckets in `version_*/`. The commits `8e299ad` and `905d9da`
 //! wrote the first two, and each later one is from the commit that added it.
 //!
 //! If a test here fails after a change to a stored type, the change has broken the format: see `docs/format.md`.
-//! Never regenerate the files. A new format version adds a directory of its own.
+//! Never regenerate the files. `add_fixtures.sh` adds the directories of a new format version.
 
 mod conversion;
 mod delete_counts;
@@ -25,10 +25,8 @@ use pagevec_node::{ConflictPolicy, ImportStatus, LookupRequest, Node, Scope};
 use pagevec_serving::state::{Head, JobKind, Manifest, StoredHead};
 use pagevec_storage::{Priority, Store};
 
-use crate::deployment::{Deployment, wait_until_settled};
+use crate::deployment::{Deployment, list_stored_versions, wait_until_settled};
 use crate::rows::{FIXTURES, Fixture, LOGGED_WRITES, STAGED_WRITE, Write};
-
-const RELEASED_VERSIONS: [u8; 6] = [1, 2, 3, 4, 5, 6];
 
 type Table = BTreeMap<RowId, (Vec<f32>, Attributes)>;
 
@@ -145,7 +143,7 @@ async fn commit_confirmed_import(node: &Node, name: &str, job_id: u64) {
 
 #[tokio::test(start_paused = true)]
 async fn each_version_has_every_kind_of_state() {
-    for version in RELEASED_VERSIONS {
+    for version in list_stored_versions("version") {
         check_kinds_of_state(version).await;
     }
 }
@@ -166,7 +164,7 @@ async fn check_kinds_of_state(version: u8) {
 
 #[tokio::test(start_paused = true)]
 async fn each_version_returns_the_stored_rows() {
-    for version in RELEASED_VERSIONS {
+    for version in list_stored_versions("version") {
         check_stored_rows(version).await;
     }
 }
@@ -186,7 +184,7 @@ async fn check_stored_rows(version: u8) {
 
 #[tokio::test(start_paused = true)]
 async fn each_version_accepts_writes_and_is_compacted() {
-    for version in RELEASED_VERSIONS {
+    for version in list_stored_versions("version") {
         check_writes_and_compaction(version).await;
     }
 }

@@ -5,15 +5,13 @@ use pagevec_node::{ConflictPolicy, ErrorCode, Scope};
 use pagevec_serving::state::{Head, JobKind};
 use pagevec_storage::{Priority, seal};
 
-use crate::deployment::{Deployment, wait_until_settled};
+use crate::deployment::{Deployment, list_stored_versions, wait_until_settled};
 use crate::rows::{FIXTURES, STAGED_WRITE, Write};
-use crate::{
-    RELEASED_VERSIONS, apply_write, check_lookups, compute_stored_table, find_job_id, is_export, read_state,
-};
+use crate::{apply_write, check_lookups, compute_stored_table, find_job_id, is_export, read_state};
 
 #[tokio::test(start_paused = true)]
 async fn a_part_of_each_version_can_be_repeated_only_with_equal_rows() {
-    for version in RELEASED_VERSIONS {
+    for version in list_stored_versions("version") {
         let (deployment, fixture) = (Deployment::load(version).await, &FIXTURES[2]);
         let (node, name) = (deployment.start_query_node().await, fixture.name);
         let (head, _) = read_state(&deployment.store, name).await;

@@ -125,7 +125,7 @@ class Deployment(ExitStack):
 
 def write_jobs(deployment, binary_directory):
     node, indexer = (deployment.start_node(binary_directory, role) for role in ("query", "indexer"))
-    names = ["imported", "source-a", "source-b", "open"]
+    names = ["imported", "source-a", "source-b", "open", "patched"]
     for name in names:
         deployment.write_rows(name, SCHEMA | create_upsert(range(1, 5), 1))
     deployment.write_rows("keyed", {"upsert_rows": [{"id": 1, "vector": [1, 1]}]}, "archived")
@@ -149,6 +149,11 @@ def write_jobs(deployment, binary_directory):
     deployment.call_api("POST", "open/exports", {})
     deployment.upload_import("open", [4, 5])
     deployment.write_rows("open", {"deletes": [2]})
+    deployment.write_rows("patched", {"patch_rows": [{"id": 1, "number": 10}]})
+    deployment.call_api("POST", "patched/snapshots", {"name": "hold"})
+    deployment.write_rows(
+        "patched", {"patch_by_filter": {"filters": ["id", "Gte", 3], "patch": {"number": None}}}
+    )
 
     deployment.configure_store(
         late_put_rate=1, late_put_delay_ms=600_000, fault_key_substring="/n-transferring/"
