@@ -63,6 +63,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Committing in the head's copy: the evidence](commit-in-the-copy.md)
 - [Detecting and repairing a lost head](head-loss.md), partly superseded by [bugs/former-committer-overwrites-head-copy.md](bugs/former-committer-overwrites-head-copy.md)
 - [Swaps that the store refuses](refused-swaps.md)
+- [Feature flags and the upgrade modules](feature-flags.md)
 - [Recognizing a repeated write](idempotency.md)
 - [Patches and conditional writes](patches.md)
 - [Where recent writes live](recent-writes.md)
@@ -111,7 +112,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Lasting partitions](partitions.md)
 - [Waits after the loss of nodes](lost-nodes.md)
 - [Calls between nodes](transport.md)
-- [Messages that can gain fields](wire-format.md)
+- [Messages that can gain fields](wire-format.md), partly superseded by [feature-flags.md](feature-flags.md)
 - [Mutual TLS, and copies of the bucket](mutual-tls.md)
 
 ## Stores, clients and operations
