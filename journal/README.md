@@ -112,7 +112,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Lasting partitions](partitions.md)
 - [Waits after the loss of nodes](lost-nodes.md)
 - [Calls between nodes](transport.md)
-- [Messages that can gain fields](wire-format.md), partly superseded by [feature-flags.md](feature-flags.md)
+- [Messages that can gain fields](wire-format.md)
 - [Mutual TLS, and copies of the bucket](mutual-tls.md)
 
 ## Stores, clients and operations
