@@ -164,7 +164,7 @@ fn defers_a_push_down_while_the_children_have_many_runs() {
 #[test]
 fn converts_a_limited_number_of_outdated_runs_at_once() {
     let mut manifest = create_manifest(&[(&[0], 500), (&[1], 500), (&[2], 500), (&[3], 500)]);
-    manifest.runs[1..].iter_mut().for_each(|run| run.info.frame_version = FORMAT_VERSION - 1);
+    manifest.runs[1..].iter_mut().for_each(|run| run.info.frame_version = 1);
     assert_eq!(plan(&manifest, &[0]), [(vec![1], false)]);
     assert_eq!(plan(&manifest, &[2]), []);
     manifest.runs[3].deletes.insert_positions(&[0].into(), 0);
