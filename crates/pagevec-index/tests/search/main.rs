@@ -12,6 +12,7 @@ mod near_duplicates;
 mod noisy_copies;
 mod rare_names;
 mod run_graph;
+mod selective_filters;
 mod unindexed_writes;
 mod verification;
 

@@ -1,0 +1,32 @@
+//! The recall and the work of searches whose filter matches few rows.
+
+use rand::SeedableRng;
+use rand::rngs::StdRng;
+
+use super::hard_queries::{draw_direction, draw_gaussians, mix_vectors};
+use super::*;
+
+/// The scores of blocks do not model rows that differ mostly in their norms.
+#[test]
+fn recall_holds_for_a_filter_on_the_largest_norms() {
+    const ROW_COUNT: usize = 60_000;
+    for (seed, dimension, norm_deviation) in [(1, 64, 0.3), (2, 64, 1.0), (3, 128, 0.6)] {
+        let mut random = StdRng::seed_from_u64(seed);
+        let topics = Vec::from_iter((0..200).map(|_| draw_direction(&mut random, dimension)));
+        let mut log_norms = draw_gaussians(&mut random, ROW_COUNT + 60);
+        log_norms[..ROW_COUNT].sort_by(|left, right| right.total_cmp(left));
+        let draw_row = |(topic, log_norm): (&Vec<f32>, f32)| {
+            let row = mix_vectors(&[(1.0, topic), (0.6, &draw_direction(&mut random, dimension))]);
+            row.into_iter().map(move |value| (norm_deviation * log_norm).exp() * value)
+        };
+        let vectors = Vec::from_iter(topics.iter().cycle().zip(log_norms).flat_map(draw_row));
+        let (rows, queries) = vectors.split_at(ROW_COUNT * dimension);
+        let mut model =
+            Model { layout: Default::default(), ..Model::new(Metric::EuclideanSquared, dimension) };
+        model.add_run(0, rows);
+        let filter = Some(Filter::compare("id", Operator::Lt, pagevec_index::RowId::from(3_000)));
+        let (recall, _) = model.measure_queries(queries, &SearchRequest { filter, ..Default::default() });
+        println!("recall {recall}");
+        assert!(recall >= 0.95, "recall {recall} with norm_deviation {norm_deviation}");
+    }
+}
