@@ -10,6 +10,7 @@ use super::model::{CellShape, list_informative_margins};
 use super::parameters::LEVELS_PER_LOG_MISS;
 use super::pool::NearestRows;
 use super::row_selection::ScanStatistics;
+use super::selectivity::correct_alignment;
 use super::{ScanQuery, SearchParameters};
 
 /// The extra effort rises from 0 to its maximum over this fraction of the threshold, so the few ordinary
@@ -96,7 +97,8 @@ pub(super) fn compute_extra_effort(
     // A client that excludes or deletes earlier results leaves the rows that those searches missed.
     let miss_factor = compute_exclusion_excess(statistics, nearest.width).max(lateness / USUAL_LATENESS);
     // There is no alignment if no entry segment has enough matching rows.
-    let boost_levels = parameters.boost.compute_extra_effort(statistics.alignment.unwrap_or(0.0));
+    let alignment = correct_alignment(statistics.alignment.unwrap_or(0.0), statistics.compute_selectivity());
+    let boost_levels = parameters.boost.compute_extra_effort(alignment);
     (LEVELS_PER_LOG_MISS * compute_logarithm(miss_factor))
         .min(parameters.max_correction_effort)
         .max(boost_levels.into())

@@ -3,9 +3,10 @@
 //! The density of neighbors falls exponentially with a group's distance, and inversely with its rank: the number of
 //! rows in nearer groups. Distances count relative to that at a fixed rank, so the model has no unit.
 
-use pagevec_vector::Cpu;
+use pagevec_vector::{CellDistance, Cpu};
 
-use super::math::{compute_exponential, get_sort_key};
+use super::math::{compute_exponential, compute_normal_probability, get_sort_key};
+use super::model::{CellShape, RADIUS_WEIGHT};
 
 /// The rank of the group whose distance is the unit.
 const UNIT_GROUP_RANK: usize = 64;
@@ -13,6 +14,8 @@ const UNIT_GROUP_RANK: usize = 64;
 const DISTANCE_SLOPE: f32 = 8.0;
 /// Ranks count from this many rows.
 const MIN_RANK: f32 = 6_000.0;
+/// The standard deviation of the cosine between a row's residual in its group and the direction of a query.
+const MARGIN_DEVIATION: f32 = 0.08;
 
 /// Returns the fraction of the neighbors per row of each group.
 pub(super) fn estimate_densities(distances: &[f32], row_counts: &[f32]) -> Vec<f32> {
@@ -46,4 +49,23 @@ pub(super) fn estimate_densities(distances: &[f32], row_counts: &[f32]) -> Vec<f
     let inverse_total = 1.0 / pagevec_vector::compute_dot_product(&densities, row_counts);
     densities.iter_mut().for_each(|density| *density *= inverse_total);
     densities
+}
+
+/// Returns the fraction of each group's rows that are expected within the squared distance `bound`. Takes the routing
+/// `distances` and the `radii` of the groups.
+pub(super) fn estimate_fractions_within_bound(distances: &[f32], radii: &[f32], bound: f32) -> Vec<f32> {
+    let mut fractions = vec![0.0; distances.len()];
+    Cpu::detect().vectorize(
+        #[inline(always)]
+        || {
+            for ((fraction, &distance), &radius) in fractions.iter_mut().zip(distances).zip(radii) {
+                let squared_distance = (distance - RADIUS_WEIGHT * radius * radius).max(0.0);
+                let shape = CellShape::new(CellDistance { squared_distance, radius, error: 0.0 });
+                // `min` also replaces the NaN of an overflow.
+                *fraction =
+                    compute_normal_probability(-shape.compute_margin(bound).min(1.0) / MARGIN_DEVIATION);
+            }
+        },
+    );
+    fractions
 }

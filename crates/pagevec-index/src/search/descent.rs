@@ -54,6 +54,7 @@ pub(super) struct Descent<'a> {
     /// The routing distance of each group of `segments`.
     pub group_distances: Vec<f32>,
     pub group_row_counts: Vec<f32>,
+    pub group_radii: Vec<f32>,
 }
 
 impl<'a> Descent<'a> {
@@ -77,6 +78,7 @@ impl<'a> Descent<'a> {
             segments: Vec::new(),
             group_distances: Vec::new(),
             group_row_counts: Vec::new(),
+            group_radii: Vec::new(),
         })
     }
 
@@ -145,6 +147,7 @@ impl<'a> Descent<'a> {
     fn measure_groups(&mut self, key: SegmentKey) {
         let (run, start) = (&self.index.get_runs()[key.0 as usize], self.group_distances.len());
         let groups = get_offset_range(&run.segment_offsets, key.1 as usize);
+        self.group_radii.extend(groups.clone().map(|group| run.groups.get_radius(group)));
         let mut min_centroid_distance = f32::INFINITY;
         run.groups.measure_cells(
             &self.nearest_runs.query.queries.center_query(run),

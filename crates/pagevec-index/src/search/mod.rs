@@ -17,6 +17,7 @@ mod error_model;
 mod log_mask;
 mod log_scan;
 mod look_ahead;
+mod match_scan;
 mod math;
 #[cfg(feature = "test-support")]
 mod memory;
@@ -38,6 +39,7 @@ mod scan_filter;
 mod scored_range;
 mod segment_scan;
 mod segment_traversal;
+mod selectivity;
 mod sign_scan;
 mod steps;
 mod task_execution;

@@ -99,6 +99,8 @@ pub(super) struct TraversalStep {
     pub score_offset: f32,
     /// The number of nearest groups that may be expanded.
     pub group_count: u32,
+    /// The selectivity of the filter for which `score_offset` and `group_count` were chosen.
+    pub selectivity: f32,
     /// Whether a row equal to the query could be here. The nearest blocks are then scanned in any case.
     pub is_forced: bool,
     pub mode: StepMode,

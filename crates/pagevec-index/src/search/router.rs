@@ -5,12 +5,13 @@ use std::ops::Range;
 use pagevec_vector::{compute_dot_product, sum_terms};
 use rustc_hash::FxHashSet;
 
-use super::density::estimate_densities;
+use super::density::{estimate_densities, estimate_fractions_within_bound};
 use super::descent::{Descent, PROBE_COUNT, Role};
 use super::math::{compute_logarithm, list_smallest};
 use super::parameters::BLOCK_SCORE_PER_LEVEL;
 use super::protocol::{StepMode, TraversalStep};
 use super::segment_traversal::FIRST_BATCH_BLOCK_COUNT;
+use super::selectivity::compute_filter_spread;
 use super::steps::get_step_width;
 use super::{IndexView, RotatedQueries, SearchParameters, SegmentKey};
 use crate::{FormatError, SegmentPruner};
@@ -20,6 +21,8 @@ const MIN_EXPANDED_SEGMENT_COUNT: usize = 32;
 const EXPANSIONS_PER_CHOICE: usize = 2;
 /// A task never counts as more than this fraction of its segment, or small runs would always be skipped.
 const MAX_TASK_COST_FRACTION: f32 = 0.14;
+/// The weight of the densities that follow from the bound of a filtered search.
+const BOUND_MODEL_WEIGHT: f32 = 0.5;
 
 /// A segment to search in one step.
 type Visit = (SegmentKey, TraversalStep);
@@ -53,6 +56,10 @@ pub(super) struct Router<'a> {
     /// The fraction of the neighbors per row of each group of the descent.
     densities: Vec<f32>,
     entries: Vec<SegmentKey>,
+    /// The fraction of the rows near the query that match the filter. It is 1 until the entry segments have measured it.
+    selectivity: f32,
+    /// The bound of the first step of a filtered search.
+    filter_bound: Option<f32>,
 }
 
 impl<'a> Router<'a> {
@@ -62,7 +69,26 @@ impl<'a> Router<'a> {
         query: &'a RotatedQueries,
         pruner: SegmentPruner,
     ) -> Result<Self, FormatError> {
-        Ok(Self { index, descent: Descent::new(index, query, pruner)?, densities: vec![], entries: vec![] })
+        Ok(Self {
+            index,
+            descent: Descent::new(index, query, pruner)?,
+            densities: vec![],
+            entries: vec![],
+            filter_bound: None,
+            selectivity: 1.0,
+        })
+    }
+
+    pub fn count_entry_rows(&self) -> u64 {
+        let entries = self.descent.segments.iter().filter(|segment| segment.role == Role::Entry);
+        entries.map(|segment| segment.row_count as u64).sum()
+    }
+
+    /// Takes the `selectivity` of the filter and the `bound` that the entry segments have found in the first step.
+    pub fn adapt_to_filter(&mut self, selectivity: f32, bound: f32) {
+        self.selectivity = selectivity;
+        self.filter_bound = Some(bound);
+        self.raise_densities_within_bound(bound);
     }
 
     /// Returns further entry segments for `steps`, which have no bound. Only a selective filter or deletes need more
@@ -82,6 +108,7 @@ impl<'a> Router<'a> {
                 index: 0,
                 score_offset,
                 group_count: u32::MAX,
+                selectivity: 1.0,
                 is_forced: false,
                 mode: StepMode::Traversal,
             };
@@ -91,7 +118,7 @@ impl<'a> Router<'a> {
     }
 
     /// Returns the segments that follow the entry segments in `step`: those of earlier steps, and all others that are
-    /// worth their cost. About `rank` rows are within the bound, with those that are deleted or do not match the filter.
+    /// worth their cost. About `rank` matching rows would be within the bound if no near row were excluded.
     pub fn choose_followers(
         &mut self,
         step: usize,
@@ -106,7 +133,7 @@ impl<'a> Router<'a> {
             self.expand_segments(self.descent.segments.len() + missed_count);
         }
         // The neighbors of a query for more rows are spread more widely than those of the first step.
-        let spread = (rank / get_step_width(0) as f32).sqrt();
+        let spread = (rank / get_step_width(0) as f32).sqrt() * compute_filter_spread(self.selectivity);
         let min_density = parameters.widen_scan(extra_effort).min_group_density / spread;
         let mut net_gains = loop {
             let net_gains = self.compute_net_gains(min_density, parameters.task_cost);
@@ -140,6 +167,7 @@ impl<'a> Router<'a> {
                     index: step,
                     score_offset,
                     group_count,
+                    selectivity: self.selectivity,
                     is_forced: forced.contains(&index),
                     mode: StepMode::Traversal,
                 },
@@ -159,6 +187,7 @@ impl<'a> Router<'a> {
             index: step,
             score_offset: 0.0,
             group_count: 0,
+            selectivity: 1.0,
             is_forced: false,
             mode: StepMode::SignScan,
         };
@@ -172,9 +201,15 @@ impl<'a> Router<'a> {
 
     /// Like [`Descent::expand_segments`], and updates the expected fractions.
     fn expand_segments(&mut self, segment_count: usize) -> bool {
-        if !self.descent.expand_segments(segment_count) {
-            return false;
+        let has_added = self.descent.expand_segments(segment_count);
+        if has_added {
+            self.estimate_fractions();
         }
+        has_added
+    }
+
+    /// Sets the densities of the groups, and the fractions of the segments.
+    fn estimate_fractions(&mut self) {
         let Descent { segments, group_distances, group_row_counts: row_counts, .. } = &mut self.descent;
         self.densities = estimate_densities(group_distances, row_counts);
         let sum_fraction =
@@ -186,7 +221,28 @@ impl<'a> Router<'a> {
             segment.fraction = factor * fraction;
             self.densities[segment.groups.clone()].iter_mut().for_each(|density| *density *= factor);
         }
-        true
+        if let Some(bound) = self.filter_bound {
+            self.raise_densities_within_bound(bound);
+        }
+    }
+
+    /// Gives each group at least the density of its expected matches within `bound`. Otherwise the groups nearest to the
+    /// query would keep almost all neighbors, even if the entry segments have found few matches in them.
+    fn raise_densities_within_bound(&mut self, bound: f32) {
+        let Descent { segments, group_distances, group_row_counts: row_counts, group_radii, .. } =
+            &mut self.descent;
+        let sum_rows = |values: &[f32], groups: &Range<usize>| {
+            compute_dot_product(&values[groups.clone()], &row_counts[groups.clone()])
+        };
+        let fractions = estimate_fractions_within_bound(group_distances, group_radii, bound);
+        let other_segments = segments.iter().filter(|segment| segment.role != Role::Entry);
+        let other_row_count: f32 = other_segments.map(|segment| sum_rows(&fractions, &segment.groups)).sum();
+        let entry_row_count = get_step_width(0) as f32 / self.selectivity;
+        let scale = BOUND_MODEL_WEIGHT / (entry_row_count + other_row_count);
+        for (density, fraction) in self.densities.iter_mut().zip(fractions) {
+            *density = density.max(scale * fraction);
+        }
+        segments.iter_mut().for_each(|segment| segment.fraction = sum_rows(&self.densities, &segment.groups));
     }
 
     /// Returns the best `count` segments that are no entry segments, of `run` or of all runs.

@@ -15,6 +15,10 @@ pub(super) struct ScanStatistics {
     pub scanned_row_count: u64,
     /// The scanned rows that match the filter.
     pub matching_row_count: u64,
+    /// The number of rows among which about `matching_row_count` match. It includes blocks without a match.
+    pub covered_row_count: u64,
+    /// All rows of the segments that were scanned.
+    pub segment_row_count: u64,
     /// The rows that are deleted or do not match, and whose first estimate is within the bound.
     pub excluded_row_count: u64,
     /// See [`compute_alignment`](super::boost::compute_alignment).
@@ -29,14 +33,17 @@ impl ScanStatistics {
         if other.matching_row_count > 0 {
             self.scanned_row_count += other.scanned_row_count;
             self.matching_row_count += other.matching_row_count;
+            self.covered_row_count += other.covered_row_count;
+            self.segment_row_count += other.segment_row_count;
             self.excluded_row_count += other.excluded_row_count;
             self.alignment = self.alignment.or(other.alignment);
             self.needs_sign_scan = self.needs_sign_scan.or(other.needs_sign_scan);
         }
     }
 
+    /// Returns about which fraction of the rows near the query match the filter.
     pub fn compute_selectivity(&self) -> f32 {
-        (self.matching_row_count + 1) as f32 / (self.scanned_row_count + 1) as f32
+        ((self.matching_row_count + 1) as f32 / (self.covered_row_count + 1) as f32).min(1.0)
     }
 
     /// Returns about how many rows are as near as the `width` nearest ones that are live and match the filter.
@@ -88,6 +95,24 @@ impl<'a> RowSelection<'a> {
             tiles.any(|first| {
                 filter.evaluate_word(first as usize, TILE_ROW_COUNT.min(end - first as usize)) != 0
             })
+        })
+    }
+
+    /// Returns the ascending blocks with a match and the number of matches, if there is a filter that at most
+    /// `max_match_count` rows match.
+    pub fn list_matching_blocks(&self, max_match_count: usize) -> Option<(Vec<u32>, usize)> {
+        let filter = self.filter.as_ref()?;
+        let codes = &self.data.segment.codes;
+        let row_count = codes.get_row_count() as usize;
+        let rows = (0..row_count).step_by(TILE_ROW_COUNT).flat_map(|first_row| {
+            let mask = filter.evaluate_word(first_row, TILE_ROW_COUNT.min(row_count - first_row));
+            list_set_bits(mask).map(move |index| first_row as u32 + index)
+        });
+        let rows = Vec::from_iter(rows.take(max_match_count + 1));
+        (rows.len() <= max_match_count).then(|| {
+            let mut blocks = Vec::from_iter(rows.iter().map(|&row| codes.find_block(row) as u32));
+            blocks.dedup();
+            (blocks, rows.len())
         })
     }
 

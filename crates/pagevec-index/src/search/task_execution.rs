@@ -1,5 +1,6 @@
 //! The owner's side of a search: runs tasks on segments.
 
+use super::match_scan::{compute_match_statistics, scan_few_matches};
 use super::pool::{Pool, RowEstimate};
 use super::protocol::{Candidate, StepReply, TaskReply, TraversalStep, Work};
 use super::segment_scan::SegmentScan;
@@ -44,20 +45,43 @@ fn traverse_segment(scan: &mut SegmentScan, steps: &[TraversalStep]) -> Result<V
     let are_valid = indexes.clone().chain([query.steps.len()]).is_sorted_by(|left, right| left < right);
     FormatError::ensure(are_valid, &scan.segment.page, "a task names a step that its query does not have")?;
     scan.pool.max_bound = indexes.map(|index| query.steps[index].bound).fold(0.0, f32::max);
-    let (mut traversal, mut step_count, mut row_numbers) = (SegmentTraversal::new(scan, steps), 0, 0..);
+    let mut guides = GuideRows::default();
+    if scan_few_matches(scan) {
+        let run_step = |step: &TraversalStep| {
+            guides.insert_rows(scan, step.index);
+            let statistics = Some(compute_match_statistics(scan, step));
+            StepReply { statistics, ..collect_step(scan, step.index) }
+        };
+        return Ok(steps.iter().map(run_step).collect());
+    }
+    let mut traversal = SegmentTraversal::new(scan, steps);
     let run_step = |step: &TraversalStep| {
-        let rows = query.steps[step_count..=step.index].iter().flat_map(|step| step.rows.iter());
-        for (&row, number) in rows.zip(&mut row_numbers) {
-            // The rows of other segments only guide the traversal, so no bound makes them candidates.
-            traversal.scan.pool.insert_row((u32::MAX, number), RowEstimate { lower_bound: f32::NAN, ..row });
-        }
-        step_count = step.index + 1;
+        guides.insert_rows(traversal.scan, step.index);
         let statistics = Some(traversal.run_step(step));
         let mut reply = StepReply { statistics, ..collect_step(traversal.scan, step.index) };
         reply.boundary.tight_bound = traversal.tight_bound;
         reply
     };
     Ok(steps.iter().map(run_step).collect())
+}
+
+/// Counts the nearest rows of other segments that are in a task's pool.
+#[derive(Default)]
+struct GuideRows {
+    step_count: usize,
+    row_count: u32,
+}
+
+impl GuideRows {
+    /// Adds the rows of the steps up to `step_index` to the pool of `scan`.
+    fn insert_rows(&mut self, scan: &mut SegmentScan, step_index: usize) {
+        for &row in scan.query.steps[self.step_count..=step_index].iter().flat_map(|step| step.rows.iter()) {
+            // These rows only guide the search, so no bound makes them candidates.
+            scan.pool.insert_row((u32::MAX, self.row_count), RowEstimate { lower_bound: f32::NAN, ..row });
+            self.row_count += 1;
+        }
+        self.step_count = step_index + 1;
+    }
 }
 
 fn scan_from_position(scan: &mut SegmentScan, position: u32) -> Result<StepReply, FormatError> {

@@ -90,11 +90,19 @@ impl Traversal {
                     pooled_count = found.candidates.len();
                     break;
                 }
-                let statistics = found.statistics.unwrap_or_default();
+                let mut statistics = found.statistics.unwrap_or_default();
+                if query.filter.is_some() {
+                    // An entry segment without a match reports nothing.
+                    statistics.covered_row_count +=
+                        router.count_entry_rows().saturating_sub(statistics.segment_row_count);
+                    if step == 0 {
+                        router.adapt_to_filter(statistics.compute_selectivity(), nearest.bound);
+                    }
+                }
                 found.boundary.is_truncated = is_truncated(&query, statistics, &nearest);
                 let extra_effort = compute_extra_effort(&query.parameters, statistics, &nearest);
                 found.boundary.extra_effort = extra_effort;
-                let rank = statistics.estimate_rank(nearest.width);
+                let rank = statistics.estimate_rank(nearest.width) * statistics.compute_selectivity();
                 let probe_distance = find_probe_distance(&query, step, &nearest);
                 let mut followers =
                     router.choose_followers(step, rank, extra_effort, probe_distance, &query.parameters);

@@ -1,5 +1,6 @@
 //! The recall and the work of searches whose filter matches few rows.
 
+use pagevec_index::EffortBoost;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -26,7 +27,28 @@ fn recall_holds_for_a_filter_on_the_largest_norms() {
         model.add_run(0, rows);
         let filter = Some(Filter::compare("id", Operator::Lt, pagevec_index::RowId::from(3_000)));
         let (recall, _) = model.measure_queries(queries, &SearchRequest { filter, ..Default::default() });
-        println!("recall {recall}");
         assert!(recall >= 0.95, "recall {recall} with norm_deviation {norm_deviation}");
+    }
+}
+
+/// The boost is for queries that are unlike the rows. Its threshold is the first that a recall check tries.
+#[test]
+fn selectivity_alone_triggers_no_extra_effort() {
+    let queries = GENERATOR.generate_queries(2_000..2_100);
+    let search = |query, filter: &Option<Filter>, boost| {
+        let request = SearchRequest { filter: filter.clone(), ..create_request(query, 10) };
+        let mut search = Search::with_boost(SHARED.index.get_view().clone(), request, 0, boost);
+        block_on(search.run(&Default::default(), &SHARED.index)).unwrap()
+    };
+    let outputs = queries.chunks(DIMENSION).map(|query| search(query, &None, EffortBoost::default()));
+    let mut alignments = Vec::from_iter(outputs.map(|output| output.alignment.unwrap()));
+    alignments.sort_by(f32::total_cmp);
+    let boost = EffortBoost { alignment_threshold: alignments[5], max_extra_effort: 8 };
+    for residue_limit in [200, 50] {
+        let filter = Some(Filter::compare("residue", Operator::Lt, residue_limit));
+        let count_codes = |query, boost| search(query, &filter, boost).scanned_code_count;
+        let is_boosted = |query| count_codes(query, boost) > count_codes(query, EffortBoost::default());
+        let boosted_count = queries.chunks(DIMENSION).filter(|query| is_boosted(query)).count();
+        assert!(boosted_count <= 20, "{boosted_count} queries are boosted at residue_limit {residue_limit}");
     }
 }

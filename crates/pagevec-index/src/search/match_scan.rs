@@ -1,0 +1,41 @@
+//! The search of a segment in which so few rows match the filter that a traversal would cost more than their scan.
+
+use super::boost::compute_alignment;
+use super::model::{CellShape, RowCells};
+use super::protocol::TraversalStep;
+use super::row_selection::ScanStatistics;
+use super::segment_scan::SegmentScan;
+use super::sign_scan::needs_sign_scan;
+
+/// The scan of this many matches costs about as much as ranking the groups of a segment.
+const MAX_MATCH_COUNT: usize = 64;
+
+/// Scans all rows that match the filter, if they are few. Returns whether it has.
+pub(super) fn scan_few_matches(scan: &mut SegmentScan) -> bool {
+    let Some((blocks, _)) = scan.selection.list_matching_blocks(MAX_MATCH_COUNT) else { return false };
+    let mut cells = Vec::with_capacity(blocks.len());
+    scan.segment.codes.get_centroids().measure_cells(
+        scan.scanner.query(),
+        blocks.iter().map(|&block| block as usize),
+        CellShape::new,
+        |_, block| cells.push(RowCells { block, group: block, excess_score: f32::MAX }),
+    );
+    scan.scan_blocks(&blocks, &cells);
+    true
+}
+
+/// Returns the statistics of `step` after [`scan_few_matches`].
+pub(super) fn compute_match_statistics(scan: &mut SegmentScan, step: &TraversalStep) -> ScanStatistics {
+    let scan_step = &scan.query.steps[step.index];
+    let row_count = u64::from(scan.segment.get_row_count());
+    let mut statistics = ScanStatistics {
+        covered_row_count: row_count,
+        segment_row_count: row_count,
+        ..scan.selection.compute_statistics(scan.pool.find_bound(scan_step.width))
+    };
+    if step.index == 0 && scan_step.bound.is_infinite() {
+        statistics.alignment = compute_alignment(&scan.pool.find_nearest_rows(scan_step.width));
+        statistics.needs_sign_scan = Some(needs_sign_scan(scan, statistics.alignment));
+    }
+    statistics
+}

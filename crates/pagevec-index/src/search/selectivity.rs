@@ -1,0 +1,28 @@
+//! How the thresholds of a search depend on the *selectivity* of its filter: the fraction of the rows near the query
+//! that match. See `journal/filtered-search.md`.
+
+use super::math::{compute_exponential, compute_logarithm};
+
+/// What the alignment of any query loses when the selectivity falls by the factor `e`.
+const ALIGNMENT_PER_LOG_SELECTIVITY: f32 = 0.05;
+/// The density of neighbors that a group needs grows with this power of the selectivity.
+const GROUP_DENSITY_POWER: f32 = 1.0 / 3.0;
+/// The density per matching row that a block needs falls with this power, since fewer matches share the block's cost.
+const BLOCK_DENSITY_POWER: f32 = 0.6;
+/// Below this selectivity, most blocks with a match have only one.
+const SINGLE_MATCH_SELECTIVITY: f32 = 0.01;
+
+/// Returns about the alignment that a query would have without its filter.
+pub(super) fn correct_alignment(alignment: f32, selectivity: f32) -> f32 {
+    alignment - ALIGNMENT_PER_LOG_SELECTIVITY * compute_logarithm(selectivity)
+}
+
+/// Returns the divisor of `min_group_density`.
+pub(super) fn compute_filter_spread(selectivity: f32) -> f32 {
+    compute_exponential(-GROUP_DENSITY_POWER * compute_logarithm(selectivity)).max(1.0)
+}
+
+/// Returns the increase of `min_block_score`.
+pub(super) fn compute_block_penalty(selectivity: f32) -> f32 {
+    -BLOCK_DENSITY_POWER * compute_logarithm(selectivity.max(SINGLE_MATCH_SELECTIVITY))
+}
