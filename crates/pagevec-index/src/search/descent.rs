@@ -8,6 +8,7 @@ use super::math::{list_smallest, remove_indexes};
 use super::model::{compute_routing_distance, is_tight};
 use super::nearest_runs::NearestRuns;
 use super::rotated_queries::{RotatedQueries, TopQueries};
+use super::selectivity::compute_group_stride;
 use super::view::{IndexView, SegmentKey};
 use crate::format::get_offset_range;
 use crate::{FormatError, SegmentPruner};
@@ -29,6 +30,8 @@ pub(super) struct ExpandedSegment {
     pub key: SegmentKey,
     /// A range of [`Descent::group_distances`].
     pub groups: Range<usize>,
+    /// One in this many groups is measured, and has the row count of all of them.
+    pub group_stride: usize,
     pub row_count: f32,
     /// A lower bound on the squared distance of the nearest group centroid.
     pub min_centroid_distance: f32,
@@ -42,6 +45,8 @@ pub(super) struct Descent<'a> {
     index: &'a IndexView,
     nearest_runs: NearestRuns<'a>,
     pruner: SegmentPruner,
+    /// See [`super::selectivity`]. It is 1 until the entry segments have measured it.
+    pub selectivity: f32,
     /// The number of runs that `nearest_runs` has returned.
     taken_run_count: usize,
     /// The segments of expanded runs that are not expanded themselves, with their routing distances.
@@ -71,6 +76,7 @@ impl<'a> Descent<'a> {
                 MIN_EXPANDED_RUN_COUNT / 2,
             ),
             pruner,
+            selectivity: 1.0,
             taken_run_count: 0,
             remaining_segments: Vec::new(),
             max_segment_distance: f32::NEG_INFINITY,
@@ -147,6 +153,9 @@ impl<'a> Descent<'a> {
     fn measure_groups(&mut self, key: SegmentKey) {
         let (run, start) = (&self.index.get_runs()[key.0 as usize], self.group_distances.len());
         let groups = get_offset_range(&run.segment_offsets, key.1 as usize);
+        let row_count = run.get_segments()[key.1 as usize].row_count as f32;
+        let group_stride = compute_group_stride(groups.len(), self.selectivity * row_count);
+        let groups = groups.step_by(group_stride);
         self.group_radii.extend(groups.clone().map(|group| run.groups.get_radius(group)));
         let mut min_centroid_distance = f32::INFINITY;
         run.groups.measure_cells(
@@ -157,16 +166,16 @@ impl<'a> Descent<'a> {
             |group, (distance, centroid_distance, is_tight)| {
                 // Otherwise thousands of copies would outrank the groups behind them.
                 let max_row_count = if is_tight { TILE_ROW_COUNT as u32 } else { u32::MAX };
-                self.group_row_counts.push(run.groups.get_row_count(group).min(max_row_count) as f32);
+                self.group_row_counts
+                    .push(run.groups.get_row_count(group).min(max_row_count) as f32 * group_stride as f32);
                 self.group_distances.push(distance);
                 min_centroid_distance = min_centroid_distance.min(centroid_distance);
             },
         );
-        let (groups, row_count) =
-            (start..self.group_distances.len(), run.get_segments()[key.1 as usize].row_count as f32);
         self.segments.push(ExpandedSegment {
             key,
-            groups,
+            groups: start..self.group_distances.len(),
+            group_stride,
             row_count,
             min_centroid_distance,
             fraction: 0.0,

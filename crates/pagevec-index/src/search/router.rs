@@ -56,8 +56,6 @@ pub(super) struct Router<'a> {
     /// The fraction of the neighbors per row of each group of the descent.
     densities: Vec<f32>,
     entries: Vec<SegmentKey>,
-    /// The fraction of the rows near the query that match the filter. It is 1 until the entry segments have measured it.
-    selectivity: f32,
     /// The bound of the first step of a filtered search.
     filter_bound: Option<f32>,
 }
@@ -75,7 +73,6 @@ impl<'a> Router<'a> {
             densities: vec![],
             entries: vec![],
             filter_bound: None,
-            selectivity: 1.0,
         })
     }
 
@@ -86,7 +83,7 @@ impl<'a> Router<'a> {
 
     /// Takes the `selectivity` of the filter and the `bound` that the entry segments have found in the first step.
     pub fn adapt_to_filter(&mut self, selectivity: f32, bound: f32) {
-        self.selectivity = selectivity;
+        self.descent.selectivity = selectivity;
         self.filter_bound = Some(bound);
         self.raise_densities_within_bound(bound);
     }
@@ -133,7 +130,8 @@ impl<'a> Router<'a> {
             self.expand_segments(self.descent.segments.len() + missed_count);
         }
         // The neighbors of a query for more rows are spread more widely than those of the first step.
-        let spread = (rank / get_step_width(0) as f32).sqrt() * compute_filter_spread(self.selectivity);
+        let spread =
+            (rank / get_step_width(0) as f32).sqrt() * compute_filter_spread(self.descent.selectivity);
         let min_density = parameters.widen_scan(extra_effort).min_group_density / spread;
         let mut net_gains = loop {
             let net_gains = self.compute_net_gains(min_density, parameters.task_cost);
@@ -159,7 +157,8 @@ impl<'a> Router<'a> {
             let segment = &mut self.descent.segments[index];
             segment.role = Role::Follower;
             let densities = self.densities[segment.groups.clone()].iter();
-            let group_count = densities.filter(|&&density| density >= min_density).count() as u32;
+            let group_count =
+                (densities.filter(|&&density| density >= min_density).count() * segment.group_stride) as u32;
             let score_offset = compute_score_offset(segment.fraction) + BLOCK_SCORE_PER_LEVEL * extra_effort;
             (
                 segment.key,
@@ -167,7 +166,7 @@ impl<'a> Router<'a> {
                     index: step,
                     score_offset,
                     group_count,
-                    selectivity: self.selectivity,
+                    selectivity: self.descent.selectivity,
                     is_forced: forced.contains(&index),
                     mode: StepMode::Traversal,
                 },
@@ -229,15 +228,16 @@ impl<'a> Router<'a> {
     /// Gives each group at least the density of its expected matches within `bound`. Otherwise the groups nearest to the
     /// query would keep almost all neighbors, even if the entry segments have found few matches in them.
     fn raise_densities_within_bound(&mut self, bound: f32) {
-        let Descent { segments, group_distances, group_row_counts: row_counts, group_radii, .. } =
-            &mut self.descent;
+        let Descent {
+            segments, group_distances, group_row_counts: row_counts, group_radii, selectivity, ..
+        } = &mut self.descent;
         let sum_rows = |values: &[f32], groups: &Range<usize>| {
             compute_dot_product(&values[groups.clone()], &row_counts[groups.clone()])
         };
         let fractions = estimate_fractions_within_bound(group_distances, group_radii, bound);
         let other_segments = segments.iter().filter(|segment| segment.role != Role::Entry);
         let other_row_count: f32 = other_segments.map(|segment| sum_rows(&fractions, &segment.groups)).sum();
-        let entry_row_count = get_step_width(0) as f32 / self.selectivity;
+        let entry_row_count = get_step_width(0) as f32 / *selectivity;
         let scale = BOUND_MODEL_WEIGHT / (entry_row_count + other_row_count);
         for (density, fraction) in self.densities.iter_mut().zip(fractions) {
             *density = density.max(scale * fraction);

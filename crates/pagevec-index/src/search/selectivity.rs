@@ -11,6 +11,8 @@ const GROUP_DENSITY_POWER: f32 = 1.0 / 3.0;
 const BLOCK_DENSITY_POWER: f32 = 0.6;
 /// Below this selectivity, most blocks with a match have only one.
 const SINGLE_MATCH_SELECTIVITY: f32 = 0.01;
+/// The router measures at least this many groups of a segment.
+const MIN_SAMPLED_GROUP_COUNT: usize = 32;
 
 /// Returns about the alignment that a query would have without its filter.
 pub(super) fn correct_alignment(alignment: f32, selectivity: f32) -> f32 {
@@ -25,4 +27,10 @@ pub(super) fn compute_filter_spread(selectivity: f32) -> f32 {
 /// Returns the increase of `min_block_score`.
 pub(super) fn compute_block_penalty(selectivity: f32) -> f32 {
     -BLOCK_DENSITY_POWER * compute_logarithm(selectivity.max(SINGLE_MATCH_SELECTIVITY))
+}
+
+/// Returns the interval at which the router samples the groups of a segment with about `match_count` matches. Ranking
+/// more groups than matches would cost more than the task that it may save.
+pub(super) fn compute_group_stride(group_count: usize, match_count: f32) -> usize {
+    (group_count / MIN_SAMPLED_GROUP_COUNT.max(match_count as usize)).max(1)
 }
