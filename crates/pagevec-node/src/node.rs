@@ -154,8 +154,8 @@ impl Node {
     }
 
     /// Admits one query, or refuses it because the node or the store is overloaded.
-    pub fn admit_query(&self) -> Result<QueryPermit> {
-        self.serving.query_service.admit_query()
+    pub fn admit_query(&self, scope: &Scope) -> Result<QueryPermit> {
+        self.serving.query_service.admit_query(scope)
     }
 
     /// Runs `request` within the query timeout. The reads and the waits inside it share that one deadline.
@@ -174,7 +174,7 @@ impl Node {
         permit: &mut QueryPermit,
         quota: &ReadQuota,
     ) -> Result<BatchOutcome> {
-        self.serving.query_service.execute_batch(scope.get_namespace(), batch, permit, quota).await
+        self.serving.query_service.execute_batch(scope, batch, permit, quota).await
     }
 
     /// Admits `requests`, and answers them from one version that includes every write acknowledged before this call.
@@ -185,7 +185,7 @@ impl Node {
         quota: &ReadQuota,
     ) -> Result<BatchOutcome> {
         let batch = ReadBatch { requests, version: ReadVersion::Current };
-        self.execute_batch(scope, batch, &mut self.admit_query()?, quota).await
+        self.execute_batch(scope, batch, &mut self.admit_query(scope)?, quota).await
     }
 
     /// Like [`Self::read_batch`], for the version of `snapshot`.
@@ -196,7 +196,7 @@ impl Node {
         requests: &[ReadRequest],
     ) -> Result<BatchOutcome> {
         let batch = ReadBatch { requests, version: ReadVersion::Snapshot(snapshot) };
-        self.execute_batch(scope, batch, &mut self.admit_query()?, &ReadQuota::default()).await
+        self.execute_batch(scope, batch, &mut self.admit_query(scope)?, &ReadQuota::default()).await
     }
 
     /// Finds the nearest rows.

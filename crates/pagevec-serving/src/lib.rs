@@ -16,6 +16,7 @@ mod namespace;
 mod namespace_listing;
 mod packing;
 mod query;
+mod query_costs;
 mod query_waits;
 mod request;
 mod retention;

@@ -1,5 +1,15 @@
 //! The client and the namespace of a request.
 
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// The unit of fair scheduling: one key in one namespace. The default stands for writes and maintenance.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TenantId {
+    pub principal_hash: u64,
+    namespace_hash: u64,
+}
+
 /// The namespace that a request is authorized for, and the key that sent it.
 #[derive(Clone, Debug)]
 pub struct Scope {
@@ -21,8 +31,11 @@ impl Scope {
         Self::new(Self::ANONYMOUS_PRINCIPAL_NAME, namespace)
     }
 
-    pub fn get_principal_name(&self) -> &str {
-        &self.principal_name
+    pub(crate) fn compute_tenant_id(&self) -> TenantId {
+        TenantId {
+            principal_hash: xxh3_64(self.principal_name.as_bytes()),
+            namespace_hash: xxh3_64(self.namespace.as_bytes()),
+        }
     }
 
     pub fn get_namespace(&self) -> &str {

@@ -14,6 +14,7 @@ use crate::memory_pool::MemoryPool;
 use crate::metadata::MetadataService;
 use crate::namespace::NamespaceRegistry;
 use crate::query::{Admission, QueryService};
+use crate::query_costs::CostLedger;
 use crate::retention::RetentionService;
 use crate::segments::{
     Handover, PageLoader, SegmentCache, SegmentClient, SegmentLocator, SegmentServer, SegmentsConfig,
@@ -134,6 +135,7 @@ impl Serving {
             version_cache: version_cache.clone(),
             segment_client: segment_client.clone(),
             indexer_notifier: indexer_notifier.clone(),
+            cost_ledger: CostLedger::new(environment.get_compute_thread_count()),
             admission: Admission::new(limits.max_query_count),
             memory_pool: memory_pool.clone(),
             timeout: limits.query_timeout,

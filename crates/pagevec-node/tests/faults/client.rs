@@ -5,6 +5,7 @@ use pagevec_node::ReadRequest;
 
 #[derive(Clone, Copy)]
 pub struct Client {
+    pub key_name: &'static str,
     /// Derives the reads of one request from a default search. Each search must return 10 rows.
     pub create_requests: fn(SearchRequest) -> Vec<ReadRequest>,
     pub snapshot_name: Option<&'static str>,
@@ -15,6 +16,6 @@ impl Client {
     pub const DEFAULT: Self = Self::new(|search| vec![search.into()]);
 
     pub const fn new(create_requests: fn(SearchRequest) -> Vec<ReadRequest>) -> Self {
-        Self { create_requests, snapshot_name: None }
+        Self { key_name: "default", create_requests, snapshot_name: None }
     }
 }

@@ -29,6 +29,7 @@ const ROWS_PER_NODE: u64 = 600;
 const NODE_BYTES: u64 = 1 << 20;
 const WRITE_INTERVAL: Duration = Duration::from_millis(500);
 const ROWS_PER_WRITE: u64 = 2;
+const FILTERED_TASK_EVENT: &str = "segment task with a filter";
 const SETUP_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone)]
@@ -135,9 +136,27 @@ impl Fleet {
 
     /// With a `slowdown` of 1, a query takes about 15 ms of CPU time, as it does with 100 million rows.
     pub fn set_cpu_slowdown(&self, index: usize, slowdown: f64) {
+        self.set_cpu_costs(index, slowdown, Duration::ZERO);
+    }
+
+    /// Like [`Self::set_cpu_slowdown`], and a filter takes `filter_cost` in each segment.
+    pub fn set_cpu_costs(&self, index: usize, slowdown: f64, filter_cost: Duration) {
         let scale = |microseconds| Duration::from_micros(microseconds).mul_f64(slowdown);
-        let per_event = vec![("approximate search", scale(2000)), ("subquery execution", scale(1500))];
+        let per_event = vec![
+            ("approximate search", scale(2000)),
+            ("subquery execution", scale(1500)),
+            (FILTERED_TASK_EVENT, filter_cost),
+        ];
         self.get_machine(index).environment.set_cpu_costs(CpuCosts { per_poll: scale(50), per_event });
+    }
+
+    /// Returns the number of segment tasks with a filter since the last call.
+    pub fn take_filtered_task_count(&self) -> u64 {
+        let machines = self.machines.lock();
+        machines
+            .values()
+            .filter_map(|machine| machine.environment.take_event_counts().remove(FILTERED_TASK_EVENT))
+            .sum()
     }
 
     pub fn set_process_state(&self, index: usize, state: ProcessState) {
@@ -217,11 +236,12 @@ impl Fleet {
         let (sent_at, (sender, receiver)) = (Instant::now(), oneshot::channel());
         tokio::spawn(environment.bind_task(async move {
             let requests = (client.create_requests)(SearchRequest { vector, ..SearchRequest::default() });
+            let scope = Scope::new(client.key_name, NAME);
             let query = async {
                 match client.snapshot_name {
-                    None => node.read_batch(&SCOPE, &requests, &ReadQuota::default()).await,
+                    None => node.read_batch(&scope, &requests, &ReadQuota::default()).await,
                     Some(name) => {
-                        node.read_snapshot(&SCOPE, &node.open_snapshot(&SCOPE, name).await?, &requests).await
+                        node.read_snapshot(&scope, &node.open_snapshot(&scope, name).await?, &requests).await
                     }
                 }
             };

@@ -1,6 +1,7 @@
 //! The latencies and the refusals of whole fleets under overload and faults, in simulated time.
 
 mod client;
+mod expensive_queries;
 mod fleet;
 mod forwarded_writes;
 mod full_logs;
@@ -15,6 +16,8 @@ mod store_link;
 #[expect(dead_code, reason = "the placement tests use further kinds of traffic")]
 mod workload;
 
+use std::ops::Range;
+
 use self::outcomes::Outcomes;
 
 #[global_allocator]
@@ -25,6 +28,12 @@ const MAX_NORMAL_P99_MS: u128 = 300;
 /// The definition of the scenarios: 1.5 times the p99 of `baseline`, and at most [`MAX_NORMAL_P99_MS`].
 fn compute_max_normal_p99_ms(baseline: &Outcomes) -> u128 {
     (baseline.compute_percentile_ms(99) * 3 / 2).min(MAX_NORMAL_P99_MS)
+}
+
+/// Calls `run_seed` on one thread for each of `seeds`.
+fn run_seeds<T: Send + 'static>(seeds: Range<u64>, run_seed: fn(u64) -> T) -> Vec<T> {
+    let threads = Vec::from_iter(seeds.map(|seed| std::thread::spawn(move || run_seed(seed))));
+    threads.into_iter().map(|thread| thread.join().unwrap()).collect()
 }
 
 #[track_caller]

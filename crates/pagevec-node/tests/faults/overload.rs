@@ -1,7 +1,6 @@
 //! Which queries are refused while the CPUs or the store are overloaded, slow or stalled.
 
 use std::collections::BTreeSet;
-use std::ops::Range;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -146,12 +145,6 @@ async fn overloaded_replicas_keep_throughput_and_latency() {
     let refusals =
         overload_replicas_of_idle_coordinators(Fleet::start(12, Traffic::Uniform).await, 300).await;
     assert!(refusals.compute_percentile_ms(90) <= 100, "{refusals}");
-}
-
-/// Calls `run_seed` on one thread for each of `seeds`.
-fn run_seeds<T: Send + 'static>(seeds: Range<u64>, run_seed: fn(u64) -> T) -> Vec<T> {
-    let threads = Vec::from_iter(seeds.map(|seed| std::thread::spawn(move || run_seed(seed))));
-    threads.into_iter().map(|thread| thread.join().unwrap()).collect()
 }
 
 /// By seed, the capacity of the replicas and the outcomes at three times that rate.

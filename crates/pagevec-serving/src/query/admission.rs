@@ -12,11 +12,13 @@ use std::time::Duration;
 use pagevec_cluster::{Cluster, MemberState};
 use pagevec_error::{Error, ErrorCode, Result};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::time::{Instant, sleep};
 
 use self::latency_trend::{LatencyTrend, MAX_QUEUED_LATENCY};
 use crate::query_waits::{get_query_waits, track_query};
 use crate::run_queue::RunQueueMonitor;
+use crate::scope::TenantId;
 
 /// The limit falls to the number of queries that the node finishes in this time. By Little's law, that is then their
 /// mean latency, wherever they queue.
@@ -52,6 +54,7 @@ pub struct Admission {
 
 struct State {
     running_count: usize,
+    running_counts_by_tenant: FxHashMap<TenantId, usize>,
     /// The finished queries, each with a weight that decays with the time constant [`TARGET_LATENCY`].
     finished_count: f64,
     /// It is infinite unless there has been a queue.
@@ -72,6 +75,7 @@ struct State {
 /// The right to run one request. It is taken before the request is parsed, so that a refusal is cheap.
 pub struct QueryPermit {
     admission: Arc<Admission>,
+    pub(super) tenant_id: TenantId,
     query_count: usize,
 }
 
@@ -81,12 +85,16 @@ impl QueryPermit {
     pub(super) fn grow_to(&mut self, query_count: usize) -> Result<()> {
         if query_count > self.query_count {
             let mut state = self.admission.state.lock();
-            let other_count = state.running_count - self.query_count;
-            self.admission.check_limit(&mut state, other_count)?;
-            state.running_count = other_count + query_count;
+            self.admission.check_limit(&mut state, self.tenant_id, self.query_count)?;
+            state.add_running_queries(self.tenant_id, query_count - self.query_count);
             self.query_count = query_count;
         }
         Ok(())
+    }
+
+    /// Keeps the request from counting as finished. Otherwise quick refusals would raise the limit.
+    pub(super) fn discount_request(&self) {
+        self.admission.state.lock().finished_count -= self.query_count as f64;
     }
 
     /// Runs `query` and records its latency. Cancelling old queries empties a queue that formed before the limit fell.
@@ -102,11 +110,10 @@ impl QueryPermit {
             let has_failed = result.is_err() && (latency >= SHEDDING_AGE || waits.is_sheddable);
             // Queries without reads would hide a queue of reads.
             if has_failed || result.is_ok() && waits.longest_read_round.is_some() {
-                let mut state = self.admission.state.lock();
                 if has_failed {
-                    // Otherwise the quick refusals of overloaded replicas would raise the limit.
-                    state.finished_count -= self.query_count as f64;
+                    self.discount_request();
                 }
+                let mut state = self.admission.state.lock();
                 state.record_search(latency, waits.longest_read_round.unwrap_or_default(), has_failed);
             }
             result
@@ -134,7 +141,7 @@ impl QueryPermit {
 impl Drop for QueryPermit {
     fn drop(&mut self) {
         let mut state = self.admission.state.lock();
-        state.running_count -= self.query_count;
+        state.remove_running_queries(self.tenant_id, self.query_count);
         state.finished_count += self.query_count as f64;
     }
 }
@@ -143,6 +150,7 @@ impl Admission {
     pub fn new(max_limit: usize) -> Arc<Self> {
         let state = Mutex::new(State {
             running_count: 0,
+            running_counts_by_tenant: FxHashMap::default(),
             finished_count: 0.0,
             limit: f64::INFINITY,
             min_limit: SMALL_CLUSTER_MIN_LIMIT,
@@ -159,7 +167,7 @@ impl Admission {
         Arc::new(Self { max_limit, run_queue: RunQueueMonitor::default(), state, limit_gauge })
     }
 
-    pub fn admit_query(self: &Arc<Self>, cluster: &Cluster) -> Result<QueryPermit> {
+    pub fn admit_query(self: &Arc<Self>, cluster: &Cluster, tenant_id: TenantId) -> Result<QueryPermit> {
         let has_run_queue = self.run_queue.measure_standing_queue(cluster, tokio::task::yield_now).is_some();
         let (mut state, now) = (self.state.lock(), Instant::now());
         state.min_limit =
@@ -169,17 +177,18 @@ impl Admission {
             >= state.min_limit.max(MIN_QUEUED_QUERY_COUNT.min(state.limit as usize))
             && (has_run_queue || has_backlog() || cluster.get_local_member().state < MemberState::Active);
         state.update_limit(has_local_queue, now);
-        let running_count = state.running_count;
-        self.check_limit(&mut state, running_count)?;
-        state.running_count += 1;
-        Ok(QueryPermit { admission: self.clone(), query_count: 1 })
+        self.check_limit(&mut state, tenant_id, 0)?;
+        state.add_running_queries(tenant_id, 1);
+        Ok(QueryPermit { admission: self.clone(), tenant_id, query_count: 1 })
     }
 
-    /// Fails unless a further query can run beside `other_count` ones.
-    fn check_limit(&self, state: &mut State, other_count: usize) -> Result<()> {
+    /// Fails unless a request that counts as `own_count` running queries has room beside the others.
+    fn check_limit(&self, state: &mut State, tenant_id: TenantId, own_count: usize) -> Result<()> {
+        let other_count = state.running_count - own_count;
         let limit = self.max_limit.min(state.limit as usize);
         self.limit_gauge.set(limit as f64);
-        if other_count >= limit {
+        if other_count >= limit && other_count - state.count_excess_of_other_tenant(tenant_id, limit) >= limit
+        {
             state.record_evidence(Instant::now());
             let message = format!("the node is running its current limit of {limit} queries");
             return Err(Error::new(ErrorCode::Overloaded, message));
@@ -203,6 +212,27 @@ fn has_backlog() -> bool {
 }
 
 impl State {
+    fn add_running_queries(&mut self, tenant_id: TenantId, query_count: usize) {
+        self.running_count += query_count;
+        *self.running_counts_by_tenant.entry(tenant_id).or_default() += query_count;
+    }
+
+    fn remove_running_queries(&mut self, tenant_id: TenantId, query_count: usize) {
+        self.running_count -= query_count;
+        let tenant_count = self.running_counts_by_tenant.entry(tenant_id).or_default();
+        *tenant_count -= query_count;
+        if *tenant_count == 0 {
+            self.running_counts_by_tenant.remove(&tenant_id);
+        }
+    }
+
+    /// Returns the queries of the busiest tenant beyond half of `limit`, which do not count against a less busy one.
+    fn count_excess_of_other_tenant(&self, tenant_id: TenantId, limit: usize) -> usize {
+        let max_count = self.running_counts_by_tenant.values().max();
+        let other_count = max_count.filter(|_| max_count > self.running_counts_by_tenant.get(&tenant_id));
+        other_count.map_or(0, |count| count.saturating_sub(limit.div_ceil(2)))
+    }
+
     fn has_evidence(&self, now: Instant) -> bool {
         let lacks_samples = self.has_remote_evidence && self.arrival_count < RELEASE_ARRIVAL_COUNT;
         self.last_evidence.is_some_and(|time| now - time < RELEASE_DELAY || lacks_samples)

@@ -18,6 +18,7 @@ use super::version_reader::{BatchState, VersionReader};
 use crate::artifacts::Artifacts;
 use crate::namespace::Namespace;
 use crate::request::{BatchOutcome, ReadRequest};
+use crate::scope::Scope;
 use crate::state::check_readable_namespace;
 use crate::versions::LoadedVersion;
 
@@ -37,18 +38,29 @@ pub struct ReadBatch<'a> {
 }
 
 impl QueryService {
-    /// Answers `batch`, if `permit` can be extended to all of its requests. Its records and rows are charged to `quota`.
+    /// Answers `batch`, if `permit` can be extended to all of its requests and their cost is admitted.
+    /// Its records and rows are charged to `quota`.
     pub async fn execute_batch(
         &self,
-        name: &str,
+        scope: &Scope,
         batch: ReadBatch<'_>,
         permit: &mut QueryPermit,
         quota: &ReadQuota,
     ) -> Result<BatchOutcome> {
         permit.grow_to(batch.requests.len())?;
-        let execution = Execution { service: self, namespace: self.namespaces.open(name)?, batch, quota };
+        let account = self
+            .cost_ledger
+            .admit_query(permit.tenant_id, batch.requests)
+            .inspect_err(|_| permit.discount_request())?;
+        let execution = Execution {
+            service: self,
+            namespace: self.namespaces.open(scope.get_namespace())?,
+            batch,
+            quota,
+        };
         let read = self.run_retained_read(|| execution.run_attempt(), || execution.is_version_retained());
-        permit.run_query(pin!(read)).await
+        let read = pin!(read);
+        account.run_query(pin!(permit.run_query(read))).await
     }
 }
 

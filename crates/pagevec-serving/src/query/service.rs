@@ -16,7 +16,9 @@ use super::deadline::{compute_deadline, set_query_deadline};
 use crate::indexer_notifier::IndexerNotifier;
 use crate::memory_pool::MemoryPool;
 use crate::namespace::NamespaceRegistry;
+use crate::query_costs::CostLedger;
 use crate::request::QueryStatistics;
+use crate::scope::Scope;
 use crate::segments::SegmentClient;
 use crate::versions::{LoadedVersion, VersionCache};
 
@@ -33,6 +35,7 @@ pub struct QueryService {
     pub(crate) version_cache: Arc<VersionCache>,
     pub(crate) segment_client: Arc<SegmentClient>,
     pub(crate) admission: Arc<Admission>,
+    pub(crate) cost_ledger: Arc<CostLedger>,
     pub(crate) memory_pool: Arc<MemoryPool>,
     pub(crate) timeout: Duration,
     pub(crate) min_excess_group_row_count: usize,
@@ -45,12 +48,12 @@ impl QueryService {
     }
 
     /// Admits one query, or refuses it because the node or the store is overloaded.
-    pub fn admit_query(&self) -> Result<QueryPermit> {
+    pub fn admit_query(&self, scope: &Scope) -> Result<QueryPermit> {
         self.store.check_admission()?;
         if self.store.has_timed_out_reads() {
             self.admission.record_read_timeout();
         }
-        self.admission.admit_query(&self.cluster)
+        self.admission.admit_query(&self.cluster, scope.compute_tenant_id())
     }
 
     /// Runs a read within the query timeout. It starts again on the current version if it meets corrupt

@@ -4,40 +4,50 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
 
+use super::fair_queue::{FairQueue, Turn};
 use super::pages::PageKey;
+use crate::query_costs::SchedulingTag;
+use crate::scope::TenantId;
 
 /// The permit of all batches that have waited for the same pages.
 #[derive(Default)]
 pub struct BatchPermit {
-    permit: OnceCell<OwnedSemaphorePermit>,
+    permit: OnceCell<Turn>,
     /// They load together, and execute one at a time.
     pub execution_lock: tokio::sync::Mutex<()>,
 }
 
-/// Batches with equal pages start together, so they share the loads of pages that the cache has no room for.
+type BatchKey = (TenantId, Vec<PageKey>);
+
+/// Equal batches of a tenant start together, so they share the loads of pages that the cache has no room for.
 pub struct BatchPermits {
-    semaphore: Arc<Semaphore>,
-    waiting: Mutex<FxHashMap<Vec<PageKey>, Weak<BatchPermit>>>,
+    queue: FairQueue,
+    waiting: Mutex<FxHashMap<BatchKey, Weak<BatchPermit>>>,
 }
 
 impl BatchPermits {
     pub fn new(permit_count: usize) -> Self {
-        Self { semaphore: Semaphore::new(permit_count).into(), waiting: Mutex::default() }
+        Self { queue: FairQueue::new(permit_count), waiting: Mutex::default() }
     }
 
-    pub async fn acquire_permit(&self, pages: Vec<PageKey>) -> Arc<BatchPermit> {
+    pub async fn acquire_permit(
+        &self,
+        pages: Vec<PageKey>,
+        tag: SchedulingTag,
+        arrival_time: Instant,
+    ) -> Arc<BatchPermit> {
+        let key = (tag.tenant_id, pages);
         let shared = {
             let mut waiting = self.waiting.lock();
-            let shared = waiting.get(&pages).and_then(Weak::upgrade).unwrap_or_default();
-            waiting.insert(pages.clone(), Arc::downgrade(&shared));
+            let shared = waiting.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+            waiting.insert(key.clone(), Arc::downgrade(&shared));
             shared
         };
-        scopeguard::defer! { self.waiting.lock().remove(&pages); }
-        let acquire =
-            async || self.semaphore.clone().acquire_owned().await.expect("the semaphore is never closed");
-        shared.permit.get_or_init(acquire).await;
+        scopeguard::defer! { self.waiting.lock().remove(&key); }
+        shared.permit.get_or_init(|| self.queue.wait_for_turn(tag, arrival_time)).await;
         shared
     }
 }

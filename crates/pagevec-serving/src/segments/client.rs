@@ -33,6 +33,7 @@ use super::subquery::{
 };
 use super::traffic::{CODES_PER_TASK, TrafficSampler};
 use crate::memory_pool::MemoryClass;
+use crate::query_costs::{SchedulingTag, begin_fan_out, record_subquery};
 use crate::query_waits::{mark_query_sheddable, time_long_scan};
 
 const SHORT_CALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -74,6 +75,7 @@ struct Scatter<'a, O: SegmentOperation> {
     client: &'a SegmentClient,
     run_set: &'a RunSet,
     routes: Arc<Routes>,
+    tag: SchedulingTag,
     operation: Arc<O>,
     /// The memory of the filter that each subquery includes.
     filter_bytes: usize,
@@ -198,10 +200,11 @@ impl SegmentClient {
         operation: Arc<O>,
         tasks: Vec<(SegmentAddress, O::Task)>,
     ) -> Result<Vec<O::Output>> {
-        let _timer = operation.is_long().then(time_long_scan);
+        let tag = begin_fan_out(tasks.len());
+        let _timer = (operation.is_long() || tag.is_backlogged).then(time_long_scan);
         for _ in 1..MAX_FAILED_NODE_COUNT {
             let members = self.cluster.get_members();
-            match self.scatter_once(run_set, operation.clone(), &tasks).await {
+            match self.scatter_once(run_set, tag, operation.clone(), &tasks).await {
                 Err(error) if error.code == ErrorCode::NodeUnreachable => {
                     let has_lost_node = self.cluster.has_just_lost_connection(NODE_REMOVAL_TIMEOUT);
                     let change = self.cluster.wait_for_membership_change(&members);
@@ -212,12 +215,13 @@ impl SegmentClient {
                 result => return result,
             }
         }
-        self.scatter_once(run_set, operation, &tasks).await
+        self.scatter_once(run_set, tag, operation, &tasks).await
     }
 
     async fn scatter_once<O: SegmentOperation>(
         &self,
         run_set: &RunSet,
+        tag: SchedulingTag,
         operation: Arc<O>,
         tasks: &[(SegmentAddress, O::Task)],
     ) -> Result<Vec<O::Output>> {
@@ -225,7 +229,7 @@ impl SegmentClient {
         let sent_filter = operation.get_scan_filter().map(ScanFilter::get_source_filter);
         let filter_bytes = sent_filter.or_else(|| operation.get_filter()).map_or(0, Filter::get_memory_bytes);
         let routes = self.locator.get_routes(run_set);
-        let scatter = Scatter { client: self, run_set, routes, operation, filter_bytes, tasks };
+        let scatter = Scatter { client: self, run_set, routes, tag, operation, filter_bytes, tasks };
         scatter.dispatch(items, Exclusions::default()).await
     }
 }
@@ -375,7 +379,8 @@ impl<O: SegmentOperation> Scatter<'_, O> {
             let mut router = self.create_router(&exclusions);
             group.iter().all(|&(item, _)| router.has_replica(self.tasks[item].0))
         };
-        if !is_hedge && !self.operation.is_long() && has_replicas() && hedging.lock().budget.try_spend() {
+        let is_slow_everywhere = self.operation.is_long() || self.tag.is_backlogged;
+        if !is_hedge && !is_slow_everywhere && has_replicas() && hedging.lock().budget.try_spend() {
             return;
         }
         while get_replica_health(cluster, &owner.member) < self.get_avoided_health() || !has_replicas() {
@@ -407,10 +412,13 @@ impl<O: SegmentOperation> Scatter<'_, O> {
         let reply = self.send_subquery(&owner.member, self.build_subquery(group), is_failover).await?;
 
         let now = Instant::now();
+        record_subquery(group.len() - reply.missed_indexes.len(), reply.cost);
         *is_sample &= !reply.has_loaded;
         if *is_sample {
             let code_count: u64 = reply.outputs.iter().map(O::count_scanned_codes).sum();
             self.routes.serving.fleet.record_tasks(owner, (code_count / CODES_PER_TASK) as u32);
+        }
+        if *is_sample && !self.tag.is_backlogged {
             let mut hedging = self.client.hedging.lock();
             // A pause of this node delays all of its calls, and must not postpone later hedges by that time.
             let latency = (now - start).min(hedging.latency.compute_hedge_delay(&HEDGE_POLICY));
@@ -484,6 +492,6 @@ impl<O: SegmentOperation> Scatter<'_, O> {
             }
         });
         let (namespace, operation) = (self.run_set.namespace.clone(), self.operation.clone());
-        Subquery { namespace, operation, runs: runs.collect(), items: items.collect() }
+        Subquery { namespace, tag: self.tag, operation, runs: runs.collect(), items: items.collect() }
     }
 }

@@ -10,10 +10,12 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Extent, PageStage, ScanQuery, SectionPage, Segment, SegmentData};
 use pagevec_storage::{Environment, Priority, Retention};
 use tokio::sync::{OnceCell, Semaphore};
+use tokio::time::Instant;
 
 use super::batch_permits::BatchPermits;
 use super::cache::SegmentCache;
 use super::config::SegmentsConfig;
+use super::cpu_scheduler::{Computation, CpuScheduler, Input};
 use super::filter_leases::FilterLeases;
 use super::key_server::KeyServer;
 use super::pages::{NamespaceKey, PageLoader};
@@ -22,6 +24,7 @@ use super::subquery::{
 };
 use crate::memory_pool::{MemoryClass, MemoryReservation};
 use crate::packing::pack_by_bytes;
+use crate::query_costs::{SchedulingTag, SubqueryCost};
 use crate::run_queue::RunQueueMonitor;
 
 /// The batches of long operations that a node loads or executes at once.
@@ -37,6 +40,8 @@ const MAX_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// What the items of one subquery share.
 struct Context<O> {
     namespace: NamespaceKey,
+    tag: SchedulingTag,
+    arrival_time: Instant,
     operation: Arc<O>,
     runs: Vec<RunDeletes>,
 }
@@ -49,7 +54,6 @@ struct LoadScope {
     item_count: usize,
 }
 
-type Input<O> = (<O as SegmentOperation>::Task, SegmentData);
 /// An item, with its segment if that is resident.
 type AcceptedItem<O> = (SubqueryItem<<O as SegmentOperation>::Task>, Option<Arc<Segment>>);
 
@@ -63,7 +67,7 @@ pub struct SegmentServer {
     batch_permits: BatchPermits,
     overflow_permits: Semaphore,
     io_queue: RunQueueMonitor,
-    compute_queue: RunQueueMonitor,
+    scheduler: Arc<CpuScheduler>,
     served_call_counter: metrics::Counter,
     served_task_counter: metrics::Counter,
     scanned_code_counter: metrics::Counter,
@@ -82,6 +86,7 @@ impl SegmentServer {
         FilterLeases::register_handlers(cluster, loader.memory_pool.clone());
         let server = Arc::new(Self {
             cluster: cluster.clone(),
+            scheduler: CpuScheduler::new(environment.clone()).into(),
             environment,
             config,
             loader,
@@ -89,7 +94,6 @@ impl SegmentServer {
             batch_permits: BatchPermits::new(CONCURRENT_BATCH_COUNT),
             overflow_permits: Semaphore::new(MAX_OVERFLOW_SUBQUERY_COUNT),
             io_queue: RunQueueMonitor::default(),
-            compute_queue: RunQueueMonitor::default(),
             served_call_counter: metrics::counter!("pagevec_subqueries_served_total"),
             scanned_code_counter: metrics::counter!("pagevec_segment_codes_scanned_total"),
             served_task_counter: metrics::counter!("pagevec_segment_tasks_served_total"),
@@ -100,12 +104,17 @@ impl SegmentServer {
 
     async fn handle_subquery<O: SegmentOperation>(
         self: Arc<Self>,
-        Subquery { namespace, operation, runs, items }: Subquery<O>,
+        Subquery { namespace, tag, operation, runs, items }: Subquery<O>,
     ) -> Result<SubqueryReply<O::Output>> {
         self.segment_cache.observe_runs(&namespace, items.iter().map(|item| item.page.extent.artifact_id));
         self.served_call_counter.increment(1);
         self.served_task_counter.increment(items.len() as u64);
-        let mut reply = SubqueryReply { outputs: Vec::new(), missed_indexes: Vec::new(), has_loaded: false };
+        let mut reply = SubqueryReply {
+            outputs: Vec::new(),
+            missed_indexes: Vec::new(),
+            has_loaded: false,
+            cost: SubqueryCost::default(),
+        };
         let mut accepted = Vec::with_capacity(items.len());
         for (index, item) in items.into_iter().enumerate() {
             let segment = self.loader.cache.get::<Segment>(&namespace.get_segment_key(item.page));
@@ -136,7 +145,7 @@ impl SegmentServer {
             let rewrite = move || operation.get_scan_filter().map_or(Ok(()), |filter| filter.set_log(&log));
             if filter.is_costly() { self.environment.compute_heavy(rewrite).await? } else { rewrite()? }
         }
-        let context = Context { namespace, operation, runs };
+        let context = Context { namespace, tag, arrival_time: Instant::now(), operation, runs };
         let segment_bytes: u64 = accepted.iter().map(|(item, _)| item.page.memory_bytes).sum();
         let is_long =
             context.operation.is_long() && (segment_bytes > self.config.max_inline_bytes || reply.has_loaded);
@@ -147,7 +156,11 @@ impl SegmentServer {
         // Without batches, a subquery whose own loads exceed `max_cold_bytes` would be refused on every attempt.
         let is_large = cold_bytes > self.loader.max_cold_bytes || matches!(overflow_permit, Some(Ok(_)));
         if is_long || is_large || (context.operation.is_background() && reply.has_loaded) {
-            reply.outputs = self.execute_in_batches(&context, accepted).await?;
+            for Computation { outputs, cost, .. } in self.execute_in_batches(&context, accepted).await? {
+                reply.outputs.extend(outputs);
+                reply.cost.cpu_time += cost.cpu_time;
+                reply.cost.queue_delay = reply.cost.queue_delay.max(cost.queue_delay);
+            }
         } else if !accepted.is_empty() {
             let scope =
                 LoadScope { priority: Priority::Query, page_memory: None, item_count: accepted.len() };
@@ -156,39 +169,45 @@ impl SegmentServer {
             let is_short = !is_heavy
                 && inputs.len().saturating_mul(context.operation.estimate_task_cost())
                     <= self.config.max_inline_task_count;
-            if !(is_heavy
-                || reply.has_loaded
-                || context.operation.is_long()
-                || context.operation.is_background())
+            let operation = &context.operation;
+            // Only without a filter is the number of tasks a bound on their time.
+            let is_measured = operation.get_filter().is_some() || operation.is_long();
+            // A short scan takes less time than a handoff to another thread and back.
+            let is_inline = is_short && (!is_measured || self.scheduler.has_inline_time());
+            if is_inline
+                && !(reply.has_loaded
+                    || operation.is_long()
+                    || operation.is_background()
+                    || tag.is_backlogged)
             {
-                self.check_queue_delay(is_short)?;
+                self.check_queue_delay()?;
             }
             self.environment.count_event_if(true, "subquery execution");
-            self.environment.count_event_if(!is_short, "subquery on a compute thread");
-            let execute = move || context.operation.execute(inputs);
-            // A short scan takes less time than a handoff to another thread and back.
-            let output = if is_short {
-                execute()
-            } else if is_heavy {
-                self.environment.compute_heavy(execute).await
+            if is_inline && !is_measured {
+                reply.outputs.push(operation.execute(inputs)?);
             } else {
-                self.environment.compute(execute).await
-            };
-            reply.outputs.push(output?);
+                let mut computation = Computation::new(operation.clone(), inputs, true);
+                if is_inline {
+                    self.scheduler.run_inline_slice(&mut computation)?;
+                }
+                if !computation.is_finished() {
+                    self.environment.count_event_if(true, "subquery on a compute thread");
+                    computation = self
+                        .scheduler
+                        .finish_computation(computation, tag, context.arrival_time, is_heavy)
+                        .await?;
+                }
+                reply.outputs = computation.outputs;
+                reply.cost = computation.cost;
+            }
         }
         self.scanned_code_counter.increment(reply.outputs.iter().map(O::count_scanned_codes).sum());
         Ok(reply)
     }
 
-    /// Fails if the threads that would execute a subquery are overloaded: the I/O threads if it `is_short`.
-    fn check_queue_delay(&self, is_short: bool) -> Result<()> {
-        let delay = if is_short {
-            self.io_queue.measure_standing_queue(&self.cluster, tokio::task::yield_now)
-        } else {
-            let environment = self.environment.clone();
-            self.compute_queue
-                .measure_standing_queue(&self.cluster, || async move { environment.compute(|| ()).await })
-        };
+    /// Fails if the I/O threads are overloaded.
+    fn check_queue_delay(&self) -> Result<()> {
+        let delay = self.io_queue.measure_standing_queue(&self.cluster, tokio::task::yield_now);
         let Some(delay) = delay.filter(|&delay| delay > MAX_QUEUE_DELAY) else { return Ok(()) };
         metrics::counter!("pagevec_subqueries_refused_total").increment(1);
         Err(Error::new(
@@ -201,7 +220,7 @@ impl SegmentServer {
         self: &Arc<Self>,
         context: &Context<O>,
         items: Vec<AcceptedItem<O>>,
-    ) -> Result<Vec<O::Output>> {
+    ) -> Result<Vec<Computation<O>>> {
         let max_bytes = self.config.max_batch_bytes.min(self.config.memory_bytes / BATCH_CAPACITY_DIVISOR);
         // The segments are looked up again per batch, so a waiting batch keeps no evicted page alive.
         let batches =
@@ -209,7 +228,9 @@ impl SegmentServer {
         self.environment.count_event_if(batches.len() > 1, "several subquery batches");
         let execute_batch = |batch: Vec<SubqueryItem<O::Task>>| async move {
             let pages = batch.iter().map(|item| context.namespace.get_segment_key(item.page)).collect();
-            let permit = self.batch_permits.acquire_permit(pages).await;
+            let start_time = Instant::now();
+            let permit = self.batch_permits.acquire_permit(pages, context.tag, context.arrival_time).await;
+            let permit_delay = start_time.elapsed();
             let look_up = |item: SubqueryItem<O::Task>| {
                 let segment = self.loader.cache.get(&context.namespace.get_segment_key(item.page));
                 (item, segment)
@@ -220,8 +241,12 @@ impl SegmentServer {
                 item_count: batch.len(),
             };
             let inputs = self.load_inputs(context, batch.into_iter().map(look_up).collect(), &scope).await?;
-            let (operation, _execution) = (context.operation.clone(), permit.execution_lock.lock().await);
-            self.environment.compute(move || operation.execute(inputs)).await
+            let load_end_time = Instant::now();
+            let _execution = permit.execution_lock.lock().await;
+            // Each output can have as many rows as the whole result.
+            let mut computation = Computation::new(context.operation.clone(), inputs, false);
+            computation.cost.queue_delay = permit_delay + load_end_time.elapsed();
+            self.scheduler.finish_computation(computation, context.tag, context.arrival_time, false).await
         };
         futures::stream::iter(batches).map(execute_batch).buffered(CONCURRENT_BATCH_COUNT).try_collect().await
     }

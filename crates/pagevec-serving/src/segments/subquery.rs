@@ -14,6 +14,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::pages::{NamespaceKey, SegmentPage};
+use crate::query_costs::{SchedulingTag, SubqueryCost};
 
 /// A traversal costs about one default task per this many nearest rows that it looks for.
 const ROWS_PER_TASK_COST: usize = 30;
@@ -182,6 +183,7 @@ pub enum MissPolicy {
 #[serde(bound = "")]
 pub struct Subquery<O: SegmentOperation> {
     pub namespace: NamespaceKey,
+    pub tag: SchedulingTag,
     pub operation: Arc<O>,
     pub runs: Vec<RunDeletes>,
     pub items: Vec<SubqueryItem<O::Task>>,
@@ -211,6 +213,7 @@ pub struct SubqueryReply<T> {
     pub missed_indexes: Vec<usize>,
     /// Whether the owner waited for a segment, in which case the latency says nothing about its load.
     pub has_loaded: bool,
+    pub cost: SubqueryCost,
 }
 
 impl<O: SegmentOperation> Rpc for Subquery<O> {

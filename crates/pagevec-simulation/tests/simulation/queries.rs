@@ -308,7 +308,7 @@ fn backlog_of_tasks_limits_admission_until_it_is_gone() {
                 let runtime = tokio::runtime::Handle::current();
                 let spawn_tasks = move || (0..backlog_length).for_each(|_| drop(runtime.spawn(async {})));
                 std::thread::spawn(spawn_tasks).join().unwrap();
-                let permits: Vec<_> = (0..500).flat_map(|_| node.admit_query()).collect();
+                let permits: Vec<_> = (0..500).flat_map(|_| node.admit_query(&SCOPE)).collect();
                 Ok(permits.len())
             })
         };

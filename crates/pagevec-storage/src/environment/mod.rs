@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use rand::Rng;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use rustix::time::{ClockId, clock_gettime};
 
 #[cfg(feature = "test-support")]
 pub use self::{simulated::ProcessState, simulated_cpu::CpuCosts};
@@ -70,6 +71,26 @@ impl Environment {
             }
             #[cfg(feature = "test-support")]
             Kind::Simulated(_) => {}
+        }
+    }
+
+    /// Returns the number of threads in each pool.
+    pub fn get_compute_thread_count(&self) -> usize {
+        match &*self.0 {
+            Kind::System { foreground, .. } => foreground.current_num_threads(),
+            #[cfg(feature = "test-support")]
+            Kind::Simulated(_) => 1,
+        }
+    }
+
+    /// Returns the CPU time that the calling thread has used.
+    pub fn get_thread_cpu_time(&self) -> Duration {
+        match &*self.0 {
+            Kind::System { .. } => {
+                clock_gettime(ClockId::ThreadCPUTime).try_into().expect("a CPU time is not negative")
+            }
+            #[cfg(feature = "test-support")]
+            Kind::Simulated(simulated) => simulated.cpu.get_used_time(),
         }
     }
 
@@ -136,7 +157,7 @@ impl Environment {
         match &*self.0 {
             Kind::System { foreground, .. } => run_on_pool(foreground, work).await,
             #[cfg(feature = "test-support")]
-            Kind::Simulated(_) => work(),
+            Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
     }
 
@@ -146,7 +167,7 @@ impl Environment {
         match &*self.0 {
             Kind::System { heavy, .. } => run_on_pool(heavy, work).await,
             #[cfg(feature = "test-support")]
-            Kind::Simulated(_) => work(),
+            Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
     }
 
@@ -158,7 +179,7 @@ impl Environment {
         match &*self.0 {
             Kind::System { background, .. } => run_on_pool(background, work).await,
             #[cfg(feature = "test-support")]
-            Kind::Simulated(_) => work(),
+            Kind::Simulated(simulated) => simulated.cpu.run_work(work).await,
         }
     }
 }

@@ -35,6 +35,7 @@ const COUNTERS: &[(&str, &str)] = &[
     ("pagevec_store_refused_queries_total", "Queries refused because the store fails or throttles"),
     ("pagevec_store_retries_total", "Store requests repeated after a failure"),
     ("pagevec_store_throttled_requests_total", "Store requests refused by a rate limit"),
+    ("pagevec_queries_refused_by_cost_total", "Queries refused because their key used its share of the CPUs"),
     ("pagevec_subqueries_refused_total", "Subqueries that this node refused for lack of CPU time"),
     ("pagevec_subqueries_served_total", "Subqueries that this node received"),
     ("pagevec_subqueries_total", "Subqueries that this node sent"),

@@ -40,6 +40,7 @@ impl QueryResources {
         };
         self.reserve_bytes(
             api,
+            scope,
             row_count * BASE_BYTES_PER_RESULT_ROW * dimension.max(BASE_DIMENSION) / BASE_DIMENSION,
         )
         .await
@@ -47,7 +48,7 @@ impl QueryResources {
 
     /// Releases the permit while it waits, so that large queries cannot exhaust the permits. A query with a large
     /// filter holds memory already, and so must not wait.
-    async fn reserve_bytes(mut self, api: &Api, byte_count: usize) -> Result<Self, ApiError> {
+    async fn reserve_bytes(mut self, api: &Api, scope: &Scope, byte_count: usize) -> Result<Self, ApiError> {
         let pool = api.node.get_memory_pool();
         if let body_bytes @ 1.. = self.body_reservation.get_byte_count() {
             self.reservation
@@ -56,7 +57,11 @@ impl QueryResources {
         }
         drop(self.permit);
         let reservation = pool.reserve_bytes(MemoryClass::Result, byte_count).await?;
-        Ok(Self { permit: api.node.admit_query()?, reservation, body_reservation: self.body_reservation })
+        Ok(Self {
+            permit: api.node.admit_query(scope)?,
+            reservation,
+            body_reservation: self.body_reservation,
+        })
     }
 
     /// Answers `batch` with a quota that grows the reservation, and returns that quota with the result.
@@ -78,7 +83,7 @@ impl QueryResources {
             let can_wait = self.body_reservation.get_byte_count() == 0;
             let refused_bytes = quota.get_refused_bytes().filter(|_| can_wait).ok_or(error)?;
             drop(quota.take_reservation(usize::MAX));
-            self = self.reserve_bytes(api, 2 * refused_bytes).await?;
+            self = self.reserve_bytes(api, scope, 2 * refused_bytes).await?;
         }
     }
 }

@@ -110,7 +110,7 @@ impl Model {
 
     async fn run_query(self: Arc<Self>) -> Result<()> {
         let (cluster, admission) = self.draw_coordinator();
-        let permit = admission.admit_query(cluster)?;
+        let permit = admission.admit_query(cluster, TenantId::default())?;
         let search = async {
             let draw_latency = |latency_ms: &Mutex<Range<u64>>| {
                 let Range { start, end } = *latency_ms.lock();
@@ -174,7 +174,7 @@ async fn many_nodes_keep_half_of_their_throughput_on_a_saturated_link() {
             };
             let query = async move {
                 let (cluster, admission) = model.draw_coordinator();
-                let permit = admission.admit_query(cluster)?;
+                let permit = admission.admit_query(cluster, TenantId::default())?;
                 permit.run_query(search.boxed()).await
             };
             query.boxed()
@@ -281,14 +281,21 @@ async fn a_limit_without_refusals_is_lifted_only_if_it_is_mostly_unused() {
 async fn multi_query_counts_as_all_of_its_queries() {
     let cluster = start_clusters(1).await.remove(0);
     let admission = Admission::new(20);
-    let mut permits = Vec::from_iter((0..3).map(|_| admission.admit_query(&cluster).unwrap()));
+    let mut permits =
+        Vec::from_iter((0..3).map(|_| admission.admit_query(&cluster, TenantId::default()).unwrap()));
     permits[0].grow_to(16).unwrap();
-    assert_eq!(Vec::from_iter((0..20).flat_map(|_| admission.admit_query(&cluster))).len(), 2);
+    assert_eq!(
+        Vec::from_iter((0..20).flat_map(|_| admission.admit_query(&cluster, TenantId::default()))).len(),
+        2
+    );
     permits[1].grow_to(16).unwrap();
     assert_eq!(permits[2].grow_to(2).unwrap_err().code, ErrorCode::Overloaded);
-    assert!(admission.admit_query(&cluster).is_err());
+    assert!(admission.admit_query(&cluster, TenantId::default()).is_err());
     drop(permits);
-    assert_eq!(Vec::from_iter((0..30).flat_map(|_| admission.admit_query(&cluster))).len(), 20);
+    assert_eq!(
+        Vec::from_iter((0..30).flat_map(|_| admission.admit_query(&cluster, TenantId::default()))).len(),
+        20
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -305,7 +312,24 @@ async fn long_scan_defers_shedding_unless_reads_are_waiting() {
             std::future::pending::<Result<()>>().await
         };
         let start = Instant::now();
-        Admission::new(1).admit_query(&cluster).unwrap().run_query(query.boxed()).await.unwrap_err();
+        Admission::new(1)
+            .admit_query(&cluster, TenantId::default())
+            .unwrap()
+            .run_query(query.boxed())
+            .await
+            .unwrap_err();
         assert_eq!(start.elapsed(), expected_age);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn busiest_tenant_leaves_half_of_the_limit_to_the_others() {
+    let cluster = start_clusters(1).await.remove(0);
+    let admission = Admission::new(20);
+    let take_permits = |key_name| {
+        let tenant_id = crate::Scope::new(key_name, "documents").compute_tenant_id();
+        Vec::from_iter((0..30).flat_map(|_| admission.admit_query(&cluster, tenant_id)))
+    };
+    let permits = ["first", "second", "third", "first"].map(take_permits);
+    assert_eq!(permits.map(|permits| permits.len()), [20, 10, 0, 0]);
 }

@@ -2,11 +2,12 @@
 
 use super::*;
 use crate::query::Admission;
+use crate::scope::TenantId;
 
 async fn measure_search(node: &TestNode, seed: u64, start_delay: Duration) -> (Result<Vec<RowId>>, Duration) {
     sleep(start_delay).await;
     let start = Instant::now();
-    let permit = Admission::new(1).admit_query(&node.cluster).unwrap();
+    let permit = Admission::new(1).admit_query(&node.cluster, TenantId::default()).unwrap();
     (permit.run_query(Box::pin(node.search(seed, Strategy::LookAhead))).await, start.elapsed())
 }
 

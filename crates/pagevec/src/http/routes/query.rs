@@ -34,7 +34,7 @@ pub async fn query_namespace(
     let encoder = ResponseEncoder::new(request.headers());
     let body = state.query_body_reader.read_body(request).await?;
     // Taken after the body has arrived, so that a stalled client holds no permit.
-    let permit = state.node.admit_query()?;
+    let permit = state.node.admit_query(&scope)?;
     let answer = pin!(async {
         let (query, body_reservation) = body.parse(parse_query).await?;
         answer_query(&state, &scope, query, permit, body_reservation, start_time).await
@@ -144,7 +144,7 @@ pub async fn measure_recall(
 ) -> Result<Response, ApiError> {
     let encoder = ResponseEncoder::new(request.headers());
     let body = state.query_body_reader.read_body(request).await?;
-    let permit = state.node.admit_query()?;
+    let permit = state.node.admit_query(&scope)?;
     let (recall, body_reservation) = body.parse(parse_recall).await?;
     let ParsedRecall { vector, query_count, top_k, filter, includes_ground_truth } = recall;
     let _resources = QueryResources::new(permit, body_reservation)
