@@ -25,6 +25,9 @@ const BLOCK_SCORE_PER_LOG_SEGMENT_SIZE: f32 = 0.25;
 pub(super) const BLOCK_SCORE_PER_LEVEL: f32 = 0.33;
 /// The standard errors by which an estimate can be off. An exhaustive search allows them on either side.
 pub(super) const MAX_ERROR_MULTIPLE: f32 = 5.0;
+/// Below this dimension, the 128 signs of a band depend on each other. Unrelated rows then match them by chance, and
+/// ordinary queries have a low alignment by chance.
+const MIN_SIGN_SCAN_DIMENSION: usize = 128;
 /// A sign scan reads 16 bytes of every row, so by default it is limited to this many rows.
 const DEFAULT_MAX_SIGN_SCAN_ROW_COUNT: u64 = 10_000_000;
 /// This `recall_target` removes that limit. Use it for queries that are rare names: it finds their mentions in other
@@ -114,7 +117,10 @@ impl SearchParameters {
             call_cost: 120_000.0,
             min_block_yield: 0.07 * tolerance.min(1.0),
             max_correction_effort: 6.0,
-            max_sign_scan_alignment: 0.32 + 0.01 * level.max(0.0),
+            max_sign_scan_alignment: match request.vector.len() >= MIN_SIGN_SCAN_DIMENSION {
+                true => 0.32 + 0.01 * level.max(0.0),
+                false => 0.0,
+            },
             min_sign_scan_energy_ratio: 1.0 - 0.02 * level.max(0.0),
             max_sign_scan_row_count: match request.recall_target >= Some(UNLIMITED_SIGN_SCAN_RECALL_TARGET) {
                 true => u64::MAX,

@@ -159,6 +159,24 @@ fn ordinary_queries_have_no_sign_scan_at_any_selectivity() {
     }
 }
 
+#[test]
+fn ordinary_queries_in_few_dimensions_have_no_sign_scan() {
+    let mut random = StdRng::seed_from_u64(5);
+    let topics = Vec::from_iter((0..160).map(|_| draw_direction(&mut random, 24)));
+    let mut draw_vector = |index: usize| {
+        mix_vectors(&[(1.0, &topics[index % topics.len()]), (0.4, &draw_direction(&mut random, 24))])
+    };
+    let mut model = Model::new(Metric::EuclideanSquared, 24);
+    model.layout.segment_row_count = 64;
+    model.layout.group_row_count = 64;
+    model.add_run(0, &Vec::from_iter((0..8_000).flat_map(&mut draw_vector)));
+    for index in 0..500 {
+        let request = create_request(&draw_vector(index), 10);
+        let output = model.index.search(request, DEFAULT_EFFORT).unwrap();
+        assert_eq!(output.sign_scan_row_count, 0, "query {index}");
+    }
+}
+
 /// In a large index, the router chooses few of the segments.
 fn disable_followers(parameters: &mut SearchParameters) {
     parameters.min_group_density = 1.0;
