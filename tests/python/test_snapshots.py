@@ -36,7 +36,7 @@ def test_a_snapshot_is_queried_restored_and_released(create_client, name, namesp
     restore = client.post(f"{path}/hold/restore", cast_to=object, options=options)
     assert (run_queries(namespace), namespace.schema()) == (expected, schema)
     namespace.write(deletes=["doc-0"])
-    client.delete(f"{path}/hold", cast_to=object)
+    client.delete(f"{path}/hold?version={version}", cast_to=object)
     assert client.post(f"{path}/hold/restore", cast_to=object, options=options) == restore
     assert run_queries(namespace)[2][1] == {"count": 29}
     with pytest.raises(turbopuffer.NotFoundError, match="snapshot_not_found"):
