@@ -31,7 +31,7 @@ Lists need the centroids of every region, so they are linear too, and they need 
 - **Detection.** Alignment alone falls with a filter's selectivity. With a 5% filter, ordinary queries then compared 136,000 rows, against 11,000 with the energy ratio as a second condition.
 - **Band 0** serves if there is no band 1. The former expected failure, in 128 dimensions, then passes.
 - **At least 128 dimensions.** The first version had no such limit. In the simulated fleet of 60 nodes, with 24 dimensions, ordinary queries then got sign scans,
-  each of which calls every node. Under overload that fleet served 306 queries/s, against 692 with the limit. So a sign scan costs mainly its calls where shards are small.
+  each of which calls every node. Under overload that fleet served 306 queries/s with the first thresholds, 578 with the final ones, and 692 with the limit (one seed). So a sign scan costs mainly its calls where shards are small.
 
 ## Thresholds
 
