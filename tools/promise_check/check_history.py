@@ -34,6 +34,7 @@ REQUIRED_COUNTS = [
     "response: restore, ok",
     "checked: calls with retries",
     "call: copy, ok",
+    "filter writes in a shared commit",
     *(f"writes with {field}" for field in PATCH_FIELDS),
     *(f"self-retrieval: {age}" for age in MIN_HIT_RATES),
 ]

@@ -62,14 +62,8 @@ def collect_mutations(events: list[Event], timeline: VersionTimeline) -> list[Mu
 
 
 def is_blocked(mutation: Mutation, pending: frozenset[Mutation]) -> bool:
-    """Enforces real-time order, and that a write by filter sees only the version before its own."""
-    for other in pending - {mutation}:
-        if other.event.status == 200 and other.event.end < mutation.event.start:
-            return True
-        has_filter = [not FILTER_FIELDS.isdisjoint(each.event.request) for each in (other, mutation)]
-        if other.is_acknowledged_write and mutation.is_acknowledged_write and has_filter == [True, False]:
-            return True
-    return False
+    """Enforces real-time order."""
+    return any(other.event.status == 200 and other.event.end < mutation.event.start for other in pending)
 
 
 def advance_candidates(
@@ -108,6 +102,12 @@ def check_snapshots(
     for mutation in mutations:
         for field in PATCH_FIELDS:
             report.counts[f"writes with {field}"] += field in mutation.event.request
+    filter_versions = [
+        mutation.first
+        for mutation in mutations
+        if mutation.is_acknowledged_write and not FILTER_FIELDS.isdisjoint(mutation.event.request)
+    ]
+    report.counts["filter writes in a shared commit"] += len(filter_versions) - len(set(filter_versions))
     reads: dict[int, list[Event]] = defaultdict(list)
     for event, version in timeline.reports:
         reads[version] += [event] if event.kind in READ_KINDS else []

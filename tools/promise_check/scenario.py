@@ -21,6 +21,7 @@ from .self_retrieval import SelfRetrievalWorkload
 from .workload import Workload
 
 QUERY_CLIENT_COUNT = 12
+FILTER_WRITER_COUNT = 4
 SELF_RETRIEVAL_CLIENT_COUNT = 4
 CONCURRENT_RETRY_ROUND_COUNT = 6
 MASS_DELETION_SEARCH_COUNT = 200
@@ -41,6 +42,7 @@ class Scenario:
         self.lifecycle = self.create_workload("lifecycle", Generator("cosine_distance", has_text_ids=False))
         # No import makes its patches wait.
         self.patches = self.create_workload("patches", Generator("cosine_distance", has_text_ids=True))
+        self.filters = self.create_workload("filters", Generator("cosine_distance", has_text_ids=False))
         self.twins = [
             self.create_workload(f"twin-{index}", Generator("cosine_distance", has_text_ids=False))
             for index in range(2)
@@ -96,6 +98,10 @@ class Scenario:
             self.patches.run_audit,
             self.patches.run_export,
         ]
+        steps += [
+            partial(self.filters.run_filter_write, client_index=index) for index in range(FILTER_WRITER_COUNT)
+        ]
+        steps += [self.filters.run_audit]
         steps += [self.self_retrieval.run_search] * SELF_RETRIEVAL_CLIENT_COUNT
         steps += [
             self.self_retrieval.run_insert,
@@ -199,6 +205,7 @@ class Scenario:
             *self.workloads,
             *self.twins,
             self.patches,
+            self.filters,
             self.lifecycle,
             self.restores,
             self.self_retrieval,

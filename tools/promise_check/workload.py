@@ -6,7 +6,7 @@ from collections import deque
 
 from .client import Client, wait_until
 from .export_format import decode_export_part
-from .generator import CONTENDED_ID_COUNT, IMPORTER, MATTERS, SCHEMA, Generator, get_owned_ids
+from .generator import CONTENDED_ID_COUNT, IMPORTER, MATTERS, SCHEMA, TAGS, Generator, get_owned_ids
 from .history import Event, Json
 
 ALL_FIELDS = {"include_attributes": True, "vector_encoding": "base64"}
@@ -69,6 +69,30 @@ class Workload:
             }
             body["patch_by_filter"] = {"filters": matches, "patch": patch}
         ids = self.latest_write_ids[-1 - client_index] = [*ids, body["upsert_rows"][-1]["id"]]
+        if self.client.call("write", "POST", "v2", body).has_unknown_outcome:
+            self.unknown_write_ids.append(ids)
+        time.sleep(source.expovariate(10))
+
+    def run_filter_write(self, source: random.Random, client_index: int) -> None:
+        """Tags, moves and deletes the contended rows of three matters, so that concurrent filters overlap."""
+        matters = MATTERS[:3]
+        body = self.generator.generate_write(source, source.sample(range(CONTENDED_ID_COUNT), 4))
+        body["return_affected_ids"] = True
+        for row in body["upsert_rows"][:-1]:
+            row["matter"] = source.choice(matters)
+
+        def generate_filter() -> list:
+            conditions = [["owner", "Eq", -1], ["matter", "Eq", source.choice(matters)]]
+            return ["And", conditions + source.choice([[], [["tags", "NotContains", source.choice(TAGS)]]])]
+
+        draw = source.random()
+        if draw < 0.35:
+            body["delete_by_filter"] = generate_filter()
+        if draw > 0.25:
+            changes: list[Json] = [{"matter": source.choice(matters)}, {"tags": source.sample(TAGS, 3)}]
+            patch = {"serial": next(self.generator.serials)} | source.choice(changes)
+            body["patch_by_filter"] = {"filters": generate_filter(), "patch": patch}
+        ids = self.latest_write_ids[client_index] = [body["upsert_rows"][-1]["id"]]
         if self.client.call("write", "POST", "v2", body).has_unknown_outcome:
             self.unknown_write_ids.append(ids)
         time.sleep(source.expovariate(10))

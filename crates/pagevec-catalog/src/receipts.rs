@@ -92,6 +92,14 @@ pub struct Receipts {
 }
 
 impl Receipts {
+    /// Returns the requests that `version` has committed, in the order of their execution.
+    pub fn list_request_ids(&self, version: u64) -> impl Iterator<Item = u64> {
+        self.entries
+            .iter()
+            .filter(move |receipt| receipt.version == version)
+            .map(|receipt| receipt.request_id)
+    }
+
     /// Looks up a request that is known not to have been committed at or before `base_version`.
     pub fn get_status(&self, request_id: u64, base_version: u64) -> RequestStatus {
         let mut candidates = self.entries.iter().rev().take_while(|receipt| receipt.version > base_version);

@@ -41,6 +41,8 @@ pub struct Limits {
     pub max_filter_delete_count: usize,
     /// Rows that one write patches by filter. The next flush reads each of them.
     pub max_filter_patch_count: usize,
+    /// Matches up to which a filter can follow other writes in a swap. One with more is the first write of its swap.
+    pub max_shared_match_count: usize,
     /// Memory of the log's patches at which further patches are refused.
     pub max_log_patch_bytes: u64,
     /// Up to this many query nodes get heads and the log from the committer. Beyond that, those roles rotate.
@@ -75,6 +77,7 @@ impl Default for Limits {
             max_inline_write_bytes: 1 << 20,
             max_filter_delete_count: 1_000_000,
             max_filter_patch_count: pagevec_index::limits::MAX_PATCH_COUNT,
+            max_shared_match_count: 1024,
             max_log_patch_bytes: 4 << 20,
             max_direct_node_count: 48,
         }

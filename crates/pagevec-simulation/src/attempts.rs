@@ -7,7 +7,7 @@ use tokio::time::timeout;
 use crate::Simulation;
 use crate::model::{Attribution, Call, Mutation, Success, get_row_counts};
 use crate::table::{Shape, Table};
-use crate::writes::check_outcome;
+use crate::writes::{check_outcome, reports_effects};
 
 impl Simulation {
     pub(crate) async fn execute_attempt(
@@ -55,8 +55,13 @@ impl Simulation {
             && rewritten == *content.table
             && content.shape == Some(shape);
         let effects = self.with_namespace(name, |namespace| {
-            let mut writes = namespace.committed_writes.iter();
-            writes.rfind(|write| (write.0, write.1) == (version, marker_id)).map(|write| write.2.clone())
+            // Equal writes of one swap can have different effects.
+            let writes =
+                namespace.committed_writes.iter().filter(|write| (write.0, write.1) == (version, marker_id));
+            writes
+                .map(|write| &write.2)
+                .max_by_key(|effects| reports_effects(&outcome, &write, effects))
+                .cloned()
         });
         if !call.has_key && is_redundant && version >= call.first_version {
             if effects.is_none() {

@@ -30,6 +30,7 @@ impl Simulation {
     pub fn restart_node_with(self: &Arc<Self>, index: usize, configure: fn(&mut NodeConfig)) {
         self.kill_node(index);
         let environment = Environment::simulated(self.random.draw_seed());
+        self.with_model(|model| model.environments.push(environment.clone()));
         let start_ms = self.bucket.get_elapsed_time().as_millis() as i64;
         environment.set_clock_offset_ms(start_ms);
         self.processes

@@ -23,7 +23,7 @@ use pagevec_index::LogIndex;
 use pagevec_serving::state::{
     Head, Manifest, find_import, get_log_index_extent, list_committed_imports, list_copies,
 };
-use pagevec_storage::{StoreError, unseal};
+use pagevec_storage::{Environment, StoreError, unseal};
 
 pub use self::calls::{Attribution, Call, Mutation, RowCounts, Success, get_row_counts};
 use self::erasure::ErasureModel;
@@ -138,6 +138,8 @@ pub struct Model {
     writes: Vec<(Write, WriteStatus)>,
     /// How often each kind of event has happened.
     pub event_counts: BTreeMap<String, u64>,
+    /// Those of all processes so far, which know the lookup hashes of their request ids.
+    pub environments: Vec<Environment>,
 }
 
 fn read_manifest(objects: &Objects, name: &str, id: ArtifactId) -> Manifest {
@@ -271,8 +273,7 @@ impl Model {
             }
             (previous, _) => assert!(previous.is_none() || previous == shape, "the shape of {name} changed"),
         }
-        // These writes may run first, since no earlier write of their swap changes a row that they name.
-        let marker_ids = self.list_conditional_deletes(objects, name, &head, receipts);
+        let marker_ids = self.list_recorded_writes(objects, name, &head, receipts);
         let mut affected_ids = self.apply_writes(name, &mut namespace, &marker_ids, &mut next.table);
         let finished_import = head.finished_imports.back().filter(|(_, end)| *end == version);
         if let Some(entry) = head.log.last().filter(|entry| entry.version == version) {
@@ -282,7 +283,12 @@ impl Model {
             // The publication of an import commits no request. Its entry deletes or repeats imported rows.
             let ids = match finished_import {
                 Some(_) => upserted_ids.chain(deleted_ids).collect(),
-                None => self.apply_writes(name, &mut namespace, &deleted_ids, &mut next.table),
+                None => {
+                    // A log object lists the deletes of its last request first.
+                    let is_unrecorded = |id: &u64| *id >= FIRST_MARKER_ID && !marker_ids.contains(id);
+                    let unrecorded_ids = Vec::from_iter(deleted_ids.into_iter().rev().filter(is_unrecorded));
+                    self.apply_writes(name, &mut namespace, &unrecorded_ids, &mut next.table)
+                }
             };
             affected_ids.extend(ids);
             namespace.logged_ids.insert(version, affected_ids);
@@ -386,44 +392,48 @@ impl Model {
         *self.open_namespace(name) = namespace;
     }
 
-    /// Returns the markers of the writes with a delete condition that `head` commits. That condition also skips the
-    /// delete of the marker, so only their idempotency records identify them.
-    fn list_conditional_deletes(
+    /// Returns the markers of the writes that `head` commits with an idempotency record, in the order of their execution.
+    /// The log object lacks the marker of a write with a delete condition, and has that of equal writes once.
+    fn list_recorded_writes(
         &self,
         objects: &Objects,
         name: &str,
         head: &Head,
         receipts: Receipts,
     ) -> Vec<u64> {
-        let mut records = receipts.idempotency.records;
+        let mut records = receipts.idempotency.records.clone();
         for archive in
             head.idempotency_archives.iter().filter(|archive| get_epoch(archive.id) == head.version)
         {
             let (key, bytes) = read_artifact(objects, name, archive.id);
             records.extend(unseal::<Vec<IdempotencyRecord>>(&key, bytes).expect("a stored archive is valid"));
         }
-        let has_condition = |marker_id: &u64| {
-            let write = self.writes.get(marker_id.wrapping_sub(FIRST_MARKER_ID) as usize);
-            write.is_some_and(|(write, _)| write.delete_condition.is_some())
-        };
+        let marker_ids = FIRST_MARKER_ID..FIRST_MARKER_ID + self.writes.len() as u64;
         let own_records =
             records.iter().filter(|record| record.version == head.version && !record.was_skipped);
-        own_records.map(|record| record.fingerprint).filter(has_condition).collect()
+        let fingerprints =
+            BTreeMap::from_iter(own_records.map(|record| (record.lookup_hash, record.fingerprint)));
+        // An archive is sorted, so only the receipts have the order.
+        let find_lookup_hash =
+            |id| self.environments.iter().find_map(|environment| environment.find_label(id));
+        let lookup_hashes = receipts.list_request_ids(head.version).filter_map(find_lookup_hash);
+        lookup_hashes
+            .filter_map(|hash| fingerprints.get(&hash).copied())
+            .filter(|id| marker_ids.contains(id))
+            .collect()
     }
 
-    /// Applies the writes whose markers are among the `deleted_ids` of the next version's log entry, and returns
-    /// the ids that they affect.
+    /// Applies the writes of the next version in the order of `marker_ids`, and returns the ids that they affect.
     fn apply_writes(
         &mut self,
         name: &str,
         namespace: &mut NamespaceModel,
-        deleted_ids: &[u64],
+        marker_ids: &[u64],
         table: &mut Arc<Table>,
     ) -> Vec<u64> {
         let version = namespace.head.version + 1;
         let mut affected_ids = Vec::new();
-        // A log object lists the deletes of its last request first.
-        for marker_id in deleted_ids.iter().rev().filter(|id| **id >= FIRST_MARKER_ID) {
+        for marker_id in marker_ids {
             let (write, status) = &mut self.writes[(marker_id - FIRST_MARKER_ID) as usize];
             assert!(
                 matches!(status, WriteStatus::Undecided | WriteStatus::Repeatable { .. }),

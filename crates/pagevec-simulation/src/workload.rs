@@ -1,5 +1,6 @@
 //! The random workload of one seed: clients under faults, then recovery, then idleness.
 
+mod filter_bursts;
 mod purges;
 mod repetitions;
 mod settings;
@@ -91,6 +92,10 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
             for _ in 0..COPYING_CLIENT_COUNT {
                 tasks.spawn(simulation.clone().run_copying_client(end, max_id));
             }
+        }
+        // With one receipt, each swap has one request.
+        if simulation.topology.limits.retained_receipt_count > 1 {
+            tasks.spawn(simulation.clone().run_filter_burst_client(end, max_id));
         }
         tasks.join_all().await;
         let delayed_attempts = std::mem::take(&mut *simulation.delayed_attempts.lock());

@@ -8,19 +8,22 @@ use crate::model::{FIRST_MARKER_ID, Version, WriteStatus, get_row_counts};
 use crate::table::{Shape, get_integer_id};
 use crate::write::{Effects, Write};
 
-/// Panics unless `outcome` reports the `effects` of `write`, whose request also deletes a marker.
-pub(crate) fn check_outcome(write: &Write, effects: &Effects, outcome: &WriteOutcome) {
-    assert_eq!(get_row_counts(outcome), write.count_rows(effects), "{write:?}");
+/// Returns whether `outcome` reports the `effects` of `write`, whose request also deletes a marker.
+pub(crate) fn reports_effects(outcome: &WriteOutcome, write: &Write, effects: &Effects) -> bool {
     let convert_ids =
         |ids: &[RowId]| Vec::from_iter(ids.iter().map(get_integer_id).filter(|id| *id < FIRST_MARKER_ID));
-    if let Some(ids) = &outcome.matched_ids {
-        assert_eq!(convert_ids(&Vec::from_iter(ids.iter())), effects.matched_ids);
-    }
-    if let Some(targets) = &outcome.targets {
-        let sets =
-            [&targets.filter_patched_ids, &targets.upserted_ids, &targets.patched_ids, &targets.deleted_ids];
-        assert_eq!(sets.map(|set| convert_ids(set.get_ids())), effects.get_targets(), "{write:?}");
-    }
+    let matched_ids = outcome.matched_ids.as_ref().map(|ids| convert_ids(&Vec::from_iter(ids.iter())));
+    let target_ids = outcome.targets.as_ref().map(|targets| {
+        [&targets.filter_patched_ids, &targets.upserted_ids, &targets.patched_ids, &targets.deleted_ids]
+            .map(|set| convert_ids(set.get_ids()))
+    });
+    get_row_counts(outcome) == write.count_rows(effects)
+        && matched_ids.is_none_or(|ids| ids == effects.matched_ids)
+        && target_ids.is_none_or(|ids| ids == effects.get_targets())
+}
+
+pub(crate) fn check_outcome(write: &Write, effects: &Effects, outcome: &WriteOutcome) {
+    assert!(reports_effects(outcome, write, effects), "{outcome:?} does not report {effects:?} of {write:?}");
 }
 
 impl Simulation {
@@ -31,9 +34,7 @@ impl Simulation {
         let mut request = write.create_request(shape);
         // No row has this id. Its delete identifies the request in a log object.
         request.deletes.push(RowId::Integer(marker_id));
-        let identity = write
-            .delete_condition
-            .map(|_| WriteIdentity { fingerprint: marker_id, ..WriteIdentity::default() });
+        let identity = Some(WriteIdentity { fingerprint: marker_id, ..WriteIdentity::default() });
         let result = self
             .call_node(index, async move |node| {
                 node.write_with_identity(&Scope::anonymous(name), request, identity).await

@@ -67,7 +67,7 @@ impl Patch {
     }
 
     /// Returns the patch with the effect of `self` and then `later`. It shares their names and values.
-    pub(crate) fn combine_with(&self, later: &Self) -> Self {
+    pub fn combine_with(&self, later: &Self) -> Self {
         let kept_removals = self.removed_names.iter().filter(|name| later.get_change(name).is_none());
         let removed_names = kept_removals.chain(&later.removed_names).cloned().collect();
         let mut values = self.values.clone();

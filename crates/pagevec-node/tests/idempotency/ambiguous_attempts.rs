@@ -76,13 +76,17 @@ async fn a_patch_that_polls_a_backlog_is_not_applied_after_its_retry() {
 
 #[tokio::test(start_paused = true)]
 async fn the_refusal_of_an_equal_request_does_not_let_a_retry_restore_a_row() {
-    let deployment = Deployment::start_with_config(|config| config.limits.max_log_entry_count = 2).await;
+    let deployment = Deployment::start_with_config(|config| {
+        config.limits.max_log_entry_count = 2;
+        // Each write gets a log entry of its own.
+        config.limits.max_group_bytes = 1;
+    })
+    .await;
     let send_attempt = |is_retry| {
         deployment.send_write(create_upsert(0..2, 1.0), deployment.create_identity(None, 1, is_retry))
     };
     send_attempt(false).await.unwrap();
     sleep(MAINTENANCE_DURATION).await;
-    // A filter gives each write a log entry of its own.
     let delete = WriteRequest { delete_filter: Some(Filter::id_in(vec![1.into()])), ..create_delete(9) };
     let deletes = join_all((0..3).map(|_| deployment.node.write(&SCOPE, delete.clone())));
     assert_eq!(futures::join!(deletes, send_attempt(false)).1, Err(ErrorCode::WriteBacklog));

@@ -142,6 +142,9 @@ impl CommitClient {
         let deadline = start_time + self.timeout;
         // A recording shares the id, so that its receipt keeps a delayed copy of the operation from being executed.
         let request_id = self.environment.draw_u64();
+        if let Some(identity) = identity {
+            self.environment.label_id(request_id, identity.get_lookup_hash());
+        }
         'attempt: loop {
             let mut repetition =
                 match self.commit(&namespace, request_id, operation.clone(), identity, deadline).await {
@@ -215,36 +218,34 @@ impl CommitClient {
                 min_version: namespace.get_min_version(),
                 operation: operation.clone(),
                 identity,
+                timeout: deadline.saturating_duration_since(Instant::now()),
             };
-            let timeout = deadline.saturating_duration_since(Instant::now());
-            let (error, can_retry) = match self
-                .sender
-                .send_commit(&self.election.elect_committer(namespace), request, timeout)
-                .await
-            {
-                Ok(CommitReply::Committed(committed)) => {
-                    namespace.observe_published_version(committed.version);
-                    return Ok(Ok(committed));
-                }
-                Ok(CommitReply::Repeated(repetition)) => return Ok(Err(repetition)),
-                Ok(CommitReply::Aborted(cause)) => return Err(create_unknown_outcome_error(&cause)),
-                Ok(CommitReply::StaleBase { version }) => {
-                    let message =
-                        format!("version {version} no longer has all receipts since version {base_version}");
-                    base_version = version;
-                    (Error::new(ErrorCode::Overloaded, message), !is_undecided)
-                }
-                Err(error)
-                    if matches!(error.code, ErrorCode::NodeUnreachable | ErrorCode::OutcomeUnknown) =>
-                {
-                    is_undecided = true;
-                    (error, true)
-                }
-                Err(error) => {
-                    let can_retry = is_undecided && error.is_transient();
-                    (error, can_retry)
-                }
-            };
+            let (error, can_retry) =
+                match self.sender.send_commit(&self.election.elect_committer(namespace), request).await {
+                    Ok(CommitReply::Committed(committed)) => {
+                        namespace.observe_published_version(committed.version);
+                        return Ok(Ok(committed));
+                    }
+                    Ok(CommitReply::Repeated(repetition)) => return Ok(Err(repetition)),
+                    Ok(CommitReply::Aborted(cause)) => return Err(create_unknown_outcome_error(&cause)),
+                    Ok(CommitReply::StaleBase { version }) => {
+                        let message = format!(
+                            "version {version} no longer has all receipts since version {base_version}"
+                        );
+                        base_version = version;
+                        (Error::new(ErrorCode::Overloaded, message), !is_undecided)
+                    }
+                    Err(error)
+                        if matches!(error.code, ErrorCode::NodeUnreachable | ErrorCode::OutcomeUnknown) =>
+                    {
+                        is_undecided = true;
+                        (error, true)
+                    }
+                    Err(error) => {
+                        let can_retry = is_undecided && error.is_transient();
+                        (error, can_retry)
+                    }
+                };
             if error.code != ErrorCode::NodeUnreachable {
                 reported_error = Some(error.clone());
             }

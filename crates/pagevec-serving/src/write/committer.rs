@@ -5,26 +5,29 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{join, join_all};
-use pagevec_catalog::{IdempotencyRecord, Receipt, RequestStatus, WriteIdentity, write_pinned_head};
+use futures::future::join;
+use pagevec_catalog::{IdempotencyRecord, Receipt, WriteIdentity, write_pinned_head};
 use pagevec_cluster::Cluster;
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
-use pagevec_index::IdList;
 use pagevec_storage::{Environment, Priority, Store};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use super::copy_jobs::{CopyChecker, create_result_record};
 use super::delete_matcher::DeleteMatcher;
-use super::group::{Group, GroupFootprint, Proposal};
+use super::evaluation::{Evaluation, Exclusion, evaluate_operations};
+use super::group::{Group, Proposal};
 use super::idempotency::{IdempotencyStore, Repetition};
 use super::import_receipts::ReceiptUpdate;
 use super::import_reconciler::ImportReconciler;
-use super::operation::{Control, Operation};
-use super::protocol::{Commit, CommitReply, Committed, create_unknown_outcome_error};
+use super::operation::Operation;
+use super::protocol::{Commit, CommitReply, Committed};
+use super::queue::{DrainEstimator, Pending, WRITE_COPY_COUNT, sort_requests, take_group};
 use super::target_resolver::TargetResolver;
 use super::transfer::{AdmittedWrite, WriteLeases, advance_tracked_bases};
 use crate::artifacts::Artifacts;
@@ -34,11 +37,8 @@ use crate::limits::Limits;
 use crate::memory_pool::{MemoryClass, MemoryPool, MemoryReservation};
 use crate::namespace::{Namespace, NamespaceRegistry};
 use crate::namespace_listing::spawn_tombstone_update;
-use crate::state::{Head, StoredHead};
+use crate::state::{Head, StoredHead, list_committed_imports};
 
-const MAX_GROUP_REQUEST_COUNT: usize = 256;
-/// A write exists as the request, as its validated copy and in the log object.
-const WRITE_COPY_COUNT: usize = 3;
 /// The memory of a request beside its rows.
 const REQUEST_OVERHEAD_BYTES: usize = 16 << 10;
 const MAX_ATTEMPT_COUNT: u32 = 8;
@@ -49,107 +49,7 @@ const CONFLICT_DELAY: Duration = Duration::from_millis(25);
 struct CommitQueue {
     /// The requests that wait for a swap. `None` while no committer task runs.
     arrivals: Mutex<Option<VecDeque<Pending>>>,
-}
-
-struct Pending {
-    request: Commit,
-    reply: oneshot::Sender<Result<CommitReply>>,
-    attempt_count: u32,
-    /// The version that a swap with this request and an unknown outcome would publish.
-    undecided_version: Option<u64>,
-    /// The result of that swap, if it was applied. A receipt has no ids.
-    undecided_result: Option<Committed>,
-    memory: MemoryReservation,
-}
-
-impl Pending {
-    fn send_reply(self, reply: CommitReply) {
-        let _ = self.reply.send(Ok(reply));
-    }
-
-    fn fail(self, error: Error) {
-        let error =
-            if self.undecided_version.is_some() { create_unknown_outcome_error(&error) } else { error };
-        let _ = self.reply.send(Err(error));
-    }
-
-    /// Like [`Self::fail`], but the sender does not repeat an undecided request to learn its outcome.
-    fn fail_permanently(self, error: Error) {
-        match self.undecided_version {
-            Some(_) => self.send_reply(CommitReply::Aborted(error)),
-            None => self.fail(error),
-        }
-    }
-
-    /// Answers the request if `stored` decides it, and otherwise returns it.
-    fn resolve(mut self, stored: &StoredHead) -> Option<Self> {
-        let version = stored.head.version;
-        match stored.receipts.get_status(self.request.request_id, self.request.base_version) {
-            RequestStatus::Committed(Receipt { version, matched_count, applied_counts, .. }) => {
-                // A swap of another committer for that version had the same base, and so the same result.
-                let known = self.undecided_result.take_if(|committed| committed.version == version);
-                let committed =
-                    known.unwrap_or(Committed::from_record(version, matched_count, applied_counts));
-                self.send_reply(CommitReply::Committed(committed));
-            }
-            RequestStatus::Unknown if self.undecided_version.is_some() => {
-                let message = format!(
-                    "version {version} no longer has all receipts since version {}",
-                    self.request.base_version
-                );
-                self.fail(Error::new(ErrorCode::StoreUnavailable, message));
-            }
-            RequestStatus::Unknown => self.send_reply(CommitReply::StaleBase { version }),
-            RequestStatus::Absent => {
-                self.request.base_version = self.request.base_version.max(version);
-                self.undecided_version.take_if(|undecided_version| *undecided_version <= version);
-                return (!self.reply.is_closed()).then_some(self);
-            }
-        }
-        None
-    }
-
-    /// Whether both can be attempts of one write. They must not share a swap, which looks up neither's record.
-    fn may_repeat_request(&self, other: &Self) -> bool {
-        let is_recording =
-            |pending: &Self| matches!(*pending.request.operation, Operation::RecordAttempt { .. });
-        self.request.request_id == other.request.request_id
-            || self.request.identity.zip(other.request.identity).is_some_and(|(first, second)| {
-                first.get_lookup_hash() == second.get_lookup_hash()
-                    && (first.may_be_repetition()
-                        || second.may_be_repetition()
-                        || is_recording(self)
-                        || is_recording(other))
-            })
-    }
-}
-
-/// Removes from `waiting` the requests of the next swap.
-fn take_group(
-    waiting: &mut VecDeque<Pending>,
-    base: &Head,
-    max_count: usize,
-    max_bytes: usize,
-) -> Vec<Pending> {
-    let (mut group, mut footprint) = (Vec::<Pending>::new(), GroupFootprint::new(base));
-    let mut byte_count = 0;
-    // These empty the log. A leader sends one at a time, and holds the publisher's lock while a publication waits.
-    waiting.make_contiguous().sort_by_key(|pending| {
-        !matches!(
-            *pending.request.operation,
-            Operation::Control(Control::Publish(_) | Control::BeginMaintenance { .. })
-        )
-    });
-    while let Some(next) = waiting.front() {
-        let is_repeated = group.iter().any(|other| next.may_repeat_request(other));
-        let is_full = group.len() >= max_count || byte_count >= max_bytes;
-        if !group.is_empty() && (is_repeated || is_full) || !footprint.try_append(&next.request.operation) {
-            break;
-        }
-        byte_count += next.memory.get_byte_count() / WRITE_COPY_COUNT;
-        group.extend(waiting.pop_front());
-    }
-    group
+    arrival_count: AtomicU64,
 }
 
 /// Turns the queued requests of each namespace into swaps.
@@ -179,6 +79,7 @@ impl Committer {
     }
 
     async fn handle_commit(self: Arc<Self>, mut request: Commit) -> Result<CommitReply> {
+        let deadline = Instant::now() + request.timeout;
         let namespace = self.namespaces.open(&request.namespace)?;
         namespace.observe_published_version(request.min_version);
         if let (Operation::FindRepetition, Some(identity)) = (&*request.operation, request.identity) {
@@ -207,7 +108,7 @@ impl Committer {
             // Indexing must be able to publish while writes fill the pool.
             _ => self.memory_pool.create_reservation(MemoryClass::Commit),
         };
-        self.queue_request(namespace, request, memory).await
+        self.queue_request(namespace, request, memory, deadline).await
     }
 
     pub(super) async fn reserve_write_memory(&self, write_bytes: usize) -> Result<MemoryReservation> {
@@ -221,16 +122,12 @@ impl Committer {
         namespace: Arc<Namespace>,
         request: Commit,
         memory: MemoryReservation,
+        deadline: Instant,
     ) -> Result<CommitReply> {
         let (reply, receiver) = oneshot::channel();
-        let pending = Pending {
-            request,
-            reply,
-            attempt_count: 0,
-            undecided_version: None,
-            undecided_result: None,
-            memory,
-        };
+        let arrival_index =
+            namespace.get_state::<CommitQueue>().arrival_count.fetch_add(1, Ordering::Relaxed);
+        let pending = Pending::new(request, reply, memory, arrival_index, deadline);
         let start_task = || {
             self.cluster.spawn(self.clone().run_committer(namespace.clone()));
             VecDeque::new()
@@ -270,6 +167,7 @@ impl Committer {
         group: &mut Vec<Pending>,
     ) {
         let mut known = self.head_reader.get_stored_head(namespace);
+        let mut estimator = DrainEstimator::default();
         loop {
             {
                 let mut queue = namespace.get_state::<CommitQueue>().arrivals.lock();
@@ -297,14 +195,14 @@ impl Committer {
             if self.remove_repetitions(namespace, &stored, is_cached, waiting).await.is_err() {
                 continue;
             }
-            // A swap must not drop the receipts that it adds.
-            let max_count = MAX_GROUP_REQUEST_COUNT.min(self.limits.retained_receipt_count);
-            *group = take_group(waiting, &stored.head, max_count, self.limits.max_group_bytes);
+            sort_requests(waiting);
+            estimator.refuse_late_writes(waiting, &self.limits);
+            *group = take_group(waiting, &stored.head, &self.limits);
             if group.is_empty() {
                 known = Some(stored);
                 continue;
             }
-            match self.commit_group(namespace, &stored, group).await {
+            match self.commit_group(namespace, &stored, group, waiting, &mut estimator).await {
                 Ok(stored) => known = Some(stored),
                 Err(error) => {
                     let delay = CONFLICT_DELAY * group[0].attempt_count;
@@ -377,27 +275,19 @@ impl Committer {
         Ok(())
     }
 
-    /// Makes one attempt. Unless it must be repeated, answers and removes every request of `group` and returns the newest head.
+    /// Makes one attempt, and moves the requests that it defers to `waiting`. Unless it must be repeated, answers and removes
+    /// every other request of `group` and returns the newest head.
     async fn commit_group(
         self: &Arc<Self>,
         namespace: &Arc<Namespace>,
         base: &Arc<StoredHead>,
         group: &mut Vec<Pending>,
+        waiting: &mut VecDeque<Pending>,
+        estimator: &mut DrainEstimator,
     ) -> Result<Arc<StoredHead>> {
+        let start_time = Instant::now();
         let operations: Vec<_> = group.iter().map(|pending| pending.request.operation.clone()).collect();
-        let delete_matches =
-            self.delete_matcher.match_delete_filter(namespace, &base.head, &operations[0]).await;
-        let no_ids = IdList::default();
-        let deleted_ids = delete_matches.as_ref().map_or(&no_ids, |matches| &matches.ids);
-        let mut resolutions = Vec::new();
-        for operation in &operations {
-            resolutions.push(self.target_resolver.resolve_targets(
-                namespace,
-                &base.head,
-                operation,
-                deleted_ids,
-            ));
-        }
+        let evaluations = evaluate_operations(self, namespace, &base.head, &operations).await;
         let mut preconditions = Vec::new();
         for pending in &*group {
             preconditions.push(self.check_preconditions(namespace, base, &pending.request).await);
@@ -411,9 +301,7 @@ impl Committer {
             preconditions,
             name: namespace.name.clone(),
             base: base.head.clone(),
-            targets: join_all(resolutions).await,
             operations,
-            delete_matches,
             import_write: self
                 .import_reconciler
                 .reconcile_import(namespace, &base.head, &group[0].request.operation)
@@ -427,28 +315,22 @@ impl Committer {
             now_ms: self.environment.get_unix_time_ms(),
             limits: self.limits.clone(),
         };
-        let (Proposal { mut head, log_object, admissions }, delete_matches, targets) = self
-            .environment
-            .compute(move || (inputs.build_proposal(), inputs.delete_matches, inputs.targets))
-            .await;
-        let (version, mut delete_matches) = (head.version, delete_matches.unwrap_or_default());
+        let proposal = self.environment.compute(move || inputs.build_proposal(evaluations)).await;
+        self.count_group_events(&base.head, group, &proposal);
+        let Proposal { mut head, log_object, admissions, .. } = proposal;
+        let version = head.version;
+        let log_id = head.find_new_log_entry().map(|entry| entry.id);
         let mut results = Vec::new();
-        for ((admission, targets), pending) in admissions.into_iter().zip(targets).zip(&*group) {
-            let matches = std::mem::take(&mut delete_matches);
-            results.push(admission.and(targets).map(|targets| {
-                Committed {
-                    version,
-                    matched_count: matches.count,
-                    applied_counts: matches.compute_applied_counts(targets.as_ref()).or(pending
-                        .request
-                        .operation
-                        .get_resumed_import_id()
-                        .map(Into::into)),
-                    matched_ids: (!pending.request.operation.omits_matched_ids()).then_some(matches.ids),
-                    targets,
-                    head: None,
+        for admission in admissions {
+            let index = results.len();
+            match admission {
+                Ok(evaluation) => {
+                    results.push(Ok(create_result(version, &group[index].request.operation, evaluation)))
                 }
-            }));
+                Err(Exclusion::Refused(error)) => results.push(Err(error)),
+                Err(Exclusion::Deferred) => waiting.push_back(group.remove(index).mark_deferred(false)),
+                Err(Exclusion::TooManyMatches) => waiting.push_back(group.remove(index).mark_deferred(true)),
+            }
         }
         let conflict = || {
             let message =
@@ -503,7 +385,9 @@ impl Committer {
             let outcome = self.head_reader.swap_head(namespace, base, &marker, head, receipts).await;
             if outcome.is_err() {
                 for (pending, result) in group.iter_mut().zip(results.drain(..)) {
-                    (pending.undecided_version, pending.undecided_result) = (Some(version), result.ok());
+                    pending.undecided_version = Some(version);
+                    pending.undecided_result = result.ok();
+                    pending.undecided_log_id = log_id;
                 }
                 self.indexer_notifier.notify_indexer_of_late_swap(namespace);
             }
@@ -533,6 +417,7 @@ impl Committer {
             (stored, base.head.clone())
         };
         let (newest, own_head) = stored;
+        estimator.record_swap(start_time.elapsed(), group);
         for (pending, result) in group.drain(..).zip(results) {
             let head = matches!(*pending.request.operation, Operation::Control(_)).then(|| own_head.clone());
             match result {
@@ -541,6 +426,24 @@ impl Committer {
             }
         }
         Ok(newest)
+    }
+
+    fn count_group_events(&self, base: &Head, group: &[Pending], proposal: &Proposal) {
+        let accepted = group.iter().zip(&proposal.admissions).filter(|(_, admission)| admission.is_ok());
+        let writes = accepted.filter_map(|(pending, _)| pending.request.operation.get_write());
+        let is_shared = writes.clone().filter(|write| write.has_filter()).count() > 1;
+        let logs_several_filters = list_committed_imports(base).next().is_some()
+            && writes.filter(|write| write.delete_filter.is_some()).count() > 1;
+        let has_deferral =
+            proposal.admissions.iter().any(|admission| matches!(admission, Err(Exclusion::Deferred)));
+        for (has_occurred, event) in [
+            (is_shared, "shared filter commit"),
+            (logs_several_filters, "shared filter commit during an import"),
+            (has_deferral, "write deferred after its evaluation"),
+            (proposal.has_corrections, "filter with corrected matches"),
+        ] {
+            self.environment.count_event_if(has_occurred, event);
+        }
     }
 
     async fn check_preconditions(
@@ -572,5 +475,18 @@ impl Committer {
             index_section,
         );
         Ok(())
+    }
+}
+
+fn create_result(version: u64, operation: &Operation, evaluation: Evaluation) -> Committed {
+    let Evaluation { delete_matches, targets, .. } = evaluation;
+    let applied_counts = delete_matches.compute_applied_counts(targets.as_ref());
+    Committed {
+        version,
+        matched_count: delete_matches.count,
+        applied_counts: applied_counts.or(operation.get_resumed_import_id().map(Into::into)),
+        matched_ids: (!operation.omits_matched_ids()).then_some(delete_matches.ids),
+        targets,
+        head: None,
     }
 }

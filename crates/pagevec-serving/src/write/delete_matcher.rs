@@ -37,11 +37,11 @@ impl DeleteMatches {
 }
 
 /// Returns [`DeleteMatches::disjoint_counts`] for the conformed `request`. A conditional delete skips `matched_ids`.
-fn count_disjoint_rows(request: WriteRequest, matched_ids: &IdList) -> Option<AppliedCounts> {
+pub(super) fn count_disjoint_rows(request: &WriteRequest, matched_ids: &IdList) -> Option<AppliedCounts> {
     if request.deletes.is_empty() || request.conditions.delete.is_some() {
         return None;
     }
-    let named_ids = FxHashSet::from_iter(request.deletes.into_iter().map(RowId::into_shortest_form));
+    let named_ids = FxHashSet::from_iter(request.deletes.iter().cloned().map(RowId::into_shortest_form));
     let overlap_count =
         matched_ids.iter().map(RowId::into_shortest_form).filter(|id| named_ids.contains(id)).count();
     (overlap_count > 0).then(|| AppliedCounts {
@@ -59,12 +59,14 @@ pub struct DeleteMatcher {
 }
 
 impl DeleteMatcher {
-    /// Returns the rows that the delete filter of `operation` matches at exactly the version `head`.
+    /// Returns the rows that the delete filter of `operation` matches at exactly the version `head`. With
+    /// `max_shared_count`, it returns at most that many, and reports any others as remaining instead of failing.
     pub(super) async fn match_delete_filter(
         &self,
         namespace: &Namespace,
         head: &Arc<Head>,
         operation: &Operation,
+        max_shared_count: Option<usize>,
     ) -> Result<DeleteMatches> {
         let (mut request, base) = match operation {
             Operation::Write(request) if request.delete_filter.is_some() && head.schema.is_some() => {
@@ -83,6 +85,13 @@ impl DeleteMatcher {
         }
         self.check_range_delete(namespace, &snapshot, filter.clone()).await?;
         let max_count = self.max_row_count;
+        if let Some(max_shared_count) = max_shared_count {
+            let mode = SelectMode::Ids { limit: max_count.min(max_shared_count), uses_digests: false };
+            let reply =
+                self.query_service.select_conformed_rows(namespace, &snapshot, Some(filter), mode).await?;
+            let count = reply.count.min(reply.ids.len() as u64 + 1) as u32;
+            return Ok(DeleteMatches { ids: reply.ids, count, disjoint_counts: None });
+        }
         let allows_digests = operation.omits_matched_ids();
         let max_match_count = if allows_partial_delete { u64::MAX } else { max_count as u64 };
         let mut reply = self
@@ -106,12 +115,7 @@ impl DeleteMatcher {
         }
         let count = reply.ids.len() as u32;
         reply.ids.truncate(max_count);
-        let create_matches = move || DeleteMatches {
-            disjoint_counts: count_disjoint_rows(request, &reply.ids),
-            ids: reply.ids,
-            count,
-        };
-        Ok(self.query_service.environment.compute(create_matches).await)
+        Ok(DeleteMatches { ids: reply.ids, count, disjoint_counts: None })
     }
 
     /// Fails until the previous step of a partial delete is indexed, so that the steps cannot fill the log, which

@@ -5,78 +5,22 @@ use std::sync::Arc;
 use bytes::Bytes;
 use pagevec_catalog::{LogEntry, make_artifact_id};
 use pagevec_error::{Error, ErrorCode, Result};
-use pagevec_index::{
-    DuplicateDetector, IdList, LogEdits, PatchGroup, RowBatch, RowId, Schema, WriteRequest, write_log,
-};
+use pagevec_index::{DuplicateDetector, Schema, WriteRequest, write_log};
 use parking_lot::Mutex;
-use rustc_hash::FxHashSet;
 
-use super::delete_matcher::DeleteMatches;
+use super::changed_rows::ChangedRows;
+use super::delete_matcher::count_disjoint_rows;
+use super::evaluation::{Evaluation, Exclusion};
+use super::log_merge::{AcceptedWrite, merge_delete_filters, merge_writes};
 use super::operation::{Control, Operation, adopt_schema};
 use super::pending_rows::check_pending_range_delete;
 use super::pending_schema::conform_write;
-use super::target_resolver::WriteTargets;
 use crate::later_writes::append_delete_filter;
 use crate::limits::Limits;
 use crate::state::{Head, create_missing_namespace_error, list_committed_imports};
 
 /// The 8-bit vector of a near-duplicate is padded to at least this length.
 const MIN_QUANTIZED_ROW_BYTES: usize = 128;
-/// A log object with more deletes has digests in place of long ids. The flush finds a whole id with fewer key pages.
-pub(super) const MAX_PLAIN_DELETE_COUNT: usize = 1024;
-
-/// Decides which operations share a swap. Filters and conditions are evaluated at its base, so no earlier operation
-/// of the swap may change a row that they test.
-#[derive(Default)]
-pub struct GroupFootprint {
-    operations: Vec<Arc<Operation>>,
-    /// The ids that the first `scanned_count` operations name. A group of plain writes never needs them.
-    named_ids: FxHashSet<RowId>,
-    scanned_count: usize,
-    /// Whether an earlier operation of the swap can choose the id type, which the base then does not tell.
-    creates_namespace: bool,
-}
-
-impl GroupFootprint {
-    pub fn new(base: &Head) -> Self {
-        Self { creates_namespace: base.schema.is_none(), ..Self::default() }
-    }
-
-    /// Adds `operation` and returns true if it can follow the others.
-    pub fn try_append(&mut self, operation: &Arc<Operation>) -> bool {
-        let can_follow = match (self.operations.first().map(Arc::as_ref), &**operation) {
-            (None, _) => true,
-            (Some(Operation::Control(_)), _) | (_, Operation::Control(_)) => false,
-            (Some(first), Operation::Write(write)) => {
-                let follows_filter = matches!(first, Operation::Write(first) if first.has_filter());
-                !write.has_filter()
-                    && (!write.depends_on_rows()
-                        || !self.creates_namespace && !follows_filter && !self.shares_id(write))
-            }
-            _ => true,
-        };
-        self.operations.extend(can_follow.then(|| operation.clone()));
-        can_follow
-    }
-
-    fn shares_id(&mut self, write: &WriteRequest) -> bool {
-        for operation in &self.operations[self.scanned_count..] {
-            if let Operation::Write(earlier) = &**operation {
-                self.named_ids.extend(earlier.list_named_ids().map(normalize_id));
-            }
-        }
-        self.scanned_count = self.operations.len();
-        write.list_named_ids().any(|id| self.named_ids.contains(&normalize_id(id)))
-    }
-}
-
-/// Requests are not conformed yet, and a UUID has several spellings.
-fn normalize_id(id: &RowId) -> RowId {
-    match id {
-        RowId::Text(text) => text.parse().map_or_else(|_| id.clone(), RowId::Uuid),
-        _ => id.clone(),
-    }
-}
 
 /// The inputs of one swap.
 pub struct Group {
@@ -86,10 +30,6 @@ pub struct Group {
     pub operations: Vec<Arc<Operation>>,
     /// For each operation, the result of the checks at `base` that need more than the head.
     pub preconditions: Vec<Result<()>>,
-    /// The ids that the first write's delete filter matches at `base`. No other write has a filter.
-    pub delete_matches: Result<DeleteMatches>,
-    /// For each operation that depends on the stored rows, those that it changes.
-    pub targets: Vec<Result<Option<WriteTargets>>>,
     /// What the swap writes if it publishes an import.
     pub import_write: Result<WriteRequest>,
     pub duplicate_detector: Arc<Mutex<DuplicateDetector>>,
@@ -104,13 +44,15 @@ pub struct Proposal {
     pub head: Head,
     /// The content of the last entry of `head.log`, if this swap adds it.
     pub log_object: Option<Bytes>,
-    /// Whether each operation was accepted.
-    pub admissions: Vec<Result<()>>,
+    /// For each operation, the rows that it changes after the accepted ones before it.
+    pub admissions: Vec<Result<Evaluation, Exclusion>>,
+    /// See [`ChangedRows::has_corrections`].
+    pub has_corrections: bool,
 }
 
 impl Group {
-    /// Validates each operation against the effects of the accepted ones before it.
-    pub fn build_proposal(&self) -> Proposal {
+    /// Validates each operation against the effects of the accepted ones before it. `evaluations` are those at the base.
+    pub fn build_proposal(&self, evaluations: Vec<Result<Evaluation, Exclusion>>) -> Proposal {
         let mut head =
             Head { version: self.base.version + 1, maintenance_due_ms: Some(0), ..(*self.base).clone() };
         if self.base.maintenance_due_ms != Some(0) {
@@ -118,26 +60,36 @@ impl Group {
         }
         let mut writes = Vec::new();
         let mut admissions = Vec::new();
-        for (index, operation) in self.operations.iter().enumerate() {
-            admissions.push(match &**operation {
-                _ if self.preconditions[index].is_err() => self.preconditions[index].clone(),
-                Operation::Control(control) => {
-                    self.admit_control(&mut head, control).map(|write| writes.push(write))
+        let mut changed_rows = ChangedRows::default();
+        for ((operation, precondition), evaluation) in
+            self.operations.iter().zip(&self.preconditions).zip(evaluations)
+        {
+            let accept_request = |request| AcceptedWrite { request, evaluation: Evaluation::default() };
+            let admission = precondition.clone().map_err(Exclusion::from).and_then(|()| match &**operation {
+                Operation::Control(control) => Ok(accept_request(self.admit_control(&mut head, control)?)),
+                Operation::Write(request) => self.admit_write(&mut head, request.clone(), |request| {
+                    changed_rows
+                        .correct_evaluation(&writes, request, evaluation?, &self.base, &self.limits)
+                        .ok_or(Exclusion::Deferred)
+                }),
+                Operation::RecordAttempt { .. } | Operation::FindRepetition => {
+                    Ok(accept_request(WriteRequest::default()))
                 }
-                Operation::Write(request) => {
-                    self.admit_write(&mut head, request.clone(), index).map(|write| writes.push(write))
-                }
-                Operation::RecordAttempt { .. } | Operation::FindRepetition => Ok(()),
             });
+            admissions.push(admission.map(|write| writes.push(write)));
         }
         // A deleted namespace has no log, although it records attempts.
         head.log_only_until_ms = head.log_only_until_ms.filter(|_| head.schema.is_some());
-        let log_object = head.schema.as_ref().and_then(|schema| self.encode_log(schema, writes));
+        let log_object = head.schema.as_ref().and_then(|schema| self.encode_log(schema, &mut writes));
         let log_object = log_object.map(|(entry, bytes)| {
             head.log.push(entry);
             bytes
         });
-        Proposal { head, log_object, admissions }
+        let mut writes = writes.into_iter();
+        let mut take_evaluation = |()| writes.next().expect("each accepted operation has a write").evaluation;
+        let admissions =
+            admissions.into_iter().map(|admission| admission.map(&mut take_evaluation)).collect();
+        Proposal { head, log_object, admissions, has_corrections: changed_rows.has_corrections }
     }
 
     /// Applies `control`, and returns the write that the same swap commits.
@@ -147,20 +99,28 @@ impl Group {
         Ok(write)
     }
 
-    fn admit_write(&self, head: &mut Head, mut request: WriteRequest, index: usize) -> Result<WriteRequest> {
+    /// `evaluate_request` returns the rows that the conformed request changes.
+    fn admit_write(
+        &self,
+        head: &mut Head,
+        mut request: WriteRequest,
+        evaluate_request: impl FnOnce(&WriteRequest) -> Result<Evaluation, Exclusion>,
+    ) -> Result<AcceptedWrite, Exclusion> {
         if request.requires_existing_namespace && head.schema.is_none() {
-            return Err(create_missing_namespace_error(&self.name));
+            return Err(create_missing_namespace_error(&self.name).into());
+        }
+        // The filter was conformed to the schema of the base.
+        if request.has_filter() && head.schema != self.base.schema {
+            return Err(Exclusion::Deferred);
         }
         let schema = conform_write(head, &mut request)?;
-        if index == 0
-            && let Err(error) = &self.delete_matches
-        {
-            return Err(error.clone());
-        }
+        let mut evaluation = evaluate_request(&request)?;
         if let Some(filter) = &request.delete_filter {
             check_pending_range_delete(head, filter)?;
+            evaluation.delete_matches.disjoint_counts =
+                count_disjoint_rows(&request, &evaluation.delete_matches.ids);
         }
-        if let Some(targets) = self.targets[index].clone()? {
+        if let Some(targets) = &evaluation.targets {
             targets.restrict_request(&mut request);
         }
         let (entry_count, byte_count) = (head.log.len(), head.get_log_index_bytes());
@@ -173,34 +133,21 @@ impl Group {
                  of codes and ids; writes resume when an indexer has caught up",
                 self.name, self.limits.max_log_entry_count, self.log_byte_limit
             );
-            return Err(Error::new(ErrorCode::WriteBacklog, message));
+            return Err(Error::new(ErrorCode::WriteBacklog, message).into());
         }
         // The writes of one swap share an update time.
         head.updated_at_ms = self.base.updated_at_ms;
         adopt_schema(head, schema, self.now_ms);
         head.import_receipts.repeatable_import = None;
         head.is_provisional &= request.upserts.is_empty() && request.schema == Default::default();
-        Ok(request)
+        Ok(AcceptedWrite { request, evaluation })
     }
 
-    fn encode_log(&self, schema: &Schema, writes: Vec<WriteRequest>) -> Option<(LogEntry, Bytes)> {
+    fn encode_log(&self, schema: &Schema, writes: &mut [AcceptedWrite]) -> Option<(LogEntry, Bytes)> {
         // The filter also applies to the rows of committed imports, which cannot be matched yet.
         let has_import = list_committed_imports(&self.base).next().is_some();
-        let delete_filter =
-            writes.first().filter(|_| has_import).and_then(|write| write.delete_filter.clone());
-        let matched_ids = match (writes.first(), &self.delete_matches) {
-            (Some(WriteRequest { delete_filter: Some(_), .. }), Ok(matches)) => &matches.ids,
-            _ => &IdList::default(),
-        };
-        let filter_patch =
-            match (writes.first().and_then(|write| write.filter_patch.as_ref()), &self.targets[0]) {
-                (Some(by_filter), Ok(Some(targets))) => Some(PatchGroup {
-                    ids: targets.filter_patched_ids.get_ids().to_vec(),
-                    patch: by_filter.patch.clone().into(),
-                }),
-                _ => None,
-            };
-        let (rows, edits) = merge_writes(schema.dimension, matched_ids, filter_patch, writes);
+        let delete_filter = if has_import { merge_delete_filters(writes) } else { None };
+        let (rows, edits) = merge_writes(schema.dimension, writes);
         let patch_bytes = edits.patches.iter().map(|group| group.get_memory_bytes() as u64).sum();
         if rows.is_empty() && edits.deletes.is_empty() && patch_bytes == 0 && delete_filter.is_none() {
             return None;
@@ -245,35 +192,4 @@ fn bound_index_bytes(request: &WriteRequest) -> u64 {
     let (row_count, delete_count) = (request.upserts.len() as u32, request.deletes.len() as u32);
     let index_length = request.get_memory_bytes() as u64;
     LogEntry { index_length, row_count, delete_count, ..LogEntry::default() }.estimate_index_bytes()
-}
-
-/// Keeps the last effect on each id. The deletes of `matched_ids`, and then `filter_patch`, precede all `writes`.
-fn merge_writes(
-    dimension: usize,
-    matched_ids: &IdList,
-    filter_patch: Option<PatchGroup>,
-    writes: Vec<WriteRequest>,
-) -> (RowBatch, LogEdits) {
-    let delete_count = matched_ids.len() + writes.iter().map(|write| write.deletes.len()).sum::<usize>();
-    let convert_id =
-        |id: RowId| if delete_count > MAX_PLAIN_DELETE_COUNT { id.into_shortest_form() } else { id };
-    let mut rows = RowBatch::new(dimension);
-    let (mut deletes, mut row_patches) = (IdList::default(), Vec::new());
-    let mut decided_ids = FxHashSet::default();
-    for mut write in writes.into_iter().rev() {
-        if !write.upserts.is_empty() {
-            let is_last: Vec<_> = write.upserts.ids.iter().map(|id| decided_ids.insert(id.clone())).collect();
-            write.upserts.retain_rows(|index| is_last[index]);
-            rows.append(write.upserts);
-        }
-        deletes.extend(write.deletes.into_iter().filter(|id| decided_ids.insert(id.clone())).map(convert_id));
-        row_patches.append(&mut write.patches);
-    }
-    // An upsert or a delete of a patched id is the later change: see `GroupFootprint`.
-    let mut patches: Vec<_> = filter_patch.into_iter().chain(PatchGroup::from_rows(row_patches)).collect();
-    patches.iter_mut().for_each(|group| group.ids.retain(|id| !decided_ids.contains(id)));
-    patches.retain(|group| !group.ids.is_empty());
-    let named_count = deletes.len();
-    deletes.extend(matched_ids.iter().filter(|id| !decided_ids.contains(id)).map(convert_id));
-    (rows, LogEdits { matched_delete_count: deletes.len() - named_count, deletes, patches })
 }

@@ -9,7 +9,7 @@ use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Filter, SelectMode, SelectQuery, WriteRequest};
 use pagevec_storage::{Priority, Store};
 
-use super::group::MAX_PLAIN_DELETE_COUNT;
+use super::log_merge::MAX_PLAIN_DELETE_COUNT;
 use super::operation::{Control, Operation};
 use crate::artifacts::Artifacts;
 use crate::later_writes::{WriteSet, read_logged_writes};

@@ -1,18 +1,22 @@
 //! The write path: a client on every node forwards operations to the committer of their namespace.
 
+mod changed_rows;
 mod client;
 mod committer;
 mod copy_jobs;
 mod delete_matcher;
+mod evaluation;
 mod group;
 mod idempotency;
 mod import_jobs;
 mod import_receipts;
 mod import_reconciler;
+mod log_merge;
 mod operation;
 mod pending_rows;
 mod pending_schema;
 mod protocol;
+mod queue;
 mod repetition;
 mod retention;
 mod target_resolver;

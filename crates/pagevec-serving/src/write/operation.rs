@@ -51,6 +51,10 @@ impl Operation {
         }
     }
 
+    pub(super) fn get_write(&self) -> Option<&WriteRequest> {
+        if let Self::Write(write) = self { Some(write) } else { None }
+    }
+
     pub(super) fn get_resumed_import_id(&self) -> Option<u64> {
         let Self::Control(Control::ResumeImport { job_id }) = self else { return None };
         Some(*job_id)

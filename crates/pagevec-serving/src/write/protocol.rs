@@ -1,6 +1,7 @@
 //! The call from a commit client to a committer.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use pagevec_catalog::{AppliedCounts, WriteIdentity};
 use pagevec_cluster::Rpc;
@@ -24,6 +25,8 @@ pub struct Commit {
     pub min_version: u64,
     pub operation: Arc<Operation>,
     pub identity: Option<WriteIdentity>,
+    /// How long the sender waits for the reply.
+    pub timeout: Duration,
 }
 
 impl Rpc for Commit {

@@ -146,8 +146,11 @@ impl RepetitionResolver {
             return Ok(None);
         }
         let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
-        let targets =
-            self.target_resolver.resolve_targets(namespace, &head, operation, &Default::default()).await?;
+        let targets = self
+            .target_resolver
+            .resolve_targets(namespace, &head, operation, &Default::default(), None)
+            .await?
+            .targets;
         let applied_counts = targets.as_ref().map(WriteTargets::count_rows);
         let (mut request, schema) = (request.clone(), snapshot.get_schema().clone());
         let conform = move || (request.conform(Some(&schema)).as_ref() == Ok(&schema)).then_some(request);

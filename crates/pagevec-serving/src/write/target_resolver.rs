@@ -70,6 +70,14 @@ impl WriteTargets {
     }
 }
 
+#[derive(Default)]
+pub(super) struct ResolvedTargets {
+    /// `None` unless the effect of the operation depends on the stored rows.
+    pub targets: Option<WriteTargets>,
+    /// An upper bound on the logical size of the attributes of each patched row, after the write.
+    pub max_patched_row_bytes: usize,
+}
+
 pub struct TargetResolver {
     pub store: Store,
     pub version_cache: Arc<VersionCache>,
@@ -78,18 +86,19 @@ pub struct TargetResolver {
 }
 
 impl TargetResolver {
-    /// Returns `None` unless the effect of `operation` depends on the stored rows. Its delete filter has already
-    /// deleted `matched_ids`, and no earlier write of the swap changes a row that it names.
+    /// Evaluates `operation` at `head`. Its delete filter has already deleted `matched_ids`. With `max_shared_count`, its
+    /// patch filter yields at most that many rows, and reports any others as remaining instead of failing.
     pub(super) async fn resolve_targets(
         &self,
         namespace: &Namespace,
         head: &Arc<Head>,
         operation: &Operation,
         matched_ids: &IdList,
-    ) -> Result<Option<WriteTargets>> {
+        max_shared_count: Option<usize>,
+    ) -> Result<ResolvedTargets> {
         let (mut request, base) = match operation {
             Operation::Write(request) if request.depends_on_rows() => (request.clone(), head.clone()),
-            _ => return Ok(None),
+            _ => return Ok(ResolvedTargets::default()),
         };
         let conform = move || conform_write(&base, &mut request).map(|schema| (request, schema));
         let (request, schema) = &self.store.get_environment().compute(conform).await?;
@@ -97,7 +106,8 @@ impl TargetResolver {
             let upserted_ids = IdSet::new(request.upserts.ids.clone()).into();
             let deletes = request.deletes.iter().filter(|_| request.conditions.delete.is_none());
             let deleted_ids = IdSet::new(deletes.cloned().collect()).into();
-            return Ok(Some(WriteTargets { upserted_ids, deleted_ids, ..WriteTargets::default() }));
+            let targets = Some(WriteTargets { upserted_ids, deleted_ids, ..WriteTargets::default() });
+            return Ok(ResolvedTargets { targets, max_patched_row_bytes: 0 });
         }
         self.check_patch_backlog(head, request)?;
         let is_kept = request.delete_filter.as_ref().map(|_| !Filter::id_in(matched_ids.iter().collect()));
@@ -107,9 +117,9 @@ impl TargetResolver {
             let rows =
                 StoredRows { resolver: self, namespace, snapshot, schema, is_kept, filter_patch: None };
             rows.check_pending_imports(request).await?;
-            rows.find_targets(request).await
+            rows.find_targets(request, max_shared_count).await
         };
-        self.query_service.run_read(resolve).await.map(Some)
+        self.query_service.run_read(resolve).await
     }
 
     /// A query that filters on a patched attribute sends the patched ids to the replicas, so they must be few.
@@ -165,11 +175,15 @@ impl StoredRows<'_> {
         Err(Error::new(ErrorCode::WriteBacklog, message))
     }
 
-    async fn find_targets(mut self, request: &WriteRequest) -> Result<WriteTargets> {
+    async fn find_targets(
+        mut self,
+        request: &WriteRequest,
+        max_shared_count: Option<usize>,
+    ) -> Result<ResolvedTargets> {
         let (mut targets, mut patched_rows) = (WriteTargets::default(), Vec::new());
         if let Some(filter_patch) = &request.filter_patch {
             (targets.filter_patched_ids, targets.has_remaining_rows) =
-                self.match_filter(filter_patch).await?;
+                self.match_filter(filter_patch, max_shared_count).await?;
             patched_rows = self.select_rows(Filter::IdIn(targets.filter_patched_ids.clone())).await?;
             self.filter_patch = Some((targets.filter_patched_ids.clone(), filter_patch.patch.clone().into()));
         }
@@ -200,8 +214,8 @@ impl StoredRows<'_> {
             None => IdSet::new(deletes.clone()).into(),
         };
         patched_rows.extend(named_rows);
-        self.check_row_sizes(request, &targets, patched_rows).await?;
-        Ok(targets)
+        let max_patched_row_bytes = self.check_row_sizes(request, &targets, patched_rows).await?;
+        Ok(ResolvedTargets { targets: Some(targets), max_patched_row_bytes })
     }
 
     /// Turns a conformed filter on these rows into one on the rows of the snapshot.
@@ -225,13 +239,23 @@ impl StoredRows<'_> {
     }
 
     /// Returns the ids that `filter_patch` changes, and whether further rows match.
-    async fn match_filter(&self, filter_patch: &FilterPatch) -> Result<(Arc<IdSet>, bool)> {
+    async fn match_filter(
+        &self,
+        filter_patch: &FilterPatch,
+        max_shared_count: Option<usize>,
+    ) -> Result<(Arc<IdSet>, bool)> {
         let max_count = self.resolver.limits.max_filter_patch_count;
         // The steps of a partial patch end only if they remove rows from the matches.
         let is_divisible = filter_patch.allows_partial && filter_patch.changes_matches();
         let max_match_count = if is_divisible { u64::MAX } else { max_count as u64 };
         let (service, filter) =
             (&self.resolver.query_service, self.rewrite_filter(filter_patch.filter.clone()));
+        if let Some(max_shared_count) = max_shared_count {
+            let mode = SelectMode::Ids { limit: max_count.min(max_shared_count), uses_digests: false };
+            let reply =
+                service.select_conformed_rows(self.namespace, &self.snapshot, Some(filter), mode).await?;
+            return Ok((IdSet::new(reply.ids.iter().collect()).into(), reply.count > reply.ids.len() as u64));
+        }
         let reply = service
             .select_any_rows(self.namespace, &self.snapshot, filter, max_count, max_match_count, false)
             .await?;
@@ -299,13 +323,14 @@ impl StoredRows<'_> {
         stream::iter(selects).buffered(SELECT_CONCURRENCY).try_concat().await
     }
 
-    /// Fails if a patch brings one of `rows` above the limit on its attributes. It reads only very large rows.
+    /// Fails if a patch brings one of `rows` above the limit on its attributes, and otherwise returns an upper bound
+    /// on their sizes. It reads only very large rows.
     async fn check_row_sizes(
         &self,
         request: &WriteRequest,
         targets: &WriteTargets,
         mut rows: Vec<SelectMatch>,
-    ) -> Result<()> {
+    ) -> Result<usize> {
         let named_patches: FxHashMap<_, _> = request.patches.iter().map(|(id, patch)| (id, patch)).collect();
         let list_patches = |id: &RowId| {
             let filter_patch = self.filter_patch.as_ref().filter(|(ids, _)| ids.contains(id));
@@ -316,11 +341,13 @@ impl StoredRows<'_> {
                 named_patch,
             ]
         };
+        let mut max_row_bytes = 0;
         rows.retain(|found| {
             let patches = list_patches(&found.id).into_iter().flatten();
             let added_bytes: usize = patches.map(|patch| patch.values.get_logical_bytes()).sum();
-            MAX_LOGICAL_BYTES_PER_STORED_BYTE * found.record.length as usize + added_bytes
-                > MAX_ROW_ATTRIBUTE_BYTES
+            let row_bytes = MAX_LOGICAL_BYTES_PER_STORED_BYTE * found.record.length as usize + added_bytes;
+            max_row_bytes = max_row_bytes.max(row_bytes);
+            row_bytes > MAX_ROW_ATTRIBUTE_BYTES
         });
         for batch in pack_by_bytes(rows, MAX_CHECKED_BATCH_BYTES, |found| found.record.length) {
             let reads =
@@ -337,6 +364,6 @@ impl StoredRows<'_> {
                 }
             }
         }
-        Ok(())
+        Ok(max_row_bytes)
     }
 }

@@ -38,6 +38,7 @@ pub(super) struct AnnounceWrite {
     identity: Option<WriteIdentity>,
     sender_id: NodeId,
     memory_bytes: usize,
+    timeout: Duration,
 }
 
 impl Rpc for AnnounceWrite {
@@ -109,18 +110,13 @@ impl CommitSender {
 
     /// Makes one attempt of `request`, with the errors of [`Cluster::call`]. A `committer` that has lost the store and
     /// been replaced counts as unreachable, because it would answer only after its store requests have timed out.
-    pub(super) async fn send_commit(
-        &self,
-        committer: &Member,
-        request: Commit,
-        timeout: Duration,
-    ) -> Result<CommitReply> {
+    pub(super) async fn send_commit(&self, committer: &Member, request: Commit) -> Result<CommitReply> {
         let (cluster, name) = (&self.cluster, request.namespace.clone());
         let is_replaced = || {
             cluster.is_disconnected(committer)
                 && cluster.elect(&name, Role::Query).is_some_and(|member| !cluster.is_disconnected(&member))
         };
-        let mut call = pin!(self.call_committer(committer, request, timeout));
+        let mut call = pin!(self.call_committer(committer, request));
         loop {
             match tokio::time::timeout(DISCONNECTION_POLL_INTERVAL, &mut call).await {
                 Ok(reply) => return reply,
@@ -133,12 +129,8 @@ impl CommitSender {
         }
     }
 
-    async fn call_committer(
-        &self,
-        committer: &Member,
-        request: Commit,
-        timeout: Duration,
-    ) -> Result<CommitReply> {
+    async fn call_committer(&self, committer: &Member, request: Commit) -> Result<CommitReply> {
+        let timeout = request.timeout;
         let memory_bytes = match &*request.operation {
             Operation::Write(write) if !self.cluster.is_local(committer) => write.get_memory_bytes(),
             _ => 0,
@@ -159,6 +151,7 @@ impl CommitSender {
             identity,
             sender_id,
             memory_bytes,
+            timeout,
         };
         let deadline = Instant::now() + timeout;
         match self.cluster.call(committer, announcement.clone(), timeout).await? {
@@ -190,6 +183,7 @@ impl CommitSender {
                 get_timeout(),
             )
         };
+        let request = Commit { timeout: get_timeout(), ..request };
         call_with_renewals(self.cluster.call(committer, request, get_timeout()), send_renewal).await
     }
 }
@@ -280,6 +274,7 @@ impl Committer {
         let AnnounceWrite {
             request_id, base_version, min_version, identity, sender_id, memory_bytes, ..
         } = announcement;
+        let deadline = Instant::now() + announcement.timeout;
         let namespace = self.namespaces.open(&announcement.namespace)?;
         namespace.observe_published_version(min_version);
         let sender = self.cluster.get_members().iter().find(|member| member.id == sender_id).cloned();
@@ -294,8 +289,16 @@ impl Committer {
         let Ok(operation) = fetch.await else { return Ok(None) };
         let (name, base_version) = (announcement.namespace, base.get_version());
         drop(base);
-        let request = Commit { namespace: name, request_id, base_version, min_version, operation, identity };
-        self.queue_request(namespace, request, memory).await.map(Some)
+        let request = Commit {
+            namespace: name,
+            request_id,
+            base_version,
+            min_version,
+            operation,
+            identity,
+            timeout: announcement.timeout,
+        };
+        self.queue_request(namespace, request, memory, deadline).await.map(Some)
     }
 
     pub(super) async fn handle_lease_request(

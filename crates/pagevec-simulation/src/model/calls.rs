@@ -45,7 +45,7 @@ pub fn get_row_counts(outcome: &WriteOutcome) -> RowCounts {
 /// How a successful attempt relates to the version that it reports.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Attribution {
-    /// That version has executed this call, and no equal call.
+    /// That version has an execution that belongs to this call alone.
     Exclusive,
     /// That version has executed this call, possibly together with equal calls.
     Shared,
@@ -215,11 +215,18 @@ impl Model {
         }
         let mut exclusive_results = Vec::new();
         for call in calls {
-            if let Some(Success { version, attribution: Attribution::Exclusive, .. }) = call.received_success
+            if let Some(Success { version, row_counts, attribution: Attribution::Exclusive }) =
+                call.received_success
             {
-                let result = (version, &call.mutation);
+                let result = (version, &call.mutation, row_counts);
+                let is_equal = |execution: &&Execution| {
+                    execution.version == version
+                        && execution.row_counts == row_counts
+                        && execution.mutations.contains(&call.mutation)
+                };
+                let earlier_count = exclusive_results.iter().filter(|other| **other == result).count();
                 assert!(
-                    !exclusive_results.contains(&result),
+                    earlier_count == 0 || earlier_count < executions.iter().filter(is_equal).count(),
                     "{name} gave {call:?} the result of another call"
                 );
                 exclusive_results.push(result);

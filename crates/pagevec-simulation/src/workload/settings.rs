@@ -41,6 +41,7 @@ fn lower_thresholds(random: &Random, topology: &mut Topology) {
     lower_setting(random, 0.8, &mut limits.min_excess_group_row_count, &[1, 3]);
     lower_setting(random, 0.3, &mut limits.max_group_bytes, &[1, 30_000]);
     lower_setting(random, 0.3, &mut limits.max_filter_delete_count, &[2, 10]);
+    lower_setting(random, 0.4, &mut limits.max_shared_match_count, &[1, 6]);
     lower_setting(random, 0.2, &mut limits.max_filter_patch_count, &[3, 12]);
     lower_setting(random, 0.3, &mut limits.max_log_patch_bytes, &[2000, 20_000]);
     lower_setting(random, 0.4, &mut limits.max_direct_node_count, &[1]);

@@ -27,6 +27,7 @@ mod retention;
 mod retries;
 mod review_queries;
 mod seeds;
+mod shared_commits;
 mod snapshots;
 mod sparse_namespaces;
 mod store_access;

@@ -104,6 +104,21 @@ impl Environment {
         }
     }
 
+    /// Tells a simulation what the random `id` stands for. Does nothing in a system environment.
+    #[cfg_attr(not(feature = "test-support"), expect(unused_variables))]
+    pub fn label_id(&self, id: u64, label: u64) {
+        #[cfg(feature = "test-support")]
+        if let Kind::Simulated(simulated) = &*self.0 {
+            simulated.label_id(id, label);
+        }
+    }
+
+    /// Returns the label that [`Self::label_id`] has given `id`.
+    #[cfg(feature = "test-support")]
+    pub fn find_label(&self, id: u64) -> Option<u64> {
+        if let Kind::Simulated(simulated) = &*self.0 { simulated.find_label(id) } else { None }
+    }
+
     /// Returns 64 random bits, from a cryptographic generator unless simulated.
     pub fn draw_u64(&self) -> u64 {
         match &*self.0 {

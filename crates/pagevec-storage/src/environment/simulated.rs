@@ -41,6 +41,7 @@ struct Process {
     state: ProcessState,
     tasks: Vec<Waker>,
     event_counts: BTreeMap<&'static str, u64>,
+    labels_by_id: BTreeMap<u64, u64>,
 }
 
 impl Simulated {
@@ -71,6 +72,14 @@ impl Simulated {
     pub fn count_event(&self, event: &'static str) {
         *self.process.lock().event_counts.entry(event).or_default() += 1;
         self.cpu.charge_event(event);
+    }
+
+    pub fn label_id(&self, id: u64, label: u64) {
+        self.process.lock().labels_by_id.insert(id, label);
+    }
+
+    pub fn find_label(&self, id: u64) -> Option<u64> {
+        self.process.lock().labels_by_id.get(&id).copied()
     }
 
     pub fn draw_u64(&self) -> u64 {

@@ -1,4 +1,7 @@
-//! Concurrent writes with ids that the simulation's model does not have.
+//! Concurrent writes with ids and filters that the simulation's model does not have.
+
+mod generator;
+mod serial_order;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,7 +10,7 @@ use futures::future::try_join_all;
 use object_store::memory::InMemory;
 use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Attributes, Condition, Filter, IdType, RowBatch, RowId, WriteRequest};
-use pagevec_node::{Node, NodeConfig, Role, Scope};
+use pagevec_node::{Limits, Node, NodeConfig, Role, Scope};
 use pagevec_storage::{Environment, Store};
 
 fn create_upsert(number: u8) -> WriteRequest {
@@ -18,14 +21,17 @@ fn create_upsert(number: u8) -> WriteRequest {
     WriteRequest { upserts, ..WriteRequest::default() }
 }
 
-#[tokio::test(start_paused = true)]
-async fn conditional_upserts_adopt_the_id_type_of_a_concurrent_creation() {
+async fn start_node(limits: Limits) -> Arc<Node> {
     let environment = Environment::simulated(3);
     let store = Store::new(Arc::new(InMemory::new()), environment.clone());
-    let config = NodeConfig::new(Role::Query, 64 << 20, "node:1".into());
+    let config = NodeConfig { limits, ..NodeConfig::new(Role::Query, 64 << 20, "node:1".into()) };
     let transport = MemoryNetwork::new(Duration::from_millis(1)).bind("node:1");
-    let node = Node::start(config, store, environment, transport).await.unwrap();
+    Node::start(config, store, environment, transport).await.unwrap()
+}
 
+#[tokio::test(start_paused = true)]
+async fn conditional_upserts_adopt_the_id_type_of_a_concurrent_creation() {
+    let node = start_node(Limits::default()).await;
     let mut writes: Vec<_> = (0..4).map(create_upsert).collect();
     writes[0].schema.id_type = Some(IdType::Uuid);
     for write in &mut writes[1..] {
