@@ -188,13 +188,13 @@ pub fn take_group(waiting: &mut VecDeque<Pending>, base: &Head, limits: &Limits)
     let mut index = 0;
     while let Some(next) = waiting.get_mut(index) {
         let is_full = group.len() >= get_max_request_count(limits) || byte_count >= limits.max_group_bytes;
-        if next.is_control()
-            || is_full && !group.is_empty()
-            || group.iter().any(|other| next.may_repeat_request(other))
-        {
+        if next.is_control() || is_full && !group.is_empty() {
             break;
         }
-        if next.must_be_first && !group.is_empty() || !footprint.try_append(&next.request.operation) {
+        if next.must_be_first && !group.is_empty()
+            || group.iter().any(|other| next.may_repeat_request(other))
+            || !footprint.try_append(&next.request.operation)
+        {
             next.deferral_count += 1;
             index += 1;
         } else {
