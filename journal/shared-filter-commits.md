@@ -43,3 +43,20 @@ Of 1,000 simultaneous conditional patches of one row, about 750 had an unknown o
 
 A running mean of the swap durations refused part of a queue of 150 swaps that had enough time, with a limit of two thirds of the timeout and also of five sixths.
 The mean now omits the slowest swap, and a single swap predicts at most 16.
+
+Retries of one keyless body also take a swap each. At first they ended the group, so every later write waited behind them, unseen by the estimate. Other writes now pass them too.
+
+## Measurements
+
+Two query nodes and one indexer, development builds, 100,000 rows, 20 to 80 ms per store request. The open loop sends 200 writes and 50 queries per second, and each write filters on one
+document. *Mixed* writes tag it, tag it unless it has that tag, or replace it. These are single runs, on 32 cores with a load average of 100 to 190.
+
+| Writes | Rows per document, dimensions | Seconds | Commits | p50, p99 in s | Failures |
+|---|---|---|---|---|---|
+| Mixed, Zipf | 10, 64 | 40 | 151 | 0.40, 0.75 | None |
+| The same, while the queries' p99 was 0.49 s instead of 0.16 | 10, 64 | 30 | 80 | 0.61, 1.92 | None |
+| Deletes, uniform | 10, 64 | 30 | 120 | 0.39, 0.69 | None |
+| Tags, uniform, with flushes that index patched rows again | 20, 768 | 40 | 50 | 9.6, 26.8 | 21% got 429 |
+| The same, Zipf | 20, 768 | 40 | 47 | 15.5, 28.3 | 23% got 429 |
+
+The last two patch 4,000 rows per second, which fills the log's 4 MiB of patches. In a shorter uniform run, the median stayed below 0.6 s for the first 2,400 writes. No write had an unknown outcome.
