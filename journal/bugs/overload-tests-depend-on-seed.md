@@ -5,7 +5,9 @@
 **Throughput.** Overloaded replicas serve 197 to 222 queries/s on seeds 1 to 6. The test requires 90% of a capacity that it finds in steps of a quarter, 187 or 233, so one of these seeds fails.
 `overloaded_replicas_keep_their_throughput_on_every_seed` is expected to fail. [One attempt](fleet-collapses-on-saturated-link.md) gained 3%.
 It asserts only the throughput, because one build ended it with another failure: on seed 3, two queries were refused in the sixth second after the overload of the capacity search.
-The cause of those refusals is not investigated. They no longer occur on the 127 seeds of `refusals_end_within_five_seconds_after_an_overload_on_every_seed`, although no change was aimed at them.
+Such refusals recurred in another build, in `refusals_end_within_five_seconds_after_an_overload_on_every_seed`. Neither case was traced, but traces of 127 passing seeds show a likely cause.
+The last searches of an overload stayed in an incomplete interval, which the first search after 5 s completed. On five seeds most of that interval was slow. On a node that still has a limit,
+that lowers it to the minimum, as a unit test shows. A fast search now discards an interval that began over 3 s earlier.
 
 **Latency.** After a slow store, the p99 of 8 s can exceed 1.5 times that before it, such as 169 ms against 109. One of eight seeds failed before the second fix for saturated links, and two after it,
 including the default seed. No query is refused.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::TARGET_LATENCY;
+use super::{DRAIN_TIMEOUT, TARGET_LATENCY};
 
 /// An interval has at least this duration and this number of searches.
 const MIN_INTERVAL_DURATION: Duration = Duration::from_millis(100);
@@ -61,13 +61,17 @@ impl LatencyTrend {
         has_failed: bool,
     ) -> Option<(Interval, bool)> {
         let (interval, now) = (&mut self.interval, Instant::now());
+        let is_slow = has_failed || latency > MAX_QUEUED_LATENCY;
+        let duration = self.history.back().map(|&(end, _)| now - end);
+        // After an idle period, the last searches of an overload would outnumber the first fast one.
+        if !is_slow && duration >= Some(DRAIN_TIMEOUT) {
+            *interval = Interval::default();
+        }
         interval.read_latencies.push(read_latency);
         interval.search_count += 1;
-        let is_slow = has_failed || latency > MAX_QUEUED_LATENCY;
         self.slow_streak_length = if is_slow { self.slow_streak_length.saturating_add(1) } else { 0 };
         interval.slow_count += u32::from(is_slow);
         interval.failed_count += u32::from(has_failed);
-        let duration = self.history.back().map(|&(end, _)| now - end);
         if interval.search_count < MIN_INTERVAL_SEARCH_COUNT && duration < Some(MAX_INTERVAL_DURATION)
             || duration.is_some_and(|duration| duration < MIN_INTERVAL_DURATION)
         {

@@ -299,6 +299,28 @@ async fn multi_query_counts_as_all_of_its_queries() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn slow_searches_before_an_idle_period_do_not_lower_the_limit_after_it() {
+    const LIMIT: f64 = 100.0;
+    let admission = Admission::new(1024);
+    {
+        let mut state = admission.state.lock();
+        // The fast searches complete an interval, so the slow ones remain in an incomplete one.
+        let fast_latencies = [SERVICE_TIME; 5];
+        for latency in fast_latencies.into_iter().chain([SHEDDING_AGE; 2]) {
+            state.record_search(latency, SERVICE_TIME, false);
+        }
+        state.record_evidence(Instant::now());
+        state.has_remote_evidence = true;
+        state.limit = LIMIT;
+    }
+    sleep(DRAIN_TIMEOUT).await;
+    let mut state = admission.state.lock();
+    state.record_search(SERVICE_TIME, SERVICE_TIME, false);
+    state.update_limit(false, Instant::now());
+    assert!(state.limit >= LIMIT, "the limit is {}", state.limit);
+}
+
+#[tokio::test(start_paused = true)]
 async fn long_scan_defers_shedding_unless_reads_are_waiting() {
     const SCAN_DURATION: Duration = Duration::from_secs(3);
     let cluster = start_clusters(1).await.remove(0);
