@@ -178,6 +178,11 @@ impl RunTop {
             .collect()
     }
 
+    /// Returns the filterable identifier attributes that have few distinct values in each segment, such as a matter.
+    pub fn list_categorical_attributes(&self) -> Vec<&str> {
+        self.summary.iter().flat_map(RunSummary::list_categorical_attributes).collect()
+    }
+
     /// Returns the bytes that the decoded top occupies.
     pub fn get_memory_bytes(&self) -> usize {
         let centroid_bytes =

@@ -19,8 +19,6 @@ use super::{
 };
 use crate::{FormatError, LogView};
 
-/// About what a record holds besides its vector: the frame, the edges and the id.
-const RECORD_OVERHEAD_BYTES: u64 = 128;
 /// A verified search merges few ranges, because the network link of its node bounds a recall check.
 const VERIFICATION_RANGE_BYTES: u32 = 60_000;
 
@@ -57,7 +55,7 @@ impl Inputs {
         } else if request.vector.len() != dimension {
             let message = format!("the query has dimension {}, the index {dimension}", request.vector.len());
             return Err(FormatError::new(&Default::default(), message));
-        } else if row_count * (4 * dimension as u64 + RECORD_OVERHEAD_BYTES) <= index.max_exact_bytes {
+        } else if index.is_always_exhaustive(row_count) {
             query.parameters = query.parameters.make_exhaustive();
         }
         query.is_mask_complete = query.parameters.is_exhaustive || query.parameters.is_beam;

@@ -15,6 +15,9 @@ pub type RunShards = Arc<Vec<Vec<u16>>>;
 /// The indexes of a run and of one of its segments.
 pub(crate) type SegmentKey = (u32, u32);
 
+/// About what a record holds besides its vector: the frame, the edges and the id.
+const RECORD_OVERHEAD_BYTES: u64 = 128;
+
 /// The runs of one manifest.
 #[derive(Clone, Debug)]
 pub struct IndexView {
@@ -99,6 +102,11 @@ impl IndexView {
             .filter(RunGraph::has_all_runs);
         let load_graph = || RunGraph::new(LoadedGraph::new(nodes.clone(), &self.runs).into(), &self.run_ids);
         Self { graph: shared.unwrap_or_else(load_graph), ..self }
+    }
+
+    /// Returns whether `row_count` rows are so few that every search of them is exhaustive.
+    pub fn is_always_exhaustive(&self, row_count: u64) -> bool {
+        row_count * (4 * self.dimension as u64 + RECORD_OVERHEAD_BYTES) <= self.max_exact_bytes
     }
 
     /// Returns the shards that hold a segment.

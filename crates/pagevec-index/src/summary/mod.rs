@@ -71,6 +71,13 @@ impl RunSummary {
         Some(&self.fields[index])
     }
 
+    /// Returns the attributes that have a Bloom filter in every segment.
+    pub fn list_categorical_attributes(&self) -> impl Iterator<Item = &str> {
+        let fields =
+            self.fields.iter().filter(|field| field.bloom_offsets.is_sorted_by(|left, right| left < right));
+        fields.map(|field| field.name.as_str())
+    }
+
     /// Whether lookups are safe on a decoded summary of `segment_count` segments.
     pub fn is_valid(&self, segment_count: usize) -> bool {
         self.fields.iter().all(|field| {

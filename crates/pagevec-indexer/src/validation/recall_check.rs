@@ -1,5 +1,6 @@
 //! The recall check: validation queries on a candidate index choose its search effort before it is published.
 
+mod attribute_filter;
 mod measurement;
 #[cfg(test)]
 mod tests;
@@ -9,10 +10,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_catalog::RecallAlarm;
 use pagevec_error::Result;
 use pagevec_index::{
-    DEFAULT_EFFORT, EffortBoost, ExactQuery, Filter, MAX_EFFORT, Operator, RowId, SearchOutput,
+    Attributes, DEFAULT_EFFORT, EffortBoost, ExactQuery, Filter, MAX_EFFORT, Operator, RowId, SearchOutput,
 };
 use tokio::time::{Instant, timeout_at};
 
+use self::attribute_filter::{AttributeFilter, choose_attribute_filter};
 pub use self::measurement::compute_strict_recall;
 use self::measurement::{EXTRA_EFFORT_STEP, MAX_EXTRA_EFFORT, Measurement, Sample};
 use crate::validation::{QueryClass, RECALL_DEPTH, ValidationQuery};
@@ -38,15 +40,17 @@ const RANGE_NEIGHBOR_COUNT: usize = 2 * RECALL_DEPTH;
 enum FilterKind {
     Unfiltered,
     WithoutNearest,
-    /// It stands for a selective filter on an attribute.
+    /// It stands for a selective filter that is independent of the vectors.
     IdRange,
+    /// See [`choose_attribute_filter`].
+    Attribute,
 }
 
 impl FilterKind {
-    fn create_filter(self, class: QueryClass, neighbors: &[(RowId, f32)]) -> Option<Filter> {
+    fn create_id_filter(self, class: QueryClass, neighbors: &[(RowId, f32)]) -> Option<Filter> {
         let mut ids: Vec<RowId> = neighbors.iter().map(|row| row.0.clone()).collect();
         match self {
-            Self::Unfiltered => None,
+            Self::Unfiltered | Self::Attribute => None,
             Self::WithoutNearest => {
                 ids.truncate(class.get_excluded_count().min(ids.len().saturating_sub(RECALL_DEPTH)));
                 (!ids.is_empty()).then(|| !Filter::id_in(ids))
@@ -68,8 +72,11 @@ type QueryKind = (QueryClass, FilterKind);
 
 const DERIVED_KINDS: [QueryKind; 2] =
     [(QueryClass::Mean, FilterKind::Unfiltered), (QueryClass::Perturbed, FilterKind::Unfiltered)];
-const FILTERED_KINDS: [QueryKind; 2] =
-    [(QueryClass::Exclusion, FilterKind::WithoutNearest), (QueryClass::Exclusion, FilterKind::IdRange)];
+const FILTERED_KINDS: [QueryKind; 3] = [
+    (QueryClass::Exclusion, FilterKind::WithoutNearest),
+    (QueryClass::Exclusion, FilterKind::IdRange),
+    (QueryClass::Exclusion, FilterKind::Attribute),
+];
 
 /// A setting is raised when the recall is below `minimum`, until it reaches `target`. The margin over
 /// [`REQUIRED_RECALL`] covers the sampling error.
@@ -105,6 +112,15 @@ pub trait Searcher: Sync {
         filter: Option<Filter>,
         settings: SearchSettings,
     ) -> impl Future<Output = Result<Option<SearchOutput>>> + Send;
+
+    /// Returns the attributes that validation queries filter on.
+    fn list_attribute_names(&self) -> Vec<&str>;
+
+    /// Returns the attributes of a row near `query`, or none if its search fails.
+    fn read_nearest_attributes(&self, query: &ExactQuery) -> impl Future<Output = Result<Attributes>> + Send;
+
+    /// Returns the ids of the live rows that match `filter`, which must bound their number.
+    fn select_ids(&self, filter: Filter) -> impl Future<Output = Result<Vec<RowId>>> + Send;
 }
 
 /// How much one check does.
@@ -152,7 +168,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
     ) -> Result<RecallReport> {
         let (effort, mut rows) = self.raise_effort(previous.effort, scope).await?;
         let (mut settings, mut derived_recalls) = (SearchSettings { effort, ..previous }, [None; 2]);
-        let mut filtered_recalls = [None; 2];
+        let mut filtered_recalls = [None; FILTERED_KINDS.len()];
         if scope >= CheckScope::AllClasses {
             let extension = async {
                 if scope == CheckScope::Calibration && effort == previous.effort {
@@ -241,14 +257,14 @@ impl<S: Searcher> RecallCheck<'_, S> {
 
     /// Raises the boost of `settings` as far as `kinds` need it for `limits`, and returns their recalls with it. If the largest
     /// boost is too little, as when their alignments equal those of rows, it raises the effort while that helps.
-    async fn raise_boost(
+    async fn raise_boost<const KIND_COUNT: usize>(
         &self,
-        kinds: [QueryKind; 2],
+        kinds: [QueryKind; KIND_COUNT],
         limits: RecallLimits,
         settings: &mut SearchSettings,
         rows: &Measurement,
         scope: CheckScope,
-    ) -> Result<[Option<f64>; 2]> {
+    ) -> Result<[Option<f64>; KIND_COUNT]> {
         let thresholds = rows.list_alignment_thresholds();
         let (mut minimum, mut threshold) = limits.get_initial_limits(scope);
         let mut previous_attempt = None;
@@ -256,7 +272,7 @@ impl<S: Searcher> RecallCheck<'_, S> {
             let measurements =
                 try_join_all(kinds.map(|kind| self.measure_class(kind, *settings, threshold))).await?;
             let mut failures = measurements.iter().filter(|measurement| measurement.is_below(minimum));
-            let recalls = [0, 1].map(|index| measurements[index].compute_mean());
+            let recalls: [_; KIND_COUNT] = std::array::from_fn(|index| measurements[index].compute_mean());
             let lowest_recall = recalls.into_iter().flatten().fold(1.0, f64::min);
             if let Some((required_recall, previous_settings, previous_recalls)) = previous_attempt.take()
                 && lowest_recall < required_recall
@@ -291,6 +307,9 @@ impl<S: Searcher> RecallCheck<'_, S> {
     ) -> Result<Measurement> {
         let queries: Vec<_> = self.queries.iter().filter(|query| query.class == class).collect();
         let mut measurement = Measurement::default();
+        if matches!(filter_kind, FilterKind::Attribute) && self.searcher.list_attribute_names().is_empty() {
+            return Ok(measurement);
+        }
         for batch in queries.chunks(BATCH_QUERY_COUNT) {
             let searches: Vec<_> =
                 batch.iter().map(|query| self.run_query(query, filter_kind, settings)).collect();
@@ -319,15 +338,25 @@ impl<S: Searcher> RecallCheck<'_, S> {
         filter_kind: FilterKind,
         settings: SearchSettings,
     ) -> Result<Option<Sample>> {
-        let class = query.class;
+        let ValidationQuery { class, number, .. } = *query;
         let Some(query) = self.searcher.complete_ground_truth(query).await? else { return Ok(None) };
         let rows = query.neighbors.get_rows();
         let other_row_count = self.row_count.saturating_sub(query.excluded_id.is_some().into());
         if (rows.len() as u64) < other_row_count.min(RECALL_DEPTH as u64) {
             return Ok(None);
         }
-        let filter = filter_kind.create_filter(class, rows);
-        let is_match = |id| filter.iter().all(|filter| filter.matches(id, &Default::default()));
+        let attribute_filter = match filter_kind {
+            FilterKind::Attribute => choose_attribute_filter(self.searcher, &query, number).await?,
+            _ => None,
+        };
+        let filter = match &attribute_filter {
+            Some(AttributeFilter { filter, .. }) => Some(filter.clone()),
+            None => filter_kind.create_id_filter(class, rows),
+        };
+        let is_match = |id| match &attribute_filter {
+            Some(AttributeFilter { matching_ids, .. }) => matching_ids.contains(id),
+            None => filter.iter().all(|filter| filter.matches(id, &Default::default())),
+        };
         let distances: Vec<f32> = rows.iter().filter(|row| is_match(&row.0)).map(|row| row.1).collect();
         let output = self.searcher.search(&query, filter, settings).await?;
         let is_own_vector = class == QueryClass::Row && query.excluded_id.is_some();

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{
-    DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, Search, SearchOutput, SearchParameters,
-    SearchRequest,
+    Attributes, DEFAULT_EFFORT, ExactQuery, Filter, IndexView, LogView, RowId, Search, SearchOutput,
+    SearchParameters, SearchRequest, SelectMode, SelectQuery,
 };
 use pagevec_serving::{Artifacts, Backend, LoadedIndex, ReadSet};
 use parking_lot::Mutex;
@@ -190,6 +190,32 @@ impl Searcher for CandidateSearcher<'_> {
         let (SearchSettings { effort, boost }, request) =
             (settings, SearchRequest { filter, ..create_request(query, RECALL_DEPTH) });
         self.run_search(1, |view| Search::with_boost(view, request.clone(), effort, boost)).await
+    }
+
+    /// Other attributes can have large columns, which the query nodes would load only for the check.
+    fn list_attribute_names(&self) -> Vec<&str> {
+        let view = &self.index.view;
+        // An exhaustive search does not depend on where the matches are.
+        if view.is_always_exhaustive(view.get_row_count()) {
+            return Vec::new();
+        }
+        let largest_run = view.get_runs().iter().max_by_key(|run| run.get_row_count());
+        largest_run.map(|run| run.list_categorical_attributes()).unwrap_or_default()
+    }
+
+    async fn read_nearest_attributes(&self, query: &ExactQuery) -> Result<Attributes> {
+        let request = SearchRequest { include_attributes: true, ..create_request(query, 1) };
+        let output = self.run_search(1, |view| Search::new(view, request.clone(), 0)).await?;
+        Ok(output.and_then(|mut output| output.hits.pop()?.attributes).unwrap_or_default())
+    }
+
+    async fn select_ids(&self, filter: Filter) -> Result<Vec<RowId>> {
+        let query = SelectQuery { filter: Some(filter), mode: SelectMode::Positions };
+        let reply = retry_transient(&self.validator.environment, RETRY_DELAY, || async {
+            let _permit = self.limits.permits.acquire().await.expect("the semaphore is never closed");
+            self.validator.segment_client.select(&self.index.run_set, query.clone()).await
+        });
+        Ok(reply.await?.matches.into_iter().map(|row| row.id).collect())
     }
 }
 

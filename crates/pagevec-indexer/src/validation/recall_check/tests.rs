@@ -2,7 +2,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::executor::block_on;
-use pagevec_index::{Hit, NeighborList};
+use pagevec_index::{Hit, NeighborList, Value};
 
 use super::CheckScope::{AllClasses, Calibration, Rows};
 use super::QueryClass::{Mean, Perturbed, Row};
@@ -39,6 +39,18 @@ fn create_searcher<F: Fn(QueryClass, u8) -> f64>(get_recall: F) -> ModelSearcher
 }
 
 impl<F: Fn(QueryClass, u8) -> f64 + Sync> Searcher for ModelSearcher<F> {
+    fn list_attribute_names(&self) -> Vec<&str> {
+        Vec::new()
+    }
+
+    async fn read_nearest_attributes(&self, _: &ExactQuery) -> Result<Attributes> {
+        unreachable!("the rows have no attributes")
+    }
+
+    async fn select_ids(&self, _: Filter) -> Result<Vec<RowId>> {
+        unreachable!("the rows have no attributes")
+    }
+
     async fn complete_ground_truth(&self, query: &ValidationQuery) -> Result<Option<ExactQuery>> {
         Ok(Some(query.exact.clone()))
     }
@@ -251,9 +263,32 @@ async fn after_the_deadline_only_a_passing_sample_ends_the_check() {
 /// Has the rows `0..1000` at the distances of their ids, and looks at the first `visible_count` and the last ten.
 struct ShallowSearcher {
     visible_count: u64,
+    /// Each matter has this many consecutive rows.
+    matter_row_count: u64,
+}
+
+impl ShallowSearcher {
+    fn create_attributes(&self, id: u64) -> Attributes {
+        Attributes::from_iter([("matter", Value::Uint(id / self.matter_row_count))])
+    }
 }
 
 impl Searcher for ShallowSearcher {
+    fn list_attribute_names(&self) -> Vec<&str> {
+        vec!["matter"]
+    }
+
+    async fn read_nearest_attributes(&self, _: &ExactQuery) -> Result<Attributes> {
+        Ok(self.create_attributes(0))
+    }
+
+    async fn select_ids(&self, filter: Filter) -> Result<Vec<RowId>> {
+        Ok((0..1000u64)
+            .filter(|&id| filter.matches(&id.into(), &self.create_attributes(id)))
+            .map(RowId::from)
+            .collect())
+    }
+
     async fn complete_ground_truth(&self, query: &ValidationQuery) -> Result<Option<ExactQuery>> {
         let mut neighbors = NeighborList::new(query.class.get_neighbor_count());
         (0..1000u64).for_each(|id| neighbors.insert_row(&id.into(), id as f32));
@@ -266,8 +301,9 @@ impl Searcher for ShallowSearcher {
         filter: Option<Filter>,
         _: SearchSettings,
     ) -> Result<Option<SearchOutput>> {
-        let is_match =
-            |id: &u64| filter.iter().all(|filter| filter.matches(&(*id).into(), &Default::default()));
+        let is_match = |id: &u64| {
+            filter.iter().all(|filter| filter.matches(&(*id).into(), &self.create_attributes(*id)))
+        };
         let ids = (0..self.visible_count).chain(990..1000).filter(is_match).take(RECALL_DEPTH);
         let hits = ids.map(|id| Hit { id: id.into(), distance: id as f32, vector: None, attributes: None });
         Ok(Some(SearchOutput { hits: hits.collect(), ..SearchOutput::default() }))
@@ -277,11 +313,17 @@ impl Searcher for ShallowSearcher {
 #[test]
 fn a_search_that_misses_the_rows_behind_excluded_ones_raises_an_alarm() {
     let mut queries = create_queries(0);
-    queries.iter_mut().step_by(4).for_each(|query| query.class = QueryClass::Exclusion);
-    for (visible_count, recall, alarm) in
-        [(210, 1.0, None), (205, 0.5, Some(RecallAlarm::LowExclusionRecall))]
-    {
-        let searcher = &ShallowSearcher { visible_count };
+    for (query, number) in queries.iter_mut().step_by(4).zip(0..) {
+        query.class = QueryClass::Exclusion;
+        query.number = number;
+    }
+    for (visible_count, matter_row_count, recall, alarm) in [
+        (210, 100, 1.0, None),
+        (205, 100, 0.5, Some(RecallAlarm::LowExclusionRecall)),
+        // Only the filter that excludes the nearest row's matter misses rows, and every second query has it.
+        (210, 205, 0.75, Some(RecallAlarm::LowExclusionRecall)),
+    ] {
+        let searcher = &ShallowSearcher { visible_count, matter_row_count };
         let check = RecallCheck { searcher, queries: &queries, row_count: 1000, deadline: None };
         let report = block_on(check.choose_settings(DEFAULT_SETTINGS, AllClasses)).unwrap();
         assert_eq!(
@@ -329,6 +371,18 @@ fn strict_recall_ignores_the_tolerance_of_the_search() {
 struct DuplicateSearcher<S>(S);
 
 impl<S: Searcher> Searcher for DuplicateSearcher<S> {
+    fn list_attribute_names(&self) -> Vec<&str> {
+        Vec::new()
+    }
+
+    async fn read_nearest_attributes(&self, _: &ExactQuery) -> Result<Attributes> {
+        unreachable!("the rows have no attributes")
+    }
+
+    async fn select_ids(&self, _: Filter) -> Result<Vec<RowId>> {
+        unreachable!("the rows have no attributes")
+    }
+
     async fn complete_ground_truth(&self, query: &ValidationQuery) -> Result<Option<ExactQuery>> {
         let mut exact = query.exact.clone();
         if exact.vector[1] % 4.0 != 0.0 {
@@ -365,6 +419,18 @@ struct LossySearcher {
 }
 
 impl Searcher for LossySearcher {
+    fn list_attribute_names(&self) -> Vec<&str> {
+        Vec::new()
+    }
+
+    async fn read_nearest_attributes(&self, _: &ExactQuery) -> Result<Attributes> {
+        unreachable!("the rows have no attributes")
+    }
+
+    async fn select_ids(&self, _: Filter) -> Result<Vec<RowId>> {
+        unreachable!("the rows have no attributes")
+    }
+
     async fn complete_ground_truth(&self, query: &ValidationQuery) -> Result<Option<ExactQuery>> {
         let mut neighbors = NeighborList::new(query.class.get_neighbor_count());
         (1..1000u64).for_each(|id| neighbors.insert_row(&id.into(), id as f32));
