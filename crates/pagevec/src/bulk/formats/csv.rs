@@ -17,8 +17,8 @@ use super::{
 };
 use crate::bulk::input::InputFile;
 
-/// The tab comes first, because it leaves a file with a single, unquoted column intact.
-const DELIMITERS: &[u8] = b"\t,;|";
+/// The tab comes last, because it can be the padding of another delimiter.
+const DELIMITERS: &[u8] = b",;|\t";
 /// A record that is appended to the text, and is not UTF-8. The parser ends an open quote silently at the end of its
 /// input, which would turn all later rows into one cell. Such a cell also takes in this record.
 const END_RECORD: &[u8] = b"\n\xff";
@@ -75,9 +75,11 @@ fn choose_dialect(prefix: &[u8], options: &ReadOptions) -> Dialect {
     };
     let has_vector_column = |&dialect: &Dialect| {
         let reader = create_builder(dialect).from_reader(QuoteScanner::new(prefix, dialect));
-        let header = reader.into_byte_records().flatten().next();
-        let mut names = header.iter().flatten().map(|name| get_content(name).trim_ascii());
-        names.any(|name| name.eq_ignore_ascii_case(options.get_vector_column().as_bytes()))
+        let header = reader.into_byte_records().flatten().next().unwrap_or_default();
+        let mut names = header.iter().map(|name| get_content(name).trim_ascii());
+        // The tab leaves a file with a single, unquoted column intact.
+        (header.len() > 1 || dialect.delimiter == b'\t')
+            && names.any(|name| name.eq_ignore_ascii_case(options.get_vector_column().as_bytes()))
     };
     let mut dialects = DELIMITERS.iter().map(|&delimiter| Dialect { delimiter, ..default_dialect });
     dialects.find(has_vector_column).unwrap_or(default_dialect)
@@ -137,7 +139,12 @@ impl CsvLayout {
     fn new(header: &ByteRecord, delimiter: u8, options: &ReadOptions) -> anyhow::Result<Self> {
         let (mut column_names, mut columns) = (ColumnNames::new(), Vec::new());
         for (index, name) in header.iter().enumerate() {
-            let name = match (index, decode_cell(name)?.trim()) {
+            let text = decode_cell(name)?.trim();
+            ensure!(
+                options.no_quoting || strip_quote_marker(name).is_some() || !text.starts_with('"'),
+                "the space before the column name {text} makes its quotes part of the name; remove that space"
+            );
+            let name = match (index, text) {
                 (0, "") => PANDAS_INDEX_COLUMN.to_owned(),
                 (_, "") => format!("Unnamed: {index}"),
                 (_, name) => name.to_owned(),

@@ -46,7 +46,12 @@ pub fn convert_texts(
         match known.map(|attribute| attribute.attribute_type) {
             None => infer_column(chunk, &name)?,
             Some(AttributeType { scalar: ScalarType::Text, is_array: false }) => {}
-            Some(expected) => convert_column(&mut chunk.rows.attributes, &name, expected, options),
+            Some(expected) => {
+                if chunk.is_untyped {
+                    remove_blank_cells(&mut chunk.rows.attributes, &name);
+                }
+                convert_column(&mut chunk.rows.attributes, &name, expected, options)
+            }
         }
     }
     if chunk.is_untyped && chunk.has_ids {
@@ -96,6 +101,13 @@ fn convert_column(rows: &mut [Attributes], name: &str, expected: AttributeType, 
     }
 }
 
+/// Outside a string column, a cell of only spaces is a missing value.
+fn remove_blank_cells(rows: &mut [Attributes], name: &str) {
+    for row in rows.iter_mut().filter(|row| get_trimmed_text(row, name) == Some("")) {
+        row.retain(|other_name| other_name != name);
+    }
+}
+
 fn get_trimmed_text<'a>(row: &'a Attributes, name: &str) -> Option<&'a str> {
     let Value::Text(text) = row.get(name)? else { return None };
     Some(text.trim())
@@ -106,7 +118,7 @@ fn infer_column(chunk: &mut Chunk, name: &str) -> anyhow::Result<()> {
     let rows = &mut chunk.rows.attributes;
     let cells =
         rows.iter().enumerate().filter_map(|(index, row)| Some((index, get_trimmed_text(row, name)?)));
-    let (row_indexes, texts): (Vec<_>, Vec<_>) = cells.unzip();
+    let (row_indexes, texts): (Vec<_>, Vec<_>) = cells.filter(|(_, text)| !text.is_empty()).unzip();
     if let Some(index) = find_ambiguous_number(&texts, chunk.may_have_decimal_comma) {
         bail!(
             "{}: column {name:?} looks numeric, but {:?} is ambiguous; write numbers like -1234.5 and leave missing \
@@ -124,7 +136,8 @@ fn infer_column(chunk: &mut Chunk, name: &str) -> anyhow::Result<()> {
     let kinds = BTreeSet::from_iter(
         elements.map(|value| (matches!(value, Value::Bool(_)), matches!(value, Value::Text(_)))),
     );
-    if shapes.len() <= 1 && kinds.len() <= 1 {
+    if shapes.len() == 1 && kinds.len() <= 1 {
+        remove_blank_cells(rows, name);
         values.into_iter().for_each(|(index, value)| rows[index].insert(name, value));
     }
     Ok(())

@@ -79,6 +79,31 @@ async fn padding_changes_no_value_or_type_of_a_csv_file() {
 }
 
 #[tokio::test]
+async fn a_tab_beside_another_delimiter_is_padding_wherever_the_vector_column_is() {
+    for separator in [",\t", "\t,", "\t;\t", " |\t"] {
+        for text in
+            ["id/pages/vector\n7/12/\"[1,2]\"", "vector/id/pages\n[1 2]/7/12", "id/vector/pages\n7/[1 2]/12"]
+        {
+            let files = create_csv_file(text.replace('/', separator).as_bytes());
+            assert_rows(&files, "", json!([{"id": 7, "pages": 12}])).await;
+        }
+    }
+    assert_rows(&create_csv_file(b"a,b\tvector\n3\t1,2"), "", json!([{"id": 0, "a,b": 3}])).await;
+    assert_rows(&create_csv_file(b"vector\n1,2"), "", json!([{"id": 0}])).await;
+}
+
+#[tokio::test]
+async fn kept_spaces_change_no_type_and_no_column_name() {
+    let files = create_csv_file(b"id,vector,pages,note\n1,[1],12, \n2,[1],  ,  \n");
+    let expected = json!([{"id": 1, "pages": 12, "note": " "}, {"id": 2, "note": "  "}]);
+    for flags in ["--cell-spaces keep", r#"--cell-spaces keep --schema {"pages":"int"}"#] {
+        assert_rows(&files, flags, expected.clone()).await;
+    }
+    let files = create_csv_file(b"id, vector, \"note\"\n1, [1], a\n");
+    assert_refused(&files, "--cell-spaces keep", "makes its quotes part of the name").await;
+}
+
+#[tokio::test]
 async fn below_a_header_without_padding_only_the_spaces_around_unquoted_text_are_ambiguous() {
     let files = create_csv_file("id,vector,pages,note\n 1 ,[1],\u{a0}12, \" a\" \n2,[1], , \n".as_bytes());
     assert_rows(&files, "", json!([{"id": 1, "pages": 12, "note": " a"}, {"id": 2}])).await;
