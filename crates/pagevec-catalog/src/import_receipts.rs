@@ -73,9 +73,12 @@ impl<S, I> Head<S, I> {
         }
     }
 
-    /// Replaces the receipts with those of the imports that had ended at `pinned`.
+    /// Replaces the receipts with those of `pinned`. Its unpublished imports count as discarded: it lacks their rows, but
+    /// has the deletes that followed their commits.
     pub fn restore_import_receipts(&mut self, pinned: &Self) {
         self.import_receipts = ImportReceipts { repeatable_import: None, ..pinned.import_receipts.clone() };
-        self.import_receipts.archives.retain(|archive| archive.pending_job_id.is_none());
+        for archive in &mut self.import_receipts.archives {
+            archive.was_discarded |= archive.pending_job_id.take().is_some();
+        }
     }
 }

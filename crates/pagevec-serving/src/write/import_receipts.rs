@@ -71,6 +71,14 @@ impl StoredReceipts {
         self.lost_ids.iter().copied().max()
     }
 
+    /// Returns whether `content` has each digest of the import that was committed at `version`, unless that was discarded.
+    fn is_whole_repetition(&self, content: &ImportContent, version: u64) -> bool {
+        let receipts = self.settled.iter().chain(&self.pending);
+        receipts
+            .filter(|(_, receipt)| receipt.version == version && !receipt.was_discarded)
+            .all(|(digest, _)| content.digests.as_ref().is_some_and(|digests| digests.contains(digest)))
+    }
+
     fn list_matching_versions(&self, content: &ImportContent) -> BTreeSet<u64> {
         match &content.digests {
             Some(digests) => {
@@ -110,7 +118,13 @@ impl ReceiptUpdate {
         let lost_archive_id = stored.get_lost_archive_id();
         let wildcard_version = base.import_receipts.wildcard_version.max(lost_archive_id.map(get_epoch));
         let latest_version = matching_versions.last().copied().max(wildcard_version);
+        // A later file of that import can have overwritten the rows of a repeated one.
+        let omits_files = (base.import_receipts.repeatable_import).is_some_and(|import| {
+            matching_versions.contains(&import.version)
+                && !stored.is_whole_repetition(content, import.version)
+        });
         let undoes_no_write = wildcard_version.is_none()
+            && !omits_files
             && base.import_receipts.repeatable_import.is_some_and(|import| {
                 matching_versions.first() == Some(&import.version)
                     && import
@@ -127,6 +141,7 @@ impl ReceiptUpdate {
                 None if wildcard_version.is_some() => {
                     "an earlier release has imported rows without a receipt".into()
                 }
+                None if omits_files => "it repeats rows of the last import, but not all of its files".into(),
                 None => "an earlier import had the same content, and the namespace has changed since".into(),
             };
             return Err(create_refusal(&artifacts.namespace, &cause, version));

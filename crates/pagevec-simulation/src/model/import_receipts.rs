@@ -52,9 +52,6 @@ impl NamespaceModel {
         let base_version = restored_version.unwrap_or(self.head.version);
         let base_commits = model.commits_by_version.get(&base_version).filter(|_| head.schema.is_some());
         let mut commits = base_commits.cloned().unwrap_or_default();
-        if restored_version.is_some() {
-            commits.retain(|_, job_id| self.retention.get_head(base_version).find_job(*job_id).is_none());
-        }
         let mut event = None;
         if let Some((job_id, _)) =
             list_committed_imports(head).find(|(_, commit)| commit.version == head.version)

@@ -7,7 +7,7 @@ use pagevec_node::{ErrorCode, Result};
 use pagevec_simulation::{Row, Simulation, Topology, run_scenario};
 
 use crate::import_order::upload_import;
-use crate::{INDEXERS, NAME, SHAPE, delete_rows, restart_all_nodes, upsert_rows};
+use crate::{INDEXERS, NAME, SHAPE, delete_rows, restart_all_nodes, restart_indexers, upsert_rows};
 
 type Table = BTreeMap<u64, Row>;
 
@@ -107,6 +107,28 @@ fn a_restore_has_the_receipts_of_its_snapshot_and_a_deletion_drops_them() {
         simulation.delete_namespace_without_key(0, NAME).await.unwrap();
         upsert_rows(&simulation, 0, 10..11).await;
         import_rows(&simulation, &tables[0], None).await.unwrap();
+    });
+}
+
+#[test]
+fn a_restore_keeps_the_receipts_of_an_import_that_was_unpublished_at_its_snapshot() {
+    run_scenario(Topology::default(), async |simulation| {
+        INDEXERS.for_each(|index| simulation.kill_node(index));
+        upsert_rows(&simulation, 0, 0..2).await;
+        let rows = simulation.generate_upserts(SHAPE, 0..5).upserts;
+        let version = import_rows(&simulation, &rows, None).await.unwrap();
+        delete_rows(&simulation, 0..1).await;
+        simulation.create_snapshot(0, NAME, "hold").await.unwrap();
+        let job_id = simulation.get_head(NAME).import_receipts.archives[0].pending_job_id.unwrap();
+        simulation.cancel_job(0, NAME, job_id).await.unwrap();
+        restart_indexers(&simulation).await;
+        simulation.restore_snapshot(0, NAME, "hold").await.unwrap();
+        simulation.release_snapshot(0, NAME, "hold").await.unwrap();
+        simulation.wait_until_settled(NAME).await;
+        assert_refused(&simulation, &rows, version).await;
+        assert!(simulation.get_head(NAME).import_receipts.archives[0].was_discarded);
+        import_rows(&simulation, &simulation.generate_upserts(SHAPE, 5..9).upserts, None).await.unwrap();
+        import_rows(&simulation, &rows, Some(version)).await.unwrap();
     });
 }
 

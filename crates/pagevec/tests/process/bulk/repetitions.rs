@@ -125,6 +125,18 @@ async fn a_repetition_does_not_undo_a_later_import() {
 }
 
 #[tokio::test]
+async fn a_repetition_does_not_undo_a_later_file_of_the_same_import() {
+    let setup = Setup::start_node().await;
+    setup.write_file("correction.csv", "id,vector,privileged\n1,[1],true\n");
+    setup.import_files(&["a.csv", "correction.csv"]).await;
+    setup.expect_refusal(&["a.csv"]).await;
+    setup.expect_refusal(&["a.csv", "c.csv"]).await;
+    setup.import_files(&["a.csv", "correction.csv"]).await;
+    let confirmation = setup.expect_refusal(&["a.csv"]).await;
+    setup.import_files(&["a.csv", &confirmation]).await;
+}
+
+#[tokio::test]
 async fn a_file_without_ids_is_recognized_under_other_row_numbers() {
     let setup = Setup::start_node().await;
     setup.write_file("a.jsonl", "[1]\n[2]\n");
