@@ -82,6 +82,18 @@ impl Sampler {
         (0..length).map(|_| self.draw_operand(attribute, rows)).collect()
     }
 
+    /// Returns a range between two neighbors among 200 operands.
+    fn draw_narrow_range(&mut self, attribute: Option<usize>, rows: &[(RowId, Attributes)]) -> Filter {
+        let mut operands = Vec::from_iter((0..200).map(|_| self.draw_operand(attribute, rows)));
+        operands.sort_by(|left, right| left.partial_cmp(right).unwrap());
+        let index = self.random.random_range(1..operands.len());
+        let name = attribute.map_or("id".to_owned(), |name| name.to_string());
+        Filter::And(vec![
+            Filter::compare(&name, Operator::Gte, operands[index - 1].clone()),
+            Filter::compare(&name, Operator::Lt, operands[index].clone()),
+        ])
+    }
+
     fn draw_filter(&mut self, depth: usize, rows: &[(RowId, Attributes)]) -> Filter {
         let child_count = self.random.random_range(0..4);
         match self.random.random_range(if depth == 0 { 3..9 } else { 0..9 }) {
@@ -320,6 +332,7 @@ proptest! {
 #[test]
 fn typical_columns_take_few_bytes_per_row() {
     const ROW_COUNT: usize = 100_000;
+    const MAX_INDEX_BYTES: usize = ROW_COUNT * 6 / 5;
     let mut random = StdRng::seed_from_u64(0);
     let draw_name =
         |random: &mut StdRng, count| Value::Text(format!("name-{}", random.random_range(0..count)));
@@ -336,7 +349,8 @@ fn typical_columns_take_few_bytes_per_row() {
         })
         .collect();
     for (column, limit) in AttributeColumn::build_all(&rows).iter().zip([4.8, 2.1, 1.1, 8.1, 4.1]) {
-        let actual = column.get_memory_bytes() as f64 / ROW_COUNT as f64;
+        assert!(column.get_index_memory_bytes() <= MAX_INDEX_BYTES, "{}", column.get_name());
+        let actual = (column.get_memory_bytes() - column.get_index_memory_bytes()) as f64 / ROW_COUNT as f64;
         assert!(
             actual <= limit,
             "{} takes {actual} bytes per row, expected at most {limit}",
@@ -345,7 +359,48 @@ fn typical_columns_take_few_bytes_per_row() {
     }
     let ids: Vec<RowId> =
         (0..ROW_COUNT as u64).map(|index| RowId::Integer((1 << 50) + index * 40_000)).collect();
-    assert!(IdColumn::build(&ids).get_memory_bytes() <= ROW_COUNT * 4 + size_of::<IdColumn>());
+    let ids = IdColumn::build(&ids);
+    assert!(ids.get_index_memory_bytes() <= MAX_INDEX_BYTES);
+    assert!(ids.get_memory_bytes() - ids.get_index_memory_bytes() <= ROW_COUNT * 4 + size_of::<IdColumn>());
+}
+
+#[test]
+fn materialized_filters_on_indexed_columns_equal_row_by_row_evaluation() {
+    let mut selective_filter_count = 0;
+    for seed in 0..24 {
+        let mut sampler = Sampler::new(seed);
+        let rows = Vec::from_iter((0..17_024 + 13 * seed).map(|_| sampler.draw_row()));
+        let (ids, columns): Columns = postcard::from_bytes(&encode_columns(&rows)).unwrap();
+        for index in 0..60 {
+            let mut filter = sampler.draw_filter(index % 3, &rows);
+            if index % 2 == 0 {
+                let attribute = Some(index / 2 % 8).filter(|&attribute| attribute < 7);
+                let range = sampler.draw_narrow_range(attribute, &rows);
+                filter = match index % 5 {
+                    0 => Filter::Or(vec![filter, range]),
+                    1 | 2 => Filter::And(vec![filter, range]),
+                    _ => range,
+                };
+            }
+            let is_match = |&row: &u32| filter.matches(&rows[row as usize].0, &rows[row as usize].1);
+            let expected = Vec::from_iter((0..rows.len() as u32).filter(is_match));
+            let resolved =
+                filter.resolve(&ids, |name| columns.iter().find(|column| column.get_name() == name));
+            let resolved = resolved.materialize_if_selective(rows.len());
+            assert_eq!(
+                resolved.list_matches(rows.len(), expected.len()).as_ref(),
+                Some(&expected),
+                "{filter:?}"
+            );
+            let actual = (0..rows.len() as u32).filter(|&row| resolved.evaluate_word(row as usize, 1) == 1);
+            assert_eq!(Vec::from_iter(actual), expected, "{filter:?}");
+            if let Some(max_match_count) = expected.len().checked_sub(1) {
+                assert_eq!(resolved.list_matches(rows.len(), max_match_count), None);
+            }
+            selective_filter_count += usize::from((1..200).contains(&expected.len()));
+        }
+    }
+    assert!(selective_filter_count >= 50, "only {selective_filter_count} filters are selective");
 }
 
 #[test]

@@ -4,6 +4,7 @@ mod codes;
 mod cpu;
 mod distance;
 mod kmeans;
+mod mask;
 mod matrix;
 #[cfg(target_arch = "aarch64")]
 mod neon;
@@ -22,6 +23,7 @@ pub use distance::{
     sum_terms,
 };
 pub use kmeans::{ClusterAssigner, KMeans, KMeansOptions};
+pub use mask::collect_mask;
 pub use matrix::{Neighbor, PackedMatrix, QuantizedMatrix, find_nearest_rows, list_indexes_within_limits};
 pub use pod_vec::PodVec;
 pub use quantize::quantize_vector;

@@ -137,12 +137,14 @@ impl SegmentContent<'_> {
     fn build_columns(&self) -> (Vec<AttributeColumn>, Vec<AttributeColumn>) {
         let attributes = self.order.iter().map(|&row_index| &self.rows.attributes[row_index as usize]);
         let mut columns = AttributeColumn::build_all_except(attributes, self.unfilterable_names);
-        columns.sort_by_key(AttributeColumn::get_memory_bytes);
+        let count_bytes =
+            |column: &AttributeColumn| column.get_memory_bytes() - column.get_index_memory_bytes();
+        columns.sort_by_key(count_bytes);
         let budget = INLINE_COLUMN_BYTES_PER_ROW * self.order.len() + INLINE_COLUMN_FIXED_BYTES;
         let mut total_bytes = 0;
         columns.into_iter().partition(|column| {
-            total_bytes += column.get_memory_bytes();
-            total_bytes <= budget && column.get_memory_bytes() <= self.max_inline_column_bytes
+            total_bytes += count_bytes(column);
+            total_bytes <= budget && count_bytes(column) <= self.max_inline_column_bytes
         })
     }
 }

@@ -72,6 +72,8 @@ pub(super) struct RowSelection<'a> {
 impl<'a> RowSelection<'a> {
     pub fn new(query: &'a ScanQuery, data: &'a SegmentData) -> Result<Self, FormatError> {
         let filter = query.get_filter().map(|filter| data.resolve_filter(filter)).transpose()?;
+        let filter =
+            filter.map(|filter| filter.materialize_if_selective(data.segment.get_row_count() as usize));
         let (log_mask, ids) = (query.log_mask.as_deref(), data.segment.get_resident_ids());
         let paged_mask = log_mask.filter(|_| query.is_mask_complete && ids.is_none());
         Ok(Self {

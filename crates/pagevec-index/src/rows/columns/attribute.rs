@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::dictionary::Dictionary;
 use super::packed::PackedIntegers;
-use super::{Key, KeyArray, NumberSet, iterate_set_bits};
+use super::{Key, KeyArray, NumberSet, RangeIndex, ScalarColumn, iterate_set_bits};
 use crate::rows::limits::MAX_FILTERABLE_STRING_BYTES;
 use crate::rows::{Attributes, Value};
 
@@ -31,6 +31,9 @@ pub struct AttributeColumn {
     code_counts: PackedIntegers,
     #[serde(skip)]
     checkpoints: Vec<usize>,
+    /// For scalars, unless the dictionary is paged: most such columns hold long text that filters rarely name.
+    #[serde(skip)]
+    index: Option<Box<RangeIndex>>,
 }
 
 /// A condition on codes.
@@ -99,12 +102,19 @@ impl AttributeColumn {
             code_counts.push((codes.len() - previous_length) as u64);
         }
         let (codes, code_counts) = (PackedIntegers::new(&codes), PackedIntegers::new(&code_counts));
-        let column = Self { name: name.to_owned(), dictionary, codes, code_counts, checkpoints: Vec::new() };
-        column.compute_checkpoints().expect("the code counts sum to the number of codes")
+        let column = Self {
+            name: name.to_owned(),
+            dictionary,
+            codes,
+            code_counts,
+            checkpoints: Vec::new(),
+            index: None,
+        };
+        column.compute_derived_fields().expect("the code counts sum to the number of codes")
     }
 
     /// Returns `None` unless the code counts sum to the number of codes.
-    fn compute_checkpoints(mut self) -> Option<Self> {
+    fn compute_derived_fields(mut self) -> Option<Self> {
         let mut code_count = 0usize;
         if let Some(count) = self.code_counts.get_constant() {
             code_count = self.len().checked_mul(count as usize)?;
@@ -115,6 +125,9 @@ impl AttributeColumn {
                 }
                 code_count = code_count.checked_add(self.code_counts.get(row_index) as usize)?;
             }
+        }
+        if !matches!(self.dictionary, Dictionary::Paged { .. }) {
+            self.index = self.get_scalar_codes().and_then(RangeIndex::build).map(Box::new);
         }
         (code_count == self.codes.len()).then_some(self)
     }
@@ -139,6 +152,12 @@ impl AttributeColumn {
             + self.codes.get_memory_bytes()
             + self.code_counts.get_memory_bytes()
             + size_of_val(self.checkpoints.as_slice())
+            + self.get_index_memory_bytes()
+    }
+
+    /// Returns the part of [`Self::get_memory_bytes`] that the range index takes.
+    pub fn get_index_memory_bytes(&self) -> usize {
+        self.index.as_deref().map_or(0, RangeIndex::get_memory_bytes)
     }
 
     /// Removes and returns the sorted keys if they take more than `max_bytes`. The caller stores them in pages.
@@ -148,6 +167,7 @@ impl AttributeColumn {
         let keys =
             (keys.get_memory_bytes() > max_bytes).then(|| std::mem::replace(keys, KeyArray::new(&[])))?;
         self.dictionary = Dictionary::Paged { length };
+        self.index = None;
         Some(keys)
     }
 
@@ -187,6 +207,11 @@ impl AttributeColumn {
     /// Returns the code of each row, if each has exactly one.
     pub(crate) fn get_scalar_codes(&self) -> Option<&PackedIntegers> {
         self.has_one_code_per_row().then_some(&self.codes)
+    }
+
+    /// Returns [`Self::get_scalar_codes`] with their index.
+    pub(in crate::rows) fn get_scalar_column(&self) -> Option<ScalarColumn<'_>> {
+        self.get_scalar_codes().map(|values| ScalarColumn { values, index: self.index.as_deref() })
     }
 
     /// Returns the index in `codes` of the first code of `row`.
@@ -247,7 +272,7 @@ impl Serialize for AttributeColumn {
 
 impl<'de> Deserialize<'de> for AttributeColumn {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        (Self::deserialize(deserializer)?.compute_checkpoints())
+        (Self::deserialize(deserializer)?.compute_derived_fields())
             .filter(|column| column.dictionary.is_well_formed())
             .ok_or_else(|| D::Error::custom("inconsistent attribute column"))
     }

@@ -8,12 +8,12 @@ use uuid::Uuid;
 
 use super::key::KeyArray;
 use super::packed::PackedIntegers;
-use super::{Key, collect_mask, retain_set_bits};
+use super::{Key, RangeIndex, ScalarColumn, collect_mask, retain_set_bits};
 use crate::rows::{IdType, RowId};
 
 const UUID_BYTES: usize = size_of::<Uuid>();
 
-/// Ids in row order. Integer ids take 4 bytes each while they span less than 2^32, UUIDs take 20, and strings
+/// Ids in row order. Integer ids take about 5 bytes each while they span less than 2^32, UUIDs take 20, and strings
 /// take their length plus 4, plus an offset if their lengths differ.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
@@ -25,6 +25,9 @@ pub struct IdColumn {
     /// For UUIDs and strings, so that a search by id compares integers. See `journal/filter-columns.md`.
     #[serde(skip)]
     fingerprints: Option<PackedIntegers>,
+    /// For integers.
+    #[serde(skip)]
+    index: Option<Box<RangeIndex>>,
 }
 
 impl IdColumn {
@@ -38,12 +41,14 @@ impl IdColumn {
             .collect();
         let first = (0..keys.len()).min_by_key(|&index| keys[index]).unwrap_or(0);
         let last = (0..keys.len()).max_by_key(|&index| keys[index]).unwrap_or(0);
-        Self { id_type, keys: KeyArray::new(&keys), bounds: (first, last), fingerprints: None }
-            .compute_fingerprints()
+        Self { id_type, keys: KeyArray::new(&keys), bounds: (first, last), fingerprints: None, index: None }
+            .compute_derived_fields()
     }
 
-    fn compute_fingerprints(mut self) -> Self {
-        if !matches!(self.keys, KeyArray::Numbers(_)) {
+    fn compute_derived_fields(mut self) -> Self {
+        if let KeyArray::Numbers(numbers) = &self.keys {
+            self.index = RangeIndex::build(numbers).map(Box::new);
+        } else {
             let fingerprints: Vec<u64> =
                 (0..self.len()).map(|index| self.keys.get(index).compute_fingerprint()).collect();
             self.fingerprints = Some(PackedIntegers::new(&fingerprints));
@@ -71,6 +76,18 @@ impl IdColumn {
         size_of::<Self>()
             + self.keys.get_memory_bytes()
             + self.fingerprints.as_ref().map_or(0, PackedIntegers::get_memory_bytes)
+            + self.get_index_memory_bytes()
+    }
+
+    /// Returns the part of [`Self::get_memory_bytes`] that the range index takes.
+    pub fn get_index_memory_bytes(&self) -> usize {
+        self.index.as_deref().map_or(0, RangeIndex::get_memory_bytes)
+    }
+
+    /// Returns the ids with their index, if they are integers.
+    pub(in crate::rows) fn get_scalar_column(&self) -> Option<ScalarColumn<'_>> {
+        let KeyArray::Numbers(values) = &self.keys else { return None };
+        Some(ScalarColumn { values, index: self.index.as_deref() })
     }
 
     /// An id in a form that sorts as ids do and needs no allocation.
@@ -156,7 +173,7 @@ impl<'de> Deserialize<'de> for IdColumn {
         let is_valid =
             column.keys.is_well_formed() && column.bounds.0.max(column.bounds.1) < column.len().max(1);
         is_valid
-            .then(|| column.compute_fingerprints())
+            .then(|| column.compute_derived_fields())
             .ok_or_else(|| D::Error::custom("inconsistent id column"))
     }
 }

@@ -12,7 +12,9 @@ mod id;
 mod id_hash;
 mod key;
 mod packed;
+mod range_index;
 mod row_mask;
+mod scalar_test;
 mod set;
 mod value_key;
 
@@ -22,30 +24,16 @@ pub use id::IdColumn;
 pub(crate) use id_hash::{IdHash, IdHashTables};
 pub(crate) use key::{Key, KeyArray};
 pub(crate) use packed::PackedIntegers;
+use pagevec_vector::collect_mask;
+use range_index::RangeIndex;
 pub(crate) use row_mask::RowMask;
+pub(super) use scalar_test::{ScalarColumn, ScalarTest};
 pub(crate) use set::NumberSet;
 pub use value_key::ValueKey;
 
 /// A mask of the lowest `count` bits, for `count` from 1 to 64.
 pub(super) fn fill_low_bits(count: usize) -> u64 {
     u64::MAX >> (64 - count)
-}
-
-/// Packs up to 64 booleans into a mask. Going through an array of bytes lets the producing loop vectorize.
-#[inline(always)]
-fn collect_mask(outcomes: impl Iterator<Item = bool>) -> u64 {
-    let mut bytes = [0u8; 64];
-    for (byte, outcome) in bytes.iter_mut().zip(outcomes) {
-        *byte = u8::from(outcome);
-    }
-    // The multiplication moves the low bit of each of eight bytes into the top byte.
-    let pack_bits = |bytes: &[u8; 8]| u64::from_le_bytes(*bytes).wrapping_mul(0x0102_0408_1020_4080) >> 56;
-    bytes
-        .as_chunks()
-        .0
-        .iter()
-        .enumerate()
-        .fold(0, |mask, (index, bytes)| mask | pack_bits(bytes) << (8 * index))
 }
 
 /// The indexes of the set bits of `mask`, ascending.

@@ -2,11 +2,14 @@
 
 use std::ops::Range;
 
-use pagevec_vector::{Cpu, PodVec};
+use pagevec_vector::{Cpu, PodVec, prefetch};
 use serde::{Deserialize, Serialize};
 
 use super::set::NumberSet;
-use super::{collect_mask, fill_low_bits};
+use super::{collect_mask, fill_low_bits, iterate_set_bits};
+
+/// How many mask words ahead [`PackedIntegers::retain_range`] prefetches values.
+const PREFETCH_WORD_COUNT: usize = 12;
 
 /// Unsigned integers, stored as differences from their minimum in 0, 1, 2, 4 or 8 bytes each. Whole machine
 /// widths cost a little more memory than bit packing, but are compared in place by vector instructions.
@@ -117,6 +120,18 @@ impl PackedIntegers {
         mask & fill_low_bits(range.len())
     }
 
+    /// Clears the bit of each value outside `low..=high` in `words`, which has at most one bit per value.
+    pub fn retain_range(&self, words: &mut [u64], low: u64, high: u64) {
+        let Some(high) = high.checked_sub(self.base) else { return words.fill(0) };
+        let low = low.saturating_sub(self.base);
+        match_width!(self, values => retain_differences(values, words, low, high), _ => if low > 0 { words.fill(0) });
+    }
+
+    /// Returns each value's difference from the minimum, shifted right so that all fit 16 bits, and that shift.
+    pub fn compute_prefixes(&self) -> (Vec<u16>, u32) {
+        match_width!(self, values => compute_prefixes(values), length => (vec![0; *length as usize], 0))
+    }
+
     /// Tests 1 to 64 values for membership in `set`.
     pub fn match_set(&self, range: Range<usize>, set: &NumberSet) -> u64 {
         let base = self.base;
@@ -143,16 +158,52 @@ fn widen_value<T: Width>(value: T) -> u64 {
     value.into()
 }
 
+fn compute_prefixes<T: Width>(values: &[T]) -> (Vec<u16>, u32) {
+    let used_bits = values.iter().fold(0, |bits, &value| bits | widen_value(value));
+    let shift = (u64::BITS - used_bits.leading_zeros()).saturating_sub(u16::BITS);
+    (values.iter().map(|&value| (widen_value(value) >> shift) as u16).collect(), shift)
+}
+
+/// Returns the predicate `low <= value <= high`, unless `low` exceeds every `T`.
+fn create_range_predicate<T: Width>(low: u64, high: u64) -> Option<impl Fn(&T) -> bool + Copy> {
+    let low = T::try_from(low).ok()?;
+    let span = T::try_from(high).unwrap_or(T::MAX).subtract_wrapping(low);
+    Some(move |value: &T| value.subtract_wrapping(low) <= span)
+}
+
+fn retain_differences<T: Width>(values: &[T], words: &mut [u64], low: u64, high: u64) {
+    let Some(is_in_range) = create_range_predicate(low, high) else { return words.fill(0) };
+    let (chunks, remainder) = values.as_chunks::<64>();
+    if let Some(word) = words.get_mut(chunks.len()) {
+        *word &= collect_mask(remainder.iter().map(is_in_range));
+    }
+    Cpu::detect().vectorize(
+        #[inline(always)]
+        move || {
+            let mut indexes = Vec::with_capacity(words.len());
+            for (group, words) in words[..words.len().min(chunks.len())].chunks(64).enumerate() {
+                let nonzero_words = collect_mask(words.iter().map(|&word| word != 0));
+                indexes.extend(iterate_set_bits(nonzero_words).map(|offset| 64 * group + offset));
+            }
+            for (rank, &index) in indexes.iter().enumerate() {
+                if let Some(&later_index) = indexes.get(rank + PREFETCH_WORD_COUNT) {
+                    prefetch(&chunks[later_index]);
+                }
+                words[index] &= collect_mask(chunks[index].iter().map(is_in_range));
+            }
+        },
+    );
+}
+
 /// Tests the first 64 of `values`, however few the caller needs: a constant length compiles to a few vector
 /// instructions without a loop.
 fn match_differences<T: Width>(values: &[T], low: u64, high: u64) -> u64 {
-    let (Ok(low), high) = (T::try_from(low), T::try_from(high).unwrap_or(T::MAX)) else { return 0 };
-    let span = high.subtract_wrapping(low);
+    let Some(is_in_range) = create_range_predicate(low, high) else { return 0 };
     let Some(values) = values.first_chunk::<64>() else {
-        return collect_mask(values.iter().map(|value| value.subtract_wrapping(low) <= span));
+        return collect_mask(values.iter().map(is_in_range));
     };
     Cpu::detect().vectorize(
         #[inline(always)]
-        || collect_mask(values.iter().map(|value| value.subtract_wrapping(low) <= span)),
+        move || collect_mask(values.iter().map(is_in_range)),
     )
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::{fill_low_bits, iterate_set_bits};
 
 /// Bit `i % 64` of word `i / 64` is row `i`. Rows beyond the last word are absent.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct RowMask {
     pub words: Vec<u64>,
 }
@@ -29,6 +29,21 @@ impl RowMask {
         self.words.iter_mut().zip(&other.words).for_each(|(word, other_word)| *word |= other_word);
     }
 
+    /// Intersects each nonzero word with the result of `match_rows`, which takes its rows below `row_count` and its bits.
+    pub fn retain_words(&mut self, row_count: usize, match_rows: impl Fn(Range<usize>, u64) -> u64) {
+        for (index, word) in self.words.iter_mut().enumerate().filter(|(_, word)| **word != 0) {
+            *word &= match_rows(64 * index..row_count.min(64 * index + 64), *word);
+        }
+    }
+
+    /// Removes the rows from `row_count` on.
+    pub fn truncate_rows(&mut self, row_count: usize) {
+        self.words.truncate(row_count.div_ceil(64));
+        if let Some(word) = self.words.get_mut(row_count / 64) {
+            *word &= fill_low_bits(row_count % 64);
+        }
+    }
+
     pub fn contains_row(&self, row: usize) -> bool {
         self.words.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
     }
@@ -39,6 +54,7 @@ impl RowMask {
     }
 
     /// Returns the bits of 1 to 64 rows.
+    #[inline]
     pub fn get_bits(&self, rows: Range<usize>) -> u64 {
         let get_word =
             |offset: usize| u128::from(self.words.get(rows.start / 64 + offset).copied().unwrap_or(0));

@@ -1,13 +1,18 @@
 //! Translation of a filter into tests on one segment's columns, and their evaluation as bit masks.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use super::{Filter, IdSet, PagedKeys, Test};
-use crate::rows::columns::{CodeTest, Key, NumberSet, RowMask, fill_low_bits};
+use crate::rows::columns::{
+    CodeTest, Key, NumberSet, RowMask, ScalarColumn, ScalarTest, fill_low_bits, iterate_set_bits,
+};
 use crate::rows::{AttributeColumn, ID_FIELD, IdColumn, Value};
 
 /// Up to this many values, one vectorized comparison per value is faster than a table lookup per row.
 const MAX_COMPARISON_COUNT: usize = 4;
+/// A filter that no index narrows is materialized if this many words of 64 rows have at most this many matches.
+const SAMPLE_WORD_COUNT: usize = 16;
+const MAX_SAMPLE_MATCH_COUNT: u32 = 3;
 
 /// A filter bound to the columns of one segment. Row indexes are relative to that segment.
 pub struct ResolvedFilter<'a>(Node<'a>);
@@ -17,6 +22,8 @@ enum Node<'a> {
     And(Vec<Node<'a>>),
     Or(Vec<Node<'a>>),
     Not(Box<Node<'a>>),
+    Scalar(ScalarTest<'a>),
+    /// A condition on a column of arrays.
     Attribute(&'a AttributeColumn, CodeTest),
     /// Ids from the first key to the second, inclusive.
     IdRange(&'a IdColumn, Key<'a>, Key<'a>),
@@ -91,6 +98,12 @@ fn resolve_id_test<'a>(column: &'a IdColumn, test: Test, operand: &'a Value) -> 
     let create_range = |low: Key<'a>, high: Key<'a>| match (low.max(min), high.min(max)) {
         (low, high) if low > high => Node::Constant(false),
         range if range == (min, max) => Node::Constant(true),
+        (Key::Number(low), Key::Number(high)) if let Some(column) = column.get_scalar_column() => {
+            // The negation of a range with an open end is a range too.
+            let low = if Key::Number(low) == min { 0 } else { low };
+            let high = if Key::Number(high) == max { u64::MAX } else { high };
+            Node::from_range(column, low..=high)
+        }
         (low, high) if low == high => Node::Id(column, low, low.compute_fingerprint()),
         (low, high) => Node::IdRange(column, low, high),
     };
@@ -110,6 +123,7 @@ fn resolve_attribute_test<'a>(
 ) -> Node<'a> {
     let create_range = |low: u64, high: u64| match column.classify_code_range(low, high) {
         Some(outcome) => Node::Constant(outcome),
+        None if let Some(column) = column.get_scalar_column() => Node::from_range(column, low..=high),
         None => Node::Attribute(column, CodeTest::Range(low, high)),
     };
     let Some(operand) = operand else {
@@ -127,12 +141,38 @@ fn resolve_attribute_test<'a>(
     }
     let codes: Vec<u64> = searches.flatten().collect();
     if codes.len() > MAX_COMPARISON_COUNT {
-        return Node::Attribute(column, CodeTest::Set(NumberSet::new(&codes)));
+        return match column.get_scalar_column() {
+            Some(column) => Node::Scalar(ScalarTest::from_members(column, &codes)),
+            None => Node::Attribute(column, CodeTest::Set(NumberSet::new(&codes))),
+        };
     }
     Node::combine_all(codes.into_iter().map(|code| create_range(code, code)), false)
 }
 
 impl<'a> Node<'a> {
+    fn from_range(column: ScalarColumn<'a>, range: RangeInclusive<u64>) -> Self {
+        ScalarTest::from_range(column, range).map_or(Self::Constant(false), Self::Scalar)
+    }
+
+    /// Adds this node to the operands of a conjunction, and merges ranges on the same column.
+    fn append_conjunct(self, conjuncts: &mut Vec<Self>) {
+        match self {
+            Self::And(children) => children.into_iter().for_each(|child| child.append_conjunct(conjuncts)),
+            Self::Scalar(test) => {
+                for conjunct in conjuncts.iter_mut() {
+                    if let Self::Scalar(other) = conjunct
+                        && let Some(intersection) = test.intersect_range(other)
+                    {
+                        *other = intersection;
+                        return;
+                    }
+                }
+                conjuncts.push(Self::Scalar(test));
+            }
+            _ => conjuncts.push(self),
+        }
+    }
+
     /// Builds a conjunction or a disjunction and folds its constant children.
     fn combine_all(children: impl Iterator<Item = Node<'a>>, is_conjunction: bool) -> Self {
         let mut remaining = Vec::new();
@@ -140,6 +180,7 @@ impl<'a> Node<'a> {
             match child {
                 Self::Constant(outcome) if outcome == is_conjunction => {}
                 Self::Constant(_) => return child,
+                _ if is_conjunction => child.append_conjunct(&mut remaining),
                 _ => remaining.push(child),
             }
         }
@@ -156,7 +197,44 @@ impl<'a> Node<'a> {
             _ if !is_negated => self,
             Self::Constant(outcome) => Self::Constant(!outcome),
             Self::Not(child) => *child,
+            Self::Scalar(ref test) if let Some(negation) = test.negate_range() => Self::Scalar(negation),
             _ => Self::Not(Box::new(self)),
+        }
+    }
+
+    /// Moves the cheap and selective operands of each conjunction to its front.
+    fn sort_conjuncts(&mut self) {
+        if let Self::And(children) | Self::Or(children) = self {
+            children.iter_mut().for_each(Self::sort_conjuncts);
+        }
+        if let Self::And(children) = self {
+            children.sort_by_cached_key(|child| match child {
+                Self::Scalar(test) => test.compute_evaluation_order(),
+                _ => (true, usize::MAX),
+            });
+        }
+    }
+
+    /// Returns a superset of the matches, if one is known without reading a column.
+    fn find_candidates(&self) -> Option<RowMask> {
+        match self {
+            Self::Scalar(test) => test.find_candidates(),
+            Self::Rows(mask) => Some(mask.clone()),
+            Self::And(children) => children.iter().find_map(Self::find_candidates),
+            Self::Or(children) => children.iter().try_fold(RowMask::default(), |mut union, child| {
+                union.insert_all(&child.find_candidates()?);
+                Some(union)
+            }),
+            _ => None,
+        }
+    }
+
+    /// Removes the rows that do not match from `mask`, one column at a time.
+    fn retain_matches(&self, mask: &mut RowMask, row_count: usize) {
+        match self {
+            Self::Scalar(test) => test.retain_matches(mask),
+            Self::And(children) => children.iter().for_each(|child| child.retain_matches(mask, row_count)),
+            _ => mask.retain_words(row_count, |rows, _| self.evaluate_word(rows)),
         }
     }
 
@@ -172,6 +250,7 @@ impl<'a> Node<'a> {
                 children.iter().fold(0, |mask, child| mask | child.evaluate_word(rows.clone()))
             }
             Self::Not(child) => all_rows & !child.evaluate_word(rows),
+            Self::Scalar(test) => test.match_rows(rows),
             Self::Attribute(column, test) => column.match_rows(rows, test),
             Self::IdRange(column, low, high) => column.match_range(rows, *low, *high),
             Self::Id(column, key, fingerprint) => column.match_key(rows, *key, *fingerprint),
@@ -192,10 +271,61 @@ impl ResolvedFilter<'_> {
         matches!(self.0, Node::Constant(true))
     }
 
+    /// Prepares for many evaluations on a segment of `row_count` rows, without changing their results. If few rows
+    /// match, it finds them all, since a search would then test most blocks.
+    pub fn materialize_if_selective(mut self, row_count: usize) -> Self {
+        if matches!(self.0, Node::Constant(_) | Node::Rows(_)) {
+            return self;
+        }
+        self.0.sort_conjuncts();
+        let mut mask = match self.0.find_candidates() {
+            Some(candidates) => candidates,
+            None if self.is_sample_selective(row_count) => {
+                RowMask { words: vec![u64::MAX; row_count.div_ceil(64)] }
+            }
+            None => return self,
+        };
+        mask.truncate_rows(row_count);
+        self.0.retain_matches(&mut mask, row_count);
+        Self(Node::Rows(mask))
+    }
+
+    fn is_sample_selective(&self, row_count: usize) -> bool {
+        let stride = row_count / SAMPLE_WORD_COUNT;
+        let mut match_count = 0;
+        stride >= 64
+            && (0..SAMPLE_WORD_COUNT).all(|index| {
+                match_count += self.evaluate_word(index * stride, 64).count_ones();
+                match_count <= MAX_SAMPLE_MATCH_COUNT
+            })
+    }
+
+    /// Returns the ascending matches among `row_count` rows, unless there are more than `max_match_count`.
+    pub fn list_matches(&self, row_count: usize, max_match_count: usize) -> Option<Vec<u32>> {
+        let mut rows = Vec::new();
+        let append_word = |(index, word): (usize, u64)| {
+            if word != 0 {
+                rows.extend(iterate_set_bits(word).map(|offset| (64 * index + offset) as u32));
+            }
+            rows.len() <= max_match_count
+        };
+        let evaluate = |first_row: usize| self.0.evaluate_word(first_row..row_count.min(first_row + 64));
+        let is_complete = match &self.0 {
+            Node::Rows(mask) => mask.words.iter().copied().enumerate().all(append_word),
+            _ => (0..row_count).step_by(64).map(evaluate).enumerate().all(append_word),
+        };
+        is_complete.then_some(rows)
+    }
+
     /// Evaluates at most 64 rows. Bit `i` of the result is set if row `first_row + i` matches.
+    #[inline]
     pub fn evaluate_word(&self, first_row: usize, row_count: usize) -> u64 {
         assert!(row_count <= 64, "row_count {row_count} exceeds the 64 bits of a mask word");
-        if row_count == 0 { 0 } else { self.0.evaluate_word(first_row..first_row + row_count) }
+        match &self.0 {
+            _ if row_count == 0 => 0,
+            Node::Rows(mask) => mask.get_bits(first_row..first_row + row_count),
+            node => node.evaluate_word(first_row..first_row + row_count),
+        }
     }
 
     /// Replaces `mask` with one word per 64 rows. Bit `i % 64` of word `i / 64` is row `rows.start + i`.

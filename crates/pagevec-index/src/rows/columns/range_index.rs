@@ -1,0 +1,132 @@
+//! A lossy inverted index from ranges of a column's values to *words*: the aligned groups of 64 rows that hold them.
+//! It is derived when a column is decoded, and takes about one byte per row at most. See `journal/filter-matches.md`.
+
+use std::ops::RangeInclusive;
+
+use super::{PackedIntegers, RowMask};
+
+/// A shorter column is scanned in a few microseconds.
+const MIN_ROW_COUNT: usize = 16_384;
+/// A bucket ends once it has one row per this many words, so that nearly all gaps between its words fit a byte.
+const WORDS_PER_BUCKET_ROW: usize = 32;
+/// Bounds the share of the memory that the bucket headers take.
+const MIN_BUCKET_ROW_COUNT: usize = 64;
+/// This gap advances by its value and lists no word.
+const SKIP_GAP: u8 = u8::MAX;
+
+/// A value's *prefix* is the top 16 bits of its difference from `base`. A *bucket* is a range of prefixes.
+#[derive(Clone, Debug)]
+pub struct RangeIndex {
+    base: u64,
+    shift: u32,
+    /// The first prefix of each bucket, ascending from 0.
+    first_prefixes: Vec<u16>,
+    /// The totals of the preceding buckets, for each bucket and for the end.
+    offsets: Vec<BucketOffsets>,
+    /// For each bucket, the differences between its ascending words. One with more rows than there are words has none.
+    gaps: Vec<u8>,
+    word_count: usize,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct BucketOffsets {
+    row_count: u32,
+    gap_count: u32,
+}
+
+impl RangeIndex {
+    /// Returns `None` if `values` are too few or all equal.
+    pub fn build(values: &PackedIntegers) -> Option<Self> {
+        if !(MIN_ROW_COUNT..1 << 31).contains(&values.len()) || values.get_constant().is_some() {
+            return None;
+        }
+        let (prefixes, shift) = values.compute_prefixes();
+        let word_count = values.len().div_ceil(64);
+        let bucket_row_count = (word_count / WORDS_PER_BUCKET_ROW).max(MIN_BUCKET_ROW_COUNT) as u32;
+        let mut histogram = vec![0u32; 1 << u16::BITS];
+        prefixes.iter().for_each(|&prefix| histogram[usize::from(prefix)] += 1);
+
+        let mut first_prefixes = vec![0];
+        let mut cursors = vec![0];
+        let mut total = 0;
+        let assign_bucket = |(prefix, row_count): (usize, u32)| {
+            let current_row_count = total - cursors[cursors.len() - 1];
+            if current_row_count.min(row_count) > 0 && current_row_count.max(row_count) >= bucket_row_count {
+                first_prefixes.push(prefix as u16);
+                cursors.push(total);
+            }
+            total += row_count;
+            (cursors.len() - 1) as u16
+        };
+        let bucket_by_prefix: Vec<u16> = histogram.into_iter().enumerate().map(assign_bucket).collect();
+
+        // A counting sort, which leaves each cursor at the end of its bucket.
+        let mut words = vec![0u32; values.len()];
+        for (row, &prefix) in prefixes.iter().enumerate() {
+            let cursor = &mut cursors[usize::from(bucket_by_prefix[usize::from(prefix)])];
+            words[*cursor as usize] = row as u32 / 64;
+            *cursor += 1;
+        }
+        let mut offsets = Vec::with_capacity(cursors.len() + 1);
+        let mut gaps = Vec::new();
+        offsets.push(BucketOffsets::default());
+        for (bucket, &end) in cursors.iter().enumerate() {
+            let bucket_words = &words[offsets[bucket].row_count as usize..end as usize];
+            if bucket_words.len() <= word_count {
+                encode_gaps(bucket_words, &mut gaps);
+            }
+            offsets.push(BucketOffsets { row_count: end, gap_count: gaps.len() as u32 });
+        }
+        first_prefixes.shrink_to_fit();
+        gaps.shrink_to_fit();
+        Some(Self { base: values.get_min(), shift, first_prefixes, offsets, gaps, word_count })
+    }
+
+    pub fn get_memory_bytes(&self) -> usize {
+        size_of_val(&self.first_prefixes[..]) + size_of_val(&self.offsets[..]) + self.gaps.len()
+    }
+
+    /// Returns an upper bound on the number of rows whose value is in one of the non-empty `ranges`.
+    pub fn count_candidate_rows(&self, ranges: &[RangeInclusive<u64>]) -> usize {
+        let offsets = ranges.iter().map(|range| self.find_offsets(range));
+        offsets.map(|offsets| (offsets[offsets.len() - 1].row_count - offsets[0].row_count) as usize).sum()
+    }
+
+    /// Returns a mask of whole words that includes every row whose value is in one of the non-empty `ranges`.
+    /// Returns `None` if there are more candidate rows than words.
+    pub fn find_candidates(&self, ranges: &[RangeInclusive<u64>]) -> Option<RowMask> {
+        if self.count_candidate_rows(ranges) > self.word_count {
+            return None;
+        }
+        let mut words = vec![0; self.word_count];
+        for [start, end] in ranges.iter().flat_map(|range| self.find_offsets(range).array_windows()) {
+            let mut word = 0;
+            for &gap in &self.gaps[start.gap_count as usize..end.gap_count as usize] {
+                word += usize::from(gap);
+                words[word] |= if gap == SKIP_GAP { 0 } else { u64::MAX };
+            }
+        }
+        Some(RowMask { words })
+    }
+
+    /// Returns the offsets of the buckets that overlap `range`, and of their end.
+    fn find_offsets(&self, range: &RangeInclusive<u64>) -> &[BucketOffsets] {
+        let count_buckets_up_to = |value: u64| {
+            let prefix = value.saturating_sub(self.base) >> self.shift;
+            self.first_prefixes.partition_point(|&first_prefix| u64::from(first_prefix) <= prefix)
+        };
+        &self.offsets[count_buckets_up_to(*range.start()) - 1..=count_buckets_up_to(*range.end())]
+    }
+}
+
+fn encode_gaps(sorted_words: &[u32], gaps: &mut Vec<u8>) {
+    let mut previous_word = 0;
+    for &word in sorted_words {
+        while word - previous_word >= u32::from(SKIP_GAP) {
+            gaps.push(SKIP_GAP);
+            previous_word += u32::from(SKIP_GAP);
+        }
+        gaps.push((word - previous_word) as u8);
+        previous_word = word;
+    }
+}
