@@ -23,7 +23,7 @@ pub use distance::{
     sum_terms,
 };
 pub use kmeans::{ClusterAssigner, KMeans, KMeansOptions};
-pub use mask::collect_mask;
+pub use mask::{collect_mask, iterate_set_bits};
 pub use matrix::{Neighbor, PackedMatrix, QuantizedMatrix, find_nearest_rows, list_indexes_within_limits};
 pub use pod_vec::PodVec;
 pub use quantize::quantize_vector;

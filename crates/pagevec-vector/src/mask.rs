@@ -1,4 +1,14 @@
-//! Bit masks from the outcomes of vectorized comparisons.
+//! Masks of up to 64 rows.
+
+/// The indexes of the set bits of `mask`, ascending.
+#[inline]
+pub fn iterate_set_bits(mut mask: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (mask != 0).then(|| mask.trailing_zeros() as usize);
+        mask &= mask.wrapping_sub(1);
+        index
+    })
+}
 
 /// Packs up to 64 booleans into a mask. Going through an array of bytes lets the producing loop vectorize.
 #[inline(always)]

@@ -3,11 +3,12 @@
 use super::BlockCodes;
 use super::estimator::Estimator;
 use super::kernels::{
-    Prefetcher, TILE_ROW_COUNT, Tile, WORDS_PER_PLANE, prefetch, select_at_most, sum_selected_values,
-    sum_table_entries,
+    Prefetcher, TILE_ROW_COUNT, Tile, WORDS_PER_PLANE, prefetch, prefetch_strided, select_at_most,
+    sum_row_entries, sum_selected_values, sum_table_entries,
 };
 use super::query::{QuantizedQuery, TABLE_BIAS, TABLE_DIVISOR};
 use super::rotated_query::{ROUNDING_ERROR, RotatedQuery};
+use crate::iterate_set_bits;
 
 /// The first pass of the fallback allocation omits bands that matter, so its error has this fraction of the bias.
 const FALLBACK_BIAS_FRACTION: f32 = 0.25;
@@ -17,6 +18,8 @@ const MIN_FIRST_PASS_MARGIN: f32 = 1.15;
 const BLOCK_ERROR_MULTIPLE: f32 = 6.0;
 /// How many tiles ahead the scan prefetches.
 const PREFETCH_TILE_COUNT: usize = 2;
+/// A tile is *sparse* if it has at least this many rows per selected row. A cache line holds a word of 16 rows.
+const MIN_SPARSE_ROW_RATIO: u32 = 32;
 
 /// An estimated squared distance from the query to a row.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,6 +42,7 @@ pub trait RowSelector {
     fn select_rows(&mut self, first_row: u32, row_count: u32) -> u64;
 
     /// Returns the rows to refine. `near_rows` have passed the first pass, whether or not they are `selected_rows`.
+    /// If at most one in 32 rows is selected, the others have no first pass and are not among `near_rows`.
     /// `get_distance` takes the bit index of one, and returns the larger of its first estimate and first-pass bound.
     fn select_near_rows(
         &mut self,
@@ -82,22 +86,32 @@ struct TileTask {
     first_row: u32,
     row_count: u32,
     mask: u64,
+    selected_row_count: u32,
     /// A lower bound on the squared distance of all rows.
     min_distance: f32,
 }
 
 impl TileTask {
-    /// Starts loading the block's centroid, and returns the prefetcher for the tile's words.
+    /// Returns whether the first pass reads only the selected rows.
+    #[inline]
+    fn is_sparse(&self) -> bool {
+        self.selected_row_count * MIN_SPARSE_ROW_RATIO <= self.row_count
+    }
+
+    /// Starts loading the block's centroid and the rows of a sparse tile. Returns the prefetcher for any other tile.
     #[inline]
     fn start_prefetch(&self, codes: &BlockCodes) -> Prefetcher {
         let (words_per_row, block) = (codes.get_tile_words_per_row(), self.block as usize);
         codes.centroids.prefetch_cell(block);
         prefetch(codes.get_centroid_band_norms(block));
         prefetch(codes.levels[0].get_words(block, codes.get_band_count()));
-        Prefetcher::new(
-            &codes.tiles[self.first_row as usize * words_per_row..]
-                [..self.row_count as usize * words_per_row],
-        )
+        let row_count = self.row_count as usize;
+        let words = &codes.tiles[self.first_row as usize * words_per_row..][..row_count * words_per_row];
+        if !self.is_sparse() {
+            return Prefetcher::new(words);
+        }
+        iterate_set_bits(self.mask).for_each(|row| prefetch_strided(&words[row..], row_count, words_per_row));
+        Prefetcher::new(&words[..0])
     }
 }
 
@@ -183,6 +197,7 @@ impl Scanner {
                         first_row,
                         row_count,
                         mask,
+                        selected_row_count: mask.count_ones(),
                         min_distance: f32::MIN,
                     });
                 }
@@ -254,7 +269,15 @@ impl Scanner {
         let (cpu, words) = (estimator.query.cpu, &codes.tiles[task.first_row as usize * (word_count + 1)..]);
         let mut sums = [0; TILE_ROW_COUNT];
         let mut prefetcher = next.map_or(Prefetcher::new::<u32>(&[]), |next| next.start_prefetch(codes));
-        sum_table_entries(cpu, Tile { words, row_count }, &estimator.tables, &mut prefetcher, &mut sums);
+        let tile = Tile { words, row_count };
+        let first_pass_rows = if task.is_sparse() {
+            iterate_set_bits(task.mask)
+                .for_each(|row| sums[row] = sum_row_entries(tile, &estimator.tables, row));
+            task.mask
+        } else {
+            sum_table_entries(cpu, tile, &estimator.tables, &mut prefetcher, &mut sums);
+            u64::MAX >> (64 - row_count)
+        };
         prefetcher.finish();
 
         let last_level = codes.levels.len() - 1;
@@ -266,7 +289,7 @@ impl Scanner {
             words[word_count * row_count..].first_chunk().expect("tiles are padded");
         // The first pass is biased for rows that lie away from the query, which a filter can make the nearest ones.
         // With few selected rows, refining more of them costs little beside the scan.
-        let selected_fraction = task.mask.count_ones() as f32 / row_count as f32;
+        let selected_fraction = task.selected_row_count as f32 / row_count as f32;
         let error_multiple =
             limit.error_multiple * (2.0 - 2.0 * selected_fraction).max(MIN_FIRST_PASS_MARGIN);
         // The closure owns its inputs and outputs. Through references they might alias, and it would not vectorize.
@@ -275,10 +298,19 @@ impl Scanner {
             move || {
                 let terms = estimator.compute_block_terms(codes, block as usize, 0, bias_fraction);
                 let mut lower_bounds = [0.0; TILE_ROW_COUNT];
-                for index in 0..TILE_ROW_COUNT {
+                let compute_lower_bound = |index: usize| {
                     let (estimate, error) =
                         terms.estimate_distance(scalars[index], (sums[index] - table_bias) * TABLE_DIVISOR);
-                    lower_bounds[index] = estimate - error_multiple * error;
+                    estimate - error_multiple * error
+                };
+                if task.is_sparse() {
+                    for index in iterate_set_bits(first_pass_rows) {
+                        lower_bounds[index] = compute_lower_bound(index);
+                    }
+                } else {
+                    for (index, lower_bound) in lower_bounds.iter_mut().enumerate() {
+                        *lower_bound = compute_lower_bound(index);
+                    }
                 }
                 (terms, lower_bounds)
             },
@@ -286,8 +318,7 @@ impl Scanner {
         let estimate_row = |index: usize| {
             terms.estimate_distance(scalars[index], (sums[index] - table_bias) * TABLE_DIVISOR)
         };
-        let near_rows =
-            select_at_most(cpu, &lower_bounds, limit.squared_distance) & (u64::MAX >> (64 - row_count));
+        let near_rows = select_at_most(cpu, &lower_bounds, limit.squared_distance) & first_pass_rows;
         let mut mask = selector.select_near_rows(task.first_row, near_rows, task.mask, |index| {
             estimate_row(index as usize).0.max(task.min_distance)
         });

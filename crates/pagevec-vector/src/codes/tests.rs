@@ -378,3 +378,27 @@ fn separating_the_sign_plane_changes_no_estimate_and_adds_no_memory() {
         assert_eq!(sample.codes.get_memory_bytes(), expected_bytes);
     }
 }
+
+#[test]
+fn sparse_tiles_give_the_estimates_of_whole_tiles() {
+    // With the smaller spread, blocks are local. With one bit, the first pass gives the final estimate.
+    for spread in [0.5, 1e-4] {
+        let samples = [
+            Sample::generate(384, spread, 1),
+            Sample::generate_with_basis(spread, CodeWidth::Full, [DECAYING; 3]),
+        ];
+        for sample in samples {
+            let all_estimates = sample.scan(Cpu::detect(), NO_LIMIT, u64::MAX);
+            for mask in [1, 1 << 15, 1 << 63, 0b11 << 15, 1 << 2 | 1 << 32 | 1 << 47 | 1 << 62] {
+                let is_selected = |estimate: &Estimate| {
+                    let first_row = sample.codes.get_block_rows(estimate.block_index as usize).start;
+                    mask >> ((estimate.row - first_row) % 64) & 1 == 1
+                };
+                let expected = Vec::from_iter(all_estimates.iter().copied().filter(is_selected));
+                for cpu in Cpu::list_supported() {
+                    assert_eq!(sample.scan(cpu, NO_LIMIT, mask), expected, "{cpu:?}, mask {mask:#x}");
+                }
+            }
+        }
+    }
+}

@@ -25,6 +25,7 @@ pub(crate) use id_hash::{IdHash, IdHashTables};
 pub(crate) use key::{Key, KeyArray};
 pub(crate) use packed::PackedIntegers;
 use pagevec_vector::collect_mask;
+pub(crate) use pagevec_vector::iterate_set_bits;
 use range_index::RangeIndex;
 pub(crate) use row_mask::RowMask;
 pub(super) use scalar_test::{ScalarColumn, ScalarTest};
@@ -34,15 +35,6 @@ pub use value_key::ValueKey;
 /// A mask of the lowest `count` bits, for `count` from 1 to 64.
 pub(super) fn fill_low_bits(count: usize) -> u64 {
     u64::MAX >> (64 - count)
-}
-
-/// The indexes of the set bits of `mask`, ascending.
-pub(crate) fn iterate_set_bits(mut mask: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let index = (mask != 0).then(|| mask.trailing_zeros() as usize);
-        mask &= mask.wrapping_sub(1);
-        index
-    })
 }
 
 /// Clears the set bits of `mask` whose index does not satisfy `keep`.

@@ -12,8 +12,8 @@ mod prefetcher;
 mod tests;
 mod tile;
 
-pub(super) use self::prefetcher::Prefetcher;
 pub use self::prefetcher::prefetch;
+pub(super) use self::prefetcher::{Prefetcher, prefetch_strided};
 pub use self::tile::TILE_ROW_COUNT;
 pub(super) use self::tile::{TABLE_BYTES_PER_WORD, TILE_PADDING, Tile, WORDS_PER_PLANE, WeightedBand};
 use crate::{Cpu, InstructionSet};
@@ -46,17 +46,25 @@ pub(super) fn sum_table_entries(
         // SAFETY: as above.
         InstructionSet::Neon => unsafe { neon::sum_table_entries(tile, tables, next, sums) },
         _ => {
-            sums.fill(0);
-            for (words, table) in tile.words.chunks_exact(tile.row_count).zip(tables) {
-                for (sum, word) in sums.iter_mut().zip(words) {
-                    for (column, byte) in word.to_le_bytes().map(usize::from).into_iter().enumerate() {
-                        *sum += i32::from(table[16 * column + (byte & 15)]);
-                        *sum += i32::from(table[64 + 16 * column + (byte >> 4)]);
-                    }
-                }
+            for (row, sum) in sums[..tile.row_count].iter_mut().enumerate() {
+                *sum = sum_row_entries(tile, tables, row);
             }
         }
     }
+}
+
+/// Returns the result of [`sum_table_entries`] for one `row`, and reads only its words.
+#[inline]
+pub(super) fn sum_row_entries(tile: Tile, tables: &[[u8; TABLE_BYTES_PER_WORD]], row: usize) -> i32 {
+    let mut sum = 0;
+    for (word_index, table) in tables.iter().enumerate() {
+        let word = tile.words[word_index * tile.row_count + row];
+        for (column, byte) in word.to_le_bytes().map(usize::from).into_iter().enumerate() {
+            sum += i32::from(table[16 * column + (byte & 15)])
+                + i32::from(table[64 + 16 * column + (byte >> 4)]);
+        }
+    }
+    sum
 }
 
 /// Returns the dot product of 4-bit centroid `codes` and `values`.

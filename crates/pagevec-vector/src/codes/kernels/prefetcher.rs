@@ -8,6 +8,12 @@ pub fn prefetch<T>(values: &[T]) {
     Prefetcher::new(values).finish();
 }
 
+/// Starts loading `count` of `values`: the first, and those at multiples of `stride`.
+#[inline(always)]
+pub fn prefetch_strided<T>(values: &[T], stride: usize, count: usize) {
+    (0..count).for_each(|index| prefetch_line(values.as_ptr().wrapping_add(index * stride).cast()));
+}
+
 /// Loads a range of memory into the cache a few lines at a time, so that loading overlaps computation.
 pub struct Prefetcher {
     next_line: *const u8,
