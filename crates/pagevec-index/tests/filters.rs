@@ -394,6 +394,12 @@ fn materialized_filters_on_indexed_columns_equal_row_by_row_evaluation() {
             );
             let actual = (0..rows.len() as u32).filter(|&row| resolved.evaluate_word(row as usize, 1) == 1);
             assert_eq!(Vec::from_iter(actual), expected, "{filter:?}");
+            for start in (0..rows.len()).step_by(37) {
+                let range = start..rows.len().min(start + start % 200);
+                let next_match = expected.get(expected.partition_point(|&row| (row as usize) < start));
+                let has_match = next_match.is_some_and(|&row| (row as usize) < range.end);
+                assert_eq!(resolved.matches_any_row(range.clone()), has_match, "{range:?}, {filter:?}");
+            }
             if let Some(max_match_count) = expected.len().checked_sub(1) {
                 assert_eq!(resolved.list_matches(rows.len(), max_match_count), None);
             }

@@ -1,13 +1,18 @@
 //! Applies the filter and the deletes to a scan, and counts the near rows that they exclude.
 
+use std::cell::OnceCell;
 use std::sync::Arc;
 
-use pagevec_vector::{RowSelector, TILE_ROW_COUNT};
+use pagevec_vector::{RowSelector, iterate_set_bits};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use super::{LogMask, ScanQuery};
+use crate::rows::RowMask;
 use crate::{FormatError, IdColumn, ResolvedFilter, SegmentData};
+
+/// With more matches, testing blocks on demand costs less than listing them.
+const MIN_BLOCKS_PER_LISTED_MATCH: usize = 4;
 
 /// What the scans so far tell about a query, and about the rows that it must pass over.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -57,6 +62,7 @@ impl ScanStatistics {
 pub(super) struct RowSelection<'a> {
     data: &'a SegmentData,
     pub filter: Option<ResolvedFilter<'a>>,
+    matching_blocks: OnceCell<Option<RowMask>>,
     /// Resident ids are tested one by one, since a scan meets few of them.
     log_mask: Option<(&'a LogMask, &'a IdColumn)>,
     /// The masked positions of a segment with paged ids.
@@ -79,6 +85,7 @@ impl<'a> RowSelection<'a> {
         Ok(Self {
             data,
             filter: filter.filter(|filter| !filter.matches_everything()),
+            matching_blocks: OnceCell::new(),
             log_mask: log_mask.zip(ids),
             masked_positions: paged_mask.map_or(Ok(Vec::new()), |mask| mask.find_masked_positions(data))?,
             listed_rows: None,
@@ -88,39 +95,43 @@ impl<'a> RowSelection<'a> {
         })
     }
 
-    /// Returns whether any of the rows that `get_rows` returns matches the filter.
-    #[inline]
-    pub fn has_match(&self, get_rows: impl FnOnce() -> std::ops::Range<u32>) -> bool {
-        self.filter.as_ref().is_none_or(|filter| {
-            let rows = get_rows();
-            let (mut tiles, end) = (rows.clone().step_by(TILE_ROW_COUNT), rows.end as usize);
-            tiles.any(|first| {
-                filter.evaluate_word(first as usize, TILE_ROW_COUNT.min(end - first as usize)) != 0
-            })
-        })
+    /// Returns whether any row of `block` matches the filter.
+    #[inline(always)]
+    pub fn has_match(&self, block: usize) -> bool {
+        let Some(filter) = &self.filter else { return true };
+        if let Some(blocks) = self.get_matching_blocks() {
+            return blocks.contains_row(block);
+        }
+        let rows = self.data.segment.codes.get_block_rows(block);
+        filter.matches_any_row(rows.start as usize..rows.end as usize)
     }
 
     /// Returns the ascending blocks with a match and the number of matches, if there is a filter that at most
     /// `max_match_count` rows match.
     pub fn list_matching_blocks(&self, max_match_count: usize) -> Option<(Vec<u32>, usize)> {
-        let filter = self.filter.as_ref()?;
         let codes = &self.data.segment.codes;
-        let row_count = codes.get_row_count() as usize;
-        let rows = (0..row_count).step_by(TILE_ROW_COUNT).flat_map(|first_row| {
-            let mask = filter.evaluate_word(first_row, TILE_ROW_COUNT.min(row_count - first_row));
-            list_set_bits(mask).map(move |index| first_row as u32 + index)
-        });
-        let rows = Vec::from_iter(rows.take(max_match_count + 1));
-        (rows.len() <= max_match_count).then(|| {
-            let mut blocks = Vec::from_iter(rows.iter().map(|&row| codes.find_block(row) as u32));
-            blocks.dedup();
-            (blocks, rows.len())
-        })
+        let rows = self.filter.as_ref()?.list_matches(codes.get_row_count() as usize, max_match_count)?;
+        Some((codes.find_blocks(&rows), rows.len()))
+    }
+
+    /// Returns the set of the blocks with a match, if they are few and known without reading a column.
+    #[inline]
+    pub fn get_matching_blocks(&self) -> Option<&RowMask> {
+        let compute_mask = || {
+            self.filter.as_ref().filter(|filter| filter.is_materialized())?;
+            let block_count = self.data.segment.codes.get_block_count();
+            let (blocks, _) = self.list_matching_blocks(block_count / MIN_BLOCKS_PER_LISTED_MATCH)?;
+            let mut mask = RowMask::from_words(block_count, |_| 0);
+            blocks.iter().for_each(|&block| mask.insert_row(block as usize));
+            Some(mask)
+        };
+        self.matching_blocks.get_or_init(compute_mask).as_ref()
     }
 
     /// Returns whether `row` matches the filter and is not deleted.
     pub fn is_live_match(&self, row: u32) -> bool {
-        self.has_match(|| row..row + 1) && !self.is_deleted(row)
+        self.filter.as_ref().is_none_or(|filter| filter.evaluate_word(row as usize, 1) == 1)
+            && !self.is_deleted(row)
     }
 
     #[inline]
@@ -148,8 +159,7 @@ fn count_within(distances: &[f32], bound: f32) -> u64 {
 }
 
 fn list_set_bits(mask: u64) -> impl Iterator<Item = u32> {
-    let masks = std::iter::successors(Some(mask), |mask| Some(mask & mask.wrapping_sub(1)));
-    masks.take_while(|&mask| mask != 0).map(u64::trailing_zeros)
+    iterate_set_bits(mask).map(|index| index as u32)
 }
 
 impl RowSelector for &mut RowSelection<'_> {

@@ -49,9 +49,13 @@ pub(super) fn select_blocks_by_signs(scan: &mut SegmentScan, blocks: &[u32]) -> 
     let parameters = &scan.query.parameters;
     scan.sign_scan_row_count +=
         blocks.iter().map(|&block| codes.get_block_rows(block as usize).len() as u64).sum::<u64>();
+    let mut blocks = blocks.to_vec();
+    if let Some(matching_blocks) = scan.selection.get_matching_blocks() {
+        blocks.retain(|&block| matching_blocks.contains_row(block as usize));
+    }
     let is_eligible = |row| scan.selection.is_live_match(row);
     let mut matches =
-        codes.find_sign_matches(scan.scanner.query(), blocks, parameters.max_sign_distance, is_eligible);
+        codes.find_sign_matches(scan.scanner.query(), &blocks, parameters.max_sign_distance, is_eligible);
     let block_limit = (parameters.max_sign_block_fraction * codes.get_block_count() as f32) as usize;
     keep_smallest(&mut matches, block_limit.max(MIN_BLOCK_LIMIT), |found| (found.distance, found.block));
     matches.iter().map(|found| found.block).collect()

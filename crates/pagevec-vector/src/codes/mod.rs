@@ -231,6 +231,24 @@ impl BlockCodes {
         self.blocks.partition_point(|block| block.first_row <= row).saturating_sub(1)
     }
 
+    /// Returns the distinct blocks of the ascending `rows`.
+    pub fn find_blocks(&self, rows: &[u32]) -> Vec<u32> {
+        // Forward steps are predictable and prefetched, unlike the probes of a binary search.
+        const STRIDES: [usize; 2] = [32, 1];
+        let mut blocks = Vec::with_capacity(rows.len());
+        let mut block = 0;
+        for &row in rows {
+            for stride in STRIDES {
+                while self.blocks.get(block + stride).is_some_and(|next| next.first_row <= row) {
+                    block += stride;
+                }
+            }
+            blocks.push(block as u32);
+        }
+        blocks.dedup();
+        blocks
+    }
+
     /// Returns whether `block` needs the query relative to its own centroid.
     fn is_local_block(&self, block: usize) -> bool {
         self.blocks[block].correction_count > 0 || self.blocks[block].uses_fallback != 0

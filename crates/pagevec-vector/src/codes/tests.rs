@@ -402,3 +402,18 @@ fn sparse_tiles_give_the_estimates_of_whole_tiles() {
         }
     }
 }
+
+#[test]
+fn find_blocks_equals_a_binary_search_per_row() {
+    let mut codes = BlockCodes::new(128, CodeWidth::Full);
+    for block in 0..300 {
+        let first_row = codes.get_row_count();
+        codes.blocks.push(BlockHeader { first_row, row_count: 1 + block * 7 % 90, ..Zeroable::zeroed() });
+    }
+    for stride in [1, 45, 1_500, codes.get_row_count() as usize - 1] {
+        let rows = Vec::from_iter((0..codes.get_row_count()).step_by(stride));
+        let mut expected = Vec::from_iter(rows.iter().map(|&row| codes.find_block(row) as u32));
+        expected.dedup();
+        assert_eq!(codes.find_blocks(&rows), expected);
+    }
+}

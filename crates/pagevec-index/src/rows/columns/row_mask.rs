@@ -48,6 +48,18 @@ impl RowMask {
         self.words.get(row / 64).is_some_and(|word| word >> (row % 64) & 1 == 1)
     }
 
+    /// Returns whether any of `rows` is present.
+    #[inline]
+    pub fn contains_any_row(&self, rows: Range<usize>) -> bool {
+        let Some(last_row) = rows.clone().last() else { return false };
+        let get_word = |index: usize| self.words.get(index).copied().unwrap_or(0);
+        let first_bits = get_word(rows.start / 64) & u64::MAX << (rows.start % 64);
+        let last_bits = get_word(last_row / 64) & fill_low_bits(last_row % 64 + 1);
+        let is_one_word = rows.start / 64 == last_row / 64;
+        std::hint::select_unpredictable(is_one_word, first_bits & last_bits, first_bits | last_bits) != 0
+            || (rows.start / 64 + 1..last_row / 64).any(|index| get_word(index) != 0)
+    }
+
     pub fn iterate_rows(&self) -> impl Iterator<Item = usize> {
         let words = self.words.iter().enumerate();
         words.flat_map(|(index, &word)| iterate_set_bits(word).map(move |offset| 64 * index + offset))

@@ -290,6 +290,11 @@ impl ResolvedFilter<'_> {
         Self(Node::Rows(mask))
     }
 
+    /// Returns whether evaluations read no column.
+    pub fn is_materialized(&self) -> bool {
+        matches!(self.0, Node::Rows(_))
+    }
+
     fn is_sample_selective(&self, row_count: usize) -> bool {
         let stride = row_count / SAMPLE_WORD_COUNT;
         let mut match_count = 0;
@@ -315,6 +320,18 @@ impl ResolvedFilter<'_> {
             _ => (0..row_count).step_by(64).map(evaluate).enumerate().all(append_word),
         };
         is_complete.then_some(rows)
+    }
+
+    /// Returns whether any of `rows` matches.
+    #[inline]
+    pub fn matches_any_row(&self, rows: Range<usize>) -> bool {
+        match &self.0 {
+            Node::Rows(mask) => mask.contains_any_row(rows),
+            node => rows
+                .clone()
+                .step_by(64)
+                .any(|first_row| node.evaluate_word(first_row..rows.end.min(first_row + 64)) != 0),
+        }
     }
 
     /// Evaluates at most 64 rows. Bit `i` of the result is set if row `first_row + i` matches.
