@@ -248,8 +248,15 @@ async fn a_keyless_retry_is_not_executed_if_format_3_may_have_committed_it_witho
         // Only format 6 shows that it has not just replaced format 1.
         let expected_code = (version < 6).then_some(ErrorCode::OutcomeUnknown);
         assert_eq!(retried_write.err().map(|error| error.code), expected_code, "format {version}");
-        assert_eq!(delete_namespace("deletion").await, Err(ErrorCode::OutcomeUnknown), "format {version}");
-        tokio::time::sleep(Duration::from_secs(3601)).await;
+        // From format 7 on, a head shows that its records are complete.
+        if version < 7 {
+            assert_eq!(
+                delete_namespace("deletion").await,
+                Err(ErrorCode::OutcomeUnknown),
+                "format {version}"
+            );
+            tokio::time::sleep(Duration::from_secs(3601)).await;
+        }
         assert_eq!(delete_namespace("deletion").await, Ok(()));
     }
 }
