@@ -34,6 +34,8 @@ An entry describes the code of its time, and its decision is current unless mark
 - [The recall check](recall-check.md)
 - [Six kinds of queries with low recall](recall-regressions.md)
 - [The reported recall cases on new seeds](recall-on-new-seeds.md)
+- [The sign scan for rare names](sign-scan.md)
+- [Recall near large clusters of near-duplicates](near-duplicates.md)
 
 ## Filters and query forms
 
@@ -41,6 +43,9 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Finding the segments that a filter needs](segment-pruning.md)
 - [Orders by attributes, and counts by group](attribute-selects.md)
 - [At most n rows per document, distance limits and shared reads](group-limits.md)
+- [The work of a filtered search](filtered-search.md)
+- [The cost of a filter's matches](filter-matches.md)
+- [One executor for all reads](query-executor.md)
 
 ## Admission and memory
 
@@ -48,6 +53,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Admission under CPU overload](admission.md), superseded by [queue-detection.md](queue-detection.md)
 - [Isolation between clients](client-isolation.md)
 - [One memory pool, by decoded size](memory-pool.md)
+- [One client cannot take the fleet](fair-scheduling.md)
 
 ## CPU time
 
@@ -63,12 +69,12 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Committing in the head's copy: the evidence](commit-in-the-copy.md)
 - [Detecting and repairing a lost head](head-loss.md), partly superseded by [bugs/former-committer-overwrites-head-copy.md](bugs/former-committer-overwrites-head-copy.md)
 - [Swaps that the store refuses](refused-swaps.md)
-- [Feature flags and the upgrade modules](feature-flags.md)
 - [Recognizing a repeated write](idempotency.md)
 - [Patches and conditional writes](patches.md)
 - [Where recent writes live](recent-writes.md)
 - [Relays for head confirmations and the log](relays.md)
 - [Many small, rarely written namespaces](sparse-writes.md)
+- [Filter writes share commits](shared-filter-commits.md)
 
 ## Maintenance
 
@@ -85,6 +91,8 @@ An entry describes the code of its time, and its decision is current unless mark
 
 - [Snapshots, restorable deletions, copies and purges](pinned-versions.md)
 - [Retaining and deleting objects by reference](garbage-collection.md)
+- [What an erasure proof covers](erasure-proofs.md)
+- [A release names the version of its snapshot](snapshot-release.md)
 
 ## Import and export
 
@@ -94,6 +102,8 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Ordinary files that could not be imported](import-formats.md)
 - [Imports that finished with wrong data](input-validation.md)
 - [The machine time of an import](import-time.md)
+- [Imports are identified by their content](import-receipts.md)
+- [Spaces and number notations in CSV](csv-spaces.md)
 
 ## Placement
 
@@ -127,6 +137,9 @@ An entry describes the code of its time, and its decision is current unless mark
 
 - [Fixtures of interrupted work](fixtures-of-interrupted-work.md)
 - [Splitting the serving components out of `Node`](serving-components.md)
+- [Feature flags and the upgrade modules](feature-flags.md)
+- [A run is a directory of sections](sections.md)
+- [One trait for maintenance jobs](maintenance-jobs.md)
 
 ## Testing
 
@@ -139,6 +152,7 @@ An entry describes the code of its time, and its decision is current unless mark
 - [The test store](test-store.md)
 - [Storing a billion generated rows](generated-row-codec.md)
 - [Build time of the tests](build-time.md)
+- [Assumptions instead of known issues](assumptions.md)
 
 ## Measurements
 
