@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::{join, join_all, try_join_all};
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use pagevec_cluster::MemoryNetwork;
 use pagevec_index::{Attributes, Condition, Filter, IdType, RowBatch, RowId, WriteRequest};
 use pagevec_node::{Limits, Node, NodeConfig, Role, Scope, WriteIdentity};
@@ -23,7 +24,9 @@ fn create_upsert(number: u8) -> WriteRequest {
 
 async fn start_node(limits: Limits) -> Arc<Node> {
     let environment = Environment::simulated(3);
-    let store = Store::new(Arc::new(InMemory::new()), environment.clone());
+    // Without latency, no queue forms behind a swap.
+    let latency = ThrottleConfig { wait_put_per_call: Duration::from_millis(20), ..Default::default() };
+    let store = Store::new(Arc::new(ThrottledStore::new(InMemory::new(), latency)), environment.clone());
     let config = NodeConfig { limits, ..NodeConfig::new(Role::Query, 64 << 20, "node:1".into()) };
     let transport = MemoryNetwork::new(Duration::from_millis(1)).bind("node:1");
     Node::start(config, store, environment, transport).await.unwrap()
