@@ -164,3 +164,13 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Faults on separate machines](fleet-faults.md)
 - [Reported fleet outages, tried on one machine](fleet-issues-on-one-machine.md)
 - [A billion rows under writes](live-fleet.md)
+
+## Unmerged changes
+
+`git show a12f6bd7:journal/NAME.patch | git am -3` applies one.
+
+| Name | State |
+|---|---|
+| `column-overlays` | Flushes patches as overlays, with its own entry. It is hardly tested together with shared filter commits and range indexes, and needs a reader feature flag |
+| `filtered-search-restart` | A rejected design of the [filtered search](filtered-search.md) |
+| `single-protocol` | Removes the support for mixed protocols. With it, `paused_head_readers_and_a_paused_committer_add_few_head_reads` fails for an unknown reason |
