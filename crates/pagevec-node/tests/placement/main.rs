@@ -54,15 +54,20 @@ async fn the_segments_of_hot_topics_gain_replicas_without_reloading_the_index() 
     assert!(after.message_imbalance <= 2.0 && after.scan_imbalance <= 0.8 * before.scan_imbalance);
 }
 
-/// A known issue: most seeds remain above the imbalance from which the indexer rebalances.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "a node remains overloaded")]
-async fn one_rebalancing_spreads_hot_topics_on_every_seed() {
-    for seed in 1..9 {
-        let (before, after) = rebalance_hot_topics(seed).await;
-        let max_imbalance = (0.8 * before.scan_imbalance).min(1.5);
-        assert!(after.scan_imbalance <= max_imbalance, "a node remains overloaded with seed {seed}");
-    }
+#[test]
+fn one_rebalancing_spreads_hot_topics_on_every_seed() {
+    std::thread::scope(|scope| {
+        for seed in 1..9 {
+            scope.spawn(move || check_hot_topic_imbalance(seed));
+        }
+    });
+}
+
+#[tokio::main(flavor = "current_thread", start_paused = true)]
+async fn check_hot_topic_imbalance(seed: u64) {
+    let (before, after) = rebalance_hot_topics(seed).await;
+    let max_imbalance = (0.8 * before.scan_imbalance).min(1.5);
+    assert!(after.scan_imbalance <= max_imbalance, "a node remains overloaded with seed {seed}");
 }
 
 /// Returns the load before and after the rebalancing.

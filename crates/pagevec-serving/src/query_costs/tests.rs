@@ -53,3 +53,12 @@ async fn many_namespaces_do_not_multiply_the_share_of_a_key() {
     assert_eq!(accounts.len() as u32, MAX_BUDGETS_PER_KEY + 1);
     measure_cost(&ledger, Scope::new("second", "0"), &COUNT, 900).await;
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "an idle node refuses part of a burst")]
+async fn cost_of_one_query_expires_during_an_idle_period() {
+    let ledger = CostLedger::new(2);
+    let tenant_id = measure_cost(&ledger, Scope::new("first", "documents"), &COUNT, 350).await;
+    tokio::time::advance(Duration::from_secs(600)).await;
+    assert!(fill_share(&ledger, tenant_id, &COUNT).len() >= 24, "an idle node refuses part of a burst");
+}
