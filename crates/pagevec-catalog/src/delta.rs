@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::overlay::OverlayChange;
 use crate::{
     ArtifactId, DeleteSet, GraphNode, Manifest, PlacementGoal, Region, RegionPath, Run, ShardAssignment,
 };
@@ -32,6 +33,9 @@ pub struct ManifestDelta<R> {
     graph_change: Option<GraphChange>,
     #[serde(default)]
     total_delete_count: u64,
+    /// The changed overlays of kept runs, by the run's index in the base.
+    #[serde(default)]
+    overlay_changes: BTreeMap<u32, OverlayChange>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,16 +67,19 @@ enum RunChange {
 }
 
 impl<R: Clone + PartialEq> ManifestDelta<R> {
-    /// Returns the delta from `base` to `target`. Runs with equal ids may differ only in deletes, shards and info.
+    /// Returns the delta from `base` to `target`. Runs with equal ids may differ only in deletes, overlay, shards and info.
     pub fn compute(base: &Manifest<R>, target: &Manifest<R>) -> Self {
         let mut target_runs = target.runs.iter().peekable();
         let (mut run_changes, mut shard_changes) = (BTreeMap::new(), BTreeMap::new());
         let mut info_changes = BTreeMap::new();
+        let mut overlay_changes = BTreeMap::new();
         for (index, old) in (0..).zip(&base.runs) {
             let new = target_runs.next_if(|new| new.id == old.id);
             shard_changes
                 .extend(new.filter(|new| new.shards != old.shards).map(|new| (index, new.shards.clone())));
             info_changes.extend(new.filter(|new| new.info != old.info).map(|new| (index, new.info.clone())));
+            let overlay_change = new.and_then(|new| OverlayChange::from_overlays(&old.overlay, &new.overlay));
+            overlay_changes.extend(overlay_change.map(|change| (index, change)));
             let change = match new {
                 None => RunChange::Remove,
                 Some(new) if new.deletes == old.deletes => continue,
@@ -88,6 +95,7 @@ impl<R: Clone + PartialEq> ManifestDelta<R> {
             appended_runs: target_runs.cloned().collect(),
             shard_changes,
             info_changes,
+            overlay_changes,
             graph_change: (target.graph != base.graph)
                 .then(|| GraphChange::from_graphs(&base.graph, &target.graph)),
             shard_nodes: (new_nodes != old_nodes).then(|| new_nodes.map(Vec::clone)),
@@ -112,7 +120,10 @@ impl<R: Clone + PartialEq> ManifestDelta<R> {
             };
             let shards = self.shard_changes.get(&index).unwrap_or(&run.shards).clone();
             let info = self.info_changes.get(&index).unwrap_or(&run.info).clone();
-            Some(Run { info, deletes, shards, ..run.clone() })
+            let overlay_change = self.overlay_changes.get(&index);
+            let overlay = overlay_change
+                .map_or_else(|| run.overlay.clone(), |change| change.apply_to_overlay(&run.overlay));
+            Some(Run { overlay, info, deletes, shards, ..run.clone() })
         });
         let [shard_slots, shard_memory_bytes] =
             self.shard_nodes.clone().unwrap_or_else(|| get_shard_nodes(base).map(Vec::clone));
@@ -146,8 +157,12 @@ mod tests {
             if let Some(stored_id) = stored {
                 deletes.set_stored_bitmap(stored_id, &[0].into());
             }
+            let create_layer = |&position: &u32| {
+                crate::OverlayLayer { artifact_id: position.into(), ..Default::default() }.into()
+            };
             Run {
                 id,
+                overlay: crate::Overlay { layers: positions.iter().map(create_layer).collect() },
                 info: (),
                 row_count: 100,
                 logical_bytes: 0,

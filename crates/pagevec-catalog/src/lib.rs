@@ -20,6 +20,7 @@ mod log_entry;
 mod manifest;
 mod manifest_chain;
 mod manifest_edit;
+mod overlay;
 mod pins;
 mod placement;
 mod purge;
@@ -53,6 +54,7 @@ pub use keys::{
 pub use log_entry::LogEntry;
 pub use manifest::{GraphNode, Manifest, Region, RegionPath, Run};
 pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_edit, preview_edit};
+pub use overlay::{Overlay, OverlayEdit, OverlayLayer, OverlayPageLocation, PatchedAttribute};
 pub use pins::{Pin, write_pinned_head};
 pub use placement::{IndexSize, PlacementGoal, PlacementSummary, ShardAssignment};
 pub use purge::{ErasureProof, Purge};

@@ -2,12 +2,12 @@
 //!
 //! The names of fields and variants are the stored format: see `docs/format.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ArtifactId, DeleteSet, PlacementGoal, ShardAssignment};
+use crate::{ArtifactId, DeleteSet, Overlay, PlacementGoal, ShardAssignment};
 
 /// Stands for the memory of each node that `shard_memory_bytes` lacks.
 const UNKNOWN_MEMORY_BYTES: u64 = 1 << 44;
@@ -60,6 +60,9 @@ pub struct Run<R> {
     pub region: RegionPath,
     /// Rows that were deleted or overwritten after the build.
     pub deletes: DeleteSet,
+    /// Attributes that were patched after the build.
+    #[serde(default, skip_serializing_if = "Overlay::is_empty")]
+    pub overlay: Overlay,
     /// Where its segments belong.
     #[serde(default)]
     pub shards: ShardAssignment,
@@ -158,6 +161,8 @@ impl<R> Manifest<R> {
     pub fn list_artifact_ids(&self) -> impl Iterator<Item = ArtifactId> {
         let run_ids = self.runs.iter().flat_map(|run| [Some(run.id), run.deletes.get_stored_id()]);
         let splitter_ids = self.regions.values().map(|region| region.splitter_id);
-        run_ids.chain(splitter_ids).flatten().chain(self.base_ids.iter().copied())
+        let overlay_ids =
+            BTreeSet::from_iter(self.runs.iter().flat_map(|run| run.overlay.list_artifact_ids()));
+        run_ids.chain(splitter_ids).flatten().chain(overlay_ids).chain(self.base_ids.iter().copied())
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roaring::RoaringBitmap;
 
-use crate::{ArtifactId, Manifest, Region, RegionPath, Run};
+use crate::{ArtifactId, Manifest, OverlayEdit, Region, RegionPath, Run};
 
 /// Row positions by run id.
 pub type RunPositions = BTreeMap<ArtifactId, RoaringBitmap>;
@@ -24,7 +24,9 @@ pub struct ManifestEdit<R> {
     pub added_regions: BTreeMap<RegionPath, Region>,
     /// Live rows to delete, in existing runs and in `added_runs`.
     pub deleted_positions: RunPositions,
-    /// A wall-clock time at or before each delete of `deleted_positions`.
+    /// New overlays by run id, of existing runs and of `added_runs`.
+    pub overlays: BTreeMap<ArtifactId, OverlayEdit>,
+    /// A wall-clock time at or before each delete of `deleted_positions`, and each new patch of `overlays`.
     pub delete_time_ms: u64,
     /// A version at or before each of them.
     pub delete_version: u64,
@@ -50,6 +52,8 @@ pub enum EditError {
     PositionsNotLive(ArtifactId),
     #[error("the compaction deletes rows of run {0:032x}, which is not its output")]
     UnrelatedDelete(ArtifactId),
+    #[error("the edit replaces an overlay of run {0:032x} that it was not derived from")]
+    OutdatedOverlay(ArtifactId),
     #[error("the added runs hold {actual_count} rows, expected {expected_count}")]
     RowCountMismatch { expected_count: u64, actual_count: u64 },
 }
@@ -89,6 +93,7 @@ pub fn apply_edit<R: Clone>(base: &Manifest<R>, edit: ManifestEdit<R>) -> Result
     }
     let mut manifest = preview_edit(base, &edit);
     delete_positions(&mut manifest, &edit)?;
+    replace_overlays(&mut manifest, &edit)?;
     // The deletes of a compaction repeat those of its inputs.
     if matches!(edit.input, EditInput::NewRows(_)) {
         manifest.total_delete_count += edit.deleted_positions.values().map(RoaringBitmap::len).sum::<u64>();
@@ -133,6 +138,21 @@ fn delete_positions<R>(manifest: &mut Manifest<R>, edit: &ManifestEdit<R>) -> Re
             }
         }
         run.deletes.insert_positions(positions, edit.delete_time_ms);
+    }
+    Ok(())
+}
+
+/// The records of a patched run hold overwritten values, so it needs erasure. Each run that references a new overlay
+/// object is thus rewritten no later than for any delete or patch of a value in that object.
+fn replace_overlays<R>(manifest: &mut Manifest<R>, edit: &ManifestEdit<R>) -> Result<(), EditError> {
+    let mut runs: BTreeMap<_, _> = manifest.runs.iter_mut().map(|run| (run.id, run)).collect();
+    for (id, OverlayEdit { expected, replacement }) in &edit.overlays {
+        let run = runs.get_mut(id).ok_or(EditError::UnknownRun(*id))?;
+        if run.overlay != *expected {
+            return Err(EditError::OutdatedOverlay(*id));
+        }
+        run.overlay = replacement.clone();
+        run.deletes.require_erasure(edit.delete_version, edit.delete_time_ms);
     }
     Ok(())
 }

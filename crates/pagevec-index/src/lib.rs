@@ -23,4 +23,4 @@ pub use select::*;
 pub use shards::{
     ObservedLoads, PlacedRun, RunAssignment, Shard, ShardOptions, inherit_shards, optimize_shards,
 };
-pub use summary::{KeyPage, KeyShard, KeyTable, RequiredKeys, SegmentPruner};
+pub use summary::{KeyPage, KeyShard, KeyTable, PatchedAttributes, RequiredKeys, SegmentPruner};

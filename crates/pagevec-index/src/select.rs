@@ -123,6 +123,19 @@ pub struct SelectMatch {
     pub record: Extent,
 }
 
+impl SelectMatch {
+    pub fn get_location(&self) -> RowLocation {
+        RowLocation { run_id: self.run_id, position: self.position }
+    }
+}
+
+/// A row of a run or of a log object.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowLocation {
+    pub run_id: u128,
+    pub position: u32,
+}
+
 /// The answer of one or more segments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SelectReply {

@@ -193,7 +193,8 @@ impl StoredRun {
 
     /// Asserts that neither the summary nor the key index changes the result of `filter` in any segment.
     fn assert_exact_pruning(&self, filter: Filter, shard_bits: u32) {
-        let accepted: Vec<_> = SegmentPruner::new(Some(&filter)).list_segments(&self.top).collect();
+        let accepted: Vec<_> =
+            SegmentPruner::new(Some(&filter), &Default::default()).list_segments(&self.top).collect();
         let probes = self.look_up_keys(&filter, shard_bits);
         let query = SelectQuery { filter: Some(filter), mode: SelectMode::Positions };
         for (index, segment) in self.segments.chunks(1).enumerate() {
@@ -244,7 +245,7 @@ fn summaries_rule_out_segments_by_bounds_and_by_bloom_filters() {
         (Filter::id_in(vec![RowId::Integer(3000)]), 0),
     ] {
         assert_eq!(
-            SegmentPruner::new(Some(&filter)).list_segments(&run.top).count(),
+            SegmentPruner::new(Some(&filter), &Default::default()).list_segments(&run.top).count(),
             expected_count,
             "{filter:?}"
         );

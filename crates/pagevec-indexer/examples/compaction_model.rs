@@ -55,6 +55,7 @@ impl Model {
         self.next_run_id += 1;
         let info = RunInfo { frame_version: FORMAT_VERSION, ..RunInfo::default() };
         Run {
+            overlay: Default::default(),
             id: self.next_run_id,
             info,
             row_count,

@@ -43,6 +43,12 @@ pub struct IndexerConfig {
     /// Deleted positions of a run that stay in the manifest before they move to a bitmap object. They are
     /// also sent with each subquery. `journal/large-manifests.md` has the trade-off against PUTs.
     pub max_pending_delete_count: u64,
+    /// A patch that adds more to a record is not stored in an overlay, which owners hold in memory. Its row is written again.
+    pub max_overlay_patch_bytes: u64,
+    /// An overlay page ends at the first segment boundary after this size.
+    pub overlay_page_bytes: u64,
+    /// A flush does not merge an overlay layer that is larger than this.
+    pub max_merged_layer_bytes: u64,
     /// Runs that a manifest must share with an earlier one to be stored as a delta, which costs a cold node one more
     /// round of reads.
     pub min_shared_run_count: usize,
@@ -133,6 +139,9 @@ impl Default for IndexerConfig {
             ground_truth_scan_bytes: 128 << 20,
             flush_check_timeout: Duration::from_secs(2),
             max_pending_delete_count: 128,
+            max_overlay_patch_bytes: 512,
+            overlay_page_bytes: 32 << 10,
+            max_merged_layer_bytes: 4 << 20,
             min_shared_run_count: 256,
             max_select_id_count: 1_000_000,
             max_select_filter_count: 64,

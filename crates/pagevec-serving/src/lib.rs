@@ -40,7 +40,7 @@ pub use namespace::{Namespace, NamespaceRegistry, check_namespace_name};
 pub use packing::pack_by_bytes;
 pub use query::{
     Backend, OpenSnapshot, QueryPermit, QueryService, ReadBatch, ReadQuota, ReadSet, ReadVersion, Stage,
-    StageDurations, get_stage_durations, measure_stages, read_matches,
+    StageDurations, get_stage_durations, measure_stages, read_current_rows,
 };
 pub use request::*;
 pub use retention::{DeletionOutcome, PurgeStatus, RetentionService, SnapshotDescription};
@@ -48,7 +48,7 @@ pub use run_deletions::RunDeletions;
 pub use scope::Scope;
 pub use segments::{
     BROADCAST_MEMORY_RATIO, Handover, MEMORY_FILL_RATIO, MemoryDemand, RunSet, RunState, SegmentClient,
-    SegmentLocator, SegmentsConfig, TrafficSample, compute_shard_capacity,
+    SegmentLocator, SegmentsConfig, TrafficSample, compute_shard_capacity, list_layer_pages,
 };
 pub use serving::Serving;
 pub use versions::{Derivation, LoadedIndex, LoadedVersion, Prepare, Refresh, VersionCache};

@@ -39,11 +39,11 @@ pub struct Limits {
     /// Rows that one write deletes by filter. Every query node holds their ids until they are indexed. A receipt
     /// with a larger `matched_count` denotes a partial delete, so all nodes must use the same value.
     pub max_filter_delete_count: usize,
-    /// Rows that one write patches by filter. The next flush reads each of them.
+    /// Rows that one write patches by filter. Every query node holds their ids until they are indexed.
     pub max_filter_patch_count: usize,
     /// Matches up to which a filter can follow other writes in a swap. One with more is the first write of its swap.
     pub max_shared_match_count: usize,
-    /// Memory of the log's patches at which further patches are refused.
+    /// Memory of the log's patches at which further ones are refused, except for a reserve for small patches.
     pub max_log_patch_bytes: u64,
     /// Up to this many query nodes get heads and the log from the committer. Beyond that, those roles rotate.
     pub max_direct_node_count: usize,
@@ -78,7 +78,8 @@ impl Default for Limits {
             max_filter_delete_count: 1_000_000,
             max_filter_patch_count: pagevec_index::limits::MAX_PATCH_COUNT,
             max_shared_match_count: 1024,
-            max_log_patch_bytes: 4 << 20,
+
+            max_log_patch_bytes: 32 << 20,
             max_direct_node_count: 48,
         }
     }

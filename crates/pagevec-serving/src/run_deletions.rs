@@ -29,7 +29,11 @@ struct CacheEntry {
 impl RunDeletions {
     /// Counts the deletions of `manifest`, which is that of `head`, and caches the result.
     pub(crate) fn record_manifest(namespace: &Namespace, head: &Head, manifest: &Manifest) -> Self {
-        let delete_sets = manifest.runs.iter().map(|run| &run.deletes).filter(|set| set.get_count() > 0);
+        let delete_sets = manifest
+            .runs
+            .iter()
+            .filter(|run| run.deletes.get_count() > 0 || !run.overlay.is_empty())
+            .map(|run| &run.deletes);
         let deletions = Self {
             row_count: delete_sets.clone().map(|set| set.get_count()).sum(),
             oldest_time_ms: delete_sets.filter_map(|set| set.get_oldest_ms()).min(),

@@ -11,6 +11,7 @@ mod import_receipts;
 mod objects;
 mod retention;
 mod stored_index;
+mod stored_overlay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::ready;
@@ -463,6 +464,7 @@ impl Model {
             }
             for run in &manifest.runs {
                 ids.extend([run.id].into_iter().chain(run.deletes.get_stored_id()));
+                ids.extend(run.overlay.layers.iter().map(|layer| layer.artifact_id));
             }
             ids.extend(manifest.regions.values().filter_map(|region| region.splitter_id));
             if !manifest.regions.is_empty() {

@@ -72,6 +72,7 @@ impl Bucket {
             self.last_id += 1;
             let (row_count, deletes) = (rows.len() as u32, DeleteSet::default());
             Run {
+                overlay: Default::default(),
                 id: self.last_id,
                 info: rows.to_vec(),
                 row_count,
@@ -88,6 +89,7 @@ impl Bucket {
             lost_splitter_ids: Vec::new(),
             added_regions: BTreeMap::new(),
             deleted_positions: RunPositions::new(),
+            overlays: Default::default(),
             delete_time_ms: 0,
             delete_version: 0,
         }

@@ -116,7 +116,7 @@ impl Backend<'_> {
         }
         let shard = KeyShard { bit_count: 0, index: 0 };
         for filter in &artifact.original.filters {
-            SegmentPruner::new(Some(filter)).list_segments(&top).for_each(drop);
+            SegmentPruner::new(Some(filter), &Default::default()).list_segments(&top).for_each(drop);
             let field = filter.list_attribute_names().first().copied().unwrap_or(ID_FIELD);
             if let Some(page) = top.get_key_page(field, shard) {
                 page.decode_entries(&artifact.read_range(&page.extent), shard)?;

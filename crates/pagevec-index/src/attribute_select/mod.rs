@@ -6,6 +6,7 @@
 mod first_rows;
 mod group_counts;
 mod group_indexes;
+mod patched_rows;
 
 use std::cmp::Ordering;
 use std::collections::BTreeMap;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use self::first_rows::find_first_rows;
 use self::group_counts::count_groups;
+use self::patched_rows::PatchedRows;
 use crate::format::{ColumnReader, IdLimit};
 use crate::rows::RowMask;
 use crate::{Extent, FormatError, PageStage, Patch, RowId, SegmentData, ValueKey};
@@ -90,6 +92,15 @@ impl AttributeReply {
             + keys.flatten().map(ValueKey::get_memory_bytes).sum::<usize>()
     }
 
+    /// Counts `row_count` rows with `keys`, once for each element of the one key that may be an array.
+    fn add_groups(&mut self, mut keys: Vec<ValueKey>, row_count: u64) {
+        let array_index = keys.iter().position(|key| matches!(key, ValueKey::Elements(_))).unwrap_or(0);
+        for element in std::mem::replace(&mut keys[array_index], ValueKey::Missing).get_elements() {
+            keys[array_index] = element.clone();
+            self.groups.push((keys.clone(), row_count));
+        }
+    }
+
     /// Adds the reply of other rows. [`AttributeSelect::reduce_reply`] restores the order and the limits.
     pub fn append(&mut self, mut other: Self) {
         self.rows.append(&mut other.rows);
@@ -124,6 +135,13 @@ impl AttributeSelect {
         }
     }
 
+    /// Bounds the memory of a `reply` that grows row by row.
+    fn reduce_large_reply(&self, reply: &mut AttributeReply) {
+        if reply.count_entries() / 2 > self.get_limit() {
+            self.reduce_reply(reply);
+        }
+    }
+
     /// Adds to `reply` a `row` of [`AttributeOutput::AllRows`], as it is after `patch`.
     pub fn add_patched_row(&self, reply: &mut AttributeReply, mut row: KeyedRow, patch: &Patch) {
         for (name, key) in self.attributes.iter().zip(&mut row.keys) {
@@ -132,11 +150,7 @@ impl AttributeSelect {
             }
         }
         let AttributeOutput::GroupCounts { .. } = self.output else { return reply.rows.push(row) };
-        let array_index = row.keys.iter().position(|key| matches!(key, ValueKey::Elements(_))).unwrap_or(0);
-        for element in std::mem::replace(&mut row.keys[array_index], ValueKey::Missing).get_elements() {
-            row.keys[array_index] = element.clone();
-            reply.groups.push((row.keys.clone(), 1));
-        }
+        reply.add_groups(row.keys, 1);
     }
 
     fn returns_ids(&self) -> bool {
@@ -175,7 +189,8 @@ impl AttributeSelect {
             return Ok(pages);
         }
         let columns = self.open_columns(data)?;
-        match self.select_in_segment(data, &columns, matches) {
+        let patched = PatchedRows::new(data, &self.attributes, matches);
+        match self.select_in_segment(data, &columns, matches, &patched) {
             Selection::Rows(rows) => {
                 for column in &columns {
                     pages.extend(
@@ -188,7 +203,11 @@ impl AttributeSelect {
             }
             Selection::Groups(groups) => {
                 for (index, column) in columns.iter().enumerate() {
-                    pages.extend(column.list_missing_pages(groups.iter().map(|(codes, _)| codes[index])));
+                    let patched_codes =
+                        patched.list_unchanged_rows(index).flat_map(|row| column.list_codes(row));
+                    pages.extend(column.list_missing_pages(
+                        groups.iter().map(|(codes, _)| codes[index]).chain(patched_codes),
+                    ));
                 }
             }
         }
@@ -199,20 +218,23 @@ impl AttributeSelect {
         self.attributes.iter().map(|name| data.open_column(name)).collect()
     }
 
+    /// Groups omit the `patched` rows, and the first rows include all of them.
     fn select_in_segment(
         &self,
         data: &SegmentData,
         columns: &[ColumnReader],
         matches: &RowMask,
+        patched: &PatchedRows,
     ) -> Selection {
         let segment = &data.segment;
         let mut rows = RowMask::from_words(segment.get_row_count() as usize, |_| 0);
         match &self.output {
             AttributeOutput::GroupCounts { limit } => {
-                return Selection::Groups(count_groups(columns, matches, *limit));
+                return Selection::Groups(count_groups(columns, &patched.exclude_from(matches), *limit));
             }
             AttributeOutput::FirstRows(order) => {
-                find_first_rows(order, segment, columns, matches)
+                rows.insert_all(&patched.rows);
+                find_first_rows(order, segment, columns, &patched.exclude_from(matches))
                     .into_iter()
                     .for_each(|row| rows.insert_row(row));
             }
@@ -235,7 +257,8 @@ impl AttributeSelect {
         matches: &RowMask,
     ) -> Result<(), FormatError> {
         let (segment, columns) = (&data.segment, self.open_columns(data)?);
-        match self.select_in_segment(data, &columns, matches) {
+        let patched = PatchedRows::new(data, &self.attributes, matches);
+        match self.select_in_segment(data, &columns, matches, &patched) {
             Selection::Rows(rows) => {
                 let entries: Vec<_> = if self.needs_id_pages(data) {
                     let entries = data.list_paged_ids(&rows, IdLimit::UNLIMITED)?.into_iter();
@@ -245,15 +268,20 @@ impl AttributeSelect {
                     rows.iterate_rows().map(|row| (ids.map(|ids| ids.get(row)), row)).collect()
                 };
                 for (id, row) in entries {
-                    let keys = columns.iter().map(|column| column.read_key(row)).collect::<Result<_, _>>()?;
+                    let keys = patched.read_keys(&columns, row)?;
                     let position = segment.get_first_position() + row as u32;
                     reply.rows.push(KeyedRow { keys, id, position, record: segment.get_record(row) });
+                    self.reduce_large_reply(reply);
                 }
             }
             Selection::Groups(groups) => {
                 for (codes, count) in groups {
                     let keys = columns.iter().zip(codes).map(|(column, code)| column.decode_key(code));
                     reply.groups.push((keys.collect::<Result<_, _>>()?, count));
+                }
+                for (row, row_count) in patched.count_equal_rows(&columns) {
+                    reply.add_groups(patched.read_keys(&columns, row)?, row_count);
+                    self.reduce_large_reply(reply);
                 }
             }
         }

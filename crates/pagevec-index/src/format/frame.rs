@@ -78,6 +78,7 @@ pub(crate) enum FrameKind {
     KeySlice = 17,
     SequentialCopy = 18,
     SortedKeys = 20,
+    Overlay = 24,
 }
 
 /// Appends a header whose length and checksum [`seal_frame`] fills in later.

@@ -1,22 +1,35 @@
-//! The patches of a log. A patched row stays where it is stored until a flush rewrites it, so every read applies them.
+//! The patches of a log. Until a flush stores them in overlays, every read applies them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
 use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
 use pagevec_error::{Error, ErrorCode, Result};
 use rustc_hash::FxHashMap;
 
 use super::LogIndex;
-use crate::rows::{Attributes, Filter, IdSet, Patch, PatchGroup, RewriteCache, RowBatch, RowId};
+use crate::rows::{Attributes, Filter, IdReference, IdSet, Patch, PatchGroup, RewriteCache, RowBatch, RowId};
 
 /// Bounds the memory that a rewrite adds to a filter.
 const MAX_REWRITE_BYTES: usize = 256 << 20;
 
+/// A log object copies only the shards that it changes, so a small one stays cheap after a bulk patch.
+const SHARD_COUNT: usize = 256;
+
+type Shard = HashTable<(RowId, Arc<Patch>)>;
+
+/// A table uses the lowest and the highest bits of `hash`.
+fn get_shard_index(hash: u64) -> usize {
+    (hash >> u32::BITS) as usize % SHARD_COUNT
+}
+
 /// The combined patch of each live row that has one since it was last written.
 #[derive(Clone, Debug, Default)]
 pub struct LogPatches {
-    patches_by_id: BTreeMap<RowId, Arc<Patch>>,
+    /// Empty before the first patch.
+    shards: Vec<Arc<Shard>>,
+    row_count: usize,
     /// Includes every attribute that a patch changes.
     attribute_names: BTreeSet<String>,
     /// Built for the first filter that tests one of them.
@@ -29,7 +42,11 @@ impl LogPatches {
     /// Applies the next log object. `self` stays shared unless the object changes a patch.
     pub(super) fn apply_entry(self: &mut Arc<Self>, index: &LogIndex, entry_index: usize) {
         for id in self.list_rewritten_ids(index) {
-            self.begin_change(entry_index).patches_by_id.remove(&id);
+            let patches = self.begin_change(entry_index);
+            if let Entry::Occupied(entry) = patches.get_entry(&id) {
+                entry.remove();
+                patches.row_count -= 1;
+            }
         }
         for group in index.get_patches() {
             self.begin_change(entry_index).insert_group(group);
@@ -41,15 +58,24 @@ impl LogPatches {
         if self.is_empty() {
             return Vec::new();
         }
-        let mut patched_ids = HashTable::<&RowId>::new();
-        for id in self.list_ids() {
-            patched_ids.insert_unique(id.compute_hash(), id, |id| id.compute_hash());
-        }
-        let find_patched_id = |position| {
-            let written_id = index.get_written_id(position);
-            patched_ids.find(written_id.compute_hash(), |&id| written_id == id.into()).copied()
-        };
-        (0..index.count_written_ids()).filter_map(find_patched_id).cloned().collect()
+        let rows = (0..index.count_written_ids())
+            .filter_map(|position| self.find_row(index.get_written_id(position)));
+        rows.map(|(id, _)| id.clone()).collect()
+    }
+
+    fn find_row(&self, id: IdReference<'_>) -> Option<&(RowId, Arc<Patch>)> {
+        let hash = self.shards.first().map(|_| id.compute_hash())?;
+        self.shards[get_shard_index(hash)].find(hash, |(other, _)| id == other.into())
+    }
+
+    fn get_entry(&mut self, id: &RowId) -> Entry<'_, (RowId, Arc<Patch>)> {
+        let hash = id.compute_hash();
+        self.shards.resize_with(SHARD_COUNT, Arc::default);
+        Arc::make_mut(&mut self.shards[get_shard_index(hash)]).entry(
+            hash,
+            |(other, _)| other == id,
+            |(other, _)| other.compute_hash(),
+        )
     }
 
     fn begin_change(self: &mut Arc<Self>, entry_index: usize) -> &mut Self {
@@ -64,13 +90,19 @@ impl LogPatches {
         // Rows that shared their earlier patch share the combined one. An entry keeps the address of its key in use.
         let mut combined_patches = FxHashMap::default();
         for id in ids {
-            let combine = |earlier: &mut Arc<Patch>| {
-                let (_, combined) = combined_patches
-                    .entry(Arc::as_ptr(earlier))
-                    .or_insert_with(|| (earlier.clone(), Arc::new(earlier.combine_with(patch))));
-                *earlier = combined.clone();
-            };
-            self.patches_by_id.entry(id.clone()).and_modify(combine).or_insert_with(|| patch.clone());
+            match self.get_entry(id) {
+                Entry::Occupied(entry) => {
+                    let (_, earlier) = entry.into_mut();
+                    let (_, combined) = combined_patches
+                        .entry(Arc::as_ptr(earlier))
+                        .or_insert_with(|| (earlier.clone(), Arc::new(earlier.combine_with(patch))));
+                    *earlier = combined.clone();
+                }
+                Entry::Vacant(entry) => {
+                    entry.insert((id.clone(), patch.clone()));
+                    self.row_count += 1;
+                }
+            }
         }
     }
 
@@ -80,16 +112,25 @@ impl LogPatches {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.patches_by_id.is_empty()
+        self.row_count == 0
     }
 
-    /// Returns the ids of the patched rows in ascending order.
-    pub fn list_ids(&self) -> impl ExactSizeIterator<Item = &RowId> {
-        self.patches_by_id.keys()
+    pub fn get_row_count(&self) -> usize {
+        self.row_count
+    }
+
+    /// Returns the ids of the patched rows.
+    pub fn list_ids(&self) -> impl Iterator<Item = &RowId> {
+        self.list_patches().map(|(id, _)| id)
+    }
+
+    /// Returns the same ids, each with its patch.
+    pub fn list_patches(&self) -> impl Iterator<Item = &(RowId, Arc<Patch>)> {
+        self.shards.iter().flat_map(|shard| shard.iter())
     }
 
     pub fn find_patch(&self, id: &RowId) -> Option<&Patch> {
-        self.patches_by_id.get(id).map(Arc::as_ref)
+        self.find_row(id.into()).map(|(_, patch)| &**patch)
     }
 
     /// Turns the stored `attributes` of the live row `id` into its current ones.
@@ -130,11 +171,11 @@ impl LogPatches {
         let (private_groups, private_cache);
         let filter_bytes = filter.get_memory_bytes();
         let (groups, cache) =
-            match filter.find_required_ids().filter(|set| set.get_ids().len() < self.patches_by_id.len()) {
+            match filter.find_required_ids().filter(|set| set.get_ids().len() < self.row_count) {
                 // A conditional write has many such filters, each with many conditions.
                 Some(set) => {
                     private_groups =
-                        group_ids(set.get_ids().iter().filter_map(|id| self.patches_by_id.get_key_value(id)));
+                        group_ids(set.get_ids().iter().filter_map(|id| self.find_row(id.into())));
                     private_cache = RewriteCache::default();
                     (&private_groups[..], &private_cache)
                 }
@@ -151,12 +192,12 @@ impl LogPatches {
     }
 
     fn get_groups(&self) -> &[(Arc<IdSet>, Arc<Patch>)] {
-        self.groups.get_or_init(|| group_ids(&self.patches_by_id))
+        self.groups.get_or_init(|| group_ids(self.list_patches()))
     }
 }
 
 fn group_ids<'a>(
-    patches: impl IntoIterator<Item = (&'a RowId, &'a Arc<Patch>)>,
+    patches: impl IntoIterator<Item = &'a (RowId, Arc<Patch>)>,
 ) -> Vec<(Arc<IdSet>, Arc<Patch>)> {
     let (mut groups, mut group_indexes) = (Vec::new(), FxHashMap::default());
     for (id, patch) in patches {

@@ -150,10 +150,10 @@ impl LogView {
             .any(|level| level.get_hashes(&self.entries, hash.bit_count).contains(hash.value.into()))
     }
 
-    /// Returns the ids and digests that the log upserts, deletes or patches. The result shares the deletes.
-    pub fn list_changed_ids(&self) -> IdUnion {
+    /// Returns the ids and digests that the log upserts or deletes, and `other_ids`. The result shares the deletes.
+    pub fn list_changed_ids(&self, other_ids: impl IntoIterator<Item = RowId>) -> IdUnion {
         let upserted_ids = self.entries.iter().flat_map(|entry| entry.index.list_upserted_ids());
-        let written_ids = Arc::new(upserted_ids.chain(self.patches.list_ids().cloned()).collect());
+        let written_ids = Arc::new(upserted_ids.chain(other_ids).collect());
         IdUnion::new(
             self.entries.iter().map(|entry| entry.index.deletes.clone()).chain([written_ids]).collect(),
         )

@@ -8,7 +8,7 @@ use pagevec_vector::PodVec;
 use serde::{Deserialize, Serialize};
 
 use super::frame::{FrameKind, HEADER_BYTES, decode_page, decode_pages};
-use super::{Extent, FormatError, SortedKeyPage};
+use super::{Extent, FormatError, OverlayPage, SortedKeyPage};
 use crate::AttributeColumn;
 use crate::rows::KeyArray;
 
@@ -36,12 +36,18 @@ pub(crate) enum SectionKind {
 pub enum SectionPage {
     Column(Box<AttributeColumn>),
     SortedKeys(Vec<SortedKeyPage>),
+    /// The manifest lists these pages, because they are written after the run.
+    Overlay(Box<OverlayPage>),
 }
 
 impl SectionPage {
     /// Verifies and decodes an extent that [`PageLister::list_pages`](super::PageLister::list_pages) returns.
     pub fn decode(extent: &Extent, bytes: Bytes) -> Result<Self, FormatError> {
-        if bytes.get(HEADER_BYTES - 1) != Some(&(FrameKind::SortedKeys as u8)) {
+        let has_kind = |kind: FrameKind| bytes.get(HEADER_BYTES - 1) == Some(&(kind as u8));
+        if has_kind(FrameKind::Overlay) {
+            return OverlayPage::decode(extent, bytes).map(|page| Self::Overlay(page.into()));
+        }
+        if !has_kind(FrameKind::SortedKeys) {
             return decode_page(FrameKind::Column, extent, &bytes).map(Self::Column);
         }
         let pages = decode_pages(FrameKind::SortedKeys, extent, &bytes)?;
@@ -56,12 +62,17 @@ impl SectionPage {
     pub fn get_memory_bytes(&self) -> usize {
         match self {
             Self::Column(column) => column.get_memory_bytes(),
+            Self::Overlay(page) => page.get_memory_bytes(),
             Self::SortedKeys(pages) => pages.iter().map(SortedKeyPage::get_memory_bytes).sum(),
         }
     }
 
     pub(super) fn get_column(&self) -> Option<&AttributeColumn> {
         if let Self::Column(column) = self { Some(column) } else { None }
+    }
+
+    pub(super) fn get_overlay(&self) -> Option<&OverlayPage> {
+        if let Self::Overlay(page) = self { Some(page) } else { None }
     }
 
     pub(super) fn get_key_pages(&self) -> &[SortedKeyPage] {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use roaring::RoaringBitmap;
 
 use super::{Extent, FormatError, IdLimit, PageList, SectionKind, SectionPage, Segment, SortedKeyPage};
-use crate::rows::{IdCondition, Key, PagedKeys, RowMask};
+use crate::rows::{IdCondition, Key, PagedKeys, PatchedMatches, RowMask};
 use crate::{AttributeColumn, Filter, ID_FIELD, ResolvedFilter};
 
 /// A segment with what one request needs besides.
@@ -15,7 +15,8 @@ pub struct SegmentData {
     pub segment: Arc<Segment>,
     /// Deleted positions of the run; a row is deleted if any bitmap has it.
     pub deleted: Vec<Arc<RoaringBitmap>>,
-    /// The pages that the request's [`PageLister`](super::PageLister) has named.
+    /// The overlay pages of the attributes that the request uses, oldest layer first, and the pages that its
+    /// [`PageLister`](super::PageLister) has named.
     pub pages: Vec<Arc<SectionPage>>,
 }
 
@@ -43,7 +44,7 @@ impl SegmentData {
         {
             return Err(FormatError::new(&extent, format!("column {name:?} is not loaded")));
         }
-        let mut loaded = LoadedKeys { segment, pages_by_field: BTreeMap::new() };
+        let mut loaded = LoadedKeys { data: self, pages_by_field: BTreeMap::new() };
         for (field, pages, page_indexes) in segment.list_key_pages(filter) {
             loaded.pages_by_field.insert(field, self.get_key_pages(field, pages, &page_indexes)?);
         }
@@ -113,18 +114,22 @@ impl SegmentData {
 
 /// The pages that [`Segment::list_key_pages`] names for one filter.
 struct LoadedKeys<'a> {
-    segment: &'a Segment,
+    data: &'a SegmentData,
     pages_by_field: BTreeMap<&'a str, KeyPages<'a>>,
 }
 
 impl PagedKeys for LoadedKeys<'_> {
     fn match_ids(&self, condition: &IdCondition<'_>) -> Option<RowMask> {
-        let (ids, pages) = self.segment.get_paged_ids()?;
+        let (ids, pages) = self.data.segment.get_paged_ids()?;
         Some(ids.match_condition(pages, condition, self.pages_by_field.get(ID_FIELD)?.values().copied()))
     }
 
+    fn match_patched_rows(&self, attribute: &str, condition: &Filter) -> Option<PatchedMatches> {
+        self.data.match_patched_rows(attribute, condition)
+    }
+
     fn search_dictionary(&self, attribute: &str, key: Key<'_>) -> Option<Result<u64, u64>> {
-        let pages = self.segment.sections.find_pages(SectionKind::Dictionary, attribute)?;
+        let pages = self.data.segment.sections.find_pages(SectionKind::Dictionary, attribute)?;
         Some(self.pages_by_field.get(attribute)?.get(&pages.find_page(key))?.search_rank(key))
     }
 }

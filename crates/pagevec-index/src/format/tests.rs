@@ -176,7 +176,7 @@ proptest! {
             snapshots.push((view.clone(), newest.clone()));
         }
         for (view, newest) in snapshots {
-            let changed_ids = view.list_changed_ids();
+            let changed_ids = view.list_changed_ids([]);
             prop_assert!(changed_ids.list_indexes().map(|index| changed_ids.get_id(index)).eq(newest.keys().cloned()));
             prop_assert!(newest.keys().all(|id| view.masks(id)));
             prop_assert_eq!(view.get_live_row_count() as usize, newest.values().flatten().count());

@@ -28,7 +28,7 @@ pub(crate) use columns::{
 pub use condition::{Condition, WriteConditions};
 pub use content_digest::ContentDigest;
 pub use filter::{Filter, IdSet, Operator, ResolvedFilter, RewriteCache, RowMatcher};
-pub(crate) use filter::{IdCondition, PagedKeys, Test};
+pub(crate) use filter::{IdCondition, PagedKeys, PatchedMatches, Test};
 pub use id::{IdType, RowId};
 pub use id_digest::IdDigest;
 pub(crate) use id_digest::IdReference;

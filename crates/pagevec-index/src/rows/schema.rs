@@ -2,7 +2,7 @@
 //!
 //! The order of fields and variants is the stored format: see `docs/format.md`.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -53,6 +53,15 @@ impl From<Schema> for SchemaUpdate {
 }
 
 impl Schema {
+    /// Returns the attributes that no filter can name, now or later.
+    pub fn list_unfilterable_names(&self) -> BTreeSet<String> {
+        self.attributes
+            .iter()
+            .filter(|(_, attribute)| !attribute.filterable)
+            .map(|(name, _)| name.clone())
+            .collect()
+    }
+
     /// Returns the type of the values in the column of the attribute `name`, for the request field `field`, which
     /// needs an array if `is_array`, and otherwise a scalar.
     pub fn get_column_type(

@@ -75,7 +75,7 @@ pub trait SearchBackend: Sync {
         async { Ok(()) }
     }
 
-    /// Returns whether run `run_index` may have deleted positions. If it has none, a row that was read
+    /// Returns whether run `run_index` may have deleted or patched rows. If it has none, a row that was read
     /// without being a candidate needs no confirmation from its owner, which saves a stage.
     fn may_have_deletes(&self, _run_index: u32) -> bool {
         true

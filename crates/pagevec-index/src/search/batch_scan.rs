@@ -71,7 +71,8 @@ pub(super) async fn search_in_batches<B: SearchBackend>(
         tie_tolerance,
         tie_bound: f32::INFINITY,
     };
-    let (runs, pruner) = (index.get_runs(), SegmentPruner::new(context.query.get_filter()));
+    let (runs, pruner) =
+        (index.get_runs(), SegmentPruner::new(context.query.get_filter(), &index.patched_attributes));
     let segments = index.list_segments().filter(|key| {
         is_scanned_run(key.0) && pruner.may_match_segment(&runs[key.0 as usize], key.1 as usize)
     });

@@ -73,6 +73,8 @@ impl Hit {
 pub struct SearchOutput {
     /// Ordered by distance, then by id.
     pub hits: Vec<Hit>,
+    /// Where each of `hits` is stored.
+    pub locations: Vec<crate::RowLocation>,
     /// Sequential rounds of reads.
     pub read_rounds: u32,
     pub read_count: u32,

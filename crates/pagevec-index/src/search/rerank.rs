@@ -13,7 +13,7 @@ use super::protocol::RowKey;
 use super::range_cover::{find_range, remove_nested_ranges};
 use super::scored_range::ScoredRecord;
 use super::{Hit, RangeRead, RangeScorer, ScoredRange, SearchBackend, SearchOutput};
-use crate::{Extent, FormatError};
+use crate::{Extent, FormatError, RowLocation};
 
 /// What a search keeps between runs, so that a newer log that leaves its plan unchanged repeats no read and no task.
 #[derive(Debug, Default)]
@@ -127,7 +127,7 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
     }
 
     /// Ranks the incidental rows of runs that enter the first step. They make up for codes that are far off, and for
-    /// blocks that were not scanned. Only its owner knows whether such a row is deleted, so that may take a stage.
+    /// blocks that were not scanned. Only its owner knows whether such a row is deleted or patched, so that may take a stage.
     pub async fn add_incidental_rows(&mut self) -> Result<(), B::Error> {
         let (context, max_distance) = (self.context, self.find_distance(self.context.get_width(0), 0));
         let known_rows = self.find_nearest_rows(context.get_width(0), 0);
@@ -189,11 +189,17 @@ impl<'a, B: SearchBackend> Reranker<'a, B> {
         let (request, hits) = (self.context.request, self.answer.iter().map(|key| &self.records[key].hit));
         scan_work.has_found_excluded_row =
             hits.clone().any(|hit| request.excluded_id.as_ref() == Some(&hit.id));
-        let page =
-            hits.filter(|hit| request.excluded_id.as_ref() != Some(&hit.id)).take(request.top_k).skip(offset);
-        self.context.backend.charge_memory(page.clone().map(Hit::get_memory_bytes).sum())?;
-        let mut hits: Vec<Hit> = page.cloned().collect();
-        hits.sort_by(compare_hits);
+        let rows =
+            self.answer.iter().zip(hits).filter(|(_, hit)| request.excluded_id.as_ref() != Some(&hit.id));
+        let mut page = Vec::from_iter(rows.take(request.top_k).skip(offset));
+        self.context.backend.charge_memory(page.iter().map(|(_, hit)| hit.get_memory_bytes()).sum())?;
+        page.sort_by(|(_, left), (_, right)| compare_hits(left, right));
+        let locate_row = |&(source, position): &RowKey| RowLocation {
+            run_id: self.context.get_space(source).artifact_id,
+            position,
+        };
+        scan_work.locations = page.iter().map(|(key, _)| locate_row(key)).collect();
+        let hits = page.into_iter().map(|(_, hit)| hit.clone()).collect();
         scan_work.scan_stages += self.work.scan_stages;
         scan_work.segment_task_count += self.work.segment_task_count;
         scan_work.scanned_code_count += self.work.scanned_code_count;

@@ -32,7 +32,8 @@ impl Traversal {
     ) -> Result<Self, B::Error> {
         let mut traversal =
             Self { steps: vec![StepReply::default(); query.steps.len()], work: Default::default() };
-        let (index, pruner) = (context.index, SegmentPruner::new(query.get_filter()));
+        let (index, pruner) =
+            (context.index, SegmentPruner::new(query.get_filter(), &context.index.patched_attributes));
         if query.parameters.is_exhaustive {
             let may_match = |key: &SegmentKey| {
                 pruner.may_match_segment(&index.get_runs()[key.0 as usize], key.1 as usize)

@@ -8,7 +8,7 @@ use pagevec_vector::Metric;
 use super::nearest_runs::RunGraph;
 use super::region_tree::RegionTree;
 use crate::run_graph::LoadedGraph;
-use crate::{Basis, BasisId, GraphNode, RunTop};
+use crate::{Basis, BasisId, GraphNode, PatchedAttributes, RunTop};
 
 /// The shards that hold each segment of a run. It is empty for a run that has not been assigned.
 pub type RunShards = Arc<Vec<Vec<u16>>>;
@@ -40,6 +40,7 @@ pub struct IndexView {
     row_count: u64,
     /// The bytes of primary records up to which a namespace is always searched exhaustively.
     pub max_exact_bytes: u64,
+    pub(super) patched_attributes: PatchedAttributes,
 }
 
 impl IndexView {
@@ -75,11 +76,17 @@ impl IndexView {
             runs: runs.into_iter().map(|(run, _)| run).collect(),
             shards: Vec::new(),
             shard_count: 0,
+            patched_attributes: Default::default(),
             typical_segment_row_count,
             min_group_radius,
             row_count,
             max_exact_bytes: Self::DEFAULT_MAX_EXACT_BYTES,
         }
+    }
+
+    /// Sets the segments that have overlays, which their summaries cannot rule out.
+    pub fn with_patched_attributes(self, patched_attributes: PatchedAttributes) -> Self {
+        Self { patched_attributes, ..self }
     }
 
     /// Sets the shards of each run, whose calls the router then counts as a cost.

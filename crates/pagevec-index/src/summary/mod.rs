@@ -17,7 +17,7 @@ pub(crate) use builder::build_summary;
 pub(crate) use key_index::KEY_BLOCK_ROW_COUNT;
 pub use key_index::{KeyPage, KeyShard, RequiredKeys};
 pub use key_table::KeyTable;
-pub use pruner::SegmentPruner;
+pub use pruner::{PatchedAttributes, SegmentPruner};
 
 use crate::format::are_valid_offsets;
 use crate::rows::Key;

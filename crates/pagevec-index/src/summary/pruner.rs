@@ -1,5 +1,10 @@
 //! Evaluation of a filter on the summaries in the top layer.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use roaring::RoaringBitmap;
+
 use super::key_index::compute_hash;
 use super::{FieldSummary, RunSummary, ValueBounds, bloom, compute_prefix};
 use crate::format::get_offset_range;
@@ -12,11 +17,19 @@ const MAX_BLOOM_TEST_COUNT: usize = 64;
 /// Rules out segments in which no row can match a filter. It never rules out a run without a summary.
 pub struct SegmentPruner(Condition);
 
+/// By run id, the indexes of the segments in which an overlay changes one attribute. Their summaries and key indexes
+/// lack its new values.
+pub type PatchedSegments = BTreeMap<u128, RoaringBitmap>;
+
+/// The same for each attribute that any overlay changes, by its name.
+pub type PatchedAttributes = BTreeMap<String, Arc<PatchedSegments>>;
+
 /// A filter with its negations moved to the leaves.
 enum Condition {
     All(Vec<Condition>),
     Any(Vec<Condition>),
     Field(String, FieldTest),
+    IsPatched(Arc<PatchedSegments>),
 }
 
 enum FieldTest {
@@ -30,17 +43,21 @@ enum FieldTest {
 
 impl SegmentPruner {
     /// `filter` must be conformed to the schema. `None` matches every row.
-    pub fn new(filter: Option<&Filter>) -> Self {
-        Self(filter.map_or(Condition::TRUE, |filter| Condition::from_filter(filter, false)))
+    pub fn new(filter: Option<&Filter>, patched_attributes: &PatchedAttributes) -> Self {
+        Self(filter.map_or(Condition::TRUE, |filter| {
+            Condition::from_filter(filter, false).accept_patched_segments(patched_attributes)
+        }))
     }
 
     /// A constant-time test that accepts every run with a segment that [`Self::may_match_segment`] accepts.
     pub fn may_match_run(&self, run: &RunTop) -> bool {
-        run.summary.as_ref().is_none_or(|summary| self.0.may_match(summary, None))
+        run.summary.as_ref().is_none_or(|summary| self.0.may_match(run.get_run_id(), summary, None))
     }
 
     pub fn may_match_segment(&self, run: &RunTop, segment_index: usize) -> bool {
-        run.summary.as_ref().is_none_or(|summary| self.0.may_match(summary, Some(segment_index)))
+        run.summary
+            .as_ref()
+            .is_none_or(|summary| self.0.may_match(run.get_run_id(), summary, Some(segment_index)))
     }
 
     /// Returns the indexes of the segments of `run` that may have a matching row.
@@ -106,11 +123,33 @@ impl Condition {
         Self::Any(tests.into_iter().flatten().map(|test| Self::Field(field.to_owned(), test)).collect())
     }
 
-    /// Tests one segment, or the whole run if `segment_index` is `None`.
-    fn may_match(&self, summary: &RunSummary, segment_index: Option<usize>) -> bool {
+    fn accept_patched_segments(self, attributes: &PatchedAttributes) -> Self {
+        let convert_all = |children: Vec<Self>| {
+            children.into_iter().map(|child| child.accept_patched_segments(attributes)).collect()
+        };
         match self {
-            Self::All(children) => children.iter().all(|child| child.may_match(summary, segment_index)),
-            Self::Any(children) => children.iter().any(|child| child.may_match(summary, segment_index)),
+            Self::All(children) => Self::All(convert_all(children)),
+            Self::Any(children) => Self::Any(convert_all(children)),
+            Self::Field(ref name, _) => match attributes.get(name) {
+                Some(segments) => Self::Any(vec![self, Self::IsPatched(segments.clone())]),
+                None => self,
+            },
+            Self::IsPatched(_) => self,
+        }
+    }
+
+    /// Tests one segment, or the whole run if `segment_index` is `None`.
+    fn may_match(&self, run_id: u128, summary: &RunSummary, segment_index: Option<usize>) -> bool {
+        match self {
+            Self::All(children) => {
+                children.iter().all(|child| child.may_match(run_id, summary, segment_index))
+            }
+            Self::Any(children) => {
+                children.iter().any(|child| child.may_match(run_id, summary, segment_index))
+            }
+            Self::IsPatched(segments) => segments
+                .get(&run_id)
+                .is_some_and(|indexes| segment_index.is_none_or(|index| indexes.contains(index as u32))),
             Self::Field(name, test) => match (summary.find_field(name), segment_index) {
                 (None, _) => test.may_match(&ValueBounds::ALL_MISSING, &[]),
                 (Some(field), None) => test.may_match(&field.run_bounds, &[]),

@@ -6,6 +6,7 @@ pub mod capacity;
 pub mod checkpoints;
 pub mod deduplication;
 pub mod memory_budget;
+pub mod overlay_layers;
 pub mod patched_rows;
 pub mod run_builder;
 pub mod source;

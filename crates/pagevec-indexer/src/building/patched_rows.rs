@@ -2,7 +2,7 @@
 
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Patch, RowBatch, SelectMatch};
-use pagevec_serving::{Artifacts, LoadedVersion, ReadSet, pack_by_bytes, read_matches};
+use pagevec_serving::{Artifacts, LoadedVersion, ReadSet, SegmentClient, pack_by_bytes, read_current_rows};
 
 /// The records and the patches of one batch.
 const MAX_BATCH_BYTES: u64 = 4 << 20;
@@ -19,9 +19,15 @@ fn measure_patch(snapshot: &LoadedVersion, found: &SelectMatch) -> u64 {
 }
 
 impl PatchedRows {
-    /// Divides `matches`, which must be all patched rows of `snapshot`. The result does not depend on their order.
-    pub fn pack_matches(snapshot: &LoadedVersion, mut matches: Vec<SelectMatch>) -> Result<Vec<Self>> {
-        let (found_count, expected_count) = (matches.len(), snapshot.log.get_patches().list_ids().len());
+    /// Divides `matches`, which must be all patched rows of `snapshot` but `omitted_count`.
+    /// The result does not depend on their order.
+    pub fn pack_matches(
+        snapshot: &LoadedVersion,
+        mut matches: Vec<SelectMatch>,
+        omitted_count: usize,
+    ) -> Result<Vec<Self>> {
+        let found_count = matches.len() + omitted_count;
+        let expected_count = snapshot.log.get_patches().get_row_count();
         if found_count != expected_count {
             let message =
                 format!("the log patches {expected_count} rows, but {found_count} live rows have their ids");
@@ -41,13 +47,19 @@ impl PatchedRows {
     }
 
     /// Returns the rows as they are in `snapshot`.
-    pub async fn read_rows(&self, artifacts: &Artifacts, snapshot: &LoadedVersion) -> Result<RowBatch> {
-        let dimension = snapshot.get_schema().dimension;
-        let mut rows = RowBatch::new(dimension);
+    pub async fn read_rows(
+        &self,
+        artifacts: &Artifacts,
+        segment_client: &SegmentClient,
+        snapshot: &LoadedVersion,
+    ) -> Result<RowBatch> {
+        let mut rows = RowBatch::new(snapshot.get_schema().dimension);
         for round in self.0.chunks(ROUND_ROW_COUNT) {
-            rows.append(read_matches(&ReadSet::new(artifacts.clone()), round, dimension).await?);
+            rows.append(
+                read_current_rows(segment_client, snapshot, &ReadSet::new(artifacts.clone()), round).await?,
+            );
         }
-        snapshot.log.get_patches().patch_rows(&mut rows);
+
         Ok(rows)
     }
 }

@@ -87,6 +87,7 @@ impl BuildOutput {
             lost_splitter_ids: self.lost_splitter_ids.clone(),
             added_regions: self.regions.clone(),
             deleted_positions: RunPositions::new(),
+            overlays: Default::default(),
             delete_time_ms,
             delete_version,
         }
@@ -222,7 +223,6 @@ impl RunBuilder {
 
     /// Returns the options of all runs of a job. A run that is small for its region gets fewer copies.
     fn choose_run_options(&self, input: &BuildInput, capacity: &Capacity) -> RunOptions {
-        let unfilterable = input.schema.attributes.iter().filter(|(_, attribute)| !attribute.filterable);
         let layout = LayoutOptions {
             segment_row_count: capacity.segment_row_count,
             group_row_count: self.config.group_row_count,
@@ -235,7 +235,7 @@ impl RunBuilder {
             layout,
             max_part_bytes: self.config.max_run_part_bytes,
             max_inline_column_bytes: self.config.max_inline_column_bytes,
-            unfilterable_names: unfilterable.map(|(name, _)| name.clone()).collect(),
+            unfilterable_names: input.schema.list_unfilterable_names(),
             key_pages: self.config.key_pages,
             ..RunOptions::default()
         }
@@ -318,6 +318,7 @@ impl Build<'_> {
             self.input.progress.lock().built_row_count += u64::from(info.row_count);
             let mut output = self.output.lock();
             output.runs.push(Run {
+                overlay: Default::default(),
                 shards: Default::default(),
                 id: info.id,
                 row_count: info.row_count,

@@ -5,22 +5,24 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use pagevec_catalog::{DeleteSet, LogEntry};
+use pagevec_catalog::{DeleteSet, LogEntry, Overlay};
 use pagevec_error::{Error, Result};
 use pagevec_index::build::estimate_build_bytes_per_row;
 use pagevec_index::{Extent, LogIndex, RowBatch, decode_primary_rows, measure_complete_frames};
 use pagevec_serving::state::Run;
-use pagevec_serving::{Artifacts, LoadedIndex, LoadedVersion, pack_by_bytes};
+use pagevec_serving::{Artifacts, LoadedIndex, LoadedVersion, list_layer_pages, pack_by_bytes};
 use pagevec_storage::{Environment, seal, unseal};
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::building::memory_budget::MemoryBudget;
+use crate::building::overlay_layers::read_overlay_page;
 
 /// A step decodes an extent as a whole, so larger log objects and import parts are divided.
 pub const MAX_EXTENT_MEMORY_BYTES: u64 = 40 << 20;
 const MIN_RANGE_BYTES: u64 = 1 << 20;
+const OVERLAY_READ_CONCURRENCY: usize = 8;
 
 /// An amount of rows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,7 +34,10 @@ pub struct Size {
 
 impl Size {
     pub fn from_run(run: &Run) -> Self {
-        Self { row_count: run.get_live_count(), byte_count: run.get_live_bytes() }
+        Self {
+            row_count: run.get_live_count(),
+            byte_count: run.get_live_bytes() + run.overlay.count_decoded_bytes(),
+        }
     }
 
     pub fn from_sources(sources: &[Source]) -> Self {
@@ -70,6 +75,9 @@ pub struct Source {
     pub extents: Vec<Extent>,
     /// Positions to leave out.
     pub deletes: DeleteSet,
+    /// The patches that the records lack.
+    #[serde(default)]
+    pub overlay: Overlay,
     /// Size of the live rows. It is an estimate for a share of a run.
     pub size: Size,
 }
@@ -106,7 +114,13 @@ impl Source {
     pub fn from_compaction_input(index: &LoadedIndex, run_index: usize) -> Self {
         let run = &index.manifest.runs[run_index];
         let extents = index.tops[run_index].top.list_row_extents();
-        Self { encoding: Encoding::Records, extents, deletes: run.deletes.clone(), size: Size::from_run(run) }
+        Self {
+            encoding: Encoding::Records,
+            extents,
+            deletes: run.deletes.clone(),
+            overlay: run.overlay.clone(),
+            size: Size::from_run(run),
+        }
     }
 
     /// Describes a single extent of `row_count` rows, of which `excluded` are not live.
@@ -114,7 +128,13 @@ impl Source {
         let live_count = row_count - excluded.len();
         let size = Size { row_count: live_count, byte_count: extent.length / row_count.max(1) * live_count };
         let extents = if live_count > 0 { vec![extent] } else { Vec::new() };
-        Self { encoding, extents, deletes: DeleteSet::from_positions(excluded), size }
+        Self {
+            encoding,
+            extents,
+            deletes: DeleteSet::from_positions(excluded),
+            overlay: Overlay::default(),
+            size,
+        }
     }
 
     /// Accounts for the decoded size of all rows, which is up to 20 times the stored size. The rows that are not live
@@ -155,7 +175,13 @@ impl Source {
             let share = |total: u64| total.div_ceil(self.extents.len() as u64);
             let size =
                 Size { row_count: share(self.size.row_count), byte_count: share(self.size.byte_count) };
-            Self { encoding: self.encoding, extents: vec![extent], deletes: self.deletes.clone(), size }
+            Self {
+                encoding: self.encoding,
+                extents: vec![extent],
+                deletes: self.deletes.clone(),
+                overlay: self.overlay.clone(),
+                size,
+            }
         })
     }
 }
@@ -188,12 +214,22 @@ impl SourceReader {
         let mut reads = Vec::new();
         for source in sources {
             let deleted = Arc::new(artifacts.read_deletes(&source.deletes).await?);
-            reads.extend(source.extents.into_iter().map(|extent| (extent, source.encoding, deleted.clone())));
+            reads.extend(
+                source
+                    .extents
+                    .into_iter()
+                    .map(|extent| (extent, source.encoding, deleted.clone(), source.overlay.clone())),
+            );
         }
         let longest = reads.iter().map(|(extent, ..)| extent.length).max().unwrap_or(0);
-        let read_extent = |(extent, encoding, deleted): (Extent, Encoding, Arc<RoaringBitmap>)| async move {
+        let read_extent = |(extent, encoding, deleted, overlay): (
+            Extent,
+            Encoding,
+            Arc<RoaringBitmap>,
+            Overlay,
+        )| async move {
             match encoding {
-                Encoding::Records => self.read_records(artifacts, extent, deleted, dimension).await,
+                Encoding::Records => self.read_records(artifacts, extent, deleted, &overlay, dimension).await,
                 Encoding::Batch => self.read_batch(artifacts, extent, deleted).await,
             }
         };
@@ -228,6 +264,7 @@ impl SourceReader {
         artifacts: &Artifacts,
         mut extent: Extent,
         deleted: Arc<RoaringBitmap>,
+        overlay: &Overlay,
         dimension: usize,
     ) -> Result<RowBatch> {
         let (mut rows, mut range_bytes) =
@@ -241,16 +278,17 @@ impl SourceReader {
                     let tail_bytes =
                         if range == extent { 0 } else { bytes.len() - measure_complete_frames(&bytes) };
                     let records = Extent { length: range.length - tail_bytes as u64, ..range };
-                    let (_, batch) = decode_primary_rows(
+                    let (positions, batch) = decode_primary_rows(
                         &records,
                         &bytes[..bytes.len() - tail_bytes],
                         dimension,
                         &deleted,
                     )?;
-                    Ok::<_, Error>((records.length, batch))
+                    Ok::<_, Error>((records.length, positions, batch))
                 })
             };
-            let (decoded_bytes, batch) = artifacts.read_decoded(range, decode_range).await?;
+            let (decoded_bytes, positions, mut batch) = artifacts.read_decoded(range, decode_range).await?;
+            apply_overlay(artifacts, overlay, extent.artifact_id, positions, &mut batch).await?;
             match &mut rows {
                 Some(rows) => rows.append(batch),
                 None => rows = Some(batch),
@@ -263,4 +301,26 @@ impl SourceReader {
         }
         Ok(rows.unwrap_or_else(|| RowBatch::new(dimension)))
     }
+}
+
+/// Turns `rows`, the records at `positions` of the run `run_id`, into the rows that the run has with `overlay`.
+async fn apply_overlay(
+    artifacts: &Artifacts,
+    overlay: &Overlay,
+    run_id: u128,
+    positions: Vec<u32>,
+    rows: &mut RowBatch,
+) -> Result<()> {
+    let Some((&first, &last)) = positions.iter().min().zip(positions.iter().max()) else { return Ok(()) };
+    let extents =
+        Vec::from_iter(overlay.layers.iter().flat_map(|layer| list_layer_pages(layer, first..=last)));
+    let mut rows = Vec::from_iter(positions.into_iter().zip(&mut rows.attributes));
+    rows.sort_unstable_by_key(|&(position, _)| position);
+    let mut pages = stream::iter(extents)
+        .map(|extent| read_overlay_page(artifacts, extent))
+        .buffered(OVERLAY_READ_CONCURRENCY);
+    while let Some(page) = pages.try_next().await? {
+        page.patch_rows(run_id, &mut rows)?;
+    }
+    Ok(())
 }

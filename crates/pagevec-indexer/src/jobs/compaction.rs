@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use pagevec_catalog::{EditInput, ManifestEdit, RunPositions};
+use pagevec_catalog::{EditInput, ManifestEdit};
 use pagevec_cluster::Role;
 use pagevec_error::Result;
 use pagevec_serving::LoadedVersion;
@@ -21,7 +21,7 @@ use crate::building::worker_pool::SLOTS_PER_WORKER;
 use crate::collection::purge::find_next_delete_version;
 use crate::publication::base::Base;
 use crate::publication::candidate::{EditKind, ResolvedEdit};
-use crate::publication::delete_resolver::insert_positions;
+use crate::publication::late_changes::LateChanges;
 use crate::publication::prefetcher::BACKGROUND_PREFETCH_TIMEOUT;
 use crate::scheduling::admission::run_admitted;
 use crate::scheduling::planner::{
@@ -76,7 +76,10 @@ impl MaintenanceJob for CompactionJob {
             let inputs = list_input_runs(&batch, &index.manifest);
             let input_ids = inputs.clone().map(|run| run.id).collect();
             let splitter_ids = index.manifest.regions.values().filter_map(|region| region.splitter_id);
-            let read_ids = inputs.filter_map(|run| run.deletes.get_stored_id()).chain(splitter_ids).collect();
+            let read_ids = inputs
+                .flat_map(|run| run.overlay.list_artifact_ids().chain(run.deletes.get_stored_id()))
+                .chain(splitter_ids)
+                .collect();
             let number = launcher.running_jobs.get_next_number();
             // After a concurrent publication, the end of its job leads to a new plan.
             if locks
@@ -143,29 +146,18 @@ async fn run_compactions(
         };
         preview = Some(job.retry_step(prefetch).await?);
     }
-    let state = &Mutex::new((preview, 0, RunPositions::new()));
+    let changes = &Mutex::new(LateChanges { preview, ..LateChanges::default() });
     let resolve_edit = |base: Base| async move {
-        let (preview, resolved_count, positions) = &mut *state.lock().await;
-        if *resolved_count < base.late_delete_count {
-            let preview = match preview {
-                Some(preview) => preview,
-                None => preview.insert(
-                    builder.prefetch_preview(&base.snapshot, edit, job.config.prefetch_timeout).await?,
-                ),
-            };
-            let late_deletes = job.locks.borrow().get_late_deletes(job.ticket.number);
-            let ids = (*resolved_count..base.late_delete_count).map(|index| late_deletes.get_id(index));
-            // An overwritten id is also live in another run, where it must stay.
-            let first_run_index = preview.tops.len() - output.runs.len();
-            let mut insert_matches = |matches: Vec<_>| insert_positions(positions, &matches);
-            job.resolver
-                .visit_id_matches(&preview.run_set, first_run_index, ids, &mut insert_matches)
-                .await?;
-            *resolved_count = base.late_delete_count;
-        }
-        let edit = ManifestEdit { deleted_positions: positions.clone(), ..edit.clone() };
+        let mut changes = changes.lock().await;
+        changes.resolve_deletes(job, &base, edit).await?;
+        changes.resolve_patches(job, &base, edit).await?;
+        let edit = ManifestEdit {
+            deleted_positions: changes.deleted_positions.clone(),
+            overlays: changes.overlays.clone(),
+            ..edit.clone()
+        };
         Ok(ResolvedEdit {
-            preview: preview.clone(),
+            preview: changes.preview.clone(),
             ..ResolvedEdit::new(EditKind::Compaction, edit, &output.ground_truth)
         })
     };

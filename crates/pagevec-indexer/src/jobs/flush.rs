@@ -1,4 +1,4 @@
-//! The job that turns the log into a run.
+//! The job that turns the log into a run, deleted positions and overlays.
 
 use std::sync::Arc;
 
@@ -20,6 +20,7 @@ use crate::collection::purge::{find_delete_version, find_next_delete_version};
 use crate::publication::base::Base;
 use crate::publication::candidate::{EditKind, ResolvedEdit};
 use crate::publication::deleted_rows::LocatedRows;
+use crate::publication::patch_resolver::FlushedPatches;
 use crate::scheduling::flush_policy::LogSize;
 
 pub struct FlushJob;
@@ -52,7 +53,9 @@ async fn run_flush(job: Job, snapshot: Arc<LoadedVersion>, is_large: bool) -> Re
     let (job, flushed_version, oldest_ms) = (&job, last.version, first.time_ms);
     // An import that is published during the flush can make the basis of the new run stale.
     let oldest_version = find_next_delete_version(&snapshot.head);
-    let FlushInput { sources, masked_ids, temporary_keys } = prepare_flush_input(job, &snapshot).await?;
+    let import_count = job.publisher.find_import_count(snapshot.index.manifest_id);
+    let FlushInput { sources, masked_ids, overlay_patches, temporary_keys } =
+        prepare_flush_input(job, &snapshot).await?;
     let added_row_count = Size::from_sources(&sources).row_count;
     let input = BuildInput {
         added_row_count,
@@ -75,6 +78,7 @@ async fn run_flush(job: Job, snapshot: Arc<LoadedVersion>, is_large: bool) -> Re
     job.term.catalog.store.delete(temporary_keys).await.ok();
 
     let masked_rows = &Mutex::new(LocatedRows::new(masked_ids));
+    let patches = &Mutex::new(FlushedPatches::new(overlay_patches, import_count));
     let resolve_edit = |base: Base| async move {
         let delete_version = find_delete_version(&base.snapshot.head, oldest_version);
         let edit = output.create_edit(EditInput::NewRows(added_row_count), oldest_ms, delete_version);
@@ -83,6 +87,10 @@ async fn run_flush(job: Job, snapshot: Arc<LoadedVersion>, is_large: bool) -> Re
         for (&run_id, positions) in &resolved.deleted_rows.positions {
             *resolved.edit.deleted_positions.entry(run_id).or_default() |= positions;
         }
+        let mut patches = patches.lock().await;
+        patches.rebase_patches(job, &base).await?;
+        resolved.patches = patches.patches.clone();
+        resolved.edit.overlays = patches.edits.clone();
         Ok(resolved)
     };
     job.publish_edit(resolve_edit).await

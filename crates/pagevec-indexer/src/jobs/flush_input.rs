@@ -1,27 +1,78 @@
-//! The rows that a flush indexes: those of the log, and a new copy of each patched row.
+//! What a flush indexes: the rows of the log, the patches for overlays, and a new copy of each other patched row.
+
+use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pagevec_error::Result;
-use pagevec_index::{Extent, IdUnion, SelectMatch};
+use pagevec_index::{Extent, IdUnion, Patch, SelectMatch};
 use pagevec_serving::LoadedVersion;
+use pagevec_serving::state::Run;
 use pagevec_storage::Priority;
 use roaring::RoaringBitmap;
 
 use super::context::Job;
+use crate::building::overlay_layers::EncodedPatch;
 use crate::building::patched_rows::PatchedRows;
 use crate::building::source::{Encoding, Source, encode_section};
+use crate::publication::patch_resolver::{LocatedPatch, locate_patches};
 
 const OBJECT_CONCURRENCY: usize = 2;
+/// An overlay adds at most this to a record, plus the mean size of the rows of its run.
+const MIN_RECORD_GROWTH_BYTES: u64 = 256;
 
 pub struct FlushInput {
     pub sources: Vec<Source>,
     /// The ids whose rows in the existing runs the flush deletes.
     pub masked_ids: IdUnion,
+    /// The patched rows that stay in their runs.
+    pub overlay_patches: Vec<LocatedPatch>,
     /// The keys of the objects with patched rows, which are garbage after the build.
     pub temporary_keys: Vec<String>,
 }
 
-/// Describes the log of `snapshot`. It reads the patched rows, and stores them with their patches applied.
+/// Bounds what the overlay of one run adds to any record. Compactions and exports divide a run by its stored bytes.
+struct RecordGrowth<'a> {
+    max_bytes_by_name: BTreeMap<&'a str, u64>,
+    remaining_bytes: u64,
+}
+
+impl<'a> RecordGrowth<'a> {
+    fn new(run: &'a Run) -> Self {
+        let attributes = run.overlay.merge_attributes().into_iter();
+        let max_bytes = MIN_RECORD_GROWTH_BYTES + run.logical_bytes / u64::from(run.row_count);
+        Self {
+            max_bytes_by_name: attributes
+                .map(|(name, attribute)| (name, attribute.max_record_bytes))
+                .collect(),
+            remaining_bytes: max_bytes.saturating_sub(run.overlay.compute_max_record_bytes()),
+        }
+    }
+
+    /// Accounts for `patch`, or returns false if the overlay cannot take it.
+    fn try_add_patch(&mut self, patch: &'a Patch, max_patch_bytes: u64) -> bool {
+        let encoded = EncodedPatch::new(patch);
+        let sizes = encoded.list_changes(0).map(|change| change.measure_record_bytes());
+        let sizes = Vec::from_iter(patch.list_changes().map(|(name, _)| name).zip(sizes));
+        let measure_growth = |(name, bytes): &(&str, u64)| {
+            bytes.saturating_sub(*self.max_bytes_by_name.get(name).unwrap_or(&0))
+        };
+        let growth_bytes: u64 = sizes.iter().map(measure_growth).sum();
+        if growth_bytes > self.remaining_bytes
+            || sizes.iter().map(|(_, bytes)| bytes).sum::<u64>() > max_patch_bytes
+        {
+            return false;
+        }
+        self.remaining_bytes -= growth_bytes;
+        for (name, bytes) in sizes {
+            let max_bytes = self.max_bytes_by_name.entry(name).or_default();
+            *max_bytes = bytes.max(*max_bytes);
+        }
+        true
+    }
+}
+
+/// Describes the log of `snapshot`. It reads the patched rows of the log, and those whose patch is too large for an
+/// overlay, and stores them with their patches applied.
 pub async fn prepare_flush_input(job: &Job, snapshot: &LoadedVersion) -> Result<FlushInput> {
     let (log, patches) = (&snapshot.log, snapshot.log.get_patches());
     let (mut sources, mut patched_rows) = (Vec::new(), Vec::new());
@@ -36,17 +87,35 @@ pub async fn prepare_flush_input(job: &Job, snapshot: &LoadedVersion) -> Result<
         }
         sources.push(Source::from_log_entry(&loaded.index, entry, excluded));
     }
-    let indexed_ids: Vec<_> = patches.list_ids().filter(|id| !log.masks(id)).cloned().collect();
-    patched_rows
-        .extend(job.retry_step(|| job.resolver.find_ids(&snapshot.index.run_set, 0, &indexed_ids)).await?);
-    let uploads = PatchedRows::pack_matches(snapshot, patched_rows)?
+    let mut indexed_patches =
+        Vec::from_iter(patches.list_patches().filter(|(id, _)| !log.masks(id)).cloned());
+    indexed_patches.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
+    let index = &snapshot.index;
+    let located_patches = job.retry_step(|| locate_patches(job, &index.run_set, 0, &indexed_patches)).await?;
+    let mut growth_by_run = BTreeMap::new();
+    let mut overlay_patches = Vec::new();
+    for ((row, _), (_, patch)) in located_patches.into_iter().zip(&indexed_patches) {
+        let run_index = index.run_set.find_run_index(row.run_id).expect("the row was found in these runs");
+        let growth = growth_by_run
+            .entry(run_index)
+            .or_insert_with(|| RecordGrowth::new(&index.manifest.runs[run_index]));
+        if growth.try_add_patch(patch, job.config.max_overlay_patch_bytes) {
+            overlay_patches.push((row, patch.clone()));
+        } else {
+            patched_rows.push(row);
+        }
+    }
+    let environment = job.resolver.artifacts.store.get_environment();
+    environment.count_event_if(overlay_patches.len() < indexed_patches.len(), "rewritten patched row");
+    let masked_ids = log.list_changed_ids(patched_rows.iter().map(|row| row.id.clone()));
+    let uploads = PatchedRows::pack_matches(snapshot, patched_rows, overlay_patches.len())?
         .into_iter()
         .map(|rows| store_patched_rows(job, snapshot, rows));
     let copies: Vec<_> =
         stream::iter(Vec::from_iter(uploads)).buffered(OBJECT_CONCURRENCY).try_collect().await?;
     let (temporary_keys, copy_sources): (_, Vec<_>) = copies.into_iter().unzip();
     sources.extend(copy_sources);
-    Ok(FlushInput { sources, masked_ids: log.list_changed_ids(), temporary_keys })
+    Ok(FlushInput { sources, masked_ids, overlay_patches, temporary_keys })
 }
 
 /// Returns the key and the description of a new object with the current form of `rows`.
@@ -56,7 +125,7 @@ async fn store_patched_rows(
     rows: PatchedRows,
 ) -> Result<(String, Source)> {
     let artifacts = job.term.open_artifacts(Priority::Background);
-    let rows = rows.read_rows(&artifacts, snapshot).await?;
+    let rows = rows.read_rows(&artifacts, &job.resolver.segments, snapshot).await?;
     let artifact_id = job.candidate_builder.ids.allocate_id();
     let key = artifacts.format_key(artifact_id, 0);
     let bytes = encode_section(&key, 0, &rows);

@@ -1,7 +1,7 @@
 //! The kinds of jobs. Each is a task that prepares a change of the index and then passes it to the publisher.
 
 mod compaction;
-mod context;
+pub mod context;
 mod flush;
 mod flush_input;
 mod import;

@@ -22,6 +22,7 @@ use crate::placement::rebalancer::PlacementChange;
 use crate::placement::shard_assigner::{assign_runs, copy_shards};
 use crate::publication::deleted_rows::DeletedRows;
 use crate::publication::graph_updater::update_graph;
+use crate::publication::patch_resolver::PatchesByRun;
 use crate::publication::prefetcher::{BACKGROUND_PREFETCH_TIMEOUT, Prefetcher};
 use crate::validation::validator::Validator;
 use crate::validation::{SearchLimits, SetUpdate, TaskGroundTruth, ValidationSet};
@@ -43,6 +44,8 @@ pub struct ResolvedEdit<'a> {
     pub ground_truth: &'a TaskGroundTruth,
     /// The rows that `edit` deletes from the base: at least those in the validation set and in compaction inputs.
     pub deleted_rows: Arc<DeletedRows>,
+    /// The patches that `edit` adds to rows of the base.
+    pub patches: PatchesByRun,
     /// An index that has the top layers of the added runs.
     pub preview: Option<Arc<LoadedIndex>>,
     /// See [`IndexChange::refused_imports`].
@@ -68,6 +71,7 @@ impl<'a> ResolvedEdit<'a> {
             placement: PlacementChange::None,
             ground_truth,
             deleted_rows: Arc::default(),
+            patches: PatchesByRun::new(),
             preview: None,
             refused_imports: Vec::new(),
             set_update: None,
@@ -83,6 +87,7 @@ impl<'a> ResolvedEdit<'a> {
             removed_region: None,
             added_regions: Default::default(),
             deleted_positions: Default::default(),
+            overlays: Default::default(),
             delete_time_ms: 0,
             delete_version: 0,
             lost_splitter_ids: Default::default(),
@@ -111,6 +116,8 @@ pub struct CandidateIndex {
     pub change: IndexChange,
     pub index: Arc<LoadedIndex>,
     pub validation_set: Arc<ValidationSet>,
+    /// See [`ResolvedEdit::patches`].
+    pub patches: PatchesByRun,
     /// See [`ResolvedEdit::deleted_rows`].
     pub deleted_rows: Arc<DeletedRows>,
 }

@@ -5,6 +5,8 @@ pub mod candidate;
 pub mod delete_resolver;
 pub mod deleted_rows;
 pub mod graph_updater;
+pub mod late_changes;
+pub mod patch_resolver;
 pub mod prefetcher;
 pub mod publisher;
 pub mod trial;

@@ -81,6 +81,12 @@ impl Publisher {
         self.published.lock().validation_set.clone()
     }
 
+    /// Returns [`HistoryCursor::import_count`] if `manifest_id` is the last published manifest.
+    pub fn find_import_count(&self, manifest_id: Option<ArtifactId>) -> Option<u32> {
+        let published = self.published.lock();
+        (published.manifest_id == manifest_id).then(|| published.cursor.import_count)
+    }
+
     /// Returns once the indexed rows keep their positions, until [`RunLocks::release_import_locks`].
     pub async fn freeze_runs(&self) {
         let guards = self.exclude_publications(false).await;
@@ -248,7 +254,7 @@ impl Publisher {
     }
 
     fn record_publication(&self, job_number: u32, candidate: CandidateIndex) {
-        let CandidateIndex { change, index, validation_set, deleted_rows } = candidate;
+        let CandidateIndex { change, index, validation_set, deleted_rows, patches } = candidate;
         metrics::counter!("pagevec_publications_total").increment(1);
         self.term.catalog.version_cache.spawn_refresh(&self.term.namespace);
         let mut published = self.published.lock();
@@ -260,6 +266,7 @@ impl Publisher {
                 added_ids,
                 deleted_rows.list_rows(),
             );
+            locks.record_patches(&patches);
         });
         let cursor =
             published.cursor.append_publication(deleted_rows.list_id_hashes(), change.import_id.is_some());

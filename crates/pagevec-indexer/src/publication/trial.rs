@@ -329,7 +329,7 @@ impl CheckOutcome {
         index: Arc<LoadedIndex>,
         (set_id, set): (ArtifactId, ValidationSet),
     ) -> CandidateIndex {
-        let (ResolvedEdit { kind, edit, deleted_rows, refused_imports, .. }, head, report) =
+        let (ResolvedEdit { kind, edit, deleted_rows, patches, refused_imports, .. }, head, report) =
             (resolved, &base.head, &self.report);
         let (kind, flushed_version, import_id) = match kind {
             EditKind::Flush { flushed_version } => (PublicationKind::Flush, flushed_version, None),
@@ -386,6 +386,6 @@ impl CheckOutcome {
                 || flushed_entries.any(|entry| entry.patch_bytes > 0),
             publication,
         };
-        CandidateIndex { change, index, validation_set: set.into(), deleted_rows }
+        CandidateIndex { change, index, validation_set: set.into(), deleted_rows, patches }
     }
 }

@@ -18,6 +18,8 @@ use crate::config::IndexerConfig;
 
 /// The log is indexed at once when it reaches this fraction of the size at which writes are refused.
 const FLUSH_FRACTION: u64 = 6;
+/// The same for its patches. They are cheap to flush, and each filter on their attributes has to apply them.
+const PATCH_FLUSH_FRACTION: u64 = 48;
 /// A small log waits for at most this fraction of the erasure deadline. The rewrite of a run follows by one half.
 const MAX_DEFERRAL_FRACTION: u32 = 4;
 
@@ -64,7 +66,7 @@ impl FlushPolicy {
         let mut plan = FlushPlan { log_size: self.classify_log(head), start_time, is_deferred: false };
         if plan.log_size == LogSize::Large
             || head.find_oldest_logged_version() <= Some(head.purge.requested_version)
-            || head.get_log_patch_bytes() * FLUSH_FRACTION >= self.limits.max_log_patch_bytes
+            || head.get_log_patch_bytes() * PATCH_FLUSH_FRACTION >= self.limits.max_log_patch_bytes
             || list_committed_imports(head).any(|(_, commit)| commit.is_blocked_by_log(head))
         {
             plan.start_time = now;

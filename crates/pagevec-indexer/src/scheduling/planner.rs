@@ -22,6 +22,11 @@ use crate::config::IndexerConfig;
 const TIER_MERGE_THRESHOLD: f64 = 0.5;
 /// A run is rebuilt at the latest when this fraction of its rows is deleted.
 const MAX_DELETED_FRACTION: f64 = 0.2;
+/// A run is rebuilt at the latest when its overlay takes this fraction of its memory, plus [`FREE_OVERLAY_BYTES`].
+const MAX_OVERLAY_FRACTION: f64 = 0.25;
+const FREE_OVERLAY_BYTES: u64 = 4 << 20;
+/// Likewise when its overlay has more layers than this. A subquery names one page of each.
+const MAX_OVERLAY_LAYER_COUNT: usize = 32;
 /// With more runs per region below it, compaction is lagging, and the root pushes down only when it is full.
 const MAX_MEAN_REGION_RUN_COUNT: usize = 4;
 /// A region that is divided by id hash is rebuilt when it has this many times the children that its rows need.
@@ -215,7 +220,7 @@ impl Planner<'_> {
                     true => fraction >= self.policy.add_jitter(self.policy.merge_threshold, run),
                     false => fraction >= TIER_MERGE_THRESHOLD && smaller.len() >= 2,
                 };
-                is_merge_due || self.is_due_for_deletes(run)
+                is_merge_due || self.is_due_for_deletes(run) || self.is_due_for_overlay(run)
             })?;
             is_push_down = !self.capacity.fits(self.measure_runs(&indexes[first..]));
             indexes.drain(..if is_push_down { 0 } else { first });
@@ -241,6 +246,12 @@ impl Planner<'_> {
         let max_count = f64::from(run.row_count) * self.policy.add_jitter(MAX_DELETED_FRACTION, run);
         run.deletes.get_count() as f64 >= max_count
             || self.policy.compute_erasure_time(run).is_some_and(|time_ms| time_ms <= self.now_ms)
+    }
+
+    fn is_due_for_overlay(&self, run: &Run) -> bool {
+        let max_bytes = run.info.memory_bytes as f64 * self.policy.add_jitter(MAX_OVERLAY_FRACTION, run);
+        run.overlay.count_stored_bytes() > max_bytes as u64 + FREE_OVERLAY_BYTES
+            || run.overlay.layers.len() > MAX_OVERLAY_LAYER_COUNT
     }
 
     fn needs_conversion(&self, run: &Run) -> bool {

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Weak};
 
 use pagevec_catalog::ArtifactId;
-use pagevec_index::{IdList, RowId};
+use pagevec_index::{IdList, Patch, RowId};
 
 use crate::publication::base::VersionPin;
+use crate::publication::patch_resolver::{IdPatches, PatchesByRun};
 
 /// The reservations, as of the last publication that was recorded.
 #[derive(Default)]
@@ -21,10 +22,12 @@ pub struct RunLocks {
 
 struct CompactionInputs {
     run_ids: BTreeSet<ArtifactId>,
-    /// The delete bitmaps and the splitters that the compaction reads. A publication can retire them at any time.
+    /// The delete bitmaps, overlays and splitters that the compaction reads. A publication can retire them at any time.
     read_ids: Vec<ArtifactId>,
     /// The rows that publications have deleted from the runs since the compaction began.
     late_deletes: Arc<IdList>,
+    /// Likewise, the combined patch of each row that they have patched, until the compaction takes it.
+    late_patches: BTreeMap<RowId, Arc<Patch>>,
 }
 
 impl RunLocks {
@@ -56,8 +59,15 @@ impl RunLocks {
     ) -> bool {
         let is_available = manifest_id == self.manifest_id && run_ids.iter().all(|&id| !self.is_locked(id));
         if is_available {
-            self.compactions
-                .insert(job_number, CompactionInputs { run_ids, read_ids, late_deletes: Arc::default() });
+            self.compactions.insert(
+                job_number,
+                CompactionInputs {
+                    run_ids,
+                    read_ids,
+                    late_deletes: Arc::default(),
+                    late_patches: BTreeMap::new(),
+                },
+            );
         }
         is_available
     }
@@ -82,6 +92,28 @@ impl RunLocks {
     /// Returns the rows that were deleted from the inputs of a job, in the order of their publications.
     pub fn get_late_deletes(&self, job_number: u32) -> Arc<IdList> {
         self.compactions.get(&job_number).map(|inputs| inputs.late_deletes.clone()).unwrap_or_default()
+    }
+
+    /// Records the `patches` of the last publication for the compactions of their runs.
+    pub fn record_patches(&mut self, patches: &PatchesByRun) {
+        for CompactionInputs { run_ids, late_patches, .. } in self.compactions.values_mut() {
+            for (row, patch) in
+                run_ids.iter().filter_map(|run_id| patches.get(run_id)).flat_map(|rows| rows.iter())
+            {
+                (late_patches.entry(row.id.clone()))
+                    .and_modify(|earlier| *earlier = earlier.combine_with(patch).into())
+                    .or_insert_with(|| patch.clone());
+            }
+        }
+    }
+
+    /// Returns the patches of the inputs of a job that were recorded since the previous call.
+    pub fn take_late_patches(&mut self, job_number: u32) -> IdPatches {
+        self.compactions
+            .get_mut(&job_number)
+            .into_iter()
+            .flat_map(|inputs| std::mem::take(&mut inputs.late_patches))
+            .collect()
     }
 
     /// Keeps new compactions from moving the rows that are indexed now, so that their positions stay valid.

@@ -212,7 +212,10 @@ impl ExportService {
                 })?;
             let byte_count = rows.estimate_memory_bytes(&export.snapshot);
             let memory = self.memory_pool.reserve_bytes(MemoryClass::ExportPart, byte_count as usize).await?;
-            return Ok((rows.read_rows(&artifacts, &export.snapshot).await?, memory));
+            return Ok((
+                rows.read_rows(&artifacts, &self.query_service.segment_client, &export.snapshot).await?,
+                memory,
+            ));
         };
         let byte_count = source.size.byte_count + source.extents[0].length;
         let memory = self.memory_pool.reserve_bytes(MemoryClass::ExportPart, byte_count as usize).await?;
@@ -258,7 +261,7 @@ impl ExportService {
         let filter = Some(Filter::id_in(patches.list_ids().cloned().collect()));
         let reply =
             self.query_service.select_rows(namespace, snapshot, filter, SelectMode::Positions).await?;
-        PatchedRows::pack_matches(snapshot, reply.matches)
+        PatchedRows::pack_matches(snapshot, reply.matches, 0)
     }
 
     async fn load_export(&self, namespace: &Arc<Namespace>, job_id: u64) -> Result<Arc<Export>> {

@@ -160,7 +160,13 @@ mod tests {
             artifacts.put(1, part, bytes).await.unwrap();
         }
         let size = Size { row_count: 1, byte_count: 100 };
-        let sources = [Source { encoding: Encoding::Batch, extents, deletes: Default::default(), size }];
+        let sources = [Source {
+            encoding: Encoding::Batch,
+            extents,
+            deletes: Default::default(),
+            overlay: Default::default(),
+            size,
+        }];
         let reader = SourceReader { environment: environment.clone(), budget: budget.clone() };
         let scanner = RowScanner { environment, budget, reader, is_urgent: true };
         for _ in 0..10 {

@@ -76,6 +76,7 @@ pub async fn store_namespace(store: &Store, run_count: u64, config: &IndexerConf
         let logical_bytes = u64::from(CLAIMED_ROWS_PER_RUN) * 4 * DIMENSION as u64;
         let deletes = draw_deletes(config, random);
         manifest.runs.push(Run {
+            overlay: Default::default(),
             id,
             info,
             row_count: CLAIMED_ROWS_PER_RUN,

@@ -190,9 +190,9 @@ impl ReadSet {
 
 /// Runs the scans and reads of a search on one manifest.
 pub struct Backend<'a> {
-    segments: &'a SegmentClient,
+    pub(super) segments: &'a SegmentClient,
     run_set: &'a RunSet,
-    reads: &'a ReadSet,
+    pub(super) reads: &'a ReadSet,
     candidate_charge: tokio::sync::Mutex<CandidateCharge>,
 }
 
@@ -271,7 +271,8 @@ impl SearchBackend for Backend<'_> {
     }
 
     fn may_have_deletes(&self, run_index: u32) -> bool {
-        self.run_set.get_runs()[run_index as usize].deletes.get_count() > 0
+        let run = &self.run_set.get_runs()[run_index as usize];
+        run.deletes.get_count() > 0 || !run.overlay.is_empty()
     }
 }
 

@@ -17,7 +17,7 @@ use super::shared_round::merge_extents;
 use super::stages::{Stage, enter_stage};
 use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
-use crate::segments::RunState;
+use crate::segments::{RunState, SegmentClient};
 use crate::versions::LoadedVersion;
 
 /// The first round of [`QueryService::select_any_rows`] returns at most this fraction of its `limit`.
@@ -168,7 +168,27 @@ fn get_record_bytes<'a>(record: &Extent, range: &Extent, range_bytes: &'a [u8]) 
     &range_bytes[(record.offset - range.offset) as usize..][..record.length as usize]
 }
 
-/// Reads the rows of `matches`, in the same order, in one round.
+/// Returns the rows of `matches` as they are in `version`, in the same order.
+pub async fn read_current_rows(
+    segment_client: &SegmentClient,
+    version: &LoadedVersion,
+    reads: &ReadSet,
+    matches: &[SelectMatch],
+) -> Result<RowBatch> {
+    let locations = Vec::from_iter(matches.iter().map(SelectMatch::get_location));
+    let (mut rows, patches) = futures::try_join!(
+        read_matches(reads, matches, version.get_schema().dimension),
+        segment_client.find_overlay_patches(&version.index.run_set, &locations),
+    )?;
+    for (row_index, patch) in patches {
+        reads.quota.charge_bytes(patch.get_memory_bytes())?;
+        patch.apply_to(&mut rows.attributes[row_index]);
+    }
+    version.log.get_patches().patch_rows(&mut rows);
+    Ok(rows)
+}
+
+/// Reads the records of `matches`, in the same order, in one round. They lack all patches.
 pub async fn read_matches(reads: &ReadSet, matches: &[SelectMatch], dimension: usize) -> Result<RowBatch> {
     let (ranges, range_indexes) = merge_extents(&Vec::from_iter(matches.iter().map(|found| found.record)));
     let mut records_by_range = FxHashMap::<Extent, Vec<Extent>>::default();

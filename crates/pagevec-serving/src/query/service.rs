@@ -33,7 +33,7 @@ pub struct QueryService {
     pub(crate) namespaces: Arc<NamespaceRegistry>,
     pub(crate) indexer_notifier: Arc<IndexerNotifier>,
     pub(crate) version_cache: Arc<VersionCache>,
-    pub(crate) segment_client: Arc<SegmentClient>,
+    pub segment_client: Arc<SegmentClient>,
     pub(crate) admission: Arc<Admission>,
     pub(crate) cost_ledger: Arc<CostLedger>,
     pub(crate) memory_pool: Arc<MemoryPool>,

@@ -53,6 +53,7 @@ const MAX_SECONDARY_FILL_RATIO: f64 = 0.97;
 enum Page {
     Segment(SegmentPage),
     Deletes { artifact_id: ArtifactId, max_bytes: u64 },
+    Overlay(pagevec_index::Extent),
 }
 
 /// The pages of one namespace that are assigned to the local node.
@@ -378,6 +379,12 @@ impl SegmentCache {
             let retention = if rank == 0 { Retention::Primary } else { Retention::Secondary };
             let page = Page::Segment(run_set.get_segment(address).into());
             page_set.insert(run_set.get_page_key(address), (page, retention));
+            for extent in run_set.list_overlay_pages(address, |_| true) {
+                page_set.insert(
+                    run_set.namespace.get_page_key(extent),
+                    (Page::Overlay(extent), Retention::Primary),
+                );
+            }
             let run = &run_set.get_runs()[address.run_index];
             if let Some(artifact_id) = run.deletes.get_stored_id() {
                 // A bitmap takes at most 2 bytes per position and 8 per container of 65,536 positions.
@@ -517,6 +524,14 @@ impl SegmentCache {
     ) -> Result<()> {
         let page = match page {
             Page::Segment(page) => page,
+            Page::Overlay(extent) if !self.has_room(extent.length, retention) => return Ok(()),
+            Page::Overlay(extent) => {
+                return self
+                    .loader
+                    .load_page(namespace, extent, retention, Priority::Warming)
+                    .await
+                    .map(drop);
+            }
             Page::Deletes { max_bytes, .. } if !self.has_room(max_bytes, retention) => return Ok(()),
             Page::Deletes { artifact_id, .. } => {
                 return self

@@ -3,6 +3,8 @@
 //! The outputs cover every segment exactly once, or the operation fails. A hedge repeats all segments
 //! of one call, and only one of the two results is used.
 
+use std::cell::LazyCell;
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,8 +15,8 @@ use futures::future::{BoxFuture, try_join_all};
 use pagevec_cluster::{Cluster, Health, Member};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
-    Extent, Filter, LogMask, ScanFilter, ScanQuery, ScanReply, SectionPage, SegmentTask, SelectQuery,
-    SelectReply,
+    Extent, Filter, LogMask, Patch, RowLocation, ScanFilter, ScanQuery, ScanReply, SectionPage, SegmentTask,
+    SelectQuery, SelectReply,
 };
 use pagevec_storage::{Budget, HedgePolicy, LatencyTracker, send_hedged};
 use parking_lot::Mutex;
@@ -25,6 +27,7 @@ use super::filter_leases::{MAX_UNRESERVED_FILTER_BYTES, call_under_lease};
 use super::fleet::Owner;
 use super::key_client::KeyClient;
 use super::locator::SegmentLocator;
+use super::overlays::PatchLookup;
 use super::pages::{NamespaceKey, PageLoader, SegmentPage};
 use super::routing::{Exclusions, Group, ReplicaRouter, get_replica_health};
 use super::run_set::{Routes, RunSet, SegmentAddress};
@@ -186,6 +189,32 @@ impl SegmentClient {
         let mode = query.mode.clone();
         let replies = self.scatter(run_set, Arc::new(MaskedSelect { query, log_mask }), tasks).await?;
         Ok(SelectReply::merge(replies, &mode))
+    }
+
+    /// Returns the indexed patch of each of `rows` that may have one, with the index of the row. Rows of segments
+    /// without an overlay, and of the log, need no call.
+    pub async fn find_overlay_patches(
+        &self,
+        run_set: &RunSet,
+        rows: &[RowLocation],
+    ) -> Result<Vec<(usize, Patch)>> {
+        let find_address = |row: &RowLocation| {
+            let run_index = run_set.find_run_index(row.run_id)?;
+            let run = Some(&run_set.get_runs()[run_index]).filter(|run| !run.overlay.is_empty())?;
+            Some(SegmentAddress { run_index, segment_index: run.top.find_segment(row.position)? })
+        };
+        let mut tasks = BTreeMap::<_, Vec<_>>::new();
+        for (row_index, row) in rows.iter().enumerate() {
+            if let Some(address) = find_address(row) {
+                tasks.entry(address).or_default().push((row_index, row.position));
+            }
+        }
+        tasks.retain(|&address, _| !run_set.list_overlay_pages(address, |_| true).is_empty());
+        if tasks.is_empty() {
+            return Ok(Vec::new());
+        }
+        let replies = self.scatter(run_set, Arc::new(PatchLookup), Vec::from_iter(tasks)).boxed().await?;
+        Ok(replies.into_iter().flatten().collect())
     }
 
     /// Loads pages of log objects through the cache.
@@ -481,12 +510,15 @@ impl<O: SegmentOperation> Scatter<'_, O> {
             stored: self.run_set.get_runs()[run_index].deletes.get_stored_id(),
             pending: self.run_set.get_pending_deletes(run_index),
         });
+        let used_names = LazyCell::new(|| self.operation.list_used_attributes());
+        let is_used = |name: &str| used_names.as_ref().is_none_or(|names| names.contains(name));
         let items = group.iter().map(|&(item, miss_policy)| {
             let (address, task) = self.tasks[item].clone();
             let run_index = run_indexes.partition_point(|&run_index| run_index < address.run_index);
             SubqueryItem {
                 task,
                 page: SegmentPage::from(self.run_set.get_segment(address)),
+                overlay_pages: self.run_set.list_overlay_pages(address, is_used),
                 run_index,
                 miss_policy,
             }

@@ -56,7 +56,8 @@ impl KeyClient {
         run_indexes: Range<usize>,
         query: &mut SelectQuery,
     ) -> Vec<(SegmentAddress, Vec<IdProbe>)> {
-        let (pruner, runs) = (SegmentPruner::new(query.filter.as_ref()), run_set.get_runs());
+        let (pruner, runs) =
+            (SegmentPruner::new(query.filter.as_ref(), &run_set.patched_attributes), run_set.get_runs());
         if let Some(positions) = query.get_positions() {
             let addresses = runs.iter().enumerate().flat_map(|(run_index, run)| {
                 let positions = positions.get(&run.info.id).into_iter().flatten();
@@ -105,6 +106,19 @@ impl KeyClient {
             pages.map(|page| page.estimated_entry_count).sum()
         };
         let required = RequiredKeys::from_filter(filter, &count_entries)?;
+        // The key indexes lack the values of overlays.
+        let mut probes = BTreeMap::new();
+        for (&run_id, segment_indexes) in
+            run_set.patched_attributes.get(required.field).into_iter().flat_map(|segments| segments.iter())
+        {
+            let run_index =
+                run_set.find_run_index(run_id).filter(|_| probes.len() < MAX_ATTRIBUTE_MATCH_COUNT)?;
+            probes.extend(
+                segment_indexes
+                    .iter()
+                    .map(|index| (SegmentAddress { run_index, segment_index: index as usize }, Vec::new())),
+            );
+        }
         let assignment = &self.locator.get_routes(run_set).serving;
         let shard_nodes =
             assignment.key_shard_nodes.get_or_init(|| self.place_shards(run_set, &assignment.fleet.placer));
@@ -128,7 +142,7 @@ impl KeyClient {
         let replies = join_all(lookups).await;
 
         let (is_uncovered, has_match) = (vec![false; runs.len()], vec![false; hashes.len()]);
-        let mut candidates = KeyCandidates { probes: BTreeMap::new(), is_uncovered, has_match };
+        let mut candidates = KeyCandidates { probes, is_uncovered, has_match };
         for (reply, key_indexes) in replies.into_iter().zip(key_indexes_by_shard.values()) {
             let KeyLookupReply::Found { matches, uncovered_run_indexes } = reply? else { return None };
             uncovered_run_indexes

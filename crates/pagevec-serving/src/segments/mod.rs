@@ -15,6 +15,7 @@ mod key_client;
 mod key_server;
 mod key_shard;
 mod locator;
+mod overlays;
 mod pages;
 mod placement;
 mod routing;
@@ -34,6 +35,7 @@ pub use self::demand::MemoryDemand;
 pub(crate) use self::demand::report_memory_demand;
 pub use self::handover::Handover;
 pub use self::locator::SegmentLocator;
+pub use self::overlays::list_layer_pages;
 pub(crate) use self::pages::NamespaceKey;
 pub use self::pages::{PageKey, PageLoader};
 pub use self::placement::{

@@ -239,21 +239,32 @@ impl PageLoader {
         namespace: &NamespaceKey,
         extents: Vec<Extent>,
     ) -> Result<Vec<Arc<SectionPage>>> {
-        try_join_all(extents.into_iter().map(|extent| async move {
-            let read =
-                self.clone().read_page(namespace.name.clone(), extent, Priority::Query, |extent, bytes| {
-                    let page = SectionPage::decode(extent, bytes)?;
-                    let memory_bytes = page.get_memory_bytes() as u64;
-                    Ok((page, memory_bytes))
-                });
-            let key = namespace.get_page_key(extent);
-            if extent.length > MAX_CANCELLABLE_BYTES {
-                self.load_detached(key, Retention::Transient, extent.length, || read).await
-            } else {
-                self.cache.get_or_load(key, Retention::Transient, extent.length, read).await
-            }
-        }))
+        try_join_all(
+            extents
+                .into_iter()
+                .map(|extent| self.load_page(namespace, extent, Retention::Transient, Priority::Query)),
+        )
         .await
+    }
+
+    pub async fn load_page(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        extent: Extent,
+        retention: Retention,
+        priority: Priority,
+    ) -> Result<Arc<SectionPage>> {
+        let read = self.clone().read_page(namespace.name.clone(), extent, priority, |extent, bytes| {
+            let page = SectionPage::decode(extent, bytes)?;
+            let memory_bytes = page.get_memory_bytes() as u64;
+            Ok((page, memory_bytes))
+        });
+        let key = namespace.get_page_key(extent);
+        if extent.length > MAX_CANCELLABLE_BYTES {
+            self.load_detached(key, retention, extent.length, || read).await
+        } else {
+            self.cache.get_or_load(key, retention, extent.length, read).await
+        }
     }
 
     async fn read_page<T: Send + 'static>(

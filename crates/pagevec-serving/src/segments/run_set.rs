@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::{DeleteSet, ShardAssignment};
-use pagevec_index::{CodeWidth, RunInfo, RunShards, RunTop, SegmentInfo};
+use pagevec_catalog::{DeleteSet, Overlay, ShardAssignment};
+use pagevec_index::{CodeWidth, PatchedAttributes, RunInfo, RunShards, RunTop, SegmentInfo};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
@@ -21,6 +21,7 @@ pub struct RunState {
     pub top: Arc<RunTop>,
     pub info: RunInfo,
     pub deletes: DeleteSet,
+    pub overlay: Overlay,
     pub shards: ShardAssignment,
 }
 
@@ -39,6 +40,8 @@ pub struct RunSet {
     pub(super) run_list_hash: u128,
     pub(super) stored_shards: Arc<[RunShards]>,
     pub(super) shard_nodes: Vec<ShardNode>,
+    run_indexes: FxHashMap<u128, usize>,
+    pub(crate) patched_attributes: PatchedAttributes,
     usage: MemoryUsage,
     routes: Mutex<Option<Arc<Routes>>>,
 }
@@ -57,7 +60,16 @@ pub struct Routes {
 impl RunSet {
     pub fn new(namespace: &str, runs: Vec<RunState>, shard_nodes: Vec<ShardNode>) -> Self {
         let run_id_bytes: Vec<u8> = runs.iter().flat_map(|run| run.info.id.to_le_bytes()).collect();
+        let mut patched_attributes = PatchedAttributes::new();
+        for run in &runs {
+            for (name, attribute) in run.overlay.merge_attributes() {
+                Arc::make_mut(patched_attributes.entry(name.to_owned()).or_default())
+                    .insert(run.info.id, attribute.segment_indexes);
+            }
+        }
         Self {
+            run_indexes: runs.iter().map(|run| run.info.id).zip(0..).collect(),
+            patched_attributes,
             namespace: NamespaceKey::new(namespace),
             run_list_hash: xxhash_rust::xxh3::xxh3_128(&run_id_bytes),
             stored_shards: runs.iter().map(|run| run.shards.segments.clone()).collect(),
@@ -70,6 +82,10 @@ impl RunSet {
 
     pub fn get_runs(&self) -> &[RunState] {
         &self.runs
+    }
+
+    pub fn find_run_index(&self, run_id: u128) -> Option<usize> {
+        self.run_indexes.get(&run_id).copied()
     }
 
     /// Returns whether a run of `previous` is now assigned to other shards.

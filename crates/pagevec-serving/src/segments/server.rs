@@ -18,6 +18,7 @@ use super::config::SegmentsConfig;
 use super::cpu_scheduler::{Computation, CpuScheduler, Input};
 use super::filter_leases::FilterLeases;
 use super::key_server::KeyServer;
+use super::overlays::PatchLookup;
 use super::pages::{NamespaceKey, PageLoader};
 use super::subquery::{
     MaskedSelect, MissPolicy, RunDeletes, SegmentOperation, Subquery, SubqueryItem, SubqueryReply,
@@ -100,6 +101,7 @@ impl SegmentServer {
         });
         cluster.register_method(&server, Self::handle_subquery::<ScanQuery>);
         cluster.register_method(&server, Self::handle_subquery::<MaskedSelect>);
+        cluster.register_method(&server, Self::handle_subquery::<PatchLookup>);
     }
 
     async fn handle_subquery<O: SegmentOperation>(
@@ -337,7 +339,8 @@ impl SegmentServer {
         let (cache, deletes) = (&self.loader.cache, &runs[item.run_index]);
         let stored = deletes.stored.map(|artifact_id| cache.get(&namespace.get_deletes_key(artifact_id)));
         let deleted = stored.into_iter().chain(deletes.pending.clone().map(Some)).collect::<Option<_>>()?;
-        Some(SegmentData { segment: segment.clone(), deleted, pages: Vec::new() })
+        let pages = item.overlay_pages.iter().map(|&extent| cache.get(&namespace.get_page_key(extent)));
+        Some(SegmentData { segment: segment.clone(), deleted, pages: pages.collect::<Option<_>>()? })
     }
 
     async fn load_input<O: SegmentOperation>(
@@ -356,8 +359,10 @@ impl SegmentServer {
         let load_deletes = try_join_all(deletes.stored.map(|artifact_id| {
             self.loader.load_deletes(namespace, artifact_id, Retention::Transient, Priority::Query)
         }));
-        let (segment, mut deleted) = futures::future::try_join(load_segment, load_deletes).await?;
+        let load_overlay = self.loader.load_pages(namespace, item.overlay_pages);
+        let (segment, mut deleted, pages) =
+            futures::future::try_join3(load_segment, load_deletes, load_overlay).await?;
         deleted.extend(deletes.pending.clone());
-        Ok((item.task, SegmentData { segment, deleted, pages: Vec::new() }))
+        Ok((item.task, SegmentData { segment, deleted, pages }))
     }
 }

@@ -1,5 +1,6 @@
 //! The requests that a coordinator sends to the owners of segments.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use pagevec_catalog::ArtifactId;
@@ -7,7 +8,7 @@ use pagevec_cluster::Rpc;
 use pagevec_error::Result;
 use pagevec_index::{
     Extent, Filter, FormatError, IdProbe, LogMask, PageLister, PageStage, ScanFilter, ScanQuery, ScanReply,
-    SegmentData, SegmentTask, SelectQuery, SelectReply, execute_probed_select, execute_scan,
+    SegmentData, SegmentTask, SelectMode, SelectQuery, SelectReply, execute_probed_select, execute_scan,
 };
 use roaring::RoaringBitmap;
 use serde::de::DeserializeOwned;
@@ -33,6 +34,9 @@ pub trait SegmentOperation: PageLister + Serialize + DeserializeOwned + Send + S
     type Output: Serialize + DeserializeOwned + Send + 'static;
 
     fn get_filter(&self) -> Option<&Filter>;
+
+    /// The attributes whose overlay pages the owner must supply. `None` stands for all.
+    fn list_used_attributes(&self) -> Option<BTreeSet<&str>>;
 
     /// The source of that filter, if the owner may have to supply a log for it.
     fn get_scan_filter(&self) -> Option<&ScanFilter> {
@@ -82,6 +86,12 @@ impl SegmentOperation for ScanQuery {
 
     fn get_filter(&self) -> Option<&Filter> {
         self.get_filter()
+    }
+
+    fn list_used_attributes(&self) -> Option<BTreeSet<&str>> {
+        Some(
+            self.filter.iter().flat_map(|filter| filter.get_source_filter().list_attribute_names()).collect(),
+        )
     }
 
     fn get_scan_filter(&self) -> Option<&ScanFilter> {
@@ -152,6 +162,14 @@ impl SegmentOperation for MaskedSelect {
         self.query.filter.as_ref()
     }
 
+    fn list_used_attributes(&self) -> Option<BTreeSet<&str>> {
+        let mut names = self.query.filter.as_ref().map(Filter::list_attribute_names).unwrap_or_default();
+        if let SelectMode::Attributes(select) = &self.query.mode {
+            names.extend(select.attributes.iter().map(String::as_str));
+        }
+        Some(names)
+    }
+
     fn get_log_mask(&self) -> Option<&LogMask> {
         self.log_mask.as_ref()
     }
@@ -200,6 +218,8 @@ pub struct RunDeletes {
 pub struct SubqueryItem<T> {
     pub task: T,
     pub page: SegmentPage,
+    /// The overlay pages of the attributes that the operation uses, oldest layer first.
+    pub overlay_pages: Vec<Extent>,
     /// An index into [`Subquery::runs`].
     pub run_index: usize,
     pub miss_policy: MissPolicy,

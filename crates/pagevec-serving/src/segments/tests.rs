@@ -59,7 +59,13 @@ fn build_run(id: u128, row_count: u64) -> StoredRun {
     let parts = parts.into_inner();
     let top = Arc::new(RunTop::decode(&info.top, slice_part(&parts, &info.top)).unwrap());
     StoredRun {
-        state: RunState { top, info, deletes: DeleteSet::default(), shards: Default::default() },
+        state: RunState {
+            top,
+            info,
+            deletes: DeleteSet::default(),
+            overlay: Default::default(),
+            shards: Default::default(),
+        },
         parts,
     }
 }

@@ -47,6 +47,7 @@ fn create_view(
     Manifest { runs, graph, .. }: &Manifest,
     tops: &[Arc<ReservedTop>],
     known_indexes: &[Arc<LoadedIndex>],
+    run_set: &RunSet,
 ) -> Arc<IndexView> {
     let shards = runs.iter().map(|run| run.shards.segments.clone()).collect();
     let runs = tops.iter().zip(runs).map(|(reserved, run)| (reserved.top.clone(), &run.region[..]));
@@ -54,6 +55,7 @@ fn create_view(
         IndexView::new(metric, dimension, runs.collect())
             .with_graph(graph, known_indexes.iter().map(|index| &*index.view))
             .with_shards(shards)
+            .with_patched_attributes(run_set.patched_attributes.clone())
             .with_max_exact_bytes(max_exact_bytes),
     )
 }
@@ -414,18 +416,14 @@ impl VersionCache {
             top: reserved.top.clone(),
             info: run.info.clone(),
             deletes: run.deletes.clone(),
+            overlay: run.overlay.clone(),
             shards: run.shards.clone(),
         });
+        let shard_nodes =
+            manifest.list_shard_nodes().map(|(slot, memory_bytes)| ShardNode { slot, memory_bytes });
+        let run_set = Arc::new(RunSet::new(&namespace.name, run_states.collect(), shard_nodes.collect()));
         Ok(Arc::new(LoadedIndex {
             manifest_id,
-            run_set: Arc::new(RunSet::new(
-                &namespace.name,
-                run_states.collect(),
-                manifest
-                    .list_shard_nodes()
-                    .map(|(slot, memory_bytes)| ShardNode { slot, memory_bytes })
-                    .collect(),
-            )),
             view: create_view(
                 schema.metric,
                 schema.dimension,
@@ -433,7 +431,9 @@ impl VersionCache {
                 &manifest,
                 &tops,
                 &loaded,
+                &run_set,
             ),
+            run_set,
             live_row_count: manifest.count_live_rows(&[]),
             manifest,
             tops,

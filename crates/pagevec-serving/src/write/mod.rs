@@ -13,6 +13,7 @@ mod import_receipts;
 mod import_reconciler;
 mod log_merge;
 mod operation;
+mod patch_backlog;
 mod pending_rows;
 mod pending_schema;
 mod protocol;

@@ -18,7 +18,7 @@ use crate::artifacts::Artifacts;
 use crate::head::HeadReader;
 use crate::namespace::Namespace;
 use crate::packing::pack_by_bytes;
-use crate::query::{QueryService, ReadSet, read_matches};
+use crate::query::{QueryService, ReadSet, read_current_rows};
 use crate::state::{Head, JobKind};
 use crate::versions::{LoadedVersion, VersionCache};
 
@@ -243,12 +243,9 @@ impl RepetitionResolver {
             }
             for batch in pack_by_bytes(matches, MAX_COMPARED_BATCH_BYTES, |found| found.record.length) {
                 let reads = ReadSet::new(Artifacts::new(&self.store, &namespace.name, Priority::Query));
-                let mut rows = read_matches(&reads, &batch, snapshot.get_schema().dimension).await?;
-                for (index, mut attributes) in std::mem::take(&mut rows.attributes).into_iter().enumerate() {
+                let mut rows = read_current_rows(&service.segment_client, snapshot, &reads, &batch).await?;
+                for (index, attributes) in std::mem::take(&mut rows.attributes).into_iter().enumerate() {
                     let id = &rows.ids[index];
-                    if let Some(patch) = snapshot.log.get_patches().find_patch(id) {
-                        patch.apply_to(&mut attributes);
-                    }
                     let expected = expected_by_id.get(id);
                     if !expected
                         .is_some_and(|expected| is_expected(expected, rows.get_vector(index), &attributes))

@@ -17,13 +17,14 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::operation::Operation;
+use super::patch_backlog::check_patch_backlog;
 use super::pending_schema::conform_write;
 use crate::artifacts::Artifacts;
 use crate::limits::Limits;
 use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
 use crate::packing::pack_by_bytes;
-use crate::query::{QueryService, ReadSet, read_matches};
+use crate::query::{QueryService, ReadSet, read_current_rows};
 use crate::state::{ConflictPolicy, Head, list_committed_imports};
 use crate::versions::{LoadedVersion, VersionCache};
 
@@ -109,7 +110,7 @@ impl TargetResolver {
             let targets = Some(WriteTargets { upserted_ids, deleted_ids, ..WriteTargets::default() });
             return Ok(ResolvedTargets { targets, max_patched_row_bytes: 0 });
         }
-        self.check_patch_backlog(head, request)?;
+        check_patch_backlog(&self.limits, head, request, 0)?;
         let is_kept = request.delete_filter.as_ref().map(|_| !Filter::id_in(matched_ids.iter().collect()));
         let resolve = || async {
             let snapshot = self.version_cache.load_version(namespace, head.clone()).await?;
@@ -119,20 +120,11 @@ impl TargetResolver {
             rows.check_pending_imports(request).await?;
             rows.find_targets(request, max_shared_count).await
         };
-        self.query_service.run_read(resolve).await
-    }
-
-    /// A query that filters on a patched attribute sends the patched ids to the replicas, so they must be few.
-    fn check_patch_backlog(&self, head: &Head, request: &WriteRequest) -> Result<()> {
-        let (byte_count, limit) = (head.get_log_patch_bytes(), self.limits.max_log_patch_bytes);
-        if request.list_patches().next().is_none() || byte_count < limit {
-            return Ok(());
-        }
-        let message = format!(
-            "the unindexed log has {byte_count} of {limit} bytes of patches; patches resume when an indexer has \
-             caught up"
-        );
-        Err(Error::new(ErrorCode::WriteBacklog, message))
+        let resolved = self.query_service.run_read(resolve).await?;
+        let match_count =
+            resolved.targets.as_ref().map_or(0, |targets| targets.filter_patched_ids.get_ids().len());
+        check_patch_backlog(&self.limits, head, request, match_count)?;
+        Ok(resolved)
     }
 }
 
@@ -335,24 +327,35 @@ impl StoredRows<'_> {
         let list_patches = |id: &RowId| {
             let filter_patch = self.filter_patch.as_ref().filter(|(ids, _)| ids.contains(id));
             let named_patch = named_patches.get(id).copied().filter(|_| targets.patched_ids.contains(id));
-            [
-                self.snapshot.log.get_patches().find_patch(id),
-                filter_patch.map(|(_, patch)| &**patch),
-                named_patch,
-            ]
+            [filter_patch.map(|(_, patch)| &**patch), named_patch]
         };
+        let run_set = &self.snapshot.index.run_set;
         let mut max_row_bytes = 0;
+        let mut overlay_bytes = FxHashMap::default();
         rows.retain(|found| {
-            let patches = list_patches(&found.id).into_iter().flatten();
+            let record_bytes = found.record.length
+                + *overlay_bytes.entry(found.run_id).or_insert_with(|| {
+                    run_set
+                        .find_run_index(found.run_id)
+                        .map_or(0, |index| run_set.get_runs()[index].overlay.compute_max_record_bytes())
+                });
+            let logged_patch = self.snapshot.log.get_patches().find_patch(&found.id);
+            let patches = list_patches(&found.id).into_iter().flatten().chain(logged_patch);
             let added_bytes: usize = patches.map(|patch| patch.values.get_logical_bytes()).sum();
-            let row_bytes = MAX_LOGICAL_BYTES_PER_STORED_BYTE * found.record.length as usize + added_bytes;
+            let row_bytes = MAX_LOGICAL_BYTES_PER_STORED_BYTE * record_bytes as usize + added_bytes;
             max_row_bytes = max_row_bytes.max(row_bytes);
             row_bytes > MAX_ROW_ATTRIBUTE_BYTES
         });
         for batch in pack_by_bytes(rows, MAX_CHECKED_BATCH_BYTES, |found| found.record.length) {
             let reads =
                 ReadSet::new(Artifacts::new(&self.resolver.store, &self.namespace.name, Priority::Warming));
-            let stored = read_matches(&reads, &batch, self.schema.dimension).await?;
+            let stored = read_current_rows(
+                &self.resolver.query_service.segment_client,
+                &self.snapshot,
+                &reads,
+                &batch,
+            )
+            .await?;
             for (id, mut attributes) in stored.ids.iter().zip(stored.attributes) {
                 list_patches(id).into_iter().flatten().for_each(|patch| patch.apply_to(&mut attributes));
                 let size = attributes.get_logical_bytes();

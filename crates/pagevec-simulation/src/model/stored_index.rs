@@ -11,6 +11,7 @@ use roaring::RoaringBitmap;
 use super::ground_truth::check_ground_truth;
 use super::objects::{Objects, read_artifact};
 use super::retention::RowIdentity;
+use super::stored_overlay::StoredOverlay;
 use crate::table::{Table, check_row, get_integer_id};
 
 /// Panics unless the runs of `manifest` hold exactly the rows of `table`, apart from `logged_ids`.
@@ -44,18 +45,23 @@ pub fn check_stored_index(
         assert_eq!(run.deletes.get_count(), deleted.len(), "{context} has a wrong delete count in {run:?}");
         assert!(deleted.max() < Some(run.row_count), "{context} deletes {deleted:?} from {run:?}");
         let top = RunTop::decode(&run.info.top, read_extent(&run.info.top)).expect("a stored top is valid");
+        let overlay = StoredOverlay::read(run, &top, read_extent);
         let (parts, mut row_count) = (top.list_record_parts(), 0);
         for part in &parts {
-            let (positions, rows) =
+            let (positions, mut rows) =
                 decode_primary_rows(part, &read_extent(part), dimension, &Default::default())
                     .expect("stored records are valid");
             row_count += positions.len() as u32;
+            for ((&position, id), attributes) in positions.iter().zip(&rows.ids).zip(&mut rows.attributes) {
+                overlay.patch_row(position, get_integer_id(id), attributes, artifact_rows);
+            }
             for index in (0..rows.len()).filter(|&index| !deleted.contains(positions[index])) {
                 let id = get_integer_id(&rows.ids[index]);
                 vectors.insert(rows.ids[index].clone(), rows.get_vector(index).to_vec());
                 if let Some(other_id) = live_runs.insert(id, run.id) {
                     panic!("{context} has row {id} live in the runs {other_id:032x} and {:032x}", run.id);
                 }
+
                 if !logged_ids.contains(&id) {
                     check_row(
                         table,
@@ -69,6 +75,8 @@ pub fn check_stored_index(
         }
         assert_eq!(row_count, run.row_count, "{context} has a wrong row count in {run:?}");
         events.extend((top.get_segments().len() > 1).then_some("run with several segments"));
+        events.extend((!run.overlay.is_empty()).then_some("run with an overlay"));
+        events.extend((run.overlay.layers.len() > 1).then_some("run with several overlay layers"));
         events.extend((parts.len() > 1).then_some("run with several record parts"));
         events.extend((run.region.len() > 1).then_some("run in a nested region"));
     }

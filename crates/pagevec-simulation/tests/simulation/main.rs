@@ -16,6 +16,7 @@ mod job_costs;
 mod lost_inputs;
 mod network_faults;
 mod orphans;
+mod overlays;
 mod panics;
 mod partitioning;
 mod patches;

@@ -24,6 +24,11 @@ impl RowMask {
         }
     }
 
+    pub fn set_row(&mut self, row: usize, is_present: bool) {
+        let word = &mut self.words[row / 64];
+        *word = *word & !(1 << (row % 64)) | u64::from(is_present) << (row % 64);
+    }
+
     pub fn insert_all(&mut self, other: &Self) {
         self.words.resize(self.words.len().max(other.words.len()), 0);
         self.words.iter_mut().zip(&other.words).for_each(|(word, other_word)| *word |= other_word);

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use id_set::IdSet;
 pub use matcher::RowMatcher;
-pub(crate) use paged::{IdCondition, PagedKeys};
+pub(crate) use paged::{IdCondition, PagedKeys, PatchedMatches};
 pub use patched::RewriteCache;
 pub use resolve::ResolvedFilter;
 

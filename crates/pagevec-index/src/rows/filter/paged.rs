@@ -12,9 +12,19 @@ pub enum IdCondition<'a> {
     Below { key: Key<'a>, is_inclusive: bool },
 }
 
+/// The result of a condition on the rows whose overlay changes its attribute.
+pub struct PatchedMatches {
+    pub patched_rows: RowMask,
+    /// A subset of `patched_rows`.
+    pub matching_rows: RowMask,
+}
+
 /// The loaded key pages of one segment. Each method returns `None` if the keys are not stored in pages.
 pub trait PagedKeys {
     fn match_ids(&self, condition: &IdCondition<'_>) -> Option<RowMask>;
+
+    /// Evaluates `condition`, which compares `attribute`. Returns `None` if no overlay changes that attribute.
+    fn match_patched_rows(&self, attribute: &str, condition: &Filter) -> Option<PatchedMatches>;
 
     /// Returns the index of `key` in the dictionary of `attribute`, or as the error the number of smaller keys.
     fn search_dictionary(&self, attribute: &str, key: Key<'_>) -> Option<Result<u64, u64>>;

@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::{Filter, IdSet, PagedKeys, Test};
+use super::{Filter, IdSet, PagedKeys, PatchedMatches, Test};
 use crate::rows::columns::{
     CodeTest, Key, NumberSet, RowMask, ScalarColumn, ScalarTest, fill_low_bits, iterate_set_bits,
 };
@@ -30,7 +30,7 @@ enum Node<'a> {
     /// One id and its fingerprint.
     Id(&'a IdColumn, Key<'a>, u64),
     IdSet(&'a IdColumn, &'a IdSet),
-    /// The result of a condition on paged ids.
+    /// The result of a condition on paged ids or on an overlay.
     Rows(RowMask),
 }
 
@@ -54,7 +54,7 @@ impl Filter {
         let resolve_child = |child: &'a Self| child.resolve_paged(ids, get_column, pages).0;
         let resolve_paged_ids = || {
             let rows = self.to_id_condition().and_then(|condition| pages?.match_ids(&condition));
-            rows.filter(|rows| rows.iterate_rows().next().is_some()).map_or(Node::Constant(false), Node::Rows)
+            rows.map_or(Node::Constant(false), Node::from_rows)
         };
         ResolvedFilter(match self {
             _ if ids.is_some_and(IdColumn::is_empty) => Node::Constant(false),
@@ -75,6 +75,7 @@ impl Filter {
                     },
                 };
                 node.negate_if(is_negated)
+                    .replace_patched_rows(pages.and_then(|pages| pages.match_patched_rows(attribute, self)))
             }
         })
     }
@@ -190,6 +191,17 @@ impl<'a> Node<'a> {
             _ if is_conjunction => Self::And(remaining),
             _ => Self::Or(remaining),
         }
+    }
+
+    fn from_rows(rows: RowMask) -> Self {
+        if rows.iterate_rows().next().is_some() { Self::Rows(rows) } else { Self::Constant(false) }
+    }
+
+    /// Turns a condition on a column into one on the column and its overlay.
+    fn replace_patched_rows(self, matches: Option<PatchedMatches>) -> Self {
+        let Some(PatchedMatches { patched_rows, matching_rows }) = matches else { return self };
+        let unpatched = Self::combine_all([self, Self::Rows(patched_rows).negate_if(true)].into_iter(), true);
+        Self::combine_all([unpatched, Self::from_rows(matching_rows)].into_iter(), false)
     }
 
     fn negate_if(self, is_negated: bool) -> Self {

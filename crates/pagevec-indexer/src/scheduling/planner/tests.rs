@@ -23,6 +23,7 @@ fn create_manifest(runs: &[(&[u16], u32)]) -> Manifest {
         let top = Extent { artifact_id: id, part: 0, offset: 0, length: 0 };
         let info = RunInfo { id, row_count, top, frame_version: FORMAT_VERSION, ..RunInfo::default() };
         Run {
+            overlay: Default::default(),
             id,
             info,
             row_count,

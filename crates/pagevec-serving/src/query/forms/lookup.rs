@@ -10,7 +10,7 @@ use crate::namespace::Namespace;
 use crate::query::attribute_scan::AttributeScan;
 use crate::query::service::collect_statistics;
 use crate::query::version_reader::VersionReader;
-use crate::query::{QueryService, ReadSet, read_matches};
+use crate::query::{QueryService, ReadSet, read_current_rows};
 use crate::request::{FoundRow, LookupOutcome, LookupRequest, ReadResult};
 use crate::versions::LoadedVersion;
 
@@ -43,8 +43,7 @@ impl QueryService {
         };
         let needs_records = (request.include_vector || request.include_attributes) && !matches.is_empty();
         let rows = if needs_records {
-            let mut batch = read_matches(reads, &matches, version.get_schema().dimension).await?;
-            version.log.get_patches().patch_rows(&mut batch);
+            let mut batch = read_current_rows(&self.segment_client, version, reads, &matches).await?;
             let attributes = std::mem::take(&mut batch.attributes);
             let rows = matches.into_iter().zip(attributes).enumerate().map(|(index, (found, attributes))| {
                 FoundRow {

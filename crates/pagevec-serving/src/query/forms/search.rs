@@ -103,6 +103,14 @@ pub(super) async fn run_search(
     backend: &Backend<'_>,
 ) -> Result<SearchOutput> {
     let mut output = search.run(&version.log, backend).await?;
+    if output.hits.iter().any(|hit| hit.attributes.is_some()) {
+        for (index, patch) in
+            backend.segments.find_overlay_patches(&version.index.run_set, &output.locations).await?
+        {
+            backend.reads.quota.charge_bytes(patch.get_memory_bytes())?;
+            output.hits[index].attributes.iter_mut().for_each(|attributes| patch.apply_to(attributes));
+        }
+    }
     for hit in &mut output.hits {
         if let Some(attributes) = &mut hit.attributes {
             version.log.get_patches().patch_attributes(&hit.id, attributes);
