@@ -78,7 +78,6 @@ impl Default for Limits {
             max_filter_delete_count: 1_000_000,
             max_filter_patch_count: pagevec_index::limits::MAX_PATCH_COUNT,
             max_shared_match_count: 1024,
-
             max_log_patch_bytes: 32 << 20,
             max_direct_node_count: 48,
         }

@@ -384,6 +384,7 @@ impl CheckOutcome {
             refused_imports,
             discards_rows: row_count < base.index.live_row_count + written_row_count
                 || flushed_entries.any(|entry| entry.patch_bytes > 0),
+            adds_overlays: !edit.overlays.is_empty(),
             publication,
         };
         CandidateIndex { change, index, validation_set: set.into(), deleted_rows, patches }

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use pagevec_catalog::{ArtifactId, ErasureProof, ImportRefusal, IndexPointer, Job, Pin, Publication};
+use pagevec_catalog::{
+    ArtifactId, ErasureProof, ImportRefusal, IndexPointer, Job, OVERLAYS_FEATURE, Pin, Publication,
+};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, WriteRequest};
 use serde::{Deserialize, Serialize};
@@ -171,6 +173,8 @@ pub struct IndexChange {
     pub refused_imports: Vec<(u64, u64)>,
     /// Whether the change drops or marks a row that was deleted or overwritten.
     pub discards_rows: bool,
+    /// Whether the change gives a run an overlay.
+    pub adds_overlays: bool,
     /// The committer fills in the version and the time.
     pub publication: Publication,
 }
@@ -341,6 +345,9 @@ impl IndexChange {
         }
         if self.discards_rows {
             head.discarded_at_ms = Some(now_ms);
+        }
+        if self.adds_overlays {
+            head.features.reader.insert(OVERLAYS_FEATURE.to_owned());
         }
         head.index = Some(self.index);
         head.log.retain(|entry| entry.version > self.flushed_version);

@@ -38,8 +38,10 @@ fn flush_of_patches_builds_no_run_and_stores_one_object_for_all_runs() {
             Vec::from_iter(read_manifest(&simulation).runs.iter().map(|run| (run.id, run.get_live_count())))
         };
         let runs = describe_runs();
+        assert!(simulation.get_head(NAME).features.is_empty());
         flush_patch(&simulation, (0..400).step_by(2), NEW_GROUP).await;
         simulation.wait_until_settled(NAME).await;
+        assert!(simulation.get_head(NAME).features.reader.contains("overlays"));
         assert!(runs.len() > 8);
         assert_eq!(describe_runs(), runs);
         let manifest = read_manifest(&simulation);
