@@ -117,6 +117,7 @@ fn the_first_ten_rows_and_exact_pages_take_one_search() {
             let request = SearchRequest { strategy, ..create_request(query, offset + 10) };
             let mut expected = SHARED.index.search(request.clone(), DEFAULT_EFFORT).unwrap();
             expected.hits.drain(..offset);
+            expected.locations.drain(..offset);
             assert_eq!(search_page(&request, DEFAULT_EFFORT, offset, 10), expected);
         }
     }
