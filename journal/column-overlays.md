@@ -64,15 +64,28 @@ patched rows, in `crates/pagevec-index/tests/overlays.rs`, found it.
 The target of 1 s for single tags is missed, and only tags by id reach 50,000 rows/s. The gains of the overlays, of the larger limit and of the reserve were not measured apart.
 Query nodes with `--memory 2GiB` peaked at 1,130 MiB. The bytes per row in `docs/writes.md` are calculated.
 
-## State
+The same workload with a release build, shared filter commits and a load average of 3 to 4, again **one run each**. The code of overlays is unchanged.
 
-2,000 new seeds, the 273 other simulation tests, the stored formats and `test_patches.py` passed **before** the rebase over shared filter commits, fair scheduling,
-filtered routing and range indexes. They must run again. The process, fault, indexer, catalog and serving tests and the promise check have not run with overlays.
+| Workload | Rows/s | Single tags, p50 and p99 | Plain p99 | Filtered p99 |
+|---|---|---|---|---|
+| One tag by id | 69,900 | 510 and 877 ms | 140 ms | 271 ms |
+| One tag by filter | 65,200 | 566 and 1,075 ms | 141 ms | 330 ms |
+| Distinct scores | 40,900 | 551 and 1,069 ms | 350 ms | 722 ms |
 
-- The random workload commits fewer than 2 patches per seed. In 2,000 seeds it merged layers 113 times, gave a compaction late patches 110 times, and rebased a flush over moved
-  patched rows 343 times. It needs a client that only tags.
+200 writes by filter per second, each of 20 rows of 768 dimensions, beside 50 queries/s, had a p99 of 27 s without overlays, and a fifth got 429. With them, none failed,
+and the p99 is 0.64 s for tags with a Zipf distribution, 0.61 s for uniform tags and 0.49 s for deletes. The earlier run used the `dev` profile on a loaded machine.
+
+## Range indexes and shared filter commits
+
+A condition becomes `(column and not patched) or patched matches` before a range index proposes candidates, so those include the new values and exclude the replaced
+ones. Shared commits evaluate filters by ordinary selects, which apply overlays. Neither needed a change.
+
+## Gaps
+
+- A patch by filter waits for every committed import. An untried design: store bounds and Bloom filters with each part, and wait only if a part may match the filter or have a matched id.
+- The process, fault, indexer, catalog and serving tests and the promise check had not run with overlays when this was written.
 - No scenario covers a merge that must drop a deleted row, the fuzzer has no overlay page, and the new scenarios were not run against mutated code.
 - Nothing was measured with many runs.
 - Unindexed patches still rewrite filters, and a select sends their ids to the owners. The larger limit allows eight times as many, which probably explains the filtered p99 above.
-- The fleet's memory plan does not count overlay pages. The leader holds the late patches of a compaction outside its budget, at most one per input row.
+- The fleet's memory plan counts overlay pages, but the choice of a segment's owners does not. The leader holds the late patches of a compaction outside its budget, at most one per input row.
 - The recall check chooses the attributes of its filters from the summaries, and so never one that exists only in overlays.

@@ -42,6 +42,8 @@ const SHORT_ERASURE_DEADLINE: Duration = Duration::from_secs(100);
 const PARTITIONED_SEED_PERIOD: u64 = 11;
 /// In one seed of this many, an operator damages and recovers a head. In the others, `head_lost` is a violation.
 const HEAD_DAMAGE_SEED_PERIOD: u64 = 3;
+/// One seed in this many has a client that only patches, so that overlays get many layers.
+const TAGGING_SEED_PERIOD: u64 = 7;
 
 /// Runs the workload of `seed`, and returns the first violation if there is one.
 pub fn run_seed(seed: u64) -> Result<Report, String> {
@@ -97,6 +99,9 @@ pub fn run_seed(seed: u64) -> Result<Report, String> {
         if simulation.topology.limits.retained_receipt_count > 1 {
             tasks.spawn(simulation.clone().run_filter_burst_client(end, max_id));
         }
+        if seed.is_multiple_of(TAGGING_SEED_PERIOD) {
+            tasks.spawn(simulation.clone().run_tagging_client(end, max_id));
+        }
         tasks.join_all().await;
         let delayed_attempts = std::mem::take(&mut *simulation.delayed_attempts.lock());
         delayed_attempts.join_all().await;
@@ -142,6 +147,18 @@ impl Simulation {
                 false => self.write(self.choose_node(), name, shape, write).await,
             };
             sleep(random.draw_duration(10..=2000)).await;
+        }
+    }
+
+    /// Sends unconditional patches by id.
+    async fn run_tagging_client(self: Arc<Self>, end: Instant, max_id: u64) {
+        let random = &self.random;
+        while Instant::now() < end {
+            let ids = (0..random.choose(&[1, 4, 40])).map(|_| random.draw_integer(0..=max_id));
+            let patches = ids.map(|id| (id, self.generate_patch())).collect();
+            let write = Write { patches, ..Write::default() };
+            let _ = self.write(self.choose_node(), NAMES[0], self.choose_shape(NAMES[0]), write).await;
+            sleep(random.draw_duration(10..=500)).await;
         }
     }
 

@@ -85,7 +85,9 @@ pub fn compute_capacity(
     let query_nodes: Vec<_> = list_members(Role::Query).collect();
     let fleet_bytes = query_nodes.iter().map(|member| member.memory_bytes).sum::<u64>() as f64;
     let row_bytes = estimate_row_bytes(config, dimension);
-    let run_bytes = manifest.runs.iter().map(|run| run.info.memory_bytes).sum::<u64>() as f64;
+    let run_bytes =
+        manifest.runs.iter().map(|run| run.info.memory_bytes + run.overlay.count_stored_bytes()).sum::<u64>()
+            as f64;
     let spare_bytes = fleet_bytes * MEMORY_FILL_RATIO - run_bytes - added_row_count as f64 * row_bytes;
     let fleet_row_count = match query_nodes.is_empty() {
         true => u64::MAX,

@@ -82,9 +82,9 @@ impl Deployment {
         deployment
     }
 
-    /// Writes every object but the heartbeats as the fixture of the current format, which must not exist.
-    pub async fn save(&self) {
-        let directory = &format_fixture_directory(&format!("version_{FORMAT_VERSION}"));
+    /// Writes every object but the heartbeats as the fixture `directory_name`, which must not exist.
+    pub async fn save_directory(&self, directory_name: &str) {
+        let directory = &format_fixture_directory(directory_name);
         std::fs::create_dir(directory).unwrap_or_else(|error| panic!("cannot create {directory}: {error}"));
         let objects: Vec<_> = self.bucket.list(None).try_collect().await.unwrap();
         for key in objects.iter().map(|object| object.location.as_ref()) {

@@ -35,5 +35,5 @@ async fn write_fixture() {
         node.begin_export(&Scope::anonymous(name)).await.unwrap();
     }
     write_snapshot_and_patch(&node, &deployment).await;
-    deployment.save().await;
+    deployment.save_directory(&format!("version_{}", pagevec_storage::FORMAT_VERSION)).await;
 }

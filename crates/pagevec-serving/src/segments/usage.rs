@@ -21,16 +21,23 @@ pub struct MemoryUsage {
 impl MemoryUsage {
     pub(super) fn measure(runs: &[RunState]) -> Self {
         let (mut usage, mut basis_ids) = (Self::default(), FxHashSet::default());
-        for RunState { top, info, shards, .. } in runs {
+        for RunState { top, info, shards, overlay, .. } in runs {
+            let overlay_bytes = overlay.count_stored_bytes();
             let is_new_basis = top.get_basis_info().is_some_and(|info| basis_ids.insert(info.id));
             let basis_bytes =
                 top.get_basis().filter(|_| is_new_basis).map_or(0, |basis| basis.get_memory_bytes());
             usage.size.top_bytes += (top.get_memory_bytes() + basis_bytes) as u64;
             for (bytes, width) in usage.size.segment_bytes.iter_mut().zip(CodeWidth::ALL) {
-                *bytes += info.compute_memory_bytes(width);
+                *bytes += info.compute_memory_bytes(width) + overlay_bytes;
             }
             for (index, segment) in top.get_segments().iter().enumerate() {
-                usage.add_segment(segment.memory_bytes, shards.segments.get(index).map(Vec::as_slice));
+                // The manifest has no overlay size per segment, so each row gets an equal share.
+                let overlay_share =
+                    overlay_bytes * u64::from(segment.row_count) / u64::from(info.row_count.max(1));
+                usage.add_segment(
+                    segment.memory_bytes + overlay_share,
+                    shards.segments.get(index).map(Vec::as_slice),
+                );
             }
         }
         usage
