@@ -29,6 +29,12 @@ spec:
       nodeSelector:
         kubernetes.io/arch: amd64
       topologySpreadConstraints:
+        - topologyKey: topology.kubernetes.io/zone
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels:
+              app.kubernetes.io/name: pagevec
         - topologyKey: kubernetes.io/hostname
           maxSkew: 1
           whenUnsatisfiable: ScheduleAnyway
@@ -53,11 +59,14 @@ spec:
               valueFrom:
                 fieldRef:
                   fieldPath: status.podIP
-            # The replicas of a segment then avoid a common host, even if several pods share one.
-            - name: PAGEVEC_ZONE
+            # Kubernetes 1.35 and later copy this label from the host to the pod.
+            - name: TOPOLOGY_ZONE
               valueFrom:
                 fieldRef:
-                  fieldPath: spec.nodeName
+                  fieldPath: metadata.labels['topology.kubernetes.io/zone']
+            # The replicas of a segment avoid a common zone. The prefix keeps the name valid without the label.
+            - name: PAGEVEC_ZONE
+              value: zone-$(TOPOLOGY_ZONE)
           ports:
             - name: http
               containerPort: 7700
