@@ -73,9 +73,7 @@ async fn no_successful_query_takes_a_second_while_a_tenth_of_the_nodes_is_replac
     assert_every_second_meets_the_limit(&outcomes.await);
 }
 
-/// A known issue: only its assigned nodes load a segment, and they keep it until their heartbeats expire.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "queries fail until the silent replicas expire")]
 async fn queries_succeed_within_seconds_while_all_replicas_of_a_segment_are_silent() {
     let fleet = Fleet::start(8, Traffic::Uniform).await;
     fleet.bucket.find_only_replicas(2).into_iter().for_each(|index| fleet.lose_machine(index));

@@ -475,7 +475,9 @@ impl<O: SegmentOperation> Scatter<'_, O> {
         if may_load
             && !self.operation.is_long()
             && !self.operation.is_heavy()
-            && locator.has_lost_replicas_within(RELOAD_DURATION)
+            && (locator.has_lost_replicas_within(RELOAD_DURATION)
+                || self.routes.serving.fleet.count_silent_owners(Instant::now())
+                    >= locator.get_replica_count())
         {
             mark_query_sheddable();
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
-use pagevec_cluster::{Member, MemberState, Role};
+use pagevec_cluster::{Health, Member, MemberState, Role};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
@@ -21,6 +21,8 @@ const MAX_SAMPLE_RATIO: u32 = 4;
 const MIN_SAMPLE_BOUND: Duration = Duration::from_millis(15);
 /// How long a node is assumed to lack a page after it has said so.
 const MISS_LIFETIME: Duration = Duration::from_millis(500);
+/// A node that has been suspected for this long is *silent*: other nodes load the segments without another replica.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// When a coordinator has counted this many tasks, it halves the count of each node.
 const MAX_RECENT_TASK_COUNT: u32 = 65_536;
 
@@ -60,11 +62,21 @@ pub struct Observations {
     pub latency: LatencyAverage,
     pub outstanding_call_count: u32,
     last_miss_at: Option<Instant>,
+    suspected_since: Option<Instant>,
     /// The pages that the node has reported as not resident, with the time of the report.
     misses: FxHashMap<PageKey, Instant>,
 }
 
 impl Observations {
+    pub fn record_health(&mut self, health: Health, now: Instant) {
+        self.suspected_since = (health == Health::Suspected).then(|| self.suspected_since.unwrap_or(now));
+    }
+
+    /// Whether the node has been suspected at each observation for [`SILENCE_TIMEOUT`].
+    pub fn is_silent(&self, now: Instant) -> bool {
+        self.suspected_since.is_some_and(|start| now - start >= SILENCE_TIMEOUT)
+    }
+
     /// Whether [`Self::is_missing`] can be true for any page.
     pub fn has_recent_miss(&self, now: Instant) -> bool {
         self.last_miss_at.is_some_and(|reported_at| now - reported_at < MISS_LIFETIME)
@@ -125,6 +137,10 @@ impl Fleet {
             };
             self.recent_task_count.store(self.owners.iter().map(halve).sum(), Ordering::Relaxed);
         }
+    }
+
+    pub fn count_silent_owners(&self, now: Instant) -> usize {
+        self.owners.iter().filter(|owner| owner.observations.lock().is_silent(now)).count()
     }
 
     pub fn reset_task_counts(&self) {

@@ -1,10 +1,10 @@
 //! Chooses the node for each segment of a query: few nodes, lightly loaded, with the segment resident.
 //!
-//! Only a node that placement assigns a segment to is asked to load it, and never because another one is slow.
+//! Only a node that placement assigns a segment to is asked to load it, unless all of those are silent.
 
 use std::time::Duration;
 
-use pagevec_cluster::{Cluster, Health, Member, NodeId};
+use pagevec_cluster::{Cluster, Health, Member, NodeId, compute_rendezvous_score};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tokio::time::Instant;
@@ -229,7 +229,9 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
         }
         if replicas.is_empty() {
             // If all replicas are suspected, the call waits for a stalled one, and fails at once for a lost one.
-            self.find_loading_replica(address, false).or_else(|| self.find_loading_replica(address, true))
+            self.find_loading_replica(address, false)
+                .or_else(|| self.find_substitute(address))
+                .or_else(|| self.find_loading_replica(address, true))
         } else {
             Some((replicas, MissPolicy::Report))
         }
@@ -270,6 +272,25 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
         })
     }
 
+    /// If all replicas of the segment are silent, returns the node that loads it into free memory. All coordinators
+    /// rank the nodes alike. One that finds most nodes silent is probably cut off itself, and causes no load.
+    fn find_substitute(&mut self, address: SegmentAddress) -> Option<(Choices, MissPolicy)> {
+        let serving = &self.routes.serving;
+        if !serving.get_owners(address).all(|owner| owner.observations.lock().is_silent(self.now))
+            || 2 * serving.fleet.count_silent_owners(self.now) > serving.fleet.owners.len()
+        {
+            return None;
+        }
+        let hash = self.run_set.hash_segment(address);
+        let mut owners: Vec<&'a Owner> = serving.fleet.owners.iter().map(AsRef::as_ref).collect();
+        owners.sort_by_cached_key(|owner| compute_rendezvous_score(owner.member.slot, hash));
+        owners.into_iter().find_map(|owner| {
+            let node = self.observe_node(owner);
+            self.is_available(node, Health::Suspected)
+                .then(|| (Choices::from_elem(node, 1), MissPolicy::LoadWithoutEviction))
+        })
+    }
+
     fn is_available(&self, node: usize, avoided_health: Health) -> bool {
         !self.nodes[node].is_failed && self.nodes[node].health < avoided_health
     }
@@ -277,7 +298,8 @@ impl<'a, 'b> ReplicaRouter<'a, 'b> {
     fn observe_node(&mut self, owner: &'a Owner) -> usize {
         *self.node_indexes.entry(owner.member.id).or_insert_with(|| {
             let health = get_replica_health(self.cluster, &owner.member);
-            let observations = owner.observations.lock();
+            let mut observations = owner.observations.lock();
+            observations.record_health(health, self.now);
             let latency = observations.latency.get(self.now);
             let base_cost = if self.cluster.is_local(&owner.member) {
                 LOCAL_COST_RATIO

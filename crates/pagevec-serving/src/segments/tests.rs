@@ -315,7 +315,7 @@ async fn a_second_replica_hides_a_node_that_is_cut_off() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_segment_without_a_live_replica_fails_quickly_and_moves_after_expiry() {
+async fn a_segment_without_a_live_replica_fails_quickly_and_loads_elsewhere_within_seconds() {
     let fixture = Fixture::new(0.5, 1).await;
     let nodes = fixture.start_warm_nodes(5).await;
     let (expected, _) = nodes[0].run_searches().await;
@@ -329,9 +329,11 @@ async fn a_segment_without_a_live_replica_fails_quickly_and_moves_after_expiry()
             "{error}"
         );
         assert!(start.elapsed() < Duration::from_millis(max_latency_ms), "{:?}", start.elapsed());
-        sleep(Duration::from_secs(3)).await;
+        sleep(Duration::from_millis(800)).await;
     }
     assert_eq!(list_resident_segments(&nodes), resident_segments);
+    assert_eq!(nodes[0].run_searches().await.0, expected);
+    nodes[0].assert_warm_searches(&expected).await;
     sleep(Duration::from_secs(30)).await;
     nodes[0].assert_warm_searches(&expected).await;
 }
