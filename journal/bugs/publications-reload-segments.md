@@ -11,4 +11,7 @@ The searched index was probably one that a concurrent change of the code width h
 **Failed attempt.** Letting those loads evict any replica gave 88 loads instead of 1,698 at 48% of the capacity, and 235 at 62%, but still 1,029 at 67%. It also evicts the segments
 of running queries. Untried: restarting a check after a change of the width, and running its searches together, segment by segment.
 
+**Partial fix.** A segment that a check loads is cached like a second replica for 20 s. Together with earlier narrowing of the codes and unchecked reassignments of shards, that gave 85 loads instead of 1,314
+at 49% of the capacity, and 272 at 62%, but 1,200 to 7,900 from 67% on. The gain of each change alone was not measured.
+
 **Test.** `growth_to_the_capacity_loads_each_segment_a_few_times` is expected to fail.

@@ -596,6 +596,22 @@ impl SegmentCache {
         self.loader.start_segment_load(namespace, page, retention.unwrap_or(Retention::Transient), cause)
     }
 
+    /// Loads a segment for a recall check, whose other searches need it too. A segment outside the page set is cached
+    /// like a second replica for [`RELEASE_DELAY`]: without free memory, each search would otherwise load it again.
+    pub(super) fn load_for_recall_check(
+        self: &Arc<Self>,
+        namespace: &NamespaceKey,
+        page: SegmentPage,
+    ) -> Result<SegmentLoad> {
+        let key = namespace.get_segment_key(page);
+        let assigned_retention = self.residency.read().get_retention(&namespace.name, &key);
+        if assigned_retention.is_none() {
+            self.visit_unowned_later(namespace.name.clone(), vec![key], RELEASE_DELAY, Self::demote);
+        }
+        let retention = assigned_retention.unwrap_or(Retention::Secondary);
+        self.loader.start_segment_load(namespace, page, retention, LoadCause::Background)
+    }
+
     /// Fails unless `page` is being loaded or fits beside the assigned pages.
     pub(super) fn check_free_memory(&self, namespace: &NamespaceKey, page: SegmentPage) -> Result<()> {
         if self.loader.is_loading(&namespace.get_segment_key(page))

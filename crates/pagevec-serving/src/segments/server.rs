@@ -345,7 +345,7 @@ impl SegmentServer {
 
     async fn load_input<O: SegmentOperation>(
         self: &Arc<Self>,
-        Context { namespace, runs, .. }: &Context<O>,
+        Context { namespace, operation, runs, .. }: &Context<O>,
         (item, segment): AcceptedItem<O>,
         scope: &LoadScope,
     ) -> Result<Input<O>> {
@@ -353,6 +353,9 @@ impl SegmentServer {
         let load_segment = async {
             match segment {
                 Some(segment) => Ok(segment),
+                None if operation.is_background() => {
+                    self.segment_cache.load_for_recall_check(namespace, item.page)?.await
+                }
                 None => self.segment_cache.load_on_demand(namespace, item.page, scope.priority)?.await,
             }
         };
