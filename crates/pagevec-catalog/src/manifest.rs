@@ -2,11 +2,14 @@
 //!
 //! The names of fields and variants are the stored format: see `docs/format.md`.
 
+mod layout;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::layout::Layout;
 use crate::{ArtifactId, DeleteSet, Overlay, PlacementGoal, ShardAssignment};
 
 /// Stands for the memory of each node that `shard_memory_bytes` lacks.
@@ -21,7 +24,7 @@ pub type GraphNode = (ArtifactId, Arc<[Vec<u32>]>);
 /// An immutable list of runs, each described by an `R`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Manifest<R> {
-    /// Oldest first. No id is live in two runs.
+    /// Oldest first. No id is live in two runs of one layout.
     pub runs: Vec<Run<R>>,
     /// The regions that have been divided. They guide compaction and routing.
     pub regions: BTreeMap<RegionPath, Region>,
@@ -145,9 +148,10 @@ impl<R> Run<R> {
 }
 
 impl<R> Manifest<R> {
-    /// Returns the number of live rows in `region` and its descendants.
+    /// Returns the number of live rows in `region` and its descendants. A row in both layouts counts once.
     pub fn count_live_rows(&self, region: &[u16]) -> u64 {
-        self.runs.iter().filter(|run| run.region.starts_with(region)).map(Run::get_live_count).sum()
+        let runs = self.runs.iter().filter(|run| run.region.starts_with(region));
+        Layout::from_region(region).unwrap_or(Layout::Global).count_live_rows(runs)
     }
 
     /// Returns the slot and the memory of each shard's node.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roaring::RoaringBitmap;
 
+use crate::manifest::Layout;
 use crate::{ArtifactId, Manifest, OverlayEdit, Region, RegionPath, Run};
 
 /// Row positions by run id.
@@ -56,6 +57,10 @@ pub enum EditError {
     OutdatedOverlay(ArtifactId),
     #[error("the added runs hold {actual_count} rows, expected {expected_count}")]
     RowCountMismatch { expected_count: u64, actual_count: u64 },
+    #[error(
+        "the partitioned layout has {partitioned_count} live rows, but the global layout has {global_count}"
+    )]
+    LayoutMismatch { global_count: u64, partitioned_count: u64 },
 }
 
 /// Returns `base` with the runs and regions of `edit`, but without its deletes. The result serves to find
@@ -84,10 +89,10 @@ pub fn preview_edit<R: Clone>(base: &Manifest<R>, edit: &ManifestEdit<R>) -> Man
 
 /// Returns the manifest that follows `base`, unless `edit` would lose or duplicate rows.
 pub fn apply_edit<R: Clone>(base: &Manifest<R>, edit: ManifestEdit<R>) -> Result<Manifest<R>, EditError> {
-    let live_counts: BTreeMap<_, _> = base.runs.iter().map(|run| (run.id, run.get_live_count())).collect();
+    let base_runs: BTreeMap<_, _> = base.runs.iter().map(|run| (run.id, run)).collect();
     let mut added_ids = BTreeSet::new();
     for run in &edit.added_runs {
-        if live_counts.contains_key(&run.id) || !added_ids.insert(run.id) {
+        if base_runs.contains_key(&run.id) || !added_ids.insert(run.id) {
             return Err(EditError::DuplicateRun(run.id));
         }
     }
@@ -99,24 +104,36 @@ pub fn apply_edit<R: Clone>(base: &Manifest<R>, edit: ManifestEdit<R>) -> Result
         manifest.total_delete_count += edit.deleted_positions.values().map(RoaringBitmap::len).sum::<u64>();
     }
 
-    let count_live_rows = |runs: &[Run<R>]| runs.iter().map(Run::get_live_count).sum::<u64>();
     let (expected_count, actual_count) = match &edit.input {
-        EditInput::NewRows(row_count) => (*row_count, count_live_rows(&edit.added_runs)),
+        EditInput::NewRows(row_count) => (*row_count, Layout::Global.count_live_rows(&edit.added_runs)),
         EditInput::Runs(input_ids) => {
             if let Some(id) = edit.deleted_positions.keys().find(|id| !added_ids.contains(id)) {
                 return Err(EditError::UnrelatedDelete(*id));
             }
-            let input_counts =
-                input_ids.iter().map(|id| live_counts.get(id).ok_or(EditError::UnknownRun(*id)));
+            let find_input = |id: &ArtifactId| base_runs.get(id).copied().ok_or(EditError::UnknownRun(*id));
+            let inputs: Vec<_> = input_ids.iter().map(find_input).collect::<Result<_, _>>()?;
             // Rows that were deleted from the inputs during the build must be deleted from the outputs.
             let outputs = &manifest.runs[manifest.runs.len() - added_ids.len()..];
-            (input_counts.sum::<Result<u64, _>>()?, count_live_rows(outputs))
+            (Layout::Global.count_live_rows(inputs), Layout::Global.count_live_rows(outputs))
         }
     };
     if actual_count != expected_count {
         return Err(EditError::RowCountMismatch { expected_count, actual_count });
     }
+    check_layout_counts(base, &manifest)?;
     Ok(manifest)
+}
+
+/// Fails if an edit from `base` to `manifest` has added or deleted more rows in one layout than in the other.
+fn check_layout_counts<R>(base: &Manifest<R>, manifest: &Manifest<R>) -> Result<(), EditError> {
+    if base.has_partitioned_runs() || manifest.has_partitioned_runs() {
+        let global_count = Layout::Global.count_live_rows(&manifest.runs);
+        let partitioned_count = Layout::Partitioned.count_live_rows(&manifest.runs);
+        if partitioned_count != global_count {
+            return Err(EditError::LayoutMismatch { global_count, partitioned_count });
+        }
+    }
+    Ok(())
 }
 
 fn delete_positions<R>(manifest: &mut Manifest<R>, edit: &ManifestEdit<R>) -> Result<(), EditError> {
@@ -157,5 +174,7 @@ fn replace_overlays<R>(manifest: &mut Manifest<R>, edit: &ManifestEdit<R>) -> Re
     Ok(())
 }
 
+#[cfg(test)]
+mod layout_tests;
 #[cfg(test)]
 mod tests;
