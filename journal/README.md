@@ -139,6 +139,8 @@ An entry describes the code of its time, and its decision is current unless mark
 - [Splitting the serving components out of `Node`](serving-components.md)
 - [Feature flags and the upgrade modules](feature-flags.md)
 - [A run is a directory of sections](sections.md)
+- [Patches as column overlays](column-overlays.md)
+- [The partition key](partition-key.md), designed but not built
 - [One trait for maintenance jobs](maintenance-jobs.md)
 
 ## Testing
@@ -171,6 +173,5 @@ An entry describes the code of its time, and its decision is current unless mark
 
 | Name | State |
 |---|---|
-| `column-overlays` | Flushes patches as overlays, with its own entry. It is hardly tested together with shared filter commits and range indexes, and needs a reader feature flag |
 | `filtered-search-restart` | A rejected design of the [filtered search](filtered-search.md) |
 | `single-protocol` | Removes the support for mixed protocols. With it, `paused_head_readers_and_a_paused_committer_add_few_head_reads` fails for an unknown reason |
