@@ -35,8 +35,9 @@ trap 'run_step stop; rm -r "$directory"' EXIT
 printf '%s store indexer query client\n' "${hosts[@]:0:2}" >"$directory/hosts"
 printf '%s store indexer query\n%s standby query\n%s indexer query\n' "${hosts[@]:2}" >>"$directory/hosts"
 settings=(LISTEN_ADDRESS={} BASE_PORT=13900 OUTPUT_DIRECTORY=target/scale/{} ROWS=200000 SEED=5 BYTES_PER_ROW=4000
-    TRUTH_QUERY_COUNT=300 START_DELAY_SECONDS=4 PAGEVEC_API_KEY=rehearsal-key-0123456789 "$@")
+    TRUTH_QUERY_COUNT=300 START_DELAY_SECONDS=4 WARM_UP_SECONDS=1 PAGEVEC_API_KEY=rehearsal-key-0123456789 "$@")
 run_step init "$directory/hosts" {} "${settings[@]}"
+run_step check-steal 0.2 100
 run_step start-store
 run_step start-indexers --memory 1GiB --max-run-rows 50000
 run_step start-queries 8 2
@@ -55,19 +56,24 @@ for traffic in zipf hot-topic; do
     run_step wait
     run_step report $traffic
 done
-run_step set SHORT_QUERY_FRACTION=1 'FILTER=["id", "Lt", 20000]'
-run_step ground-truth
+classes=short,id-50,date-1,matter-0.1,matter-0.0001
+run_step sweep-classes classes 3 $classes 50
 run_step wait
-run_step load short-filtered 10 50 350
+run_step report-sweep classes $classes 300
+run_step load bulk 5 50 7000
+run_step wait
+run_step report bulk
+run_step load lost-host 10 50 350
 sleep 10
 lose_host 127.0.0.4
 run_step wait
-run_step report short-filtered --lost-nodes 2,7
-replace_host 127.0.0.4 PROFILE=brief SHORT_QUERY_FRACTION=0 FILTER=
+run_step report lost-host --lost-nodes 2,7
+replace_host 127.0.0.4 PROFILE=brief
 run_step stop indexer
 run_step start-indexers --memory 1GiB --max-run-rows 50000
 run_step kill-committer
 run_step kill-queries 0 0
+run_step kill-zone 1
 run_step start-queries 8 2
 run_step wait-ready
 run_step audit

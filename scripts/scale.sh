@@ -30,16 +30,20 @@ fi
 # shellcheck source=/dev/null
 source "$directory/settings"
 : "${ROWS:?set ROWS to the number of generated rows}" "${PAGEVEC_API_KEY:?set a bearer key}"
-: "${NAMESPACE:=bench}" "${BYTES_PER_ROW:=640}" "${TRUTH_QUERY_COUNT:=3000}" "${OUTPUT_DIRECTORY:=$directory/output}"
-: "${SEED:=0}" "${SHORT_QUERY_FRACTION:=0}" "${FILTER:=}" "${TRUTH_NEIGHBOR_COUNT:=40}" "${STORE_COPY_COUNT:=2}"
+: "${NAMESPACE:=bench}" "${BYTES_PER_ROW:=640}" "${OUTPUT_DIRECTORY:=$directory/output}"
+: "${TRUTH_QUERY_COUNT:=600}" "${CLASS_TRUTH_QUERY_COUNT:=100}" "${TRUTH_NEIGHBOR_COUNT:=40}"
+: "${SEED:=0}" "${STORE_COPY_COUNT:=2}" "${ZONE_COUNT:=3}"
 : "${BINARY_DIRECTORY:=target/release}" "${NODE_BINARY:=$BINARY_DIRECTORY/pagevec}"
 : "${LISTEN_ADDRESS:=0.0.0.0}" "${BASE_PORT:=9000}" "${FIRST_CORE:=0}" "${QUERY_NODE_COUNT:=0}"
 # The clients read the earlier histories and group the queries by topic before a load starts.
-: "${START_DELAY_SECONDS:=10}"
-warm_up_seconds=5
+: "${START_DELAY_SECONDS:=10}" "${WARM_UP_SECONDS:=5}"
 # Huge pages for the generator's table. pagevec has its own allocator, which ignores this.
 export GLIBC_TUNABLES=glibc.malloc.hugetlb=1
 mkdir -p "$OUTPUT_DIRECTORY"
+for library in "$(dirname "$0")"/scale/*.sh; do
+    # shellcheck source=/dev/null
+    source "$library"
+done
 
 list_hosts() { awk -v role="$1" '{ for (field = 2; field <= NF; field++) if ($field == role && !seen[$1]++) print $1 }' "$directory/hosts"; }
 find_index() { list_hosts "$1" | awk -v host="$HOST" '$1 == host { print NR - 1 }'; }
@@ -68,9 +72,9 @@ client_count=$(list_hosts client | wc -l)
 # The first client does all writing, and lists its histories that have writes in this file.
 writing_histories=$results/$NAMESPACE.writing-histories
 bench=$BINARY_DIRECTORY/pagevec-bench
-dataset=(--rows "$ROWS" --seed "$SEED" --short-query-fraction "$SHORT_QUERY_FRACTION" --mark-rows)
-filter=(${FILTER:+--filter "$FILTER"})
-truth_options=("${dataset[@]}" "${filter[@]}" --query-count "$TRUTH_QUERY_COUNT" --neighbor-count "$TRUTH_NEIGHBOR_COUNT")
+dataset=(--rows "$ROWS" --seed "$SEED" --mark-rows --matters)
+truth_options=("${dataset[@]}" --query-count "$TRUTH_QUERY_COUNT" --neighbor-count "$TRUTH_NEIGHBOR_COUNT"
+    --filtered-query-count "$CLASS_TRUTH_QUERY_COUNT" --short-query-count "$CLASS_TRUTH_QUERY_COUNT")
 truth_name=truth-$(cksum <<<"${truth_options[*]}" | cut -d' ' -f1)
 query_urls=$(list_query_nodes | awk '{ print "http://" $2 ":" $3 }' | paste -sd,)
 target=("${dataset[@]}" --namespace "$NAMESPACE" --urls "$query_urls")
@@ -191,11 +195,14 @@ upload_rows() {
 }
 
 compute_ground_truth() {
-    local name=$truth_name.of-$indexer_count-$indexer_index
+    local name=$truth_name.of-$indexer_count-$indexer_index filters
+    mapfile -t filters < <(list_filters | awk '{ print "--filter=" $2 }')
     if [[ ! -f $results/$name ]]; then
-        nice -n 19 "$bench" ground-truth "$results/$name" "${truth_options[@]}" --share "$indexer_index/$indexer_count"
+        nice -n 19 "$bench" ground-truth "$results/$name" "${truth_options[@]}" "${filters[@]}" \
+            --share "$indexer_index/$indexer_count"
     fi
     upload_result "$name"
+    times
     if [[ $indexer_index == 0 ]]; then publish_value "$truth_name.count" "$indexer_count"; fi
 }
 
@@ -267,15 +274,15 @@ apply_load() {
         publish_value "$name.start-time" $((EPOCHSECONDS + START_DELAY_SECONDS))
     fi
     start_time=$(wait_for_value "$name.start-time")
-    local window=($((start_time + warm_up_seconds)) "$seconds")
+    local window=($((start_time + WARM_UP_SECONDS)) "$seconds")
     while read -r index port _; do
         measure_usage "$name.query-$index" "${window[@]}" "query-$index" "$port" &
     done < <(list_local_query_nodes)
     if [[ -n $store_index ]]; then measure_usage "$name.store-$store_index" "${window[@]}" store & fi
     if [[ -n $client_index ]]; then
-        "$bench" run "$history" "${target[@]}" "${filter[@]}" --restart-queries --scored-query-count "$TRUTH_QUERY_COUNT" \
+        "$bench" run "$history" "${target[@]}" --restart-queries --scored-query-count "$TRUTH_QUERY_COUNT" \
             --rate $((query_rate / client_count)) --seconds "$seconds" --start-time "$start_time" \
-            --warm-up-seconds $warm_up_seconds --client-index "$client_index" --client-count "$client_count" "$@" ||
+            --warm-up-seconds "$WARM_UP_SECONDS" --client-index "$client_index" --client-count "$client_count" "$@" ||
             exit_code=$?
         # A run whose audit has failed still has a history.
         if [[ $client_index == 0 && $write_rate != 0 && -f $history ]]; then echo "$history" >>"$writing_histories"; fi
@@ -290,130 +297,29 @@ sweep_rates() {
     for query_rate in ${3//,/ }; do apply_load "$1-$query_rate" "$2" "$query_rate" "${@:4}"; done
 }
 
-# Reports
-
-# Usage: print_usage LOAD ROLE PROCESS_COUNT. Sums the results of measure_usage, counting each host once.
-print_usage() {
-    local paths
-    mapfile -t paths < <(download_results "$1.$2" "$3")
-    if ((${#paths[@]} < $3)); then echo "only ${#paths[@]} of $3 $2 processes reported their usage"; fi
-    if ((${#paths[@]} == 0)); then return; fi
-    awk -v role="$2" -v ticks_per_core="$(getconf CLK_TCK)" '
-        function print_figure(name, value, suffix) { printf "%-34s %11.4g%s\n", name, value, suffix }
-        function update_maximum(name, value) {
-            if (value >= maximum[name]) { maximum[name] = value; maximum_source[name] = source }
-        }
-        function print_maximum(name) { print_figure(role "_" name, maximum[name], "  " maximum_source[name]) }
-        # Prints the three highest values of by_source relative to their mean.
-        function print_imbalance(name, by_source,    key, sum, count, rank, highest, first_ratio, text) {
-            for (key in by_source) { sum += by_source[key]; count++ }
-            for (rank = 1; sum && rank <= 3 && rank <= count; rank++) {
-                highest = ""
-                for (key in by_source) if (highest == "" || by_source[key] > by_source[highest]) highest = key
-                if (rank == 1) { first_ratio = by_source[highest] * count / sum; text = "  " highest }
-                else text = text sprintf("; %.2f %s", by_source[highest] * count / sum, highest)
-                delete by_source[highest]
-            }
-            if (sum) print_figure(role "_" name, first_ratio, text)
-        }
-
-        $1 == "source" { source = $2 " " $3; is_repeated_host = seen[$2]++; next }
-        $1 ~ /^host_/ && is_repeated_host { next }
-        $1 == "host_cores" { tick_capacity = $2 * ticks_per_core }
-        $1 == "host_busy_ticks" { update_maximum("highest_busy_percent", 100 * $2 / tick_capacity) }
-        $1 == "host_steal_ticks" { update_maximum("highest_steal_percent", 100 * $2 / tick_capacity) }
-        $1 == "process_ticks" { update_maximum("busiest_process_cores", $2 / ticks_per_core); ticks[source] = $2 }
-        $1 ~ /^pagevec_(rpc_calls|http_requests)_total/ { messages[source] += $2; message_rate += $2 }
-        # Successful queries, with the id lookups that follow each write.
-        $1 ~ /^pagevec_http_requests_total.*\/query".*code="ok"/ { query_rate += $2 }
-        { total[$1] += $2 }
-
-        END {
-            print_figure(role "_host_cores", total["host_cores"])
-            print_figure(role "_host_busy_cores", total["host_busy_ticks"] / ticks_per_core)
-            print_figure(role "_process_cores", total["process_ticks"] / ticks_per_core)
-            print_maximum("busiest_process_cores")
-            print_imbalance("busiest_cpu_to_mean", ticks)
-            print_imbalance("busiest_messages_to_mean", messages)
-            print_maximum("highest_busy_percent")
-            print_figure(role "_steal_percent", 100 * total["host_steal_ticks"] / ticks_per_core / total["host_cores"])
-            print_maximum("highest_steal_percent")
-            print_figure(role "_retransmissions_per_second", total["host_retransmissions"])
-            print_figure(role "_resident_gigabytes", total["resident_kilobytes"] / 1e6)
-            if (!query_rate) exit
-            print_figure("process_cpu_ms_per_query", 1000 * total["process_ticks"] / ticks_per_core / query_rate)
-            print_figure("messages_per_node_per_second", message_rate / (ARGC - 1))
-            print_figure("calls_per_query", total["pagevec_subqueries_total"] / query_rate)
-            print_figure("segment_tasks_per_query", total["pagevec_segment_tasks_total"] / query_rate)
-            print_figure("hedged_calls_per_query", total["pagevec_subquery_hedges_total"] / query_rate)
-            print_figure("missed_calls_per_query", total["pagevec_subquery_misses_total"] / query_rate)
-            print_figure("hedged_reads_per_query", total["pagevec_store_hedges_total"] / query_rate)
-            print_figure("demand_loads_per_second", total["pagevec_segment_loads_total{cause=\"demand\"}"])
-            # Unlike the lateness at the store, these include the network and the queues of the node.
-            read_rate = total["pagevec_store_duration_seconds_count{operation=\"get\"}"]
-            print_figure("node_reads_per_query", read_rate / query_rate)
-            bound_count = split("0.1 0.125 0.15 0.3", bounds)
-            for (bound = 1; read_rate && bound <= bound_count; bound++) {
-                faster_rate = total["pagevec_store_duration_seconds_bucket{operation=\"get\",le=\"" bounds[bound] "\"}"]
-                print_figure("node_reads_over_" 1000 * bounds[bound] "ms_percent", 100 * (1 - faster_rate / read_rate))
-            }
-        }' "${paths[@]}"
-}
-
-# Usage: print_report NAME [options of `pagevec-bench report`]. Fails if the histories have a violation.
-print_report() {
-    local name=$NAMESPACE-$1 histories truths earlier truth_name share_count recall=(--recall-queries 0)
-    mapfile -t histories < <(download_results "$name.history" "$client_count")
-    truth_name=$(cat "$results/$name.truth-name")
-    if share_count=$(fetch_url "$results_url/$truth_name.count" 2>/dev/null); then
-        mapfile -t truths < <(download_results "$truth_name.of-$share_count" "$share_count")
-        if ((${#truths[@]} == share_count)); then recall=(--ground-truth "${truths[@]}"); fi
-    fi
-    mapfile -t earlier <"$results/$name.earlier"
-    {
-        if [[ ${recall[0]} != --ground-truth ]]; then echo "no recall: run ground-truth with the settings of this load"; fi
-        if ((${#histories[@]} < client_count)); then echo "only ${#histories[@]} of $client_count clients have a history"; fi
-        print_usage "$name" store "$store_count"
-        print_usage "$name" query "$(cat "$results/$name.node-count")"
-        "$bench" report "${histories[@]}" "${recall[@]}" ${earlier:+--earlier "${earlier[@]}"} \
-            --output-directory "$OUTPUT_DIRECTORY/$name" "${@:2}"
-    } | tee "$OUTPUT_DIRECTORY/$name.report"
-}
-
-# Usage: print_sweep_report NAME QUERY_RATE,... [MAX_P99_MS]
-print_sweep_report() {
-    local query_rate paths=()
-    for query_rate in ${2//,/ }; do
-        print_report "$1-$query_rate" >/dev/null
-        paths+=("$OUTPUT_DIRECTORY/$NAMESPACE-$1-$query_rate.report")
+# Usage: sweep_classes NAME SECONDS CLASS,... QUERY_RATE. A class is "plain", "short" or the name of a filter.
+sweep_classes() {
+    local class options
+    for class in ${3//,/ }; do
+        case $class in
+        plain) options=() ;;
+        short) options=(--short-query-fraction 1) ;;
+        *) options=(--filter "$(find_filter "$class")") ;;
+        esac
+        apply_load "$1-$class" "$2" "$4" 0 --scored-query-count "$CLASS_TRUTH_QUERY_COUNT" "${options[@]}"
     done
-    awk -v max_p99_ms="${3:-150}" '
-        FNR == 1 { report_count++ }
-        { value[report_count, $1] = $2 }
-        END {
-            name_count = split("offered_queries_per_second successful_queries_per_second failed_query_count " \
-                "failed_write_count p50_ms p99_ms recall reads_per_query calls_per_query segment_tasks_per_query " \
-                "head_reads_per_second membership_requests_per_second process_cpu_ms_per_query query_host_busy_cores " \
-                "query_busiest_cpu_to_mean query_busiest_messages_to_mean " \
-                "query_busiest_process_cores query_highest_busy_percent send_delay_p99_ms store_50ms_late_percent " \
-                "node_reads_over_125ms_percent", names)
-            for (row = 1; row <= name_count; row++) {
-                printf "%-34s", names[row]
-                for (report = 1; report <= report_count; report++) printf " %9s", value[report, names[row]]
-                print ""
-            }
-            for (report = 1; report <= report_count; report++) {
-                # Failed queries make the p99 infinite, which is not printed as a number.
-                p99_ms = value[report, "p99_ms"]
-                rate = value[report, "successful_queries_per_second"] + 0
-                if (p99_ms ~ /^[0-9.]+$/ && p99_ms + 0 <= max_p99_ms && rate > highest_rate) highest_rate = rate
-            }
-            printf "highest rate with a p99 of at most %d ms: %d queries/s\n", max_p99_ms, highest_rate
-        }' "${paths[@]}"
 }
 
 case $step in
-init) ;;
+init)
+    is_running monitor || start_process monitor "$0" run-job monitor monitor_host
+    ;;
+check-steal) # [SECONDS [MAX_PERCENT]]
+    check_steal "${1:-10}" "${2:-10}"
+    ;;
+list-filters)
+    list_filters
+    ;;
 set) # NAME=VALUE...
     save_settings "$@"
     ;;
@@ -445,7 +351,7 @@ start-queries) # COUNT CORES_PER_NODE [options of `pagevec serve`]; starts those
     while read -r index port slot; do
         first_core=$((FIRST_CORE + slot * $2))
         start_node "query-$index" query "$port" "$first_core-$((first_core + $2 - 1))" \
-            --memory $((ROWS * BYTES_PER_ROW / $1)) "${@:3}"
+            --memory $((ROWS * BYTES_PER_ROW / $1)) --zone "zone-$((index % ZONE_COUNT))" "${@:3}"
     done < <(list_local_query_nodes)
     ;;
 wait-ready)
@@ -468,6 +374,9 @@ load) # NAME SECONDS QUERY_RATE WRITE_RATE [options of `pagevec-bench run`]
     ;;
 sweep) # NAME SECONDS QUERY_RATE,... WRITE_RATE [options of `pagevec-bench run`]
     start_job load sweep_rates "$@"
+    ;;
+sweep-classes) # NAME SECONDS CLASS,... QUERY_RATE
+    start_job load sweep_classes "$@"
     ;;
 run-job) # internal: NAME FUNCTION [ARGUMENT...]
     "${@:2}"
@@ -510,6 +419,11 @@ kill-queries) # FIRST_INDEX LAST_INDEX; start-queries restarts them
         if (($1 <= index && index <= $2)); then kill_process "query-$index"; fi
     done < <(list_local_query_nodes)
     ;;
+kill-zone) # ZONE_INDEX; start-queries restarts its nodes
+    while read -r index _; do
+        if ((index % ZONE_COUNT == $1)); then kill_process "query-$index"; fi
+    done < <(list_local_query_nodes)
+    ;;
 stop) # [NAME_PREFIX...]; by default, all jobs and servers
     for prefix in "${@:-}"; do
         for path in "$directory/processes/$prefix"*; do kill_process "${path##*/}"; done
@@ -518,7 +432,7 @@ stop) # [NAME_PREFIX...]; by default, all jobs and servers
 report) # NAME [options of `pagevec-bench report`]
     if [[ $client_index == 0 ]]; then print_report "$@"; fi
     ;;
-report-sweep) # NAME QUERY_RATE,... [MAX_P99_MS]
+report-sweep) # NAME QUERY_RATE,...|CLASS,... [MAX_P99_MS]
     if [[ $client_index == 0 ]]; then print_sweep_report "$@"; fi
     ;;
 audit) # waits for a running load

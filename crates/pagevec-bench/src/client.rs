@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use pagevec_dataset::ArchiveAttributes;
+use pagevec_dataset::{ArchiveAttributes, MatterAttributes};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderMap, RETRY_AFTER};
 use reqwest::{Method, RequestBuilder};
 use serde::de::DeserializeOwned;
@@ -181,14 +181,18 @@ struct WireRow {
     attributes: Option<RowAttributes>,
     #[serde(flatten)]
     archive_attributes: Option<ArchiveAttributes>,
+    #[serde(flatten)]
+    matter_attributes: Option<MatterAttributes>,
 }
 
 impl WireRow {
-    fn new(dataset: &Dataset, id: u64, source_row: u64, attributes: Option<RowAttributes>) -> Result<Self> {
+    fn new(dataset: &Dataset, id: u64, source_row: u64, is_imported: bool) -> Result<Self> {
+        let attributes = dataset.get_attributes(source_row);
         Ok(Self {
             id: WireId::new(dataset, id),
             vector: BASE64_STANDARD.encode(bytemuck::cast_slice(&dataset.read_row(source_row)?)),
-            attributes,
+            matter_attributes: attributes.matter_attributes,
+            attributes: (!is_imported).then_some(attributes),
             archive_attributes: dataset
                 .get_options()
                 .archive_rows
@@ -199,7 +203,7 @@ impl WireRow {
 
 /// Returns the JSON body of an import part. `rows` yields each id with its source row.
 pub fn encode_import_part(dataset: &Dataset, rows: impl Iterator<Item = (u64, u64)>) -> Result<Vec<u8>> {
-    let rows = rows.map(|(id, source_row)| WireRow::new(dataset, id, source_row, None));
+    let rows = rows.map(|(id, source_row)| WireRow::new(dataset, id, source_row, true));
     Ok(serde_json::to_vec(&BTreeMap::from([("upsert_rows", rows.collect::<Result<Vec<_>>>()?)]))?)
 }
 
@@ -214,12 +218,7 @@ pub fn encode_write(dataset: &Dataset, changes: &[Change]) -> Result<bytes::Byte
     let mut request = Request { upsert_rows: Vec::new(), deletes: Vec::new(), distance_metric: METRIC_NAME };
     for &Change { id, source_row } in changes {
         match source_row {
-            Some(source_row) => request.upsert_rows.push(WireRow::new(
-                dataset,
-                id,
-                source_row,
-                Some(dataset.get_attributes(source_row)),
-            )?),
+            Some(source_row) => request.upsert_rows.push(WireRow::new(dataset, id, source_row, false)?),
             None => request.deletes.push(WireId::new(dataset, id)),
         }
     }

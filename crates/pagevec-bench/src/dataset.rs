@@ -8,7 +8,7 @@ use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use pagevec_dataset::npy::NpyFile;
-use pagevec_dataset::{ExactSearch, Generator, GeneratorOptions, MARK_DIMENSION, Metric};
+use pagevec_dataset::{ExactSearch, Generator, GeneratorOptions, MARK_DIMENSION, MatterAttributes, Metric};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +65,9 @@ pub struct DatasetOptions {
     /// Gives each row a 42-byte string id, six attributes and 1,500 bytes of text
     #[arg(long)]
     pub archive_rows: bool,
+    /// Gives each row one of 5,000 Zipf-distributed matters and a date, also in an import
+    #[arg(long, conflicts_with = "archive_rows")]
+    pub matters: bool,
 }
 
 impl DatasetOptions {
@@ -107,6 +110,9 @@ pub struct RowAttributes {
     pub topic: u16,
     /// Uniform in 0..1000 and independent of the vector.
     pub shard: u64,
+    /// Set with [`DatasetOptions::matters`]. Imported rows have these too, so they are serialized separately.
+    #[serde(skip)]
+    pub matter_attributes: Option<MatterAttributes>,
 }
 
 enum Source {
@@ -223,7 +229,8 @@ impl Dataset {
             Source::Generated(generator) => generator.get_row_topic(source_row),
             Source::Files { .. } => 0,
         };
-        RowAttributes { source_row, topic, shard: source_row % SHARD_COUNT }
+        let matter_attributes = self.options.matters.then(|| MatterAttributes::generate(source_row, topic));
+        RowAttributes { source_row, topic, shard: source_row % SHARD_COUNT, matter_attributes }
     }
 
     /// Returns a query vector.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 
-use crate::check::{RecallOptions, check_histories, compute_ground_truth};
+use crate::check::{RecallOptions, TruthCase, check_histories, compute_ground_truth};
 use crate::client::{Client, StoreAdmin};
 use crate::dataset::{Dataset, DatasetOptions};
 use crate::history::{History, read_binary_file, write_binary_file};
@@ -133,9 +133,15 @@ pub struct GroundTruthOptions {
     /// Neighbors per query; those past top_k replace rows that are deleted later
     #[arg(long, default_value_t = 40)]
     neighbor_count: usize,
-    /// The --filter of the runs to score
+    /// Also covers runs with this --filter. May be repeated
     #[arg(long, value_name = "JSON")]
-    filter: Option<String>,
+    filter: Vec<String>,
+    /// Number of held-out queries for each --filter [default: --query-count]
+    #[arg(long)]
+    filtered_query_count: Option<u64>,
+    /// Also covers unfiltered runs with --short-query-fraction 1, with this many queries
+    #[arg(long)]
+    short_query_count: Option<u64>,
     #[command(flatten)]
     dataset: DatasetOptions,
 }
@@ -144,16 +150,20 @@ pub struct GroundTruthOptions {
 pub fn run_ground_truth(options: &GroundTruthOptions) -> Result<()> {
     let dataset = Dataset::open(&options.dataset)?;
     let rows = options.share.select_range(dataset.get_initial_row_count());
-    write_binary_file(
-        &options.output,
-        &compute_ground_truth(
-            &dataset,
-            rows,
-            options.query_count,
-            options.neighbor_count,
-            options.filter.as_deref(),
-        )?,
-    )
+    let short_dataset;
+    let mut cases =
+        vec![TruthCase { query_dataset: &dataset, filter: None, query_count: options.query_count }];
+    cases.extend(options.filter.iter().map(|filter| TruthCase {
+        query_dataset: &dataset,
+        filter: Some(filter),
+        query_count: options.filtered_query_count.unwrap_or(options.query_count),
+    }));
+    if let Some(query_count) = options.short_query_count {
+        short_dataset =
+            Dataset::open(&DatasetOptions { short_query_fraction: 1.0, ..options.dataset.clone() })?;
+        cases.push(TruthCase { query_dataset: &short_dataset, filter: None, query_count });
+    }
+    write_binary_file(&options.output, &compute_ground_truth(&dataset, rows, options.neighbor_count, &cases)?)
 }
 
 /// Options of the `run` command.

@@ -8,7 +8,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use pagevec_dataset::{Generator, RowEncoder, decode_slice, read_slice};
+use pagevec_dataset::{RowDictionary, RowEncoder, read_slice};
 use pagevec_store::{Codec, Encoder, StoreOptions, TestStore};
 
 use crate::dataset::DatasetOptions;
@@ -25,7 +25,7 @@ pub struct CodecStoreOptions {
 impl CodecStoreOptions {
     fn into_store_options(self) -> Result<StoreOptions> {
         ensure!(self.dataset.mark_rows, "the store command needs --mark-rows, as do its clients");
-        let codec = RowCodec(Arc::new(self.dataset.create_generator()?));
+        let codec = RowCodec(Arc::new(RowDictionary::new(self.dataset.create_generator()?)));
         Ok(StoreOptions { codec: Some(Arc::new(codec)), ..self.store })
     }
 }
@@ -37,7 +37,7 @@ pub async fn run_store(options: CodecStoreOptions) -> Result<()> {
     std::future::pending().await
 }
 
-struct RowCodec(Arc<Generator>);
+struct RowCodec(Arc<RowDictionary>);
 
 impl fmt::Debug for RowCodec {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
@@ -51,11 +51,11 @@ impl Codec for RowCodec {
     }
 
     fn read_slice(&self, file: &File, range: Range<u64>) -> io::Result<Vec<u8>> {
-        read_slice(&self.0, |buffer, offset| file.read_exact_at(buffer, offset), range)
+        read_slice(|buffer, offset| file.read_exact_at(buffer, offset), range)
     }
 
-    fn decode_slice(&self, slice: &[u8]) -> Vec<u8> {
-        decode_slice(&self.0, slice)
+    fn decode_slice(&self, slice: &[u8]) -> io::Result<Vec<u8>> {
+        self.0.decode_slice(slice)
     }
 }
 

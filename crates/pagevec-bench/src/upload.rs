@@ -81,7 +81,7 @@ impl<'a> Import<'a> {
     ) -> Result<()> {
         let dataset = self.target.dataset.clone();
         let encode_part = move |ids: Range<u64>| {
-            if dataset.get_options().archive_rows {
+            if dataset.get_options().archive_rows || dataset.get_options().matters {
                 return Ok((
                     String::new(),
                     encode_import_part(&dataset, ids.map(|id| (id, get_source_row(id))))?,

@@ -115,7 +115,9 @@ impl<'a> ExactSearch<'a> {
         accepts: impl Fn(usize, u64) -> bool + Sync,
     ) {
         vectors.par_chunks(ROW_CHUNK_LENGTH * self.dimension).enumerate().for_each(|(chunk_index, chunk)| {
-            self.add_chunk(first_id + (chunk_index * ROW_CHUNK_LENGTH) as u64, chunk, &accepts);
+            let first_id = first_id + (chunk_index * ROW_CHUNK_LENGTH) as u64;
+            let ids: Vec<u64> = (first_id..).take(chunk.len() / self.dimension).collect();
+            self.add_chunk(&ids, chunk, &accepts);
         });
     }
 
@@ -131,7 +133,8 @@ impl<'a> ExactSearch<'a> {
         self.neighbors.into_iter().map(Mutex::into_inner).collect()
     }
 
-    fn add_chunk(&self, first_id: u64, vectors: &[f32], accepts: &impl Fn(usize, u64) -> bool) {
+    /// Like [`Self::add_filtered_rows`], but for any `ids` and on the calling thread.
+    pub fn add_chunk(&self, ids: &[u64], vectors: &[f32], accepts: impl Fn(usize, u64) -> bool) {
         let dimension = self.dimension;
         let relative_error = (dimension + 1) as f64 * f64::from(f32::EPSILON);
         let row_squares: Vec<f64> =
@@ -150,7 +153,7 @@ impl<'a> ExactSearch<'a> {
                 for (row, (&product, &row_norm)) in
                     products.col_as_slice(column).iter().zip(&row_norms).enumerate()
                 {
-                    let id = first_id + row as u64;
+                    let id = ids[row];
                     if f64::from(product)
                         >= self.metric.bound_dot_product(limit, query_norm, row_norm, relative_error)
                         && accepts(query_index, id)

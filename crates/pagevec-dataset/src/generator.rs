@@ -424,7 +424,7 @@ fn draw_sample(key: u64, counter: u64) -> u32 {
 }
 
 /// Uniform in [0, 1).
-fn draw_uniform(key: u64, counter: u64) -> f64 {
+pub(crate) fn draw_uniform(key: u64, counter: u64) -> f64 {
     f64::from(draw_sample(key, counter)) / f64::from(1 << UNIFORM_BITS)
 }
 
@@ -434,7 +434,7 @@ fn draw_jitter(key: u64, counter: u64) -> f64 {
 }
 
 /// A rank in `0..high - low`, with probability about proportional to `1 / (low + rank)`.
-fn draw_zipf(key: u64, counter: u64, low: u32, high: u32) -> u64 {
+pub(crate) fn draw_zipf(key: u64, counter: u64, low: u32, high: u32) -> u64 {
     compute_zipf_rank(draw_sample(key, counter), low, high)
 }
 

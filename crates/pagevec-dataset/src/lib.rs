@@ -18,10 +18,12 @@ mod codec;
 mod exact;
 mod generator;
 mod mark;
+mod matter;
 pub mod npy;
 
 pub use archive::{ArchiveAttributes, format_archive_id, parse_archive_id};
-pub use codec::{RowEncoder, decode_slice, read_slice};
+pub use codec::{RowDictionary, RowEncoder, read_slice};
 pub use exact::{ExactSearch, Metric, Neighbor, compute_recall};
 pub use generator::{Generator, GeneratorOptions, LATE_TOPIC};
 pub use mark::MARK_DIMENSION;
+pub use matter::{MatterAttributes, parse_matter};

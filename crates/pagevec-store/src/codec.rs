@@ -35,7 +35,7 @@ pub trait Codec: Debug + Send + Sync {
     fn read_slice(&self, file: &File, range: Range<u64>) -> io::Result<Vec<u8>>;
 
     /// Returns the content for which [`Self::read_slice`] has returned `slice`. May block.
-    fn decode_slice(&self, slice: &[u8]) -> Vec<u8>;
+    fn decode_slice(&self, slice: &[u8]) -> io::Result<Vec<u8>>;
 }
 
 /// Encodes the content of one object. Its methods may block.
@@ -58,7 +58,7 @@ pub(crate) struct ContentDigest {
 pub(crate) async fn decode_response(codec: Arc<dyn Codec>, mut response: Response) -> Result<Response> {
     if response.headers_mut().remove(SLICE_HEADER).is_some() {
         let slice = response.body_mut().collect().await?.to_bytes();
-        let content = spawn_blocking(move || codec.decode_slice(&slice)).await?;
+        let content = spawn_blocking(move || codec.decode_slice(&slice)).await??;
         response.headers_mut().insert(CONTENT_LENGTH, content.len().into());
         *response.body_mut() = create_body(content);
     }

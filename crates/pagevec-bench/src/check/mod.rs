@@ -17,7 +17,9 @@ use crate::dataset::{Dataset, METRIC};
 use crate::filter::RowFilter;
 use crate::history::{Answer, Failure, History, Operation, Query};
 pub use model::Model;
-pub use recall::{RecallFigures, RecallOptions, RecallReport, compute_ground_truth, measure_recall};
+pub use recall::{
+    RecallFigures, RecallOptions, RecallReport, TruthCase, compute_ground_truth, measure_recall,
+};
 
 /// The largest difference between a returned f32 distance and the true distance.
 const DISTANCE_TOLERANCE: f64 = 1e-5;

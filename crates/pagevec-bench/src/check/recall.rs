@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use pagevec_dataset::{ExactSearch, Neighbor, compute_recall};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -75,64 +75,91 @@ struct ScoredAnswer<'a> {
     answer: &'a Answer,
 }
 
-/// Adds `source_rows` to `search`, generating or reading them in parallel chunks.
-///
-/// `is_candidate` must be true for each row that `accepts` takes for any query.
-fn search_rows(
+/// Calls `visit_chunk` in parallel with chunks of `source_rows` and their vectors.
+fn visit_rows(
     dataset: &Dataset,
-    search: &ExactSearch,
     source_rows: Range<u64>,
-    is_candidate: impl Fn(u64) -> bool + Sync,
-    accepts: impl Fn(usize, u64) -> bool + Sync,
+    visit_chunk: impl Fn(&[u64], &[f32]) + Sync,
 ) -> Result<()> {
     let chunk_count = source_rows.end.saturating_sub(source_rows.start).div_ceil(ROW_CHUNK_LENGTH);
     // The chunks that match a filter can all be adjacent, so no task may take many.
     (0..chunk_count as usize).into_par_iter().with_max_len(16).try_for_each(|chunk_index| {
         let first_row = source_rows.start + chunk_index as u64 * ROW_CHUNK_LENGTH;
-        let chunk = first_row..source_rows.end.min(first_row + ROW_CHUNK_LENGTH);
-        if chunk.clone().any(&is_candidate) {
-            search.add_filtered_rows(first_row, &dataset.read_rows(chunk)?, &accepts);
-        }
+        let chunk: Vec<u64> = (first_row..source_rows.end.min(first_row + ROW_CHUNK_LENGTH)).collect();
+        visit_chunk(&chunk, &dataset.read_rows(chunk.iter().copied())?);
         Ok(())
     })
 }
 
-/// Finds the `top_k` nearest of the `rows` that match `filter`, for the first `query_count` held-out queries.
+/// The queries and the filter of one [`GroundTruth`].
+pub struct TruthCase<'a> {
+    pub query_dataset: &'a Dataset,
+    pub filter: Option<&'a str>,
+    pub query_count: u64,
+}
+
+/// Finds the `top_k` nearest matching `rows` for the first held-out queries of each case. Generates each row once.
 pub fn compute_ground_truth(
     dataset: &Dataset,
     rows: Range<u64>,
-    query_count: u64,
     top_k: usize,
-    filter: Option<&str>,
-) -> Result<GroundTruth> {
-    let row_filter = filter.map(RowFilter::parse).transpose()?;
-    let matches =
-        |row| row_filter.as_ref().is_none_or(|filter| filter.matches(row, &dataset.get_attributes(row)));
-    let queries =
-        dataset.read_queries((0..query_count).map(|index| QueryVector::HeldOut { index, row_index: 0 }))?;
-    let search = ExactSearch::new(&queries, dataset.get_dimension(), METRIC, top_k);
-    search_rows(dataset, &search, rows.clone(), matches, |_, row| matches(row))?;
-    Ok(GroundTruth {
-        dataset: dataset.get_options().clone(),
-        rows,
-        filter: filter.map(Into::into),
+    cases: &[TruthCase],
+) -> Result<Vec<GroundTruth>> {
+    let dimension = dataset.get_dimension();
+    let filters: Vec<_> =
+        cases.iter().map(|case| case.filter.map(RowFilter::parse).transpose()).collect::<Result<_>>()?;
+    let read_queries = |case: &TruthCase| {
+        case.query_dataset
+            .read_queries((0..case.query_count).map(|index| QueryVector::HeldOut { index, row_index: 0 }))
+    };
+    let queries: Vec<_> = cases.iter().map(read_queries).collect::<Result<_>>()?;
+    let searches: Vec<_> =
+        queries.iter().map(|queries| ExactSearch::new(queries, dimension, METRIC, top_k)).collect();
+    visit_rows(dataset, rows.clone(), |ids, vectors| {
+        let attributes: Vec<_> = ids.iter().map(|&id| dataset.get_attributes(id)).collect();
+        for (search, filter) in searches.iter().zip(&filters) {
+            let Some(filter) = filter else {
+                search.add_chunk(ids, vectors, |_, _| true);
+                continue;
+            };
+            let mut matching_ids = Vec::new();
+            let mut matching_vectors = Vec::new();
+            for ((&id, attributes), vector) in ids.iter().zip(&attributes).zip(vectors.chunks(dimension)) {
+                if filter.matches(id, attributes) {
+                    matching_ids.push(id);
+                    matching_vectors.extend_from_slice(vector);
+                }
+            }
+            if !matching_ids.is_empty() {
+                search.add_chunk(&matching_ids, &matching_vectors, |_, _| true);
+            }
+        }
+    })?;
+    let create_truth = |(case, search): (&TruthCase, ExactSearch)| GroundTruth {
+        dataset: case.query_dataset.get_options().clone(),
+        rows: rows.clone(),
+        filter: case.filter.map(Into::into),
         neighbor_count: top_k,
         neighbors: search.into_neighbors(),
-    })
+    };
+    Ok(cases.iter().zip(searches).map(create_truth).collect())
 }
 
-/// Reads partial results and checks that they cover every initial row once.
-fn read_ground_truth(paths: &[PathBuf], dataset: &Dataset) -> Result<Vec<GroundTruth>> {
-    let mut parts: Vec<GroundTruth> =
-        paths.iter().map(|path| read_binary_file(path)).collect::<Result<_>>()?;
+/// Reads the partial results for the queries of `dataset` and `filter`, and checks that they cover every initial row once.
+fn read_ground_truth(paths: &[PathBuf], dataset: &Dataset, filter: Option<&str>) -> Result<Vec<GroundTruth>> {
+    let options = dataset.get_options();
+    let read_part = |path: &PathBuf| {
+        let cases: Vec<GroundTruth> = read_binary_file(path)?;
+        let part =
+            cases.into_iter().find(|case| case.dataset == *options && case.filter.as_deref() == filter);
+        part.with_context(|| {
+            format!("{} has no ground truth for the filter {filter:?} and {options:?}", path.display())
+        })
+    };
+    let mut parts: Vec<_> = paths.iter().map(read_part).collect::<Result<_>>()?;
     parts.sort_by_key(|part| part.rows.start);
     let mut next_row = 0;
     for part in &parts {
-        ensure!(
-            part.dataset == *dataset.get_options(),
-            "the ground truth is for another dataset: {:?}",
-            part.dataset
-        );
         ensure!(
             part.rows.start == next_row,
             "the ground truth has rows {:?} where {next_row} is next",
@@ -197,14 +224,7 @@ pub fn measure_recall(
         return Ok(report);
     };
     let filter = query_options.parse_filter()?;
-    let ground_truth = read_ground_truth(&options.ground_truth, dataset)?;
-    for part in &ground_truth {
-        let (found, expected) = (&part.filter, &query_options.filter);
-        ensure!(
-            found == expected,
-            "the ground truth has the filter {found:?}, but the queries have {expected:?}"
-        );
-    }
+    let ground_truth = read_ground_truth(&options.ground_truth, dataset, query_options.filter.as_deref())?;
     let first_unsearched_row = ground_truth.last().map_or(0, |part| part.rows.end);
     let answers = select_answers(histories, options, |vector| {
         ground_truth.iter().all(|part| get_precomputed_neighbors(part, vector).is_some())
@@ -231,7 +251,9 @@ pub fn measure_recall(
             }
         }
         let source_row_count = model.get_totals(batch[batch.len() - 1].version).1;
-        search_rows(dataset, &search, first_unsearched_row..source_row_count, |_| true, accepts)?;
+        visit_rows(dataset, first_unsearched_row..source_row_count, |ids, vectors| {
+            search.add_chunk(ids, vectors, accepts)
+        })?;
         for ((scored, query), expected) in
             batch.iter().zip(queries.chunks(dataset.get_dimension())).zip(search.into_neighbors())
         {

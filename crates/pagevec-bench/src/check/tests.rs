@@ -230,14 +230,25 @@ fn filtered_answers_are_checked_and_scored_against_the_matching_rows() {
         let mut options = OPTIONS.recall.clone();
         for rows in [0..1, 1..4] {
             let path = directory.path().join(rows.start.to_string());
-            let ground_truth = compute_ground_truth(&DATASET, rows, 1, 3, filter).unwrap();
+            let ground_truth = compute_ground_truth(
+                &DATASET,
+                rows,
+                3,
+                &[TruthCase { query_dataset: &DATASET, filter, query_count: 1 }],
+            )
+            .unwrap();
             crate::history::write_binary_file(&path, &ground_truth).unwrap();
             options.ground_truth.push(path);
         }
         measure_recall(&histories, &DATASET, &model, &options)
     };
     assert_eq!(measure_with_filter(Some(filter)).unwrap().by_class[&QueryClass::HeldOut].mean, 0.75);
-    assert!(measure_with_filter(None).unwrap_err().to_string().contains("has the filter None"));
+    assert!(
+        measure_with_filter(None)
+            .unwrap_err()
+            .to_string()
+            .contains("has no ground truth for the filter Some")
+    );
 }
 
 #[test]
@@ -255,7 +266,13 @@ fn scores_recall_against_the_rows_of_the_reported_version() {
     for is_precomputed in [false, true] {
         if is_precomputed {
             options.ground_truth.push(directory.path().join("truth"));
-            let ground_truth = compute_ground_truth(&DATASET, 0..4, 1, 4, None).unwrap();
+            let ground_truth = compute_ground_truth(
+                &DATASET,
+                0..4,
+                4,
+                &[TruthCase { query_dataset: &DATASET, filter: None, query_count: 1 }],
+            )
+            .unwrap();
             crate::history::write_binary_file(&options.ground_truth[0], &ground_truth).unwrap();
         }
         let report = measure_recall(&histories, &DATASET, &model, &options).unwrap();

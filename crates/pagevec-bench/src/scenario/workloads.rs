@@ -8,7 +8,9 @@ use anyhow::Result;
 use futures::future::join_all;
 
 use super::run::{P99_LIMIT_MS, Run};
-use crate::check::{check_histories, compute_ground_truth};
+use crate::check::{
+    check_histories, {TruthCase, compute_ground_truth},
+};
 use crate::cluster::Role;
 use crate::dataset::QueryVector;
 use crate::history::{QueryClass, QueryRequest, Window, get_time};
@@ -214,7 +216,8 @@ pub async fn delete_neighborhoods(run: &mut Run) -> Result<()> {
     // At most a tenth of the rows is deleted.
     let query_count = (dataset.get_initial_row_count() / 10 / DELETED_NEIGHBOR_COUNT as u64).max(1);
     let rows = 0..dataset.get_initial_row_count();
-    let ground_truth = compute_ground_truth(&dataset, rows, query_count, DELETED_NEIGHBOR_COUNT, None)?;
+    let case = TruthCase { query_dataset: &dataset, filter: None, query_count };
+    let ground_truth = compute_ground_truth(&dataset, rows, DELETED_NEIGHBOR_COUNT, &[case])?.remove(0);
     run.add_event(format!("delete {query_count} neighborhoods"));
     let recorder = &run.recorder;
     let send_vector = |vector| {

@@ -142,7 +142,8 @@ impl Transfer {
         if let Some(codec) = self.codec.clone() {
             if self.decoded_chunk.is_none() {
                 let (file, range) = (self.file.clone(), self.remaining.start..self.compute_chunk_end());
-                let decode = move || codec.read_slice(&file, range).map(|slice| codec.decode_slice(&slice));
+                let decode =
+                    move || codec.read_slice(&file, range).and_then(|slice| codec.decode_slice(&slice));
                 self.decoded_chunk = Some(spawn_blocking(decode).await??);
             }
         } else if self.loaded_end <= self.remaining.start {
