@@ -28,3 +28,15 @@ than the original, because its closure was not inlined into the AVX2 function. 5
 generator's and were equal.
 
 Not tried: 16-bit integer sums, which would change the calibrated data for an estimated 2% of an import's CPU time.
+
+## Hashes and compressed literals
+
+A build writes each row five times, so the store keeps the 64-bit hash of each row that it generates, and accepts a copy by its hash. In single imports of 500,000 rows, the
+store's CPU time fell from 0.60 and 0.67 of the indexer's to 0.43. Its disk use fell from 417 to 320 MiB, although the rows gained two attributes.
+
+| Literals of a record, mostly edges | Bytes |
+|---|---|
+| Uncompressed | 111 |
+| **zstd level 1, blocks of 80 records** | 68 |
+| Blocks of 320, which every small read would decompress | 64 |
+| Four byte planes, which would split the attribute names | 62 |

@@ -13,7 +13,7 @@ pub struct QueryOptions {
     /// Rows per answer
     #[arg(long, default_value_t = 10)]
     pub top_k: usize,
-    /// A filter on id, source_row, topic or shard, such as '["shard","Lt",20]'. Imported rows have only an id
+    /// A filter on id, source_row, topic, shard, matter or date, such as '["shard","Lt",20]'. Imports omit source_row, topic and shard
     #[arg(long, value_name = "JSON")]
     pub filter: Option<String>,
     /// Search strategy [default: the server's]
