@@ -164,6 +164,7 @@ mod tests {
                 id,
                 overlay: crate::Overlay { layers: positions.iter().map(create_layer).collect() },
                 info: (),
+                has_partitioned_copy: false,
                 row_count: 100,
                 logical_bytes: 0,
                 region: Vec::new(),

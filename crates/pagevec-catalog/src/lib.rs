@@ -36,7 +36,7 @@ pub use creation_markers::{
 };
 pub use delete_set::DeleteSet;
 pub use delta::ManifestDelta;
-pub use features::{Features, OVERLAYS_FEATURE};
+pub use features::{Features, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE};
 pub use garbage::{
     GarbageCollector, ListingStatistics, find_artifact_version, find_proposed_version, find_proven_version,
     list_artifacts,
@@ -52,7 +52,10 @@ pub use keys::{
     make_artifact_id, parse_artifact_id, parse_head_key,
 };
 pub use log_entry::LogEntry;
-pub use manifest::{GraphNode, Manifest, Region, RegionPath, Run};
+pub use manifest::{
+    GraphNode, KeySplit, Layout, Manifest, Region, RegionPath, Run, Split, can_region_hold_key,
+    is_isolated_region,
+};
 pub use manifest_edit::{EditError, EditInput, ManifestEdit, RunPositions, apply_edit, preview_edit};
 pub use overlay::{Overlay, OverlayEdit, OverlayLayer, OverlayPageLocation, PatchedAttribute};
 pub use pins::{Pin, write_pinned_head};

@@ -2,6 +2,7 @@
 //!
 //! The names of fields and variants are the stored format: see `docs/format.md`.
 
+mod key_split;
 mod layout;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,7 +10,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::layout::Layout;
+pub use self::key_split::{KeySplit, can_region_hold_key, is_isolated_region};
+pub use self::layout::Layout;
 use crate::{ArtifactId, DeleteSet, Overlay, PlacementGoal, ShardAssignment};
 
 /// Stands for the memory of each node that `shard_memory_bytes` lacks.
@@ -61,6 +63,9 @@ pub struct Run<R> {
     pub logical_bytes: u64,
     /// The region whose rows the run holds.
     pub region: RegionPath,
+    /// For a global run below the root: whether the partitioned layout has its live rows too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_partitioned_copy: bool,
     /// Rows that were deleted or overwritten after the build.
     pub deletes: DeleteSet,
     /// Attributes that were patched after the build.
@@ -74,9 +79,10 @@ pub struct Run<R> {
 /// How a region is divided among its children.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Region {
-    /// The artifact with the children's centroids. `None` divides by id hash, for rows that are too
-    /// similar to be divided by geometry.
+    /// The artifact with the children's centroids. See [`Self::get_split`].
     pub splitter_id: Option<ArtifactId>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_split: Option<KeySplit>,
     /// Number of children.
     pub child_count: u16,
     /// A version at or before each delete of a row that the splitter may derive from.
@@ -90,16 +96,41 @@ pub struct Region {
     pub clean_child_bits: u64,
 }
 
+/// What assigns a row to a child of a region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Split {
+    /// The nearest centroid of this splitter artifact.
+    Centroids(ArtifactId),
+    /// For rows that are too similar to be divided by geometry.
+    IdHash,
+    /// Only in [`Layout::Partitioned`].
+    KeyHash(KeySplit),
+}
+
 impl Region {
     /// Describes a division that derives from live rows only.
     pub fn new(splitter_id: Option<ArtifactId>, child_count: u16) -> Self {
         Self {
             splitter_id,
+            key_split: None,
             child_count,
             oldest_delete_version: u64::MAX,
             oldest_delete_ms: 0,
             clean_child_bits: u64::MAX,
         }
+    }
+
+    pub fn from_key_split(split: KeySplit) -> Self {
+        Self { key_split: Some(split), ..Self::new(None, split.list_children().len() as u16) }
+    }
+
+    pub fn get_split(&self) -> Split {
+        self.splitter_id.map(Split::Centroids).or(self.key_split.map(Split::KeyHash)).unwrap_or(Split::IdHash)
+    }
+
+    /// Returns the path elements of the children.
+    pub fn list_children(&self) -> Vec<u16> {
+        self.key_split.map_or_else(|| (0..self.child_count).collect(), KeySplit::list_children)
     }
 
     /// Returns whether the splitter may derive from a deleted row of `child`.

@@ -58,7 +58,7 @@ pub enum EditError {
     #[error("the added runs hold {actual_count} rows, expected {expected_count}")]
     RowCountMismatch { expected_count: u64, actual_count: u64 },
     #[error(
-        "the partitioned layout has {partitioned_count} live rows, but the global layout has {global_count}"
+        "the partitioned layout has {partitioned_count} live rows, but the converted global runs have {global_count}"
     )]
     LayoutMismatch { global_count: u64, partitioned_count: u64 },
 }
@@ -101,7 +101,9 @@ pub fn apply_edit<R: Clone>(base: &Manifest<R>, edit: ManifestEdit<R>) -> Result
     replace_overlays(&mut manifest, &edit)?;
     // The deletes of a compaction repeat those of its inputs.
     if matches!(edit.input, EditInput::NewRows(_)) {
-        manifest.total_delete_count += edit.deleted_positions.values().map(RoaringBitmap::len).sum::<u64>();
+        let positions =
+            Layout::Global.filter_runs(&manifest.runs).filter_map(|run| edit.deleted_positions.get(&run.id));
+        manifest.total_delete_count += positions.map(RoaringBitmap::len).sum::<u64>();
     }
 
     let (expected_count, actual_count) = match &edit.input {
@@ -120,18 +122,16 @@ pub fn apply_edit<R: Clone>(base: &Manifest<R>, edit: ManifestEdit<R>) -> Result
     if actual_count != expected_count {
         return Err(EditError::RowCountMismatch { expected_count, actual_count });
     }
-    check_layout_counts(base, &manifest)?;
+    check_layout_counts(&manifest)?;
     Ok(manifest)
 }
 
-/// Fails if an edit from `base` to `manifest` has added or deleted more rows in one layout than in the other.
-fn check_layout_counts<R>(base: &Manifest<R>, manifest: &Manifest<R>) -> Result<(), EditError> {
-    if base.has_partitioned_runs() || manifest.has_partitioned_runs() {
-        let global_count = Layout::Global.count_live_rows(&manifest.runs);
-        let partitioned_count = Layout::Partitioned.count_live_rows(&manifest.runs);
-        if partitioned_count != global_count {
-            return Err(EditError::LayoutMismatch { global_count, partitioned_count });
-        }
+/// Fails if an edit has added or deleted more rows in one layout of `manifest` than in the other.
+fn check_layout_counts<R>(manifest: &Manifest<R>) -> Result<(), EditError> {
+    let global_count = Layout::Global.count_live_rows(&manifest.runs) - manifest.count_unconverted_rows();
+    let partitioned_count = Layout::Partitioned.count_live_rows(&manifest.runs);
+    if partitioned_count != global_count {
+        return Err(EditError::LayoutMismatch { global_count, partitioned_count });
     }
     Ok(())
 }
@@ -148,7 +148,9 @@ fn delete_positions<R>(manifest: &mut Manifest<R>, edit: &ManifestEdit<R>) -> Re
         }
         if !positions.is_empty() {
             run.deletes.lower_oldest_version(edit.delete_version);
-            for depth in 0..run.region.len() {
+            // The splitter of the root derives from global rows only.
+            let first_depth = usize::from(!Layout::Global.contains_region(&run.region));
+            for depth in first_depth..run.region.len() {
                 if let Some(region) = manifest.regions.get_mut(&run.region[..depth]) {
                     region.record_delete(run.region[depth], edit.delete_version, edit.delete_time_ms);
                 }

@@ -56,6 +56,7 @@ impl Model {
         let info = RunInfo { frame_version: FORMAT_VERSION, ..RunInfo::default() };
         Run {
             overlay: Default::default(),
+            has_partitioned_copy: false,
             id: self.next_run_id,
             info,
             row_count,

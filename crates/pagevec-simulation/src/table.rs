@@ -24,7 +24,7 @@ impl Shape {
     pub(crate) fn declare_schema(self) -> SchemaUpdate {
         let (metric, dimension) = (Some(self.metric), Some(self.dimension));
         let attribute_type = AttributeType { scalar: ScalarType::Int, is_array: false };
-        let attributes = [("group".to_owned(), AttributeSchema { attribute_type, filterable: true })].into();
+        let attributes = [("group".to_owned(), AttributeSchema::from(attribute_type))].into();
         SchemaUpdate { metric, dimension, id_type: Some(IdType::Integer), attributes }
     }
 

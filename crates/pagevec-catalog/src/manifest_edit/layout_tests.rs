@@ -4,6 +4,8 @@ use super::*;
 
 const ROOT: &[u16] = &[];
 const GLOBAL: &[u16] = &[0];
+/// The rows of the runs in this region are not in the partitioned layout.
+const UNCONVERTED: &[u16] = &[1];
 const PARTITIONED: &[u16] = &[Layout::PARTITIONED_CHILD_INDEX, 0];
 
 /// Each of `runs` is an id, a region and a row count. Each of `deletes` is a run id and a position.
@@ -20,6 +22,7 @@ fn create_edit(
         region: region.to_vec(),
         deletes: Default::default(),
         overlay: Default::default(),
+        has_partitioned_copy: region == GLOBAL,
         shards: Default::default(),
     };
     ManifestEdit {
@@ -110,4 +113,27 @@ fn a_push_down_must_repeat_a_late_delete_in_both_layouts() {
         let edit = create_compaction(&[3], &[(4, GLOBAL, 10), (5, PARTITIONED, 10)], deletes);
         assert_eq!(count_rows_after(&base, edit), expected);
     }
+}
+
+#[test]
+fn a_conversion_must_add_the_partitioned_rows() {
+    let import = create_edit(EditInput::NewRows(5), &[(4, UNCONVERTED, 5)], &[(4, 0)]);
+    let base = apply_edit(&create_manifest(), import).unwrap();
+    assert_eq!(base.count_unconverted_rows(), 4);
+    for (input_id, runs, expected) in [
+        (4, &[(5, GLOBAL, 4), (6, PARTITIONED, 4)][..], Ok(114)),
+        (4, &[(5, GLOBAL, 4)], create_mismatch(114, 110)),
+        (1, &[(5, UNCONVERTED, 100)], create_mismatch(10, 110)),
+    ] {
+        assert_eq!(count_rows_after(&base, create_compaction(&[input_id], runs, &[])), expected);
+    }
+}
+
+#[test]
+fn a_delete_in_both_layouts_counts_once() {
+    let mut base = create_manifest();
+    base.regions.insert(ROOT.to_vec(), Region::new(Some(9), 64));
+    let manifest = apply_edit(&base, create_edit(EditInput::NewRows(0), &[], &[(1, 5), (2, 70)])).unwrap();
+    assert_eq!(manifest.total_delete_count, 1);
+    assert_eq!(manifest.regions[ROOT].clean_child_bits, !1);
 }

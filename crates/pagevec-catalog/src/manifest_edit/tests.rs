@@ -73,6 +73,7 @@ impl Bucket {
             let (row_count, deletes) = (rows.len() as u32, DeleteSet::default());
             Run {
                 overlay: Default::default(),
+                has_partitioned_copy: false,
                 id: self.last_id,
                 info: rows.to_vec(),
                 row_count,

@@ -147,7 +147,11 @@ impl SchemaUpdate {
             ID_FIELD => self.id_type = Some(type_name.parse()?),
             VECTOR_FIELD => self.dimension = Some(parse_vector_type(type_name)?),
             _ => {
-                let attribute = AttributeSchema { attribute_type: type_name.parse()?, filterable };
+                let attribute = AttributeSchema {
+                    attribute_type: type_name.parse()?,
+                    filterable,
+                    is_partition_key: false,
+                };
                 self.attributes.insert(name.to_owned(), attribute);
             }
         }

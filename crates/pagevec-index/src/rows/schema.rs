@@ -28,6 +28,9 @@ pub struct AttributeSchema {
     pub attribute_type: AttributeType,
     /// Whether filters may name the attribute. Only an unfilterable attribute can hold long strings.
     pub filterable: bool,
+    /// Whether the rows are also stored by this attribute. It cannot be unset.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_partition_key: bool,
 }
 
 /// The parts of a schema that a request declares. The rest is kept, or inferred from the rows.
@@ -41,7 +44,7 @@ pub struct SchemaUpdate {
 
 impl<T: Into<AttributeType>> From<T> for AttributeSchema {
     fn from(attribute_type: T) -> Self {
-        Self { attribute_type: attribute_type.into(), filterable: true }
+        Self { attribute_type: attribute_type.into(), filterable: true, is_partition_key: false }
     }
 }
 
@@ -75,7 +78,7 @@ impl Schema {
             "{field} takes attributes, and {name:?} is none"
         );
         let context = format!("{field}: attribute {:?}", super::abbreviate_text(name));
-        let Some(AttributeSchema { attribute_type, filterable }) = self.attributes.get(name) else {
+        let Some(AttributeSchema { attribute_type, filterable, .. }) = self.attributes.get(name) else {
             return Err(InvalidInput::new(format!("{context} not found in the schema")));
         };
         ensure_input!(*filterable, "{context} is declared with filterable: false");
@@ -149,7 +152,8 @@ impl Schema {
             "id has type {id_type}, but the namespace has {} ids",
             self.id_type
         );
-        update.attributes.iter().try_for_each(|(name, &declared)| self.declare_attribute(name, declared))
+        update.attributes.iter().try_for_each(|(name, &declared)| self.declare_attribute(name, declared))?;
+        self.check_partition_key()
     }
 
     /// Adds an attribute, or checks it against the existing one. An unfilterable attribute stays unfilterable,
@@ -166,6 +170,7 @@ impl Schema {
                 existing.attribute_type,
                 declared.attribute_type
             );
+            existing.is_partition_key |= declared.is_partition_key;
             existing.filterable &= declared.filterable;
             return Ok(());
         }

@@ -319,6 +319,7 @@ impl Build<'_> {
             let mut output = self.output.lock();
             output.runs.push(Run {
                 overlay: Default::default(),
+                has_partitioned_copy: false,
                 shards: Default::default(),
                 id: info.id,
                 row_count: info.row_count,

@@ -77,6 +77,7 @@ pub async fn store_namespace(store: &Store, run_count: u64, config: &IndexerConf
         let deletes = draw_deletes(config, random);
         manifest.runs.push(Run {
             overlay: Default::default(),
+            has_partitioned_copy: false,
             id,
             info,
             row_count: CLAIMED_ROWS_PER_RUN,

@@ -147,7 +147,7 @@ impl Fixture {
             schema.attributes.insert(name.to_owned(), scalar.into());
             schema.attributes.insert(format!("{name}s"), AttributeType { scalar, is_array: true }.into());
         }
-        let unfilterable = AttributeSchema { attribute_type: ScalarType::Text.into(), filterable: false };
+        let unfilterable = AttributeSchema { filterable: false, ..ScalarType::Text.into() };
         schema.attributes.insert(UNFILTERABLE_NAME.to_owned(), unfilterable);
         schema
     }

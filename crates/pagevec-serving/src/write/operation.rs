@@ -3,7 +3,8 @@
 use std::collections::BTreeSet;
 
 use pagevec_catalog::{
-    ArtifactId, ErasureProof, ImportRefusal, IndexPointer, Job, OVERLAYS_FEATURE, Pin, Publication,
+    ArtifactId, ErasureProof, ImportRefusal, IndexPointer, Job, OVERLAYS_FEATURE, PARTITION_KEY_FEATURE, Pin,
+    Publication,
 };
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Schema, WriteRequest};
@@ -181,6 +182,11 @@ pub struct IndexChange {
 
 /// Gives `head` the `schema` of a write or an import, which creates the namespace if needed.
 pub fn adopt_schema(head: &mut Head, schema: Schema, now_ms: u64) {
+    if schema.get_partition_key() != head.schema.as_ref().and_then(Schema::get_partition_key) {
+        head.features.reader.insert(PARTITION_KEY_FEATURE.to_owned());
+        // The runs must be converted, however small the log is.
+        head.log_only_until_ms = None;
+    }
     if head.schema.replace(schema).is_none() {
         head.created_at_ms = now_ms;
     }

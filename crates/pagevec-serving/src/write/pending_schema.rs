@@ -80,6 +80,10 @@ pub fn conform_import_part(head: &Head, import: &ImportState, request: &mut Writ
         let mut definitions = stored.into_iter().chain(request.schema.attributes.get(name));
         attribute.filterable = definitions.all(|definition: &AttributeSchema| definition.filterable)
             && (attribute.filterable || !has_long_string(request, name));
+        attribute.is_partition_key = stored
+            .into_iter()
+            .chain(request.schema.attributes.get(name))
+            .any(|definition| definition.is_partition_key);
         stored.is_some() || request.writes_attribute(name)
     });
     Ok(schema)

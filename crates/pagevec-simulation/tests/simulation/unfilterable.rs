@@ -7,8 +7,11 @@ use pagevec_simulation::{Topology, run_scenario};
 use super::*;
 
 async fn make_unfilterable(simulation: &Simulation, name: &str) {
-    let (mut request, attribute_type) = (WriteRequest::default(), ScalarType::Int.into());
-    request.schema.attributes.insert(name.to_owned(), AttributeSchema { attribute_type, filterable: false });
+    let mut request = WriteRequest::default();
+    request
+        .schema
+        .attributes
+        .insert(name.to_owned(), AttributeSchema { filterable: false, ..ScalarType::Int.into() });
     simulation.call_node(0, async move |node| node.write(&SCOPE, request).await).await.unwrap();
 }
 
@@ -55,8 +58,8 @@ fn delete_filter_applies_to_an_import_after_its_attribute_becomes_unfilterable()
 
 /// Commits an import of `ids` that makes `group` unfilterable, and declares the float attributes `cost` and `weight`.
 async fn commit_declaring_import(simulation: &Simulation, ids: Range<u64>) -> u64 {
-    let group = AttributeSchema { attribute_type: ScalarType::Int.into(), filterable: false };
-    let float = AttributeSchema { attribute_type: ScalarType::Float.into(), filterable: false };
+    let group = AttributeSchema { filterable: false, ..ScalarType::Int.into() };
+    let float = AttributeSchema { filterable: false, ..ScalarType::Float.into() };
     let attributes =
         [("group", group), ("cost", float), ("weight", float)].map(|(name, schema)| (name.into(), schema));
     let declaration = SchemaUpdate { attributes: attributes.into(), ..SchemaUpdate::default() };

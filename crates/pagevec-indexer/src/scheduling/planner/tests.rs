@@ -24,6 +24,7 @@ fn create_manifest(runs: &[(&[u16], u32)]) -> Manifest {
         let info = RunInfo { id, row_count, top, frame_version: FORMAT_VERSION, ..RunInfo::default() };
         Run {
             overlay: Default::default(),
+            has_partitioned_copy: false,
             id,
             info,
             row_count,

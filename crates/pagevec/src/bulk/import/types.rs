@@ -101,7 +101,9 @@ impl TypeOptions {
             let mut values = rows.iter().filter_map(|row| row.get(name));
             if let Some(value) = values.find(|value| matches!(value.get_elements(), [Value::Text(_), ..])) {
                 let attribute_type = AttributeType { scalar: ScalarType::Text, is_array: value.is_array() };
-                stored.attributes.insert(name.clone(), AttributeSchema { attribute_type, filterable });
+                stored
+                    .attributes
+                    .insert(name.clone(), AttributeSchema { filterable, ..attribute_type.into() });
             }
         }
         stored.metric = self.metric.or(stored.metric);

@@ -1,0 +1,47 @@
+//! The attribute by which a namespace has a second layout. See `journal/partition-key.md`.
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{InvalidInput, Key, Schema, Value, ensure_input};
+
+/// Returns the hash of a row's partition key. `value` has the attribute's type, and is `None` if the row lacks it.
+/// The hash is the stored format: see `docs/format.md`.
+pub fn hash_partition_key(value: Option<&Value>) -> u64 {
+    match value.and_then(Key::from_value) {
+        None => 0,
+        Some(Key::Number(number)) => xxh3_64(&number.to_le_bytes()),
+        Some(Key::Bytes(bytes)) => xxh3_64(bytes),
+    }
+}
+
+impl Schema {
+    /// Returns the name of the partition key.
+    pub fn get_partition_key(&self) -> Option<&str> {
+        self.attributes
+            .iter()
+            .find(|(_, attribute)| attribute.is_partition_key)
+            .map(|(name, _)| name.as_str())
+    }
+
+    /// Fails unless there is at most one partition key, and that is a filterable scalar.
+    pub(super) fn check_partition_key(&self) -> Result<(), InvalidInput> {
+        let mut keys = self.attributes.iter().filter(|(_, attribute)| attribute.is_partition_key);
+        let Some((name, attribute)) = keys.next() else { return Ok(()) };
+        if let Some((other_name, _)) = keys.next() {
+            return Err(InvalidInput::new(format!(
+                "attributes {name:?} and {other_name:?} both have partition_key: true; a namespace has one partition \
+                 key, which cannot change"
+            )));
+        }
+        ensure_input!(
+            !attribute.attribute_type.is_array,
+            "attribute {name:?} has type {}, but partition_key needs a scalar",
+            attribute.attribute_type
+        );
+        ensure_input!(
+            attribute.filterable,
+            "attribute {name:?} cannot have both partition_key: true and filterable: false"
+        );
+        Ok(())
+    }
+}
