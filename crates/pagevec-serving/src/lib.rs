@@ -47,8 +47,8 @@ pub use retention::{DeletionOutcome, PurgeStatus, RetentionService, SnapshotDesc
 pub use run_deletions::RunDeletions;
 pub use scope::Scope;
 pub use segments::{
-    BROADCAST_MEMORY_RATIO, Handover, MEMORY_FILL_RATIO, MemoryDemand, RunSet, RunState, SegmentClient,
-    SegmentLocator, SegmentsConfig, TrafficSample, compute_shard_capacity, list_layer_pages,
+    BROADCAST_MEMORY_RATIO, Handover, MEMORY_FILL_RATIO, MemoryDemand, RunSelection, RunSet, RunState,
+    SegmentClient, SegmentLocator, SegmentsConfig, TrafficSample, compute_shard_capacity, list_layer_pages,
 };
 pub use serving::Serving;
 pub use versions::{Derivation, LoadedIndex, LoadedVersion, Prepare, Refresh, VersionCache};

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::future::Either;
-use pagevec_catalog::Pin;
+use pagevec_catalog::{Layout, Pin};
 use pagevec_cluster::{Cluster, Member};
 use pagevec_error::Result;
 use pagevec_index::{CodeWidth, LogView};
@@ -73,7 +73,10 @@ impl MetadataService {
             created_at_ms: head.created_at_ms,
             updated_at_ms: head.updated_at_ms,
             approximate_row_count: manifest.count_live_rows(&[]) + log.get_live_row_count(),
-            approximate_logical_bytes: runs.iter().map(|run| run.get_live_bytes()).sum::<u64>()
+            approximate_logical_bytes: Layout::Global
+                .filter_runs(runs)
+                .map(|run| run.get_live_bytes())
+                .sum::<u64>()
                 + unindexed_bytes,
             unindexed_row_count: log.get_live_row_count() + patched_count,
             unindexed_bytes,

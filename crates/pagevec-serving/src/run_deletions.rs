@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::ArtifactId;
+use pagevec_catalog::{ArtifactId, Layout};
 use pagevec_error::Result;
 use parking_lot::Mutex;
 
@@ -34,8 +34,11 @@ impl RunDeletions {
             .iter()
             .filter(|run| run.deletes.get_count() > 0 || !run.overlay.is_empty())
             .map(|run| &run.deletes);
+        // The layouts are compacted separately, so either can hold a row that the other has dropped.
+        let count_deleted_rows =
+            |layout: Layout| layout.filter_runs(&manifest.runs).map(|run| run.deletes.get_count()).sum();
         let deletions = Self {
-            row_count: delete_sets.clone().map(|set| set.get_count()).sum(),
+            row_count: Layout::ALL.map(count_deleted_rows).into_iter().max().unwrap_or(0),
             oldest_time_ms: delete_sets.filter_map(|set| set.get_oldest_ms()).min(),
         };
         *namespace.get_state::<CacheEntry>().deletions.lock() =

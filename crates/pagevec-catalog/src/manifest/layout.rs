@@ -12,6 +12,8 @@ pub enum Layout {
 }
 
 impl Layout {
+    /// Both layouts.
+    pub const ALL: [Self; 2] = [Self::Global, Self::Partitioned];
     /// The child of the root region that contains the partitioned layout. No `child_count` reaches this index.
     pub const PARTITIONED_CHILD_INDEX: u16 = u16::MAX;
 

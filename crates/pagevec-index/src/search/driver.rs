@@ -118,6 +118,11 @@ impl Search {
         Self { verified_run_indexes: Some(run_indexes), ..Self::with_parameters(index, request, parameters) }
     }
 
+    /// Returns the runs that the search reads.
+    pub fn get_view(&self) -> &Arc<IndexView> {
+        &self.inputs.index
+    }
+
     /// Replaces the filter of the request.
     pub fn with_filter(mut self, filter: Option<ScanFilter>) -> Self {
         self.inputs.query.filter = filter.map(Arc::new);

@@ -99,7 +99,7 @@ impl BasisSelector {
             if added_row_count == 0 {
                 sample.sources.clear();
             }
-            sample.sources.extend((0..index.tops.len()).map(|run_index| Source::from_run(index, run_index)));
+            sample.sources.extend(Source::list_global_runs(index));
             sample.sources = choose_sampled_sources(&sample.sources, Basis::MAX_SAMPLE_ROW_COUNT as u64);
             let metric = index.view.get_metric();
             if let Some((basis, duplicate_fraction)) =
@@ -121,8 +121,8 @@ impl BasisSelector {
     }
 
     fn find_newest_basis(&self, index: &LoadedIndex) -> Option<TrainedBasis> {
-        let published = index.manifest.runs.iter().zip(index.view.get_runs()).filter_map(|(run, top)| {
-            let basis = top.get_basis().filter(|_| !run.info.has_older_basis())?.clone();
+        let published = index.run_set.get_runs().iter().filter_map(|run| {
+            let basis = run.top.get_basis().filter(|_| !run.info.has_older_basis())?.clone();
             Some(TrainedBasis {
                 basis,
                 row_count: run.info.basis_row_count,

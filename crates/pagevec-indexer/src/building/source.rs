@@ -110,6 +110,11 @@ impl Source {
         source
     }
 
+    /// Describes the runs of the global layout, which have each live row of `index` once.
+    pub fn list_global_runs(index: &LoadedIndex) -> impl Iterator<Item = Self> {
+        index.global_runs.get_run_indexes().iter().map(|&run_index| Self::from_run(index, run_index))
+    }
+
     /// Describes a run that will be removed. Only its bitmaps decide which rows are dropped, and never a count.
     pub fn from_compaction_input(index: &LoadedIndex, run_index: usize) -> Self {
         let run = &index.manifest.runs[run_index];

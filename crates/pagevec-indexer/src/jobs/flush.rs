@@ -63,8 +63,8 @@ async fn run_flush(job: Job, snapshot: Arc<LoadedVersion>, is_large: bool) -> Re
         allows_copies: !is_large,
         ..BuildInput::new(&snapshot, job.publisher.get_validation_set())
     };
-    let runs = &snapshot.index.run_set;
-    let find_indexed_rows = |ids: Vec<_>| async move { job.resolver.find_ids(runs, 0, &ids).await };
+    let runs = &snapshot.index.global_runs;
+    let find_indexed_rows = |ids: Vec<_>| async move { job.resolver.find_ids(runs, &ids).await };
     store_write_sets(
         &job.term.open_artifacts(Priority::Warming),
         &snapshot,

@@ -91,7 +91,8 @@ pub async fn prepare_flush_input(job: &Job, snapshot: &LoadedVersion) -> Result<
         Vec::from_iter(patches.list_patches().filter(|(id, _)| !log.masks(id)).cloned());
     indexed_patches.sort_unstable_by(|(left, _), (right, _)| left.cmp(right));
     let index = &snapshot.index;
-    let located_patches = job.retry_step(|| locate_patches(job, &index.run_set, 0, &indexed_patches)).await?;
+    let runs = index.run_set.select_all_runs();
+    let located_patches = job.retry_step(|| locate_patches(job, &runs, &indexed_patches)).await?;
     let mut growth_by_run = BTreeMap::new();
     let mut overlay_patches = Vec::new();
     for ((row, _), (_, patch)) in located_patches.into_iter().zip(&indexed_patches) {

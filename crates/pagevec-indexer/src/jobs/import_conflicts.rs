@@ -148,7 +148,7 @@ impl ConflictCheck<'_> {
         {
             // Compactions retire runs during the check.
             let find_rows = || async {
-                job.resolver.find_ids(&job.term.confirm_version().await?.index.run_set, 0, &batch.ids).await
+                job.resolver.find_ids(&job.term.confirm_version().await?.index.global_runs, &batch.ids).await
             };
             ids.extend(
                 job.retry_step(find_rows).await?.into_iter().map(|found| found.id.into_shortest_form()),

@@ -116,8 +116,9 @@ struct PreparedImport<'a> {
 impl<'a> PreparedImport<'a> {
     /// Extends `superseded_positions` to the writes up to `snapshot`.
     async fn apply_later_writes(&mut self, snapshot: &LoadedVersion) -> Result<()> {
-        let (resolver, runs, import_id) = (&self.job.resolver, &self.preview.run_set, self.import.import_id);
+        let (resolver, import_id) = (&self.job.resolver, self.import.import_id);
         let first_run_index = self.preview.tops.len() - self.import.output.runs.len();
+        let runs = &self.preview.run_set.select_all_runs().skip_runs_before(first_run_index);
         let mut batches = resolver.read_later_writes(snapshot, import_id, self.write_set_version).await?;
         while let Some(writes) = batches.try_next().await? {
             if writes.is_ambiguous {
@@ -129,14 +130,10 @@ impl<'a> PreparedImport<'a> {
             }
             let mut delete_rows =
                 |matches: Vec<SelectMatch>| insert_positions(&mut self.superseded_positions, &matches);
-            resolver
-                .visit_id_matches(runs, first_run_index, writes.ids.into_iter(), &mut delete_rows)
-                .await?;
+            resolver.visit_id_matches(runs, writes.ids.into_iter(), &mut delete_rows).await?;
             if !writes.delete_filters.is_empty() {
                 let filter = Filter::Or(writes.delete_filters);
-                resolver
-                    .insert_filter_matches(runs, first_run_index, filter, &mut self.superseded_positions)
-                    .await?;
+                resolver.insert_filter_matches(runs, filter, &mut self.superseded_positions).await?;
             }
         }
         self.write_set_version = find_import_commit(&snapshot.head, import_id)?.write_set_version;
@@ -151,8 +148,10 @@ impl<'a> PreparedImport<'a> {
                     job: self.job,
                     snapshot,
                     built_import_id: self.import.import_id,
-                    runs: &self.preview.run_set,
-                    first_run_index: self.preview.tops.len() - self.import.output.runs.len(),
+                    runs: self
+                        .preview
+                        .global_runs
+                        .skip_runs_before(self.preview.tops.len() - self.import.output.runs.len()),
                     later_import_id,
                 };
                 if let count @ 1.. = check.count_open_conflicts().await? {

@@ -9,7 +9,7 @@ use pagevec_error::Result;
 use pagevec_index::{Filter, RowId};
 use pagevec_serving::later_writes::read_later_writes;
 use pagevec_serving::state::{Head, ImportCommit, find_import_commit, list_committed_imports};
-use pagevec_serving::{LoadedVersion, RunSet};
+use pagevec_serving::{LoadedVersion, RunSelection};
 use pagevec_storage::Priority;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -49,9 +49,8 @@ pub struct PendingConflictCheck<'a> {
     pub job: &'a Job,
     pub snapshot: &'a LoadedVersion,
     pub built_import_id: u64,
-    /// The runs from `first_run_index` on have all rows of the built import.
-    pub runs: &'a RunSet,
-    pub first_run_index: usize,
+    /// They have each row of the built import once.
+    pub runs: RunSelection,
     pub later_import_id: u64,
 }
 
@@ -88,7 +87,7 @@ impl PendingConflictCheck<'_> {
                 page_rows.start = page_rows.end;
             }
             page_rows.end += batch.ids.len();
-            let rows = resolver.find_ids(self.runs, self.first_run_index, &batch.ids).await?.into_iter();
+            let rows = resolver.find_ids(&self.runs, &batch.ids).await?.into_iter();
             let rows =
                 rows.map(|row| (contains_position(&deleted_positions, &row), row.id.into_shortest_form()));
             let rows = Vec::from_iter(rows);
@@ -135,12 +134,7 @@ impl PendingConflictCheck<'_> {
             if !filters.is_empty() {
                 has_filters = true;
                 (self.job.resolver)
-                    .insert_filter_matches(
-                        self.runs,
-                        self.first_run_index,
-                        Filter::Or(filters),
-                        &mut positions,
-                    )
+                    .insert_filter_matches(&self.runs, Filter::Or(filters), &mut positions)
                     .await?;
             }
         }

@@ -11,7 +11,7 @@ use pagevec_error::{Error, Result};
 use pagevec_index::{Filter, RowId, SelectMatch, SelectMode, SelectQuery};
 use pagevec_serving::later_writes::{WriteSet, read_later_writes, read_write_sets};
 use pagevec_serving::state::{Manifest, find_import_commit};
-use pagevec_serving::{Artifacts, LoadedVersion, RunSet, SegmentClient};
+use pagevec_serving::{Artifacts, LoadedVersion, RunSelection, SegmentClient};
 use tokio::sync::SemaphorePermit;
 
 use crate::building::memory_budget::SelectBudget;
@@ -52,28 +52,21 @@ pub struct DeleteResolver {
 }
 
 impl DeleteResolver {
-    /// Returns the live rows with `ids` in the runs from `first_run_index` on. A repeated id can repeat its match.
-    pub async fn find_ids(
-        &self,
-        runs: &RunSet,
-        first_run_index: usize,
-        ids: &[RowId],
-    ) -> Result<Vec<SelectMatch>> {
+    /// Returns the live rows with `ids` in `runs`. A repeated id can repeat its match.
+    pub async fn find_ids(&self, runs: &RunSelection, ids: &[RowId]) -> Result<Vec<SelectMatch>> {
         let mut matches = Vec::new();
-        self.visit_id_matches(runs, first_run_index, ids.iter().cloned(), &mut |batch| matches.extend(batch))
-            .await?;
+        self.visit_id_matches(runs, ids.iter().cloned(), &mut |batch| matches.extend(batch)).await?;
         Ok(matches)
     }
 
     /// Like [`Self::find_ids`], within the memory of `budget`. A match has its id in the form that `ids` has.
     pub async fn visit_id_matches(
         &self,
-        runs: &RunSet,
-        first_run_index: usize,
+        runs: &RunSelection,
         ids: impl ExactSizeIterator<Item = RowId> + Send,
         visit: MatchVisitor<'_>,
     ) -> Result<()> {
-        let select_batch = |batch| self.select_batch(runs, first_run_index, batch);
+        let select_batch = |batch| self.select_batch(runs, batch);
         // Concurrent requests share the loads of segments that are not resident.
         let mut replies =
             stream::iter(self.split_ids(ids)).map(select_batch).buffer_unordered(SELECT_CONCURRENCY).boxed();
@@ -106,22 +99,22 @@ impl DeleteResolver {
     /// Returns the matches of `ids`, and the reservation of their memory.
     async fn select_batch(
         &self,
-        runs: &RunSet,
-        first_run_index: usize,
+        runs: &RunSelection,
         ids: Vec<RowId>,
     ) -> Result<(Vec<SelectMatch>, SemaphorePermit<'_>)> {
         let byte_count = ids.iter().map(estimate_select_bytes).sum();
         let permit = self.budget.reserve_memory(byte_count).await;
         let filter = Filter::id_in(ids);
         let query = SelectQuery { filter: Some(filter), mode: SelectMode::Positions };
-        Ok((self.segments.select_from_run(runs, first_run_index, query).await?.matches, permit))
+        Ok((self.segments.select(runs, query).await?.matches, permit))
     }
 
     /// Returns the rows of `base` that the import `import_id` replaces: those that have one of its ids and were
     /// written before its commit.
     pub async fn find_replaced_rows(&self, base: &LoadedVersion, import_id: u64) -> Result<RunPositions> {
-        let (runs, commit) = (&base.index.run_set, find_import_commit(&base.head, import_id)?);
-        if runs.get_runs().is_empty() {
+        let (runs, commit) =
+            (&base.index.run_set.select_all_runs(), find_import_commit(&base.head, import_id)?);
+        if runs.count_runs() == 0 {
             return Ok(RunPositions::new());
         }
         let mut positions =
@@ -138,13 +131,13 @@ impl DeleteResolver {
         Ok(positions)
     }
 
-    async fn find_positions(&self, runs: &RunSet, batches: WriteStream<'_>) -> Result<RunPositions> {
+    async fn find_positions(&self, runs: &RunSelection, batches: WriteStream<'_>) -> Result<RunPositions> {
         let environment = self.artifacts.store.get_environment();
         let find_batch = |batch: WriteSet| async move {
             let find_positions = || async {
                 let mut positions = RunPositions::new();
                 let mut insert_matches = |matches: Vec<_>| insert_positions(&mut positions, &matches);
-                self.visit_id_matches(runs, 0, batch.ids.iter().cloned(), &mut insert_matches).await?;
+                self.visit_id_matches(runs, batch.ids.iter().cloned(), &mut insert_matches).await?;
                 Ok(positions)
             };
             retry_transient(environment, RETRY_DELAY, find_positions).await
@@ -186,17 +179,15 @@ impl DeleteResolver {
         Ok(())
     }
 
-    /// Adds to `positions` the live rows that `filter` matches in the runs from `first_run_index` on.
+    /// Adds to `positions` the live rows that `filter` matches in `runs`.
     pub async fn insert_filter_matches(
         &self,
-        runs: &RunSet,
-        first_run_index: usize,
+        runs: &RunSelection,
         filter: Filter,
         positions: &mut RunPositions,
     ) -> Result<()> {
         let query = SelectQuery { filter: Some(filter), mode: SelectMode::Bitmaps };
-        for (run_id, matches) in self.segments.select_from_run(runs, first_run_index, query).await?.positions
-        {
+        for (run_id, matches) in self.segments.select(runs, query).await?.positions {
             *positions.entry(run_id).or_default() |= matches;
         }
         Ok(())

@@ -95,7 +95,8 @@ impl LocatedRows {
         };
         let ids = id_indexes.into_iter().map(|index| self.rows.ids.get_id(index));
         let mut insert_matches = |matches: Vec<_>| rows.insert_matches(&matches);
-        resolver.visit_id_matches(&index.run_set, first_run_index, ids, &mut insert_matches).await?;
+        let runs = index.run_set.select_all_runs().skip_runs_before(first_run_index);
+        resolver.visit_id_matches(&runs, ids, &mut insert_matches).await?;
         *self = Self { rows: rows.into(), run_ids, import_count };
         Ok(self.rows.clone())
     }

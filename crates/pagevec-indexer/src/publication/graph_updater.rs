@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use pagevec_catalog::Layout;
 use pagevec_index::update_run_graph;
 use pagevec_serving::LoadedIndex;
 use pagevec_serving::state::Manifest;
 use pagevec_storage::Environment;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-/// Gives `manifest` a graph of its runs below the root. Every query searches the runs of the root, so they need no edges,
-/// and a flush does not change the graph.
+/// Gives `manifest` a graph of its global runs below the root. Every query searches the runs of the root, so they need no
+/// edges, and a flush does not change the graph.
 ///
 /// `base` and `known` have the top layers of those runs between them. The update starts from the graph of `known` if that
 /// needs fewer changes, so a rebase repeats only the smaller of its own edit and the concurrent ones.
@@ -19,7 +20,9 @@ pub async fn update_graph(
     base: &LoadedIndex,
     known: &LoadedIndex,
 ) {
-    let run_ids = manifest.runs.iter().filter(|run| !run.region.is_empty()).map(|run| run.id);
+    let linked_runs =
+        manifest.runs.iter().filter(|run| Layout::from_region(&run.region) == Some(Layout::Global));
+    let run_ids = linked_runs.map(|run| run.id);
     let expected_ids: FxHashSet<_> = run_ids.clone().collect();
     let [first, second] = [&manifest.graph, &known.manifest.graph].map(|graph| {
         let nodes = graph.iter().filter(|(_, layers)| !layers.is_empty());

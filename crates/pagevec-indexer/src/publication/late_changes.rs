@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pagevec_catalog::{ArtifactId, ManifestEdit, OverlayEdit, RunPositions};
 use pagevec_error::Result;
 use pagevec_index::RunInfo;
-use pagevec_serving::LoadedIndex;
+use pagevec_serving::{LoadedIndex, RunSelection};
 
 use super::base::Base;
 use super::delete_resolver::insert_positions;
@@ -32,7 +32,7 @@ impl LateChanges {
         job: &Job,
         base: &Base,
         edit: &ManifestEdit<RunInfo>,
-    ) -> Result<(Arc<LoadedIndex>, usize)> {
+    ) -> Result<RunSelection> {
         let preview = match &self.preview {
             Some(preview) => preview,
             None => self.preview.insert(
@@ -41,7 +41,7 @@ impl LateChanges {
                     .await?,
             ),
         };
-        Ok((preview.clone(), preview.tops.len() - edit.added_runs.len()))
+        Ok(preview.run_set.select_all_runs().skip_runs_before(preview.tops.len() - edit.added_runs.len()))
     }
 
     pub async fn resolve_deletes(
@@ -53,12 +53,12 @@ impl LateChanges {
         if self.resolved_delete_count >= base.late_delete_count {
             return Ok(());
         }
-        let (preview, first_run_index) = self.load_preview(job, base, edit).await?;
+        let added_runs = self.load_preview(job, base, edit).await?;
         let late_deletes = job.locks.borrow().get_late_deletes(job.ticket.number);
         let ids =
             (self.resolved_delete_count..base.late_delete_count).map(|index| late_deletes.get_id(index));
         let mut insert_matches = |matches: Vec<_>| insert_positions(&mut self.deleted_positions, &matches);
-        job.resolver.visit_id_matches(&preview.run_set, first_run_index, ids, &mut insert_matches).await?;
+        job.resolver.visit_id_matches(&added_runs, ids, &mut insert_matches).await?;
         self.resolved_delete_count = base.late_delete_count;
         Ok(())
     }
@@ -89,12 +89,16 @@ impl LateChanges {
             return Ok(());
         }
         job.resolver.artifacts.store.get_environment().count_event_if(true, "compaction with late patches");
-        let (preview, first_run_index) = self.load_preview(job, base, edit).await?;
-        let patches = group_by_run(
-            locate_patches(job, &preview.run_set, first_run_index, &self.unresolved_patches).await?,
-        );
-        extend_overlays(job, base.snapshot.get_schema(), &preview.run_set, &patches, &mut self.overlays)
-            .await?;
+        let added_runs = self.load_preview(job, base, edit).await?;
+        let patches = group_by_run(locate_patches(job, &added_runs, &self.unresolved_patches).await?);
+        extend_overlays(
+            job,
+            base.snapshot.get_schema(),
+            added_runs.get_run_set(),
+            &patches,
+            &mut self.overlays,
+        )
+        .await?;
         self.unresolved_patches = IdPatches::new();
         Ok(())
     }

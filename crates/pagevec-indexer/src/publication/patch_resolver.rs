@@ -6,7 +6,7 @@ use std::sync::Arc;
 use pagevec_catalog::{ArtifactId, OverlayEdit};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{Patch, RowId, Schema, SelectMatch};
-use pagevec_serving::RunSet;
+use pagevec_serving::{RunSelection, RunSet};
 
 use super::base::Base;
 use crate::building::overlay_layers::{LayerStore, RunPatches};
@@ -29,15 +29,14 @@ pub fn group_by_run(patches: Vec<LocatedPatch>) -> PatchesByRun {
     groups
 }
 
-/// Finds the row of each of `patches` in the runs from `first_run_index` on.
+/// Finds the row of each of `patches` in `runs`.
 pub async fn locate_patches(
     job: &Job,
-    runs: &RunSet,
-    first_run_index: usize,
+    runs: &RunSelection,
     patches: &IdPatches,
 ) -> Result<Vec<LocatedPatch>> {
     let ids = Vec::from_iter(patches.iter().map(|(id, _)| id.clone()));
-    let mut rows = job.resolver.find_ids(runs, first_run_index, &ids).await?;
+    let mut rows = job.resolver.find_ids(runs, &ids).await?;
     rows.sort_unstable_by(|left, right| left.id.cmp(&right.id));
     if !rows.iter().map(|row| &row.id).eq(&ids) {
         let message = format!("{} ids are patched, but {} live rows have them", ids.len(), rows.len());
@@ -107,7 +106,7 @@ impl FlushedPatches {
         environment
             .count_event_if(has_same_rows && !moved_patches.is_empty(), "flush with moved patched rows");
         // The outputs of a compaction are new runs, so no other patch is in them.
-        let relocated = group_by_run(locate_patches(job, runs, 0, &moved_patches).await?);
+        let relocated = group_by_run(locate_patches(job, &runs.select_all_runs(), &moved_patches).await?);
 
         // No suspension separates these changes, so a cancellation leaves a consistent state.
         self.patches.retain(|run_id, _| is_current(run_id));

@@ -5,7 +5,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pagevec_catalog::{ArtifactId, EditInput, IndexPointer, Publication, PublicationKind, RecallAlarm};
+use pagevec_catalog::{
+    ArtifactId, EditInput, IndexPointer, Layout, Publication, PublicationKind, RecallAlarm,
+};
 use pagevec_error::Result;
 use pagevec_index::{DEFAULT_EFFORT, RowId, SelectMatch};
 use pagevec_serving::state::Manifest;
@@ -223,8 +225,9 @@ impl SetChange<'_> {
         let deleted_hashes = deleted_rows.list_id_hashes();
         set.changed_row_count += self.changed_row_count + deleted_hashes.len() as u64;
         set.remove_rows(|id| deleted_hashes.binary_search(&id.compute_hash()).is_ok());
-        let run_ids: Vec<_> = manifest.runs.iter().map(|run| run.id).collect();
-        let old_and_new_ids = run_ids.split_at(run_ids.len() - edit.added_runs.len());
+        let run_ids: Vec<_> = Layout::Global.filter_runs(&manifest.runs).map(|run| run.id).collect();
+        let added_run_count = Layout::Global.filter_runs(&edit.added_runs).count();
+        let old_and_new_ids = run_ids.split_at(run_ids.len() - added_run_count);
         let mut new_numbers: RoaringBitmap =
             set.finish_task((*ground_truth).clone(), old_and_new_ids, &live_ids);
         new_numbers |= set.reset_depleted_queries(&run_ids);

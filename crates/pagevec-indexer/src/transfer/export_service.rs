@@ -31,7 +31,7 @@ const MIN_RETENTION_TIME: Duration = Duration::from_secs(2);
 struct Export {
     job_id: u64,
     snapshot: LoadedVersion,
-    /// The runs, and then the log entries. Each extent is a part, without its patched rows.
+    /// The runs of the global layout, and then the log entries. Each extent is a part, without its patched rows.
     sources: Vec<Source>,
     /// The remaining parts. Patches can make the rows of one extent thousands of times larger. Without
     /// [`Pin::has_patch_parts`] there are none, and patched rows stay in the parts of `sources`.
@@ -221,7 +221,8 @@ impl ExportService {
         let memory = self.memory_pool.reserve_bytes(MemoryClass::ExportPart, byte_count as usize).await?;
         let mut rows =
             self.reader.read_rows(&artifacts, vec![source], export.snapshot.get_schema().dimension).await?;
-        let (log, is_run) = (&export.snapshot.log, source_index < export.snapshot.index.manifest.runs.len());
+        let (log, is_run) =
+            (&export.snapshot.log, source_index < export.snapshot.index.global_runs.count_runs());
         let is_in_patch_part =
             |id| !export.patched_rows.is_empty() && log.get_patches().find_patch(id).is_some();
         let is_changed = |id| is_run && log.masks(id) || is_in_patch_part(id);
@@ -289,9 +290,7 @@ impl ExportService {
             );
             return Err(Error::new(ErrorCode::Conflict, message));
         }
-        let run_sources =
-            (0..snapshot.index.tops.len()).map(|run_index| Source::from_run(&snapshot.index, run_index));
-        let sources = run_sources.chain(Source::list_log(&snapshot)).collect();
+        let sources = Source::list_global_runs(&snapshot.index).chain(Source::list_log(&snapshot)).collect();
         let patched_rows = if pin.has_patch_parts {
             self.find_patched_rows(namespace, &snapshot).await?
         } else {

@@ -110,8 +110,7 @@ impl RecallService {
                 rows.retain_rows(|index| matches[index]);
             }
         };
-        let sources: Vec<_> =
-            (0..index.tops.len()).map(|run_index| Source::from_run(index, run_index)).collect();
+        let sources: Vec<_> = Source::list_global_runs(index).collect();
         let is_readable = sources.iter().map(Source::count_stored_bytes).sum::<u64>()
             <= SCAN_BUDGET_FACTOR * self.ground_truth_scan_bytes;
         let mut unanswered: Vec<_> = queries.iter_mut().collect();

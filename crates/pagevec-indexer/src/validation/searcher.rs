@@ -97,7 +97,10 @@ impl<'a> CandidateSearcher<'a> {
     /// Returns the live rows that the wide search of `query` scans.
     pub fn count_unsearched_rows(&self, query: &ValidationQuery) -> u64 {
         let run_indexes = self.unsearched_runs.get(&query.number).into_iter().flatten();
-        run_indexes.map(|index| self.index.manifest.runs[index as usize].get_live_count()).sum()
+        let manifest_indexes = self.index.global_runs.get_run_indexes();
+        run_indexes
+            .map(|index| self.index.manifest.runs[manifest_indexes[index as usize]].get_live_count())
+            .sum()
     }
 
     pub fn into_searched_lists(self) -> NeighborLists {
@@ -136,8 +139,8 @@ impl<'a> CandidateSearcher<'a> {
             let _permits = permits.await.expect("the semaphore is never closed");
             self.validator.environment.count_event_if(true, "validation search");
             let reads = &ReadSet::new(self.artifacts.clone());
-            let backend = Backend::new(&self.validator.segment_client, &self.index.run_set, reads);
             let (mut search, log) = (create_search(self.index.view.clone()), LogView::default());
+            let backend = Backend::new(&self.validator.segment_client, &self.index.run_set, &search, reads);
             let result = match allows_batches {
                 true => search.run(&log, &backend).await.map(Some),
                 false => search.run_within_limit(&log, &backend).await,
@@ -213,7 +216,7 @@ impl Searcher for CandidateSearcher<'_> {
         let query = SelectQuery { filter: Some(filter), mode: SelectMode::Positions };
         let reply = retry_transient(&self.validator.environment, RETRY_DELAY, || async {
             let _permit = self.limits.permits.acquire().await.expect("the semaphore is never closed");
-            self.validator.segment_client.select(&self.index.run_set, query.clone()).await
+            self.validator.segment_client.select(&self.index.global_runs, query.clone()).await
         });
         Ok(reply.await?.matches.into_iter().map(|row| row.id).collect())
     }

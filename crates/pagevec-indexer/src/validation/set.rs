@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::iter::repeat_n;
 use std::sync::Arc;
 
-use pagevec_catalog::ArtifactId;
+use pagevec_catalog::{ArtifactId, Layout};
 use pagevec_error::{ErrorCode, Result};
 use pagevec_index::{ExactQuery, NeighborList, RowId};
 use pagevec_serving::Artifacts;
@@ -165,10 +165,12 @@ impl ValidationSet {
             .fold(RoaringBitmap::new(), |numbers, scan| numbers | (&scan.waiting - &scan.searched))
     }
 
-    /// Returns the indexes of the runs of `manifest` that a wide search must scan for each of those queries.
+    /// Returns the indexes, among the global runs of `manifest`, of those that a wide search must scan for each of those queries.
     pub fn list_unsearched_runs(&self, manifest: &Manifest) -> BTreeMap<u32, RoaringBitmap> {
         let (mut run_indexes, mut start) = (BTreeMap::<_, RoaringBitmap>::new(), 0);
-        let scans = Vec::from_iter(manifest.runs.iter().map(|run| self.pending_scans.get(&run.id)));
+        let scans = Vec::from_iter(
+            Layout::Global.filter_runs(&manifest.runs).map(|run| self.pending_scans.get(&run.id)),
+        );
         for equal_scans in scans.chunk_by(PartialEq::eq) {
             let end = start + equal_scans.len() as u32;
             for number in equal_scans[0].iter().flat_map(|scan| &scan.waiting - &scan.searched) {

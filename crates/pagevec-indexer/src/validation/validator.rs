@@ -60,7 +60,7 @@ impl Validator {
         Ok(derive_queries(classes, &rows, index.view.get_metric(), &self.environment))
     }
 
-    /// Returns the live rows with `ids` in the runs from `first_run_index` on.
+    /// Returns the live rows with `ids` in the global runs from `first_run_index` on.
     pub async fn find_rows(
         &self,
         index: &LoadedIndex,
@@ -71,7 +71,11 @@ impl Validator {
             return Ok(Vec::new());
         }
         let query = SelectQuery { filter: Some(Filter::id_in(ids)), mode: SelectMode::Positions };
-        Ok(self.segment_client.select_from_run(&index.run_set, first_run_index, query).await?.matches)
+        Ok(self
+            .segment_client
+            .select(&index.global_runs.skip_runs_before(first_run_index), query)
+            .await?
+            .matches)
     }
 
     /// Draws queries for the classes that have lost most of theirs, and returns their numbers.
@@ -86,9 +90,8 @@ impl Validator {
         if classes.is_empty() {
             return Ok(RoaringBitmap::new());
         }
-        let run_ids: Vec<_> = index.manifest.runs.iter().map(|run| run.id).collect();
-        let sources: Vec<_> =
-            (0..run_ids.len()).map(|run_index| Source::from_run(index, run_index)).collect();
+        let run_ids: Vec<_> = index.global_runs.list_runs().map(|run| run.info.id).collect();
+        let sources: Vec<_> = Source::list_global_runs(index).collect();
         let numbers =
             set.add_queries(self.draw_queries(artifacts, index, &sources, &classes).await?, &run_ids);
         set.evict_queries(&numbers, get_target_count, &self.environment);

@@ -50,7 +50,8 @@ impl<'a> AttributeScan<'a> {
     pub async fn select_entries(&mut self, select: AttributeSelect) -> Result<AttributeReply> {
         let Self { service, namespace, version, .. } = *self;
         let select = Arc::new(select);
-        let (patches, runs) = (version.log.get_patches(), version.index.run_set.get_runs());
+        let patches = version.log.get_patches();
+        let runs = version.select_runs(self.filter.as_ref());
         let is_patched = patches.select_patched_rows(&select.attributes);
         let mut reply = AttributeReply::default();
         if is_patched.is_some() {
@@ -81,7 +82,7 @@ impl<'a> AttributeScan<'a> {
         let max_stage_bytes = service.memory_pool.get_max_reservation_bytes() / divisor;
         loop {
             let mut stage_bytes = 0;
-            for run in &runs[run_indexes.end..] {
+            for run in runs.list_runs().skip(run_indexes.end) {
                 let counts =
                     run.top.get_segments().iter().map(|info| select.get_limit().min(info.row_count as usize));
                 let run_bytes = ENTRY_COPY_COUNT * entry_bytes * counts.sum::<usize>();
@@ -95,7 +96,13 @@ impl<'a> AttributeScan<'a> {
             let query = self.create_query(select.clone(), is_patched.clone().map(|filter| !filter));
             reply.append(
                 service
-                    .select_in_log_and_runs(namespace, version, run_indexes.clone(), query)
+                    .select_in_log_and_runs(
+                        namespace,
+                        version,
+                        runs.slice_runs(run_indexes.clone()),
+                        run_indexes.start == 0,
+                        query,
+                    )
                     .await?
                     .attributes,
             );
@@ -109,7 +116,7 @@ impl<'a> AttributeScan<'a> {
             };
             reply = service.environment.compute(reduce_reply).await;
             self.bound = self.find_bound(&select, &reply).or(self.bound.take());
-            if run_indexes.end == runs.len() {
+            if run_indexes.end == runs.count_runs() {
                 return Ok(reply);
             }
             run_indexes.start = run_indexes.end;

@@ -10,8 +10,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagevec_error::{Error, Result};
 use pagevec_index::{
-    Extent, RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, SearchBackend, SectionPage,
-    SegmentTask,
+    Extent, IndexView, RangeRead, RangeScorer, ScanQuery, ScanReply, ScoredRange, Search, SearchBackend,
+    SectionPage, SegmentTask,
 };
 use pagevec_storage::{Priority, retry_on_corruption};
 use parking_lot::Mutex;
@@ -192,15 +192,22 @@ impl ReadSet {
 pub struct Backend<'a> {
     pub(super) segments: &'a SegmentClient,
     run_set: &'a RunSet,
+    view: Arc<IndexView>,
     pub(super) reads: &'a ReadSet,
     candidate_charge: tokio::sync::Mutex<CandidateCharge>,
 }
 
 impl<'a> Backend<'a> {
-    /// The memory of the search's candidates stays charged to the quota of `reads` until the backend is dropped.
-    pub fn new(segments: &'a SegmentClient, run_set: &'a RunSet, reads: &'a ReadSet) -> Self {
+    /// `run_set` must have the runs of `search`. The memory of its candidates stays charged to the quota of `reads` until
+    /// the backend is dropped.
+    pub fn new(
+        segments: &'a SegmentClient,
+        run_set: &'a RunSet,
+        search: &Search,
+        reads: &'a ReadSet,
+    ) -> Self {
         let candidate_charge = CandidateCharge::new(reads.quota.clone()).into();
-        Self { segments, run_set, reads, candidate_charge }
+        Self { segments, run_set, view: search.get_view().clone(), reads, candidate_charge }
     }
 
     pub(super) fn has_large_candidate_set(&mut self) -> bool {
@@ -222,7 +229,7 @@ impl SearchBackend for Backend<'_> {
         }
         let _stage = enter_stage(Stage::Subquery);
         let _guard = self.reads.lock_stage().await;
-        self.segments.scan(self.run_set, query, tasks).await
+        self.segments.scan(self.run_set, &self.view, query, tasks).await
     }
 
     async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
@@ -271,7 +278,7 @@ impl SearchBackend for Backend<'_> {
     }
 
     fn may_have_deletes(&self, run_index: u32) -> bool {
-        let run = &self.run_set.get_runs()[run_index as usize];
+        let run = &self.run_set.get_runs()[self.run_set.locate_view_run(&self.view, run_index)];
         run.deletes.get_count() > 0 || !run.overlay.is_empty()
     }
 }

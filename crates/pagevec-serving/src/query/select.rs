@@ -1,6 +1,5 @@
 //! Finds the rows of a version that match a filter, and reads their records.
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -17,7 +16,7 @@ use super::shared_round::merge_extents;
 use super::stages::{Stage, enter_stage};
 use crate::memory_pool::MemoryClass;
 use crate::namespace::Namespace;
-use crate::segments::{RunState, SegmentClient};
+use crate::segments::{RunSelection, RunState, SegmentClient};
 use crate::versions::LoadedVersion;
 
 /// The first round of [`QueryService::select_any_rows`] returns at most this fraction of its `limit`.
@@ -55,22 +54,18 @@ impl QueryService {
         max_count: u64,
         allows_digests: bool,
     ) -> Result<SelectReply> {
-        let runs = version.index.run_set.get_runs();
+        let runs = version.select_runs(Some(&filter));
         let select_in_runs = |run_count, limit, uses_digests| {
             let mode = SelectMode::Ids { limit, uses_digests };
-            self.select_in_log_and_runs(
-                namespace,
-                version,
-                0..run_count,
-                SelectQuery { filter: Some(filter.clone()), mode },
-            )
+            let query = SelectQuery { filter: Some(filter.clone()), mode };
+            self.select_in_log_and_runs(namespace, version, runs.slice_runs(0..run_count), true, query)
         };
-        let first_reply = select_in_runs(runs.len(), limit / FIRST_ROUND_LIMIT_DIVISOR, false).await?;
+        let first_reply = select_in_runs(runs.count_runs(), limit / FIRST_ROUND_LIMIT_DIVISOR, false).await?;
         if first_reply.ids.len() as u64 == first_reply.count || first_reply.count > max_count {
             return Ok(first_reply);
         }
         let mut preceding_count = 0;
-        let required_runs = runs.iter().take_while(|run| {
+        let required_runs = runs.list_runs().take_while(|run| {
             let is_required = preceding_count < limit as u64;
             preceding_count += first_reply.counts_by_run.get(&run.info.id).unwrap_or(&0);
             is_required
@@ -98,16 +93,17 @@ impl QueryService {
         filter: Option<Filter>,
         mode: SelectMode,
     ) -> Result<SelectReply> {
-        let run_indexes = 0..version.index.run_set.get_runs().len();
-        self.select_in_log_and_runs(namespace, version, run_indexes, SelectQuery { filter, mode }).await
+        let runs = version.select_runs(filter.as_ref());
+        self.select_in_log_and_runs(namespace, version, runs, true, SelectQuery { filter, mode }).await
     }
 
-    /// The log counts as part of the first run, so consecutive `run_indexes` cover each row once.
+    /// Executes `log_query` on the live rows of `runs`, and on those of the log if it `includes_log`.
     pub(super) async fn select_in_log_and_runs(
         &self,
         namespace: &Namespace,
         version: &LoadedVersion,
-        run_indexes: Range<usize>,
+        runs: RunSelection,
+        includes_log: bool,
         mut log_query: SelectQuery,
     ) -> Result<SelectReply> {
         let _stage = enter_stage(Stage::Search);
@@ -122,8 +118,7 @@ impl QueryService {
         }
         let is_selected = |entry: &&pagevec_index::LogEntry| {
             let id = entry.index.get_segment().get_run_id();
-            run_indexes.start == 0
-                && log_query.get_positions().is_none_or(|positions| positions.contains_key(&id))
+            includes_log && log_query.get_positions().is_none_or(|positions| positions.contains_key(&id))
         };
         let entries = Vec::from_iter(version.log.get_entries().iter().filter(is_selected));
         let log_segments = try_join_all(entries.into_iter().map(|entry| async {
@@ -157,9 +152,8 @@ impl QueryService {
             })
             .await;
         let _stage = enter_stage(Stage::Subquery);
-        let (run_set, run_query) = (&version.index.run_set, SelectQuery { filter, mode: mode.clone() });
-        let run_reply =
-            self.segment_client.select_with_mask(run_set, run_indexes, run_query, log_mask).await?;
+        let run_query = SelectQuery { filter, mode: mode.clone() };
+        let run_reply = self.segment_client.select_with_mask(&runs, run_query, log_mask).await?;
         Ok(SelectReply::merge(vec![run_reply, log_reply?], &mode))
     }
 }

@@ -5,7 +5,7 @@
 
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
-use std::ops::Range;
+
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,8 +15,8 @@ use futures::future::{BoxFuture, try_join_all};
 use pagevec_cluster::{Cluster, Health, Member};
 use pagevec_error::{Error, ErrorCode, Result};
 use pagevec_index::{
-    Extent, Filter, LogMask, Patch, RowLocation, ScanFilter, ScanQuery, ScanReply, SectionPage, SegmentTask,
-    SelectQuery, SelectReply,
+    Extent, Filter, IndexView, LogMask, Patch, RowLocation, ScanFilter, ScanQuery, ScanReply, SectionPage,
+    SegmentTask, SelectQuery, SelectReply,
 };
 use pagevec_storage::{Budget, HedgePolicy, LatencyTracker, send_hedged};
 use parking_lot::Mutex;
@@ -30,6 +30,7 @@ use super::locator::SegmentLocator;
 use super::overlays::PatchLookup;
 use super::pages::{NamespaceKey, PageLoader, SegmentPage};
 use super::routing::{Exclusions, Group, ReplicaRouter, get_replica_health};
+use super::run_selection::RunSelection;
 use super::run_set::{Routes, RunSet, SegmentAddress};
 use super::subquery::{
     MaskedSelect, MissPolicy, RunDeletes, SegmentOperation, Subquery, SubqueryItem, SubqueryReply,
@@ -117,16 +118,19 @@ impl SegmentClient {
     }
 
     /// Executes `tasks` on the owners of their segments. The replies cover each task exactly once.
+    /// Tasks and replies name a run by its index in `view`, whose runs are among those of `run_set`.
     pub async fn scan(
         &self,
         run_set: &RunSet,
+        view: &IndexView,
         query: Arc<ScanQuery>,
         mut tasks: Vec<SegmentTask>,
     ) -> Result<Vec<ScanReply>> {
-        let get_address = |task: &SegmentTask| SegmentAddress {
-            run_index: task.run_index as usize,
-            segment_index: task.segment_index as usize,
+        let find_address = |view_index: u32, segment_index: u32| SegmentAddress {
+            run_index: run_set.locate_view_run(view, view_index),
+            segment_index: segment_index as usize,
         };
+        let get_address = |task: &SegmentTask| find_address(task.run_index, task.segment_index);
         let mut empty_reply = None;
         if tasks.len() > self.key_client.config.max_unindexed_task_count
             && (query.get_bound().is_none() || query.parameters.is_exhaustive)
@@ -140,54 +144,35 @@ impl SegmentClient {
         let tasks = tasks.into_iter().map(|task| (get_address(&task), task)).collect();
         let mut replies = self.scatter(run_set, query, tasks).await?;
         if is_sampled {
-            let visits = replies.iter().flat_map(ScanReply::list_visits).map(|(run, segment, code_count)| {
-                (SegmentAddress { run_index: run as usize, segment_index: segment as usize }, code_count)
-            });
+            let visits = replies
+                .iter()
+                .flat_map(ScanReply::list_visits)
+                .map(|(run, segment, code_count)| (find_address(run, segment), code_count));
             self.traffic_sampler.record_stage(run_set, &self.locator, visits);
         }
         replies.extend(empty_reply);
         Ok(replies)
     }
 
-    /// Executes `query` on the segments of `run_set` that can match its filter.
-    pub async fn select(&self, run_set: &RunSet, query: SelectQuery) -> Result<SelectReply> {
-        self.select_from_run(run_set, 0, query).await
+    /// Executes `query` on the segments of `runs` that can match its filter.
+    pub async fn select(&self, runs: &RunSelection, query: SelectQuery) -> Result<SelectReply> {
+        self.select_with_mask(runs, query, None).await
     }
 
-    /// Executes `query` on the segments of the runs from `first_run_index` on.
-    pub async fn select_from_run(
-        &self,
-        run_set: &RunSet,
-        first_run_index: usize,
-        query: SelectQuery,
-    ) -> Result<SelectReply> {
-        self.select_in_runs(run_set, first_run_index..run_set.get_runs().len(), query).await
-    }
-
-    /// Executes `query` on the segments of the runs with `run_indexes`.
-    pub async fn select_in_runs(
-        &self,
-        run_set: &RunSet,
-        run_indexes: Range<usize>,
-        query: SelectQuery,
-    ) -> Result<SelectReply> {
-        self.select_with_mask(run_set, run_indexes, query, None).await
-    }
-
-    /// Like [`Self::select_in_runs`], without the rows whose ids are in `log_mask`.
+    /// Like [`Self::select`], without the rows whose ids are in `log_mask`.
     pub async fn select_with_mask(
         &self,
-        run_set: &RunSet,
-        run_indexes: Range<usize>,
+        runs: &RunSelection,
         mut query: SelectQuery,
         log_mask: Option<LogMask>,
     ) -> Result<SelectReply> {
-        let tasks = self.key_client.plan_select(run_set, run_indexes, &mut query).boxed().await;
+        let tasks = self.key_client.plan_select(runs, &mut query).boxed().await;
         metrics::counter!("pagevec_select_tasks_total").increment(tasks.len() as u64);
         let has_probes = tasks.last().is_some_and(|(_, probes)| !probes.is_empty());
         self.loader.store.get_environment().count_event_if(has_probes, "select through the key index");
         let mode = query.mode.clone();
-        let replies = self.scatter(run_set, Arc::new(MaskedSelect { query, log_mask }), tasks).await?;
+        let replies =
+            self.scatter(runs.get_run_set(), Arc::new(MaskedSelect { query, log_mask }), tasks).await?;
         Ok(SelectReply::merge(replies, &mode))
     }
 

@@ -1,7 +1,7 @@
 //! Finds the segments that can match a filter, from the summaries in the top layer and from the key index.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +14,7 @@ use super::config::SegmentsConfig;
 use super::key_server::{KeyLookup, KeyLookupReply, ShardName};
 use super::locator::SegmentLocator;
 use super::placement::Placer;
+use super::run_selection::RunSelection;
 use super::run_set::{RunSet, SegmentAddress};
 
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,14 +49,15 @@ pub struct KeyClient {
 }
 
 impl KeyClient {
-    /// Returns a task for each segment of the runs with `run_indexes` that may have a match of `query`. If the
-    /// filter is a set of ids, removes those from it that none of the runs has.
+    /// Returns a task for each segment of `selection` that may have a match of `query`. If the filter is a set of ids,
+    /// removes those from it that none of the runs has. A query for positions names its runs itself.
     pub async fn plan_select(
         &self,
-        run_set: &RunSet,
-        run_indexes: Range<usize>,
+        selection: &RunSelection,
         query: &mut SelectQuery,
     ) -> Vec<(SegmentAddress, Vec<IdProbe>)> {
+        let run_set = selection.get_run_set();
+        let run_indexes = selection.get_run_indexes().iter().copied();
         let (pruner, runs) =
             (SegmentPruner::new(query.filter.as_ref(), &run_set.patched_attributes), run_set.get_runs());
         if let Some(positions) = query.get_positions() {
@@ -81,7 +83,7 @@ impl KeyClient {
             return run_indexes.flat_map(list_tasks).collect();
         };
         probes.retain(|&SegmentAddress { run_index, segment_index }, _| {
-            run_indexes.contains(&run_index)
+            selection.get_run_indexes().binary_search(&run_index).is_ok()
                 && !is_uncovered[run_index]
                 && pruner.may_match_segment(&runs[run_index].top, segment_index)
         });

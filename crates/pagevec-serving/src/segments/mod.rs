@@ -19,6 +19,7 @@ mod overlays;
 mod pages;
 mod placement;
 mod routing;
+mod run_selection;
 mod run_set;
 mod server;
 mod source;
@@ -41,6 +42,7 @@ pub use self::pages::{PageKey, PageLoader};
 pub use self::placement::{
     BROADCAST_MEMORY_RATIO, MAX_MEMORY_FILL_RATIO, MEMORY_FILL_RATIO, ShardNode, compute_shard_capacity,
 };
+pub use self::run_selection::RunSelection;
 pub use self::run_set::{RunSet, RunState};
 pub use self::server::SegmentServer;
 pub use self::source::{RunSetChange, RunSetSource};

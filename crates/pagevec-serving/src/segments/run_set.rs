@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use pagevec_catalog::{DeleteSet, Overlay, ShardAssignment};
-use pagevec_index::{CodeWidth, PatchedAttributes, RunInfo, RunShards, RunTop, SegmentInfo};
+use pagevec_catalog::{DeleteSet, Overlay, RegionPath, ShardAssignment};
+use pagevec_index::{CodeWidth, IndexView, PatchedAttributes, RunInfo, RunShards, RunTop, SegmentInfo};
 use parking_lot::Mutex;
 use roaring::RoaringBitmap;
 use rustc_hash::FxHashMap;
@@ -20,6 +20,7 @@ use super::usage::MemoryUsage;
 pub struct RunState {
     pub top: Arc<RunTop>,
     pub info: RunInfo,
+    pub region: RegionPath,
     pub deletes: DeleteSet,
     pub overlay: Overlay,
     pub shards: ShardAssignment,
@@ -86,6 +87,11 @@ impl RunSet {
 
     pub fn find_run_index(&self, run_id: u128) -> Option<usize> {
         self.run_indexes.get(&run_id).copied()
+    }
+
+    /// Returns the index in this set of the run that has `view_index` in `view`.
+    pub(crate) fn locate_view_run(&self, view: &IndexView, view_index: u32) -> usize {
+        self.run_indexes[&view.get_runs()[view_index as usize].get_run_id()]
     }
 
     /// Returns whether a run of `previous` is now assigned to other shards.

@@ -62,6 +62,7 @@ fn build_run(id: u128, row_count: u64) -> StoredRun {
         state: RunState {
             top,
             info,
+            region: Vec::new(),
             deletes: DeleteSet::default(),
             overlay: Default::default(),
             shards: Default::default(),
@@ -122,7 +123,7 @@ impl SearchBackend for TestNode {
     type Error = Error;
 
     async fn scan(&self, query: Arc<ScanQuery>, tasks: Vec<SegmentTask>) -> Result<Vec<ScanReply>> {
-        self.client.scan(&self.run_set, query, tasks).await
+        self.client.scan(&self.run_set, &self.create_view(), query, tasks).await
     }
 
     async fn read(&self, extents: Vec<Extent>) -> Result<Vec<Bytes>> {
@@ -134,9 +135,12 @@ impl SearchBackend for TestNode {
 }
 
 impl TestNode {
+    fn create_view(&self) -> IndexView {
+        self.run_set.select_global_runs().create_view(Metric::EuclideanSquared, DIMENSION)
+    }
+
     async fn search(&self, seed: u64, strategy: Strategy) -> Result<Vec<RowId>> {
-        let tops = self.run_set.get_runs().iter().map(|run| (run.top.clone(), &[][..])).collect();
-        let index = Arc::new(IndexView::new(Metric::EuclideanSquared, DIMENSION, tops));
+        let index = Arc::new(self.create_view());
         let request = SearchRequest {
             vector: generate_vector(ROW_COUNT + seed),
             top_k: 10,
@@ -442,7 +446,10 @@ async fn a_select_applies_deletes_on_nodes_smaller_than_the_run() {
     deletes.set_stored_bitmap(7, &stored);
     let run_set = RunSet::new(NAMESPACE, vec![RunState { deletes, ..RUNS[0].state.clone() }], Vec::new());
     let query = SelectQuery { filter: None, mode: SelectMode::Count };
-    assert_eq!(nodes[0].client.select(&run_set, query).await.unwrap().count, ROW_COUNT - 1010);
+    assert_eq!(
+        nodes[0].client.select(&Arc::new(run_set).select_all_runs(), query).await.unwrap().count,
+        ROW_COUNT - 1010
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -494,7 +501,10 @@ async fn former_owners_serve_the_segments_of_a_lost_object_until_it_is_restored(
     for node in &nodes {
         assert_eq!(node.search(0, Strategy::LookAhead).await.unwrap(), expected[0]);
         let query = SelectQuery { filter: None, mode: SelectMode::Count };
-        assert_eq!(node.client.select(&node.run_set, query).await.unwrap().count, ROW_COUNT);
+        assert_eq!(
+            node.client.select(&node.run_set.select_all_runs(), query).await.unwrap().count,
+            ROW_COUNT
+        );
     }
     for (key, bytes) in keys.iter().zip(RUNS[0].parts.values()) {
         fixture.store.put(key, bytes.clone(), Priority::Background).await.unwrap();
@@ -602,10 +612,13 @@ async fn equal_run_ids_in_two_namespaces_are_placed_apart() {
         let key = format_part_key("other", run.state.info.id, part);
         fixture.store.put(&key, bytes.clone(), Priority::Background).await.unwrap();
     }
-    let other_run_set = RunSet::new("other", vec![run.state], Vec::new());
-    for (run_set, expected_count) in [(&other_run_set, 500), (&*nodes[0].run_set, ROW_COUNT)] {
+    let other_run_set = Arc::new(RunSet::new("other", vec![run.state], Vec::new()));
+    for (run_set, expected_count) in [(&other_run_set, 500), (&nodes[0].run_set, ROW_COUNT)] {
         let query = SelectQuery { filter: None, mode: SelectMode::Count };
-        assert_eq!(nodes[0].client.select(run_set, query).await.unwrap().count, expected_count);
+        assert_eq!(
+            nodes[0].client.select(&run_set.select_all_runs(), query).await.unwrap().count,
+            expected_count
+        );
     }
 }
 

@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use pagevec_catalog::{ArtifactId, ManifestDelta, get_epoch};
 use pagevec_cluster::{Cluster, Role, Rpc};
 use pagevec_error::{Error, ErrorCode, Result, catch_panic};
-use pagevec_index::{Extent, IndexView, LogView, Metric, RunInfo, Schema};
+use pagevec_index::{Extent, LogView, RunInfo, Schema};
 use pagevec_storage::{Priority, SingleFlight, Store};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::candidates::Candidates;
 use super::detached_load::join_detached_load;
-use super::loaded::{LoadedIndex, LoadedVersion, ReservedTop};
+use super::loaded::{LoadedIndex, LoadedVersion};
 use super::recent_logs::LogFetcher;
 use super::tops::load_tops;
 use crate::artifacts::Artifacts;
@@ -39,26 +39,6 @@ const RETIRED_TOP_CAPACITY_DIVISOR: u64 = 64;
 /// A node that lacks more of a mask's log loads the current version. Otherwise it would index those objects again for
 /// each longer mask.
 const MAX_MISSING_LOG_BYTES: u64 = 256 << 10;
-
-fn create_view(
-    metric: Metric,
-    dimension: usize,
-    max_exact_bytes: u64,
-    Manifest { runs, graph, .. }: &Manifest,
-    tops: &[Arc<ReservedTop>],
-    known_indexes: &[Arc<LoadedIndex>],
-    run_set: &RunSet,
-) -> Arc<IndexView> {
-    let shards = runs.iter().map(|run| run.shards.segments.clone()).collect();
-    let runs = tops.iter().zip(runs).map(|(reserved, run)| (reserved.top.clone(), &run.region[..]));
-    Arc::new(
-        IndexView::new(metric, dimension, runs.collect())
-            .with_graph(graph, known_indexes.iter().map(|index| &*index.view))
-            .with_shards(shards)
-            .with_patched_attributes(run_set.patched_attributes.clone())
-            .with_max_exact_bytes(max_exact_bytes),
-    )
-}
 
 /// Makes a query node load its assigned segments of a manifest that is about to be published.
 #[derive(Clone, Serialize, Deserialize)]
@@ -415,6 +395,7 @@ impl VersionCache {
         let run_states = manifest.runs.iter().zip(&tops).map(|(run, reserved)| RunState {
             top: reserved.top.clone(),
             info: run.info.clone(),
+            region: run.region.clone(),
             deletes: run.deletes.clone(),
             overlay: run.overlay.clone(),
             shards: run.shards.clone(),
@@ -422,17 +403,15 @@ impl VersionCache {
         let shard_nodes =
             manifest.list_shard_nodes().map(|(slot, memory_bytes)| ShardNode { slot, memory_bytes });
         let run_set = Arc::new(RunSet::new(&namespace.name, run_states.collect(), shard_nodes.collect()));
+        let global_runs = run_set.select_global_runs();
+        let view = global_runs
+            .create_view(schema.metric, schema.dimension)
+            .with_graph(&manifest.graph, loaded.iter().map(|index| &*index.view))
+            .with_max_exact_bytes(self.max_exact_bytes);
         Ok(Arc::new(LoadedIndex {
             manifest_id,
-            view: create_view(
-                schema.metric,
-                schema.dimension,
-                self.max_exact_bytes,
-                &manifest,
-                &tops,
-                &loaded,
-                &run_set,
-            ),
+            global_runs,
+            view: Arc::new(view),
             run_set,
             live_row_count: manifest.count_live_rows(&[]),
             manifest,

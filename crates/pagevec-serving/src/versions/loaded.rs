@@ -3,10 +3,12 @@
 use std::sync::Arc;
 
 use pagevec_catalog::ArtifactId;
-use pagevec_index::{Basis, DEFAULT_EFFORT, EffortBoost, IndexView, LogIndex, LogView, RunTop, Schema};
+use pagevec_index::{
+    Basis, DEFAULT_EFFORT, EffortBoost, Filter, IndexView, LogIndex, LogView, RunTop, Schema,
+};
 use pagevec_storage::Reservation;
 
-use crate::segments::RunSet;
+use crate::segments::{RunSelection, RunSet};
 use crate::state::{Head, Manifest};
 
 /// A manifest with the top layers of its runs.
@@ -15,6 +17,8 @@ pub struct LoadedIndex {
     pub manifest: Manifest,
     pub tops: Vec<Arc<ReservedTop>>,
     pub run_set: Arc<RunSet>,
+    /// The runs of the global layout, and their view.
+    pub global_runs: RunSelection,
     pub view: Arc<IndexView>,
     pub live_row_count: u64,
 }
@@ -48,6 +52,11 @@ pub struct LoadedVersion {
 impl LoadedVersion {
     pub fn get_schema(&self) -> &Schema {
         self.head.schema.as_ref().expect("a snapshot is loaded only for a head with a schema")
+    }
+
+    /// Returns runs that have each indexed match of the conformed `filter` once.
+    pub fn select_runs(&self, _filter: Option<&Filter>) -> RunSelection {
+        self.index.global_runs.clone()
     }
 
     pub(super) fn get_log_memory_bytes(&self) -> u64 {

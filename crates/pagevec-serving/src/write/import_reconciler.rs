@@ -57,13 +57,10 @@ impl ImportReconciler {
         let (schema, manifest_id) = (snapshot.get_schema(), Some(change.index.manifest_id));
         let index = self.version_cache.load_index(namespace, schema, manifest_id, None).await?;
         let (is_unnamed, max_count) = (!Filter::id_in(ids), self.limits.max_filter_delete_count);
+        let imported_runs = index.global_runs.skip_runs_before(change.first_added_run_index);
         let select_imported_rows = |filter: &Filter, mode| {
             let filter = Some(Filter::And(vec![filter.clone(), is_unnamed.clone()]));
-            self.segment_client.select_from_run(
-                &index.run_set,
-                change.first_added_run_index,
-                SelectQuery { filter, mode },
-            )
+            self.segment_client.select(&imported_runs, SelectQuery { filter, mode })
         };
         // Each select that returns ids follows a count, which bounds its size.
         let is_deleted = Filter::Or(delete_filters.clone());

@@ -51,7 +51,7 @@ impl VersionReader<'_> {
             None => retained
                 .insert((service.create_search(version, request.clone(), offset).await?, version.clone())),
         };
-        let mut backend = service.create_backend(version, &state.reads);
+        let mut backend = service.create_backend(version, search, &state.reads);
         search.traverse_runs(&version.log, &backend).await?;
         drop(traversal_guard);
         let output = run_search(search, version, &backend).await?;
@@ -154,16 +154,17 @@ impl QueryService {
         request: SearchRequest,
         reads: &ReadSet,
     ) -> Result<SearchOutput> {
-        let backend = self.create_backend(version, reads);
         let mut search = self.create_search(version, request, 0).await?;
+        let backend = self.create_backend(version, &search, reads);
         run_search(&mut search, version, &backend).await
     }
 
     pub(super) fn create_backend<'a>(
         &'a self,
         version: &'a LoadedVersion,
+        search: &Search,
         reads: &'a ReadSet,
     ) -> Backend<'a> {
-        Backend::new(&self.segment_client, &version.index.run_set, reads)
+        Backend::new(&self.segment_client, &version.index.run_set, search, reads)
     }
 }

@@ -84,12 +84,13 @@ async fn background_loads_do_not_count_against_the_cold_bytes_of_a_search() {
 #[tokio::test(start_paused = true)]
 async fn concurrent_selects_share_the_loads_of_segments_that_are_not_resident() {
     let node = Fixture::new(0.01, 1).await.start_node(0, Role::Query).await;
+    let runs = node.run_set.select_all_runs();
     let measure_selects = async |select_count: u64| {
         let (start, create_ids) =
             (Instant::now(), |first| (first..ROW_COUNT).step_by(10).map(RowId::Integer));
         let selects = (0..select_count).map(|first_id| {
             let filter = Some(Filter::id_in(create_ids(first_id).collect()));
-            node.client.select_from_run(&node.run_set, 0, SelectQuery { filter, mode: SelectMode::Positions })
+            node.client.select(&runs, SelectQuery { filter, mode: SelectMode::Positions })
         });
         for reply in join_all(selects).await {
             assert_eq!(reply.unwrap().matches.len() as u64, ROW_COUNT / 10);

@@ -196,7 +196,9 @@ impl GroupSearch<'_> {
         let VersionReader { service, version, state, .. } = self.reader;
         let reads = &state.open_search((self.request_index, Some(partial))).reads;
         let _membership = reads.join_round(ticket);
-        let mut output = run_search(&mut search, version, &service.create_backend(version, reads)).await?;
+        let backend = service.create_backend(version, &search, reads);
+        let mut output = run_search(&mut search, version, &backend).await?;
+        drop(backend);
         let add_group = |mut hit: Hit| {
             let values = self.limit.attributes.iter().map(|name| hit.attributes.as_ref()?.get(name));
             let group = values.map(ValueKey::from_value).collect();

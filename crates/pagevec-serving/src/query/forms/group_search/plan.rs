@@ -103,10 +103,8 @@ impl<'a> Planner<'a> {
         let request = SearchRequest { strategy: Strategy::LookAhead, recall_target: None, ..request.clone() };
         let partial =
             PartialSearch { groups: self.large_groups.keys().cloned().collect(), is_outside: true, top_k };
-        let (mut search, backend) = (
-            self.search.create_search(request, &partial).await?,
-            service.create_backend(version, &state.lookups),
-        );
+        let mut search = self.search.create_search(request, &partial).await?;
+        let backend = service.create_backend(version, &search, &state.lookups);
         let estimates = search.estimate_nearest_rows(&version.log, &backend).await?;
         self.scanned_code_count += estimates.scanned_code_count;
         let mut positions = BTreeMap::<_, RoaringBitmap>::new();
