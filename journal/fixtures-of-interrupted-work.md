@@ -10,6 +10,7 @@ was saved under its key. The script was not kept: `interrupted_work.rs` describe
 |---|---|---|
 | `jobs_5`, `jobs_6` | `jobs` | `63bad54`; `21941a4` |
 | `reimport_2` | `reimport` | `905d9da` |
+| `reimport_2_6` | `flushed-reimport` | `3e8d3a9` |
 | `upgrade_1_5`, `upgrade_3_5` | `upgrade` | `8e299ad` or `fb4cb34`, then `63bad54` |
 | `upgrade_1_6` | `optional-fields` | `8e299ad`, then `21941a4` |
 

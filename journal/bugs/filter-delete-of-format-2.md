@@ -14,7 +14,8 @@ When format 2 got only filters on ids during a build, 30 of 30 runs passed.
 delete. The import now fails with `conflict`, if a log object or a write set of format 2 after its commit has both a filter and such ids. A flush keeps that
 finding in its write set. Refusing after any later delete would be simpler, but the result of deletes by id and of filters without a visible match is known.
 
-**Limit.** A write set in which formats 3 to 6 have flushed such a log object does not show its origin. That needs one import to stay unpublished through two upgrades,
-and gives the result that the intermediate release would have published.
+**Second fix.** Formats 3 to 6 flush such a log object into a write set that does not show its origin, which first seemed undetectable. But a log object of format 2
+follows the commit only if that format or an earlier one stored the import's parts, and their envelopes keep their version. So any earlier write set with ids and
+filters refuses such an import. That includes one whose filter a later format accepted.
 
-**Test.** `an_import_of_format_2_fails_if_a_later_filter_has_deleted_rows`.
+**Tests.** `an_import_of_format_2_fails_if_a_later_filter_has_deleted_rows`. `an_import_of_format_2_fails_if_a_later_format_has_flushed_its_filter`.

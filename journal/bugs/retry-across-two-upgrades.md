@@ -13,7 +13,11 @@
 **Second fix.** Format 1 also lacks the records of writes and of keyed requests, and formats 2 to 5 do not note that it preceded them. Their heads now count as
 lacking all records. That refuses every unrecorded marked retry, also after a 429, for an hour after an upgrade from those formats.
 
-The same rule for format 6 would be simpler, but would fail keyed retries during the usual upgrade, when closed connections cause most of them. Format 6 stores when it replaced
-an earlier one, so that time applies to writes. Its first builds did not for formats 4 and 5, so keyless operations other than writes are refused for an hour after it too.
+**Third fix.** Format 6 stores when it replaced an earlier one, but its first builds did not for formats 4 and 5. Their heads equal those of a namespace that format 6
+has created. So keyless operations other than writes are refused for an hour after it too. For the other requests only format 1 matters, whose last commit precedes
+every record. A head without that time therefore counts as lacking records up to its oldest one. An archive contributes the time of its newest record, since the head has no other.
 
-**Tests.** `a_retried_namespace_deletion_is_not_executed_after_two_upgrades`. `a_retried_write_of_format_1_is_not_executed_after_two_upgrades`.
+Using the time of the upgrade would be simpler, but would fail keyed retries in every namespace during the usual upgrade, when closed connections cause most of them.
+Now they fail only until the oldest inline record or archive is an hour old.
+
+**Tests.** `a_retried_namespace_deletion_is_not_executed_after_two_upgrades`. `a_retried_write_of_format_1_is_not_executed_after_two_upgrades`, and `_three_upgrades`.

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::artifacts::Artifacts;
 use crate::state::{ConflictPolicy, ImportCommit, list_committed_imports};
-use crate::upgrade::{decode_logged_filter, decode_write_set};
+use crate::upgrade::{decode_logged_filter, read_write_set};
 use crate::versions::LoadedVersion;
 
 /// The nonce of a write set is this plus the last version that it covers. Parts have smaller nonces.
@@ -210,11 +210,11 @@ pub async fn read_write_sets(
     let last_id = make_artifact_id(job_id, FIRST_WRITE_SET_NONCE + last_version);
     let is_write_set = move |id| (first_id..=last_id).contains(&id);
     let (listed, _) = list_artifacts(&artifacts.store, &artifacts.namespace, first_id, is_write_set).await?;
-    let read_write_set = move |id| async move {
-        Ok((get_nonce(id) - FIRST_WRITE_SET_NONCE, artifacts.read_object(id, 0, decode_write_set).await?))
+    let read_versioned = move |id| async move {
+        Ok((get_nonce(id) - FIRST_WRITE_SET_NONCE, read_write_set(artifacts, id, commit).await?))
     };
     let reads: BoxStream<Result<_>> = stream::iter(Vec::from_iter(listed.into_keys().rev()))
-        .map(read_write_set)
+        .map(read_versioned)
         .buffered(READ_CONCURRENCY)
         .boxed();
     let stored_writes =

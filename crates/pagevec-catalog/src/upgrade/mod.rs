@@ -18,7 +18,7 @@ pub(crate) use self::jobs::StoredJob;
 pub use self::manifests::decode_manifest;
 pub(crate) use self::manifests::recount_deletes;
 use crate::pins::PinnedHead;
-use crate::{Features, Head, HeadContent, Receipts};
+use crate::{Features, Head, HeadContent, IdempotencyArchive, Receipts};
 
 /// The import state of a head, whose type this crate does not know.
 pub trait UpgradeImports: DeserializeOwned {
@@ -56,7 +56,7 @@ pub fn decode_head_content<S: DeserializeOwned, I: UpgradeImports>(
     let format_version = get_format_version(bytes);
     upgrade_head(&mut head, format_version);
     I::upgrade_imports(&mut head, format_version);
-    upgrade_receipts(&mut receipts, format_version, now_ms);
+    upgrade_receipts(&mut receipts, &head.idempotency_archives, format_version, now_ms);
     Ok((head.into(), receipts))
 }
 
@@ -71,7 +71,8 @@ pub(crate) fn decode_pinned_head<S: DeserializeOwned, I: DeserializeOwned>(
     Ok(PinnedHead { head, omits_imports: format_version == 3 })
 }
 
-fn get_format_version(bytes: &[u8]) -> u32 {
+/// Returns the format version of `bytes`, which have been decoded.
+pub fn get_format_version(bytes: &[u8]) -> u32 {
     read_format_version(bytes).expect("a decoded object has a header")
 }
 
@@ -89,13 +90,25 @@ fn upgrade_head<S, I>(head: &mut Head<S, I>, format_version: u32) {
 }
 
 /// Records which idempotency records a head of `format_version` can lack.
-fn upgrade_receipts(receipts: &mut Receipts, format_version: u32, now_ms: u64) {
+fn upgrade_receipts(
+    receipts: &mut Receipts,
+    archives: &[IdempotencyArchive],
+    format_version: u32,
+    now_ms: u64,
+) {
     let records = &mut receipts.idempotency;
     match format_version {
         // Format 1 has no records, and formats 2 to 5 do not show when they replaced it.
         ..=5 => records.unrecorded_through_ms = Some(now_ms),
-        // Formats 2 and 3 lack these records. Early builds of format 6 did not store when they replaced format 4 or 5.
-        6 => records.unrecorded_controls_through_ms = Some(now_ms),
+        // Early builds of format 6 did not store when they replaced format 4 or 5.
+        6 => {
+            // Formats 2 and 3 lack these records.
+            records.unrecorded_controls_through_ms = Some(now_ms);
+            // Format 1 cannot read a head with a record, so its last commit precedes every record.
+            let inline_times_ms = records.records.iter().map(|record| record.time_ms);
+            let record_times_ms = inline_times_ms.chain(archives.iter().map(|archive| archive.time_ms));
+            records.unrecorded_through_ms.get_or_insert(record_times_ms.fold(now_ms, u64::min));
+        }
         _ => {}
     }
 }

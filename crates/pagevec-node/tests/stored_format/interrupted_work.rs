@@ -109,6 +109,14 @@ async fn an_import_of_format_2_fails_if_a_later_filter_has_deleted_rows() {
     }
 }
 
+/// In `reimport_2_6/`, format 6 has flushed the logs of `reimport_2/` into write sets.
+#[tokio::test(start_paused = true)]
+async fn an_import_of_format_2_fails_if_a_later_format_has_flushed_its_filter() {
+    for name in ["named", "matched"] {
+        check_refused_import("reimport_2_6", 6, name, &[]).await;
+    }
+}
+
 /// `open` had the rows 1 to 4. Then came the snapshot `hold`, a delete of row 1, an export, an uncommitted upload of the
 /// rows 4 and 5, and a delete of row 2.
 #[tokio::test(start_paused = true)]
@@ -245,8 +253,8 @@ async fn a_keyless_retry_is_not_executed_if_format_3_may_have_committed_it_witho
         node.write(&Scope::anonymous("keyed"), write.clone()).await.unwrap();
         let retried_write =
             node.write_with_identity(&Scope::anonymous("keyed"), write, create_retry("write")).await;
-        // Only format 6 shows that it has not just replaced format 1.
-        let expected_code = (version < 6).then_some(ErrorCode::OutcomeUnknown);
+        // No record is old enough to show that format 1 has not just been replaced.
+        let expected_code = (version < 7).then_some(ErrorCode::OutcomeUnknown);
         assert_eq!(retried_write.err().map(|error| error.code), expected_code, "format {version}");
         // From format 7 on, a head shows that its records are complete.
         if version < 7 {

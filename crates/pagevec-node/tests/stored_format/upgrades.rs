@@ -38,6 +38,31 @@ async fn a_retried_write_of_format_1_is_not_executed_after_two_upgrades() {
     assert_eq!(code.expect("the retry was executed"), ErrorCode::OutcomeUnknown);
 }
 
+/// Loads `upgrade_1_5` as the first builds of format 6 leave it: they note nothing when they replace format 5.
+async fn load_three_formats() -> Deployment {
+    let deployment = load_recording("upgrade_1_5").await;
+    for key in ["heads/upgraded!head", "head-copies/upgraded!copy"] {
+        let (bytes, _) = deployment.store.get(key, Priority::Head).await.unwrap().unwrap();
+        let resealed = pagevec_storage::seal_body(key, 6, &bytes[16..]);
+        deployment.store.put(key, resealed.into(), Priority::Head).await.unwrap();
+    }
+    deployment
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retried_write_of_format_1_is_not_executed_after_three_upgrades() {
+    let deployment = load_three_formats().await;
+    let code = retry_row_delete(&deployment, &deployment.start_query_node().await).await;
+    assert_eq!(code.expect("the retry was executed"), ErrorCode::OutcomeUnknown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retried_write_is_executed_if_format_6_has_a_record_from_before_the_last_hour() {
+    let mut deployment = load_three_formats().await;
+    deployment.clock_offset_ms += 3_600_000;
+    assert_eq!(retry_row_delete(&deployment, &deployment.start_query_node().await).await, None);
+}
+
 #[tokio::test(start_paused = true)]
 async fn format_6_retains_which_records_and_resume_keys_format_1_lacks() {
     let deployment = load_recording("upgrade_1_6").await;

@@ -13,6 +13,7 @@ import subprocess
 import tempfile
 import time
 import urllib.parse
+import urllib.request
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -115,6 +116,10 @@ class Deployment(ExitStack):
     def read_object(self, key):
         return send_request(self.store_port, "GET", f"/pagevec/fixture/{urllib.parse.quote(key)}")
 
+    def write_object(self, key, content):
+        url = f"http://127.0.0.1:{self.store_port}/pagevec/fixture/{urllib.parse.quote(key)}"
+        urllib.request.urlopen(urllib.request.Request(url, content, method="PUT"), timeout=TIMEOUT_S).close()
+
     def save_objects(self, output_directory):
         output_directory.mkdir()
         for key in self.list_keys():
@@ -181,6 +186,24 @@ def write_reimport(deployment, binary_directory):
     node.kill()
 
 
+def write_flushed_reimport(deployment, binary_directory):
+    """Flushes the logs of reimport_2. Its imports stay unpublished, because their rows are absent meanwhile."""
+    fixture_directory = Path(__file__).parent / "reimport_2"
+    paths = [path for path in fixture_directory.rglob("*") if path.is_file()]
+    objects = {str(path.relative_to(fixture_directory)): path.read_bytes() for path in paths}
+    row_keys = [key for key in objects if key.endswith(f"/{2:016x}{0:016x}-0")]
+    for key in objects.keys() - row_keys:
+        deployment.write_object(key, objects[key])
+    nodes = [deployment.start_node(binary_directory, role) for role in ("query", "indexer")]
+    for name in ("matched", "named"):
+        wait_until(lambda name=name: b"\xa3log\x90" in deployment.read_object(f"heads/{name}!head"))
+    for node in nodes:
+        node.kill()
+        node.wait()
+    for key in row_keys:
+        deployment.write_object(key, objects[key])
+
+
 def write_upgrade(deployment, old_binary_directory, binary_directory):
     nodes = [deployment.start_node(old_binary_directory, role) for role in ("query", "indexer")]
     path = deployment.commit_import("upgraded", range(1, 5))
@@ -212,6 +235,7 @@ def write_optional_fields(deployment, old_binary_directory, binary_directory):
 SCENARIOS = {
     "jobs": write_jobs,
     "reimport": write_reimport,
+    "flushed-reimport": write_flushed_reimport,
     "upgrade": write_upgrade,
     "optional-fields": write_optional_fields,
 }
